@@ -1,0 +1,44 @@
+//! A shared byte string that serializes with one copy.
+
+use std::fmt;
+use std::io::{Read, Result, Write};
+use std::ops::Deref;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+/// Bytes with a `u32` length prefix. Cloning does not copy them.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Blob(pub Bytes);
+
+impl Deref for Blob {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl From<Vec<u8>> for Blob {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self(bytes.into())
+    }
+}
+
+impl fmt::Debug for Blob {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Blob({} bytes)", self.0.len())
+    }
+}
+
+impl BorshSerialize for Blob {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        self.0[..].serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Blob {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        Vec::<u8>::deserialize_reader(reader).map(Self::from)
+    }
+}

@@ -1,0 +1,96 @@
+//! Authenticated encryption under a key that is used once.
+//!
+//! A sealed buffer is `salt (16) | ciphertext | tag (16)`. Its AES-256-GCM key is derived from the
+//! read key, the random salt and the buffer's position, so the nonce can be constant.
+
+use std::fmt;
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use borsh::{BorshDeserialize, BorshSerialize};
+use zeroize::Zeroizing;
+
+use crate::Entropy;
+
+pub(crate) const SALT_BYTES: usize = 16;
+const TAG_BYTES: usize = 16;
+pub(crate) const SEAL_OVERHEAD_BYTES: usize = SALT_BYTES + TAG_BYTES;
+
+/// The longest plaintext that a root's metadata field holds.
+pub const MAX_METADATA_BYTES: usize = 128;
+
+/// The position under which metadata is sealed. No segment has this index.
+const METADATA_POSITION: u64 = u64::MAX;
+
+/// The ciphertext was not sealed with this read key at this position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the read key does not decrypt this file")]
+pub struct DecryptionError;
+
+/// The symmetric key of one file.
+#[derive(Clone, PartialEq, Eq)]
+pub struct ReadKey(pub(crate) Zeroizing<[u8; 32]>);
+
+/// A root's sealed metadata.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct EncryptedMetadata(pub Vec<u8>);
+
+impl ReadKey {
+    fn derive_cipher(&self, salt: &[u8], position: u64) -> LessSafeKey {
+        let mut input = [0; SALT_BYTES + 8];
+        input[..SALT_BYTES].copy_from_slice(salt);
+        input[SALT_BYTES..].copy_from_slice(&position.to_le_bytes());
+        let key = blake3::keyed_hash(&self.0, &input);
+        LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key.as_bytes()).expect("a 32-byte key"))
+    }
+
+    /// Encrypts `buffer` in place. The caller has filled in the salt and the plaintext.
+    pub(crate) fn seal_in_place(&self, position: u64, buffer: &mut [u8]) {
+        let (salt, rest) = buffer.split_at_mut(SALT_BYTES);
+        let (text, tag) = rest.split_at_mut(rest.len() - TAG_BYTES);
+        let nonce = Nonce::assume_unique_for_key([0; 12]);
+        let computed_tag = self
+            .derive_cipher(salt, position)
+            .seal_in_place_separate_tag(nonce, Aad::empty(), text)
+            .expect("a segment is far below the AES-GCM length limit");
+        tag.copy_from_slice(computed_tag.as_ref());
+    }
+
+    /// Decrypts `buffer` in place and returns the plaintext.
+    pub(crate) fn open_in_place<'a>(
+        &self,
+        position: u64,
+        buffer: &'a mut [u8],
+    ) -> Result<&'a mut [u8], DecryptionError> {
+        let (salt, text) = buffer.split_at_mut_checked(SALT_BYTES).ok_or(DecryptionError)?;
+        let nonce = Nonce::assume_unique_for_key([0; 12]);
+        let cipher = self.derive_cipher(salt, position);
+        cipher.open_in_place(nonce, Aad::empty(), text).map_err(|_| DecryptionError)
+    }
+
+    /// Seals `plaintext` under a fresh salt.
+    pub fn encrypt_metadata(&self, plaintext: &[u8], entropy: &Entropy) -> EncryptedMetadata {
+        let salt: [u8; SALT_BYTES] = entropy.generate_bytes();
+        let mut buffer = [&salt, plaintext, &[0; TAG_BYTES]].concat();
+        self.seal_in_place(METADATA_POSITION, &mut buffer);
+        EncryptedMetadata(buffer)
+    }
+
+    /// Opens `metadata`. Every root has some, so this also detects a wrong read key.
+    pub fn decrypt_metadata(
+        &self,
+        metadata: &EncryptedMetadata,
+    ) -> Result<Vec<u8>, DecryptionError> {
+        Ok(self.open_in_place(METADATA_POSITION, &mut metadata.0.clone())?.to_vec())
+    }
+
+    /// Derives an independent key for the purpose that `context` names.
+    pub fn derive_key(&self, context: &str) -> [u8; 32] {
+        blake3::derive_key(context, &*self.0)
+    }
+}
+
+impl fmt::Debug for ReadKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("ReadKey")
+    }
+}

@@ -1,0 +1,40 @@
+//! The stored format: capabilities, the segment codec, the hash tree and signed records.
+//!
+//! This crate does no I/O and reads no clock. `docs/format.md` specifies every byte.
+
+mod blob;
+mod capability;
+mod cipher;
+mod encoding;
+mod entropy;
+mod hash;
+mod identifiers;
+mod keys;
+mod range;
+mod records;
+mod segment;
+mod tree;
+
+pub use blob::Blob;
+pub use capability::{Capability, CapabilityError, WriteKey};
+pub use cipher::{DecryptionError, EncryptedMetadata, MAX_METADATA_BYTES, ReadKey};
+pub use encoding::{Encoding, EncodingError, MAX_FILE_BYTES, MAX_SHARE_COUNT};
+pub use entropy::Entropy;
+pub use hash::{Hash, hash_children, hash_record};
+pub use identifiers::{FileId, ShareIndex, StagingId, Version, WriteId};
+pub use keys::{FormatVersion, KeyParseError, PublicKey, Signable, Signature, Signed, SigningKey};
+pub use range::{Payload, RangeData, RecordRun, View};
+pub use records::{
+    Ballot, MAX_CHANGE_COUNT, Proposal, ProposalBody, ProposalError, Root, SignedBallot,
+    SignedProposal, SignedRoot,
+};
+pub use segment::{DecodeError, EncodedSegments, SegmentCodec, compute_segment_hashes};
+pub use tree::{
+    Change, NodeId, SEGMENT_LIMIT, SegmentRange, TREE_HEIGHT, compute_changes,
+    compute_subtree_hash, fold_tree, list_siblings,
+};
+
+/// Serializes `value` into its canonical bytes.
+pub fn encode_to_vec(value: &impl borsh::BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("serializing into a Vec cannot fail")
+}

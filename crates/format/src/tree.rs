@@ -1,0 +1,198 @@
+//! The sparse binary hash tree over a file's segment hashes.
+//!
+//! The tree has a fixed height, so a node keeps its address when the file grows or shrinks.
+
+use std::io::{self, Read};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Hash, hash_children};
+
+/// The level of the root. Leaves are at level 0.
+pub const TREE_HEIGHT: u8 = 30;
+/// The number of leaves.
+pub const SEGMENT_LIMIT: u64 = 1 << TREE_HEIGHT;
+
+fn reject_input<T>(message: String) -> io::Result<T> {
+    Err(io::Error::new(io::ErrorKind::InvalidData, message))
+}
+
+/// The segments `start..end`. Decoding rejects a reversed range and one that leaves the tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize)]
+pub struct SegmentRange {
+    /// The first segment index.
+    pub start: u64,
+    /// The segment index after the last.
+    pub end: u64,
+}
+
+impl SegmentRange {
+    /// Builds the range `start..end`.
+    pub fn new(start: u64, end: u64) -> Self {
+        debug_assert!(start <= end && end <= SEGMENT_LIMIT, "invalid range {start}..{end}");
+        Self { start, end }
+    }
+
+    /// Returns the number of segments.
+    pub fn count_segments(&self) -> u64 {
+        self.end - self.start
+    }
+
+    /// Returns whether the range has no segment.
+    pub fn is_empty(&self) -> bool {
+        self.start >= self.end
+    }
+
+    /// Returns the segments that both ranges contain, if there are any.
+    pub fn intersect(&self, other: Self) -> Option<Self> {
+        let common = Self { start: self.start.max(other.start), end: self.end.min(other.end) };
+        (!common.is_empty()).then_some(common)
+    }
+
+    /// Returns the fewest nodes that cover exactly this range, in ascending order.
+    pub fn list_covering_nodes(&self) -> Vec<NodeId> {
+        let mut nodes = Vec::new();
+        let mut start = self.start;
+        while start < self.end {
+            let level = start.trailing_zeros().min((self.end - start).ilog2()) as u8;
+            nodes.push(NodeId { level, index: start >> level });
+            start += 1 << level;
+        }
+        nodes
+    }
+
+    /// Splits the range into pieces of at most `max_count` segments.
+    pub fn split_into_chunks(self, max_count: u64) -> impl Iterator<Item = Self> {
+        (self.start..self.end)
+            .step_by(max_count as usize)
+            .map(move |start| Self { start, end: self.end.min(start + max_count) })
+    }
+}
+
+impl BorshDeserialize for SegmentRange {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (start, end) = <(u64, u64)>::deserialize_reader(reader)?;
+        if start > end || end > SEGMENT_LIMIT {
+            return reject_input(format!("invalid segment range {start}..{end}"));
+        }
+        Ok(Self { start, end })
+    }
+}
+
+/// The subtree over the segments `index << level .. (index + 1) << level`.
+///
+/// Decoding rejects a node outside the tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
+pub struct NodeId {
+    /// The height above the leaves.
+    pub level: u8,
+    /// The position within the level.
+    pub index: u64,
+}
+
+impl NodeId {
+    /// The whole tree.
+    pub const ROOT: Self = Self { level: TREE_HEIGHT, index: 0 };
+
+    /// Returns the leaf of one segment.
+    pub fn from_segment(index: u64) -> Self {
+        Self { level: 0, index }
+    }
+
+    /// Returns the segments under this node.
+    pub fn get_segments(&self) -> SegmentRange {
+        SegmentRange { start: self.index << self.level, end: (self.index + 1) << self.level }
+    }
+
+    /// Returns the two children of a node above level 0.
+    pub fn get_children(&self) -> [Self; 2] {
+        [0, 1].map(|side| Self { level: self.level - 1, index: 2 * self.index + side })
+    }
+
+    /// Iterates over the nodes `depth` levels below this one, in ascending order.
+    pub fn list_descendants(self, depth: u8) -> impl Iterator<Item = Self> {
+        let level = self.level - depth;
+        (self.index << depth..(self.index + 1) << depth).map(move |index| Self { level, index })
+    }
+}
+
+impl BorshDeserialize for NodeId {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (level, index) = <(u8, u64)>::deserialize_reader(reader)?;
+        if level > TREE_HEIGHT || index >= SEGMENT_LIMIT >> level {
+            return reject_input(format!("node {index} of level {level} is outside the tree"));
+        }
+        Ok(Self { level, index })
+    }
+}
+
+/// A subtree and its hash. In a proposal, the subtree is replaced whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Change {
+    /// The subtree.
+    pub node: NodeId,
+    /// Its hash.
+    pub hash: Hash,
+}
+
+/// Returns the root hash over `leaves`, whose count is a power of two.
+pub fn compute_subtree_hash(leaves: &[Hash]) -> Hash {
+    match leaves {
+        [] => Hash::HOLE,
+        [leaf] => *leaf,
+        _ => {
+            let (left, right) = leaves.split_at(leaves.len() / 2);
+            hash_children(&compute_subtree_hash(left), &compute_subtree_hash(right))
+        }
+    }
+}
+
+/// Returns the fewest changes that set the segments from `first_segment` on to `leaves`.
+pub fn compute_changes(first_segment: u64, leaves: &[Hash]) -> Vec<Change> {
+    let range = SegmentRange::new(first_segment, first_segment + leaves.len() as u64);
+    let compute_change = |node: NodeId| {
+        let start = (node.get_segments().start - first_segment) as usize;
+        Change { node, hash: compute_subtree_hash(&leaves[start..][..1 << node.level]) }
+    };
+    range.list_covering_nodes().into_iter().map(compute_change).collect()
+}
+
+/// Returns the largest subtrees that overlap none of `nodes`, in ascending order.
+///
+/// Their hashes prove `nodes`. `nodes` must be ascending and disjoint.
+pub fn list_siblings(nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
+    let mut siblings = Vec::new();
+    let mut start = 0;
+    for segments in nodes.into_iter().map(|node| node.get_segments()) {
+        siblings.extend(SegmentRange { start, end: segments.start }.list_covering_nodes());
+        start = segments.end;
+    }
+    siblings.extend(SegmentRange { start, end: SEGMENT_LIMIT }.list_covering_nodes());
+    siblings
+}
+
+/// Returns the root of the tree that has `changes`, and `siblings` at the nodes that
+/// [`list_siblings`] gives for them.
+///
+/// Returns `None` if `changes` is not ascending and disjoint, or `siblings` has the wrong length.
+pub fn fold_tree(changes: &[Change], siblings: &[Hash]) -> Option<Hash> {
+    fn fold_node(node: NodeId, changes: &mut &[Change], siblings: &mut &[Hash]) -> Option<Hash> {
+        match changes.first() {
+            Some(change) if change.node == node => {
+                changes.split_off_first().map(|first| first.hash)
+            }
+            Some(change)
+                if change.node.level < node.level
+                    && change.node.index >> (node.level - change.node.level) == node.index =>
+            {
+                let [left, right] = node.get_children();
+                let left = fold_node(left, changes, siblings)?;
+                Some(hash_children(&left, &fold_node(right, changes, siblings)?))
+            }
+            _ => siblings.split_off_first().copied(),
+        }
+    }
+    let (mut changes, mut siblings) = (changes, siblings);
+    let root = fold_node(NodeId::ROOT, &mut changes, &mut siblings)?;
+    (changes.is_empty() && siblings.is_empty()).then_some(root)
+}
