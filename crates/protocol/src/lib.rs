@@ -1,0 +1,34 @@
+//! Messages, rosters, placements, quorums, and the acceptor and takeover rules.
+//!
+//! This crate does no I/O and reads no clock, so a model checker can call the rules that the
+//! server and the client run. `docs/protocol.md` gives the safety argument.
+
+mod acceptor;
+mod credential;
+mod messages;
+mod placement;
+mod quorums;
+mod refusal;
+mod register;
+mod roster;
+mod selection;
+mod takeover;
+
+pub use acceptor::{Acceptor, AcceptorReport, get_root_version};
+pub use credential::{Credential, CredentialError, Role, SignedCredential};
+pub use messages::*;
+pub use placement::{
+    Epoch, Incarnation, Member, Placement, PlacementCertificate, PlacementError, SignedPlacement,
+};
+pub use quorums::{QuorumError, Quorums, ShareSet};
+pub use refusal::Refusal;
+pub use register::{
+    ManagerBallot, PlacementProposal, PlacementRegister, SignedManagerBallot,
+    SignedPlacementProposal,
+};
+pub use roster::{
+    MAX_ROSTER_SERVERS, Roster, RosterError, ServerEntry, ServerId, ServerState, SignedRoster,
+    VerifiedRoster,
+};
+pub use selection::{rank_servers, select_servers};
+pub use takeover::{Takeover, TakeoverStep};

@@ -1,0 +1,291 @@
+//! The requests that a server answers, and its replies.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use truckee_format::{
+    Encoding, FileId, Hash, NodeId, Payload, RangeData, RecordRun, SegmentRange, ShareIndex,
+    SignedBallot, SignedProposal, SignedRoot, StagingId, Version, View,
+};
+
+use crate::{
+    AcceptorReport, Epoch, Incarnation, PlacementRegister, Refusal, SignedManagerBallot,
+    SignedPlacement, SignedPlacementProposal,
+};
+
+/// The largest encoded request or reply.
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// The most record bytes that travel with a proposal. Larger writes are staged.
+pub const MAX_INLINE_BYTES: usize = 2 << 20;
+/// The most nodes in one [`FileRequest::GetNodes`].
+pub const MAX_NODE_COUNT: usize = 8192;
+/// The most roots in one [`Reply::Roots`].
+pub const MAX_ROOT_COUNT: u32 = 1024;
+/// The most entries in one [`Reply::Shares`].
+pub const MAX_LISTED_SHARES: u32 = 256;
+/// How long a pin lasts unless it is renewed.
+pub const PIN_LIFETIME: Duration = Duration::from_secs(60);
+/// The most plaintext that one read or staging request covers.
+const MAX_RANGE_PLAINTEXT_BYTES: usize = 1 << 20;
+
+/// Returns the most segments in one read or staging request. It is a power of two.
+pub fn get_max_range_segments(encoding: &Encoding) -> u64 {
+    (MAX_RANGE_PLAINTEXT_BYTES / encoding.segment_bytes()) as u64
+}
+
+/// A request to a server.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Asks for [`Reply::Status`].
+    GetStatus,
+    /// Asks for [`Reply::Shares`]. Only a manager may.
+    ListShares {
+        /// Lists the files whose identifiers follow this one.
+        after: Option<FileId>,
+    },
+    /// A request about one file.
+    File(FileId, FileRequest),
+}
+
+/// A request about one file.
+///
+/// One that names an epoch is a vote: only a synced member of that epoch answers it, and only with
+/// durable state. The others work in any state, because their answers verify themselves.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FileRequest {
+    /// Creates an empty share in epoch 0. Needs the file's key.
+    Create(Arc<SignedPlacement>),
+    /// Asks for [`Reply::Placement`].
+    Locate,
+    /// Asks for [`Reply::Share`].
+    Inspect,
+    /// Asks for [`Reply::Promised`]. Needs the file's key.
+    Promise {
+        /// The placement that the writer uses.
+        epoch: Epoch,
+        /// The ballot to promise for all future versions.
+        ballot: SignedBallot,
+    },
+    /// Commits `parent`, then asks for [`Reply::Accepted`]. Needs the file's key.
+    Propose {
+        /// The placement that the writer uses.
+        epoch: Epoch,
+        /// The root that the proposal follows.
+        parent: Option<Arc<SignedRoot>>,
+        /// The proposal.
+        proposal: Arc<SignedProposal>,
+        /// This share's records. A share that holds the same candidate needs none.
+        payload: Payload,
+        /// Whether the reply proves the changed nodes in the parent's tree.
+        include_proof: bool,
+    },
+    /// Records a root, and applies the accepted proposal if it matches.
+    Commit {
+        /// The placement that the sender uses.
+        epoch: Epoch,
+        /// The root.
+        root: Arc<SignedRoot>,
+    },
+    /// Asks for [`Reply::Latest`].
+    ReadLatest {
+        /// The placement that the reader uses.
+        epoch: Epoch,
+        /// The version of the highest root that the reader has.
+        known_version: Version,
+        /// The segments to return from the applied version.
+        range: Option<SegmentRange>,
+    },
+    /// Asks for [`Reply::Range`].
+    ReadRange {
+        /// The tree to read.
+        view: View,
+        /// A root to record first, for a share that has missed its commit.
+        root: Option<Arc<SignedRoot>>,
+        /// The segments.
+        range: SegmentRange,
+    },
+    /// Asks for [`Reply::Nodes`].
+    GetNodes {
+        /// The tree to read.
+        view: View,
+        /// A root to record first, for a share that has missed its commit.
+        root: Option<Arc<SignedRoot>>,
+        /// The nodes.
+        nodes: Vec<NodeId>,
+    },
+    /// Asks for [`Reply::Roots`].
+    GetRoots {
+        /// The highest version to return.
+        newest: Version,
+        /// The most roots to return.
+        count: u32,
+    },
+    /// Keeps a version readable for [`PIN_LIFETIME`], or renews such a pin.
+    Pin {
+        /// A random name for the pin.
+        pin_id: u128,
+        /// The version's root.
+        root: Arc<SignedRoot>,
+    },
+    /// Releases a pin.
+    Unpin {
+        /// The pin's name.
+        pin_id: u128,
+    },
+    /// Streams records ahead of their proposal. Needs the file's key.
+    Stage {
+        /// The staging.
+        staging_id: StagingId,
+        /// The step to take.
+        step: StagingStep,
+    },
+    /// Asks the server to check these segments of its share, and to rebuild what is damaged.
+    Scrub(SegmentRange),
+    /// Starts or continues copying a share without voting, and asks for [`Reply::Share`]. Only a
+    /// manager may.
+    PrepareTarget {
+        /// The current placement.
+        placement: Arc<SignedPlacement>,
+        /// The share to copy.
+        share_index: ShareIndex,
+    },
+    /// Asks for [`Reply::Register`] after promising the ballot. Only a manager may.
+    PromisePlacement(Box<SignedManagerBallot>),
+    /// Accepts a candidate for the next placement. Only a manager may.
+    ProposePlacement(Box<SignedPlacementProposal>),
+    /// Installs a decided placement, and asks for [`Reply::Share`]. Anyone may forward one.
+    InstallPlacement {
+        /// The placement.
+        placement: Arc<SignedPlacement>,
+        /// The placement of the epoch before it.
+        previous: Option<Arc<SignedPlacement>>,
+    },
+}
+
+/// One step in the life of a staging.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum StagingStep {
+    /// Creates it.
+    Begin,
+    /// Adds records after all earlier ones. An empty run only renews the idle timeout.
+    Append(RecordRun),
+    /// Makes it durable, so that a proposal can name it.
+    Seal,
+    /// Frees it, unless an accepted proposal needs it.
+    Discard,
+}
+
+/// A server's answer to one request.
+pub type Response = Result<Reply, Refusal>;
+
+/// The result of a request that a server carried out.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    /// The request has no result.
+    Done,
+    /// The server's capacity.
+    Status(ServerStatus),
+    /// The next shares in the order of their file identifiers. An empty list is the end.
+    Shares(Vec<ShareSummary>),
+    /// The highest placement that the server has installed.
+    Placement(Arc<SignedPlacement>),
+    /// A share's durable state.
+    Share(Box<ShareReport>),
+    /// The ballot is promised.
+    Promised(AcceptorReport),
+    /// The parent root and the proposal are durable.
+    Accepted(Option<TreeProof>),
+    /// The share's latest root.
+    Latest {
+        /// The root's version.
+        version: Version,
+        /// The root, if its version is above the request's `known_version`.
+        root: Option<Arc<SignedRoot>>,
+        /// The requested segments of the applied version, which may be older than the root.
+        data: Option<RangeData>,
+    },
+    /// The requested segments.
+    Range(RangeData),
+    /// The hashes of the requested nodes.
+    Nodes(Vec<Hash>),
+    /// Roots of consecutive versions, in descending order, as far as the share's history goes.
+    Roots(Vec<Arc<SignedRoot>>),
+    /// The placement register after a promise.
+    Register(Box<PlacementRegister>),
+}
+
+/// The hashes that turn a parent's tree root into that of its child.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TreeProof {
+    /// The parent's hash at each changed node.
+    pub replaced: Vec<Hash>,
+    /// The hashes at the changed nodes' siblings.
+    pub siblings: Vec<Hash>,
+}
+
+/// A server's own account of its capacity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ServerStatus {
+    /// The bytes that it can hold.
+    pub capacity_bytes: u64,
+    /// The bytes that are still free.
+    pub free_bytes: u64,
+    /// The number of shares that it holds.
+    pub share_count: u64,
+    /// Whether it has room for a new share.
+    pub accepts_new_shares: bool,
+}
+
+/// A share's relation to the highest placement that it has installed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Standing {
+    /// A member that votes.
+    Voting,
+    /// A member that has not yet collected the previous epoch's state.
+    Joining,
+    /// A copy for a move that is not decided yet.
+    Target,
+    /// A former member that still holds its data.
+    Retired,
+    /// A former member that keeps only the placement, to redirect clients.
+    Released,
+}
+
+/// One entry of a server's inventory.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShareSummary {
+    /// The highest placement that the share has installed.
+    pub placement: Arc<SignedPlacement>,
+    /// The share's relation to it.
+    pub standing: Standing,
+    /// The version of its highest root.
+    pub latest_version: Version,
+    /// The version of its data.
+    pub applied_version: Version,
+    /// The file's size in its highest root.
+    pub size: u64,
+    /// Whether that root deletes the file.
+    pub deleted: bool,
+}
+
+/// Everything that a peer or a manager may learn of one share.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShareReport {
+    /// The highest placement that the share has installed.
+    pub placement: Arc<SignedPlacement>,
+    /// The placement of the epoch before it, if the share knows it.
+    pub previous_placement: Option<Arc<SignedPlacement>>,
+    /// Which share it is.
+    pub share_index: ShareIndex,
+    /// Which copy of that share it is.
+    pub incarnation: Incarnation,
+    /// Its relation to `placement`.
+    pub standing: Standing,
+    /// The last epoch in which it was allowed to vote.
+    pub voted_epoch: Option<Epoch>,
+    /// Its voting state for versions.
+    pub acceptor: AcceptorReport,
+    /// Its voting state for the next placement.
+    pub register: PlacementRegister,
+}

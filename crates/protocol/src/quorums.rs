@@ -1,0 +1,177 @@
+//! All quorum arithmetic.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use truckee_format::{Encoding, ShareIndex};
+
+/// A set of share indexes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct ShareSet(u32);
+
+impl ShareSet {
+    /// Adds `index`.
+    pub fn insert(&mut self, index: ShareIndex) {
+        self.0 |= 1 << index.0;
+    }
+
+    /// Removes `index`.
+    pub fn remove(&mut self, index: ShareIndex) {
+        self.0 &= !(1 << index.0);
+    }
+
+    /// Returns whether `index` is in the set.
+    pub fn contains(self, index: ShareIndex) -> bool {
+        self.0 & (1 << index.0) != 0
+    }
+
+    /// Returns the number of indexes.
+    pub fn count_shares(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// Returns whether the set has no index.
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    /// Returns the indexes that are in either set.
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    /// Returns the indexes that are in both sets.
+    pub fn intersection(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    /// Returns the indexes that are not in `other`.
+    pub fn difference(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
+    /// Iterates over the indexes in ascending order.
+    pub fn iter(self) -> impl Iterator<Item = ShareIndex> + Clone {
+        (0..(u32::BITS - self.0.leading_zeros()) as u8)
+            .map(ShareIndex)
+            .filter(move |index| self.contains(*index))
+    }
+}
+
+impl FromIterator<ShareIndex> for ShareSet {
+    fn from_iter<I: IntoIterator<Item = ShareIndex>>(indexes: I) -> Self {
+        Self(indexes.into_iter().fold(0, |bits, index| bits | 1 << index.0))
+    }
+}
+
+/// The thresholds of one placement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Quorums {
+    /// W: the replies that complete a promise, a proposal or a commit.
+    pub write: u8,
+    /// R: the replies among which an honest one knows every acknowledged root.
+    pub read: u8,
+    /// L: the number of shares in the two fullest racks.
+    pub two_rack_shares: u8,
+}
+
+/// Why shares in these racks cannot keep the promises.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum QuorumError {
+    /// One rack holds too many shares.
+    #[error(
+        "too few racks: {total} shares in {rack_count} racks put {fullest} in one rack, and the limit is {limit}"
+    )]
+    RackTooFull {
+        /// N.
+        total: usize,
+        /// The number of racks in use.
+        rack_count: usize,
+        /// The number of shares in the fullest rack.
+        fullest: usize,
+        /// The most shares that a rack may hold.
+        limit: usize,
+    },
+    /// A write would need every server.
+    #[error(
+        "too few racks or shares: {total} shares in {rack_count} racks need a write quorum of {write}, which must be below {total}"
+    )]
+    WriteQuorumTooLarge {
+        /// N.
+        total: usize,
+        /// The number of racks in use.
+        rack_count: usize,
+        /// W.
+        write: usize,
+    },
+}
+
+impl Quorums {
+    /// Computes the quorums for shares in `racks`, which has one label for each share.
+    pub fn compute<'a>(
+        encoding: &Encoding,
+        racks: impl IntoIterator<Item = &'a str>,
+    ) -> Result<Self, QuorumError> {
+        let mut rack_sizes = BTreeMap::<&str, usize>::new();
+        for rack in racks {
+            *rack_sizes.entry(rack).or_default() += 1;
+        }
+        let mut sizes: Vec<usize> = rack_sizes.into_values().collect();
+        sizes.sort_unstable_by(|first, second| second.cmp(first));
+        let (needed, total) = (encoding.needed_shares(), encoding.total_shares());
+        let (liars, rack_count) = (encoding.tolerated_liars(), sizes.len());
+
+        // Any two racks must leave k shares.
+        let (fullest, limit) = (sizes.first().copied().unwrap_or(0), (total - needed) / 2);
+        if fullest > limit {
+            return Err(QuorumError::RackTooFull { total, rack_count, fullest, limit });
+        }
+        let two_racks: usize = sizes.iter().take(2).sum();
+        // Two write quorums share more than f servers, so an honest one sees both.
+        let intersecting = (total + liars + 1).div_ceil(2);
+        // After two racks fail, k holders remain, and so does a read quorum.
+        let durable = two_racks + needed.max(liars + 1);
+        // Those k holders are honest, unless f silent liars could then block every write.
+        let durable_with_liars = (two_racks + needed + liars).min(total - liars);
+        let write = intersecting.max(durable).max(durable_with_liars);
+        if write >= total {
+            return Err(QuorumError::WriteQuorumTooLarge { total, rack_count, write });
+        }
+        // A read quorum and a write quorum share more than f servers.
+        let read = total - write + liars + 1;
+        Ok(Self { write: write as u8, read: read as u8, two_rack_shares: two_racks as u8 })
+    }
+
+    /// Returns whether `shares` has at least W members.
+    pub fn is_write_quorum(&self, shares: ShareSet) -> bool {
+        shares.count_shares() >= usize::from(self.write)
+    }
+
+    /// Returns whether `shares` has at least R members.
+    pub fn is_read_quorum(&self, shares: ShareSet) -> bool {
+        shares.count_shares() >= usize::from(self.read)
+    }
+
+    /// Returns whether a restarted share that heard from `peers` may vote. It is the R-th itself.
+    pub fn is_sync_quorum(&self, peers: ShareSet) -> bool {
+        peers.count_shares() + 1 >= usize::from(self.read)
+    }
+
+    /// Returns whether a reader may return a root that `holders` have, when no other server answers.
+    ///
+    /// Where two racks can leave fewer than W servers, R suffice, so that reads outlive the racks.
+    pub fn is_reduced_write_back_quorum(&self, encoding: &Encoding, holders: ShareSet) -> bool {
+        encoding.total_shares() < usize::from(self.write + self.two_rack_shares)
+            && self.is_read_quorum(holders)
+    }
+
+    /// Returns whether `voters` may decide or hand over a placement, when the roster marks every
+    /// share outside `live` as lost.
+    ///
+    /// Once fewer than W are live, no write quorum can form again, and all survivors together see
+    /// every completed one if they number at least R.
+    pub fn is_recovery_quorum(&self, voters: ShareSet, live: ShareSet) -> bool {
+        self.is_write_quorum(voters)
+            || (self.is_read_quorum(voters) && live.difference(voters).is_empty())
+    }
+}

@@ -1,0 +1,72 @@
+//! The reasons for which a server does not carry out a request.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use truckee_format::{SignedBallot, SignedRoot};
+
+use crate::{SignedManagerBallot, SignedPlacement};
+
+/// The most characters of a server's text that a message repeats.
+const MAX_SHOWN_CHARACTERS: usize = 200;
+
+/// A server's refusal. It may be a lie, so act only on the signed records in it, after checking them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The server has no intact share of the file. This counts in no quorum.
+    #[error("has no share of the file")]
+    NoSuchShare,
+    /// The share is learning its peers' state after a restart or a move. This counts in no quorum.
+    #[error("is syncing with its peers")]
+    Syncing,
+    /// The request named an older epoch than this placement's.
+    #[error("redirects to placement epoch {}", .0.epoch)]
+    Moved(Arc<SignedPlacement>),
+    /// The share has promised this higher ballot.
+    #[error("has promised a higher ballot")]
+    Preempted(SignedBallot),
+    /// The share has promised this higher ballot on the placement register.
+    #[error("has promised another manager's ballot")]
+    RegisterPreempted(Box<SignedManagerBallot>),
+    /// The proposed version is already decided, or the file is deleted.
+    #[error("already has version {}", .0.version)]
+    Superseded(Arc<SignedRoot>),
+    /// The share's data is older than the proposal's parent.
+    #[error("is catching up on missed writes")]
+    Behind,
+    /// The share has no such tree. It holds the share's latest root.
+    #[error("does not hold that version")]
+    ViewUnavailable(Option<Arc<SignedRoot>>),
+    /// The staging has expired or never existed.
+    #[error("does not hold the staged blocks")]
+    StagingUnavailable,
+    /// The share failed a checksum and is being repaired.
+    #[error("has damaged data")]
+    Damaged,
+    /// The server has no room.
+    #[error("has a full disk")]
+    DiskFull,
+    /// A queue or quota is at its limit.
+    #[error("is overloaded")]
+    Overloaded,
+    /// The request needs the file's key or another role.
+    #[error("denies permission")]
+    Forbidden,
+    /// The request is malformed or over a limit.
+    #[error("rejects the request: {}", escape_text(.0))]
+    Invalid(String),
+    /// The server's disk returned an error.
+    #[error("has a storage error: {}", escape_text(.0))]
+    StorageFailed(String),
+}
+
+fn escape_text(text: &str) -> String {
+    text.escape_debug().take(MAX_SHOWN_CHARACTERS).collect()
+}
+
+impl Refusal {
+    /// Returns whether the same request is likely to succeed after a short delay.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Syncing | Self::Behind | Self::Overloaded)
+    }
+}

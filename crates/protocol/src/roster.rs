@@ -1,0 +1,237 @@
+//! The signed list of a grid's servers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::Deref;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use truckee_format::{PublicKey, Signable, Signed};
+
+use crate::{CredentialError, Role, SignedCredential};
+
+/// The most servers in a roster.
+pub const MAX_ROSTER_SERVERS: usize = 8192;
+const MAX_REVOKED_KEYS: usize = 32768;
+const MAX_LABEL_BYTES: usize = 64;
+const MAX_ADDRESS_BYTES: usize = 260;
+
+/// Names a server. It is the public key that the server proves in the TLS handshake.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct ServerId(pub PublicKey);
+
+impl fmt::Display for ServerId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// What the grid does with a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ServerState {
+    /// Holds shares and takes new ones.
+    Active,
+    /// Still votes, takes no new shares, and has its shares moved away.
+    Draining,
+    /// Gone for good. Its key is revoked, as is that of a server that the roster omits.
+    Lost,
+}
+
+/// One server of a roster.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ServerEntry {
+    /// The server's key.
+    pub id: ServerId,
+    /// The unique name by which people know it.
+    pub name: String,
+    /// `host:port`.
+    pub address: String,
+    /// Its failure domain.
+    pub rack: String,
+    /// Its state.
+    pub state: ServerState,
+    /// Its capacity relative to the other servers. It receives shares in proportion.
+    pub weight: u32,
+}
+
+/// The grid's membership at one time.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Roster {
+    /// Increases with every change.
+    pub serial: u64,
+    /// The servers.
+    pub servers: Vec<ServerEntry>,
+    /// The keys of revoked credentials.
+    pub revoked_keys: Vec<PublicKey>,
+}
+
+impl Signable for Roster {
+    const DOMAIN: &'static str = "roster";
+}
+
+/// A roster signed by the grid authority.
+pub type SignedRoster = Signed<Roster>;
+
+/// Why a roster is not usable.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RosterError {
+    /// The signature does not match.
+    #[error("the roster is not signed by this grid's authority, or was edited after signing")]
+    WrongSignature,
+    /// A list is over its limit.
+    #[error("the roster has over {MAX_ROSTER_SERVERS} servers or {MAX_REVOKED_KEYS} revoked keys")]
+    TooLarge,
+    /// Two servers have the same value in a field that must be unique.
+    #[error("server {server:?} has the same {field} as another server")]
+    Duplicate {
+        /// The name of the second server.
+        server: String,
+        /// The field.
+        field: &'static str,
+    },
+    /// A field has an invalid value.
+    #[error("server {server:?} is invalid: expected {expectation}")]
+    InvalidField {
+        /// The server's name.
+        server: String,
+        /// What the field must be.
+        expectation: &'static str,
+    },
+}
+
+fn is_valid_text(text: &str, max_bytes: usize) -> bool {
+    (1..=max_bytes).contains(&text.len())
+        && text.trim() == text
+        && !text.chars().any(char::is_control)
+}
+
+impl ServerEntry {
+    fn find_invalid_field(&self) -> Option<&'static str> {
+        let port = self.address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+        if !is_valid_text(&self.name, MAX_LABEL_BYTES) {
+            Some("a name of 1 to 64 bytes without control characters or outer spaces")
+        } else if !is_valid_text(&self.rack, MAX_LABEL_BYTES) {
+            Some("a rack of 1 to 64 bytes without control characters or outer spaces")
+        } else if !is_valid_text(&self.address, MAX_ADDRESS_BYTES) || port.unwrap_or(0) == 0 {
+            Some("an address of the form host:port")
+        } else if self.weight == 0 {
+            Some("a weight of at least 1")
+        } else {
+            None
+        }
+    }
+}
+
+impl Roster {
+    /// Checks limits, field values and uniqueness.
+    pub fn validate(&self) -> Result<(), RosterError> {
+        if self.servers.len() > MAX_ROSTER_SERVERS || self.revoked_keys.len() > MAX_REVOKED_KEYS {
+            return Err(RosterError::TooLarge);
+        }
+        let (mut ids, mut names, mut addresses) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for entry in &self.servers {
+            if let Some(expectation) = entry.find_invalid_field() {
+                return Err(RosterError::InvalidField { server: entry.name.clone(), expectation });
+            }
+            let field = if !ids.insert(entry.id) {
+                "key"
+            } else if !names.insert(&entry.name) {
+                "name"
+            } else if entry.state != ServerState::Lost && !addresses.insert(&entry.address) {
+                "address"
+            } else {
+                continue;
+            };
+            return Err(RosterError::Duplicate { server: entry.name.clone(), field });
+        }
+        Ok(())
+    }
+}
+
+/// A well-formed roster whose signature has been checked, with indexes for lookups.
+#[derive(Debug)]
+pub struct VerifiedRoster {
+    authority: PublicKey,
+    signed: SignedRoster,
+    server_indexes: BTreeMap<ServerId, usize>,
+    revoked_keys: BTreeSet<PublicKey>,
+}
+
+impl VerifiedRoster {
+    /// Checks `signed` against the grid's `authority` key.
+    pub fn new(authority: PublicKey, signed: SignedRoster) -> Result<Self, RosterError> {
+        if !signed.is_signed_by(&authority) {
+            return Err(RosterError::WrongSignature);
+        }
+        signed.validate()?;
+        let server_indexes = signed.servers.iter().map(|entry| entry.id).zip(0..).collect();
+        let revoked_keys = signed.revoked_keys.iter().copied().collect();
+        Ok(Self { authority, signed, server_indexes, revoked_keys })
+    }
+
+    /// Returns the key that signed the roster.
+    pub fn get_authority(&self) -> PublicKey {
+        self.authority
+    }
+
+    /// Returns the roster with its signature.
+    pub fn get_signed(&self) -> &SignedRoster {
+        &self.signed
+    }
+
+    /// Returns a server's entry, in any state.
+    pub fn get_server(&self, id: &ServerId) -> Option<&ServerEntry> {
+        self.server_indexes.get(id).map(|index| &self.signed.servers[*index])
+    }
+
+    /// Returns a server's entry, unless its key is revoked.
+    pub fn get_live_server(&self, id: &ServerId) -> Option<&ServerEntry> {
+        self.get_server(id).filter(|entry| entry.state != ServerState::Lost)
+    }
+
+    /// Returns a server's name, or its key if the roster omits it.
+    pub fn get_server_name(&self, id: &ServerId) -> String {
+        self.get_server(id).map_or_else(|| id.to_string(), |entry| entry.name.clone())
+    }
+
+    /// Returns whether the credential for `key` is revoked.
+    pub fn is_revoked(&self, key: &PublicKey) -> bool {
+        self.revoked_keys.contains(key)
+    }
+
+    /// Checks that the authority issued `credential` and has not revoked it.
+    pub fn check_credential(&self, credential: &SignedCredential) -> Result<(), CredentialError> {
+        if credential.role == Role::Server {
+            Err(CredentialError::WrongRole)
+        } else if !credential.is_signed_by(&self.authority) {
+            Err(CredentialError::WrongAuthority)
+        } else if self.is_revoked(&credential.key) {
+            Err(CredentialError::Revoked)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Checks that `credential` is a valid manager's, and that its key signed `record`.
+    pub fn check_manager_signature<T: Signable>(
+        &self,
+        credential: &SignedCredential,
+        record: &Signed<T>,
+    ) -> Result<(), CredentialError> {
+        self.check_credential(credential)?;
+        if credential.role != Role::Manager || !record.is_signed_by(&credential.key) {
+            return Err(CredentialError::WrongRole);
+        }
+        Ok(())
+    }
+}
+
+impl Deref for VerifiedRoster {
+    type Target = Roster;
+
+    fn deref(&self) -> &Roster {
+        &self.signed.content
+    }
+}
