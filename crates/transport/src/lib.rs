@@ -1,0 +1,22 @@
+//! Carries requests to servers and replies back, over authenticated, multiplexed connections.
+//!
+//! A [`Pool`] sends requests and [`serve_link`] answers them. Both work on any [`Link`], so a
+//! simulator runs the same code as TLS does. `docs/transport.md` specifies the frames and limits.
+
+mod link;
+#[cfg(feature = "memory-network")]
+mod memory;
+mod pool;
+mod roster_cell;
+mod serve;
+mod tls;
+mod wire;
+
+pub use link::{Link, Network, Stream};
+#[cfg(feature = "memory-network")]
+pub use memory::MemoryNetwork;
+pub use pool::{CallError, Lane, PendingResponse, Pool, PoolOptions, Traffic};
+pub use roster_cell::RosterCell;
+pub use serve::{Caller, Handler, Outcome, ServeBudget, serve_link};
+pub use tls::{TlsListener, TlsNetwork};
+pub use wire::Rejection;

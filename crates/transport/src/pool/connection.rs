@@ -1,0 +1,239 @@
+//! The task that owns one connection to a server.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::sync::atomic::Ordering;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
+use truckee_protocol::Response;
+
+use super::peer::{Call, LaneGuard, Peer, QueuedCall};
+use super::{CallError, Lane, Traffic};
+use crate::roster_cell::RosterListener;
+use crate::wire::{
+    Channel, Frame, HEARTBEAT_INTERVAL, MAX_FRAMES_PER_POLL, MAX_HELLO_BYTES, ProofCache,
+    WIRE_VERSION,
+};
+
+/// How often a connection checks its timeouts.
+const TICK_INTERVAL: Duration = HEARTBEAT_INTERVAL;
+
+/// Connects, then carries the lane's requests until it fails or is idle.
+pub(super) async fn run_connection(mut guard: LaneGuard) {
+    let connect_timeout = guard.peer.shared.options.connect_timeout;
+    let opened = timeout(connect_timeout, Box::pin(open_channel(&guard.peer))).await;
+    let (channel, proofs, round_trip) = match opened.unwrap_or(Err(CallError::TimedOut)) {
+        Ok(opened) => opened,
+        Err(error) => return guard.close_with_error(&error),
+    };
+    guard.record_connected(round_trip);
+    let mut connection = Connection::new(guard, channel, proofs);
+    let result = poll_fn(|context| connection.poll_until_closed(context)).await;
+    connection.report_traffic();
+    if let Err(error) = result {
+        tracing::debug!(server = ?connection.guard.peer.id, %error, "connection closed");
+        connection.guard.close_with_error(&error);
+        for call in connection.written_calls.into_values() {
+            call.complete_with(Err(error.clone()));
+        }
+    }
+}
+
+/// Returns an admitted channel and the round trip of its hello.
+async fn open_channel(peer: &Peer) -> Result<(Channel, ProofCache, Duration), CallError> {
+    let shared = &peer.shared;
+    let roster = shared.roster.get();
+    let entry = roster.get_live_server(&peer.id).ok_or(CallError::RevokedServer)?;
+    let link = (shared.network.connect(entry).await)
+        .map_err(|error| CallError::Unreachable(error.to_string().into()))?;
+    if link.peer_key != peer.id.0 {
+        return Err(CallError::WrongServerKey);
+    }
+    let start_time = Instant::now();
+    let mut channel = Channel::new(link.stream, shared.roster.clone());
+    channel.writer.push_frame(&Frame::Hello {
+        wire_version: WIRE_VERSION,
+        roster_serial: shared.roster.get_serial(),
+        credential: shared.credential.clone(),
+    });
+    let mut answer = channel.exchange_frames(MAX_HELLO_BYTES).await?;
+    if let Frame::RosterNeeded = answer {
+        channel.push_roster();
+        answer = channel.exchange_frames(MAX_HELLO_BYTES).await?;
+    }
+    match answer {
+        Frame::Welcome { roster_serial } => channel.peer_serial = roster_serial,
+        Frame::Rejected(rejection) => return Err(CallError::Rejected(rejection)),
+        _ => return Err(CallError::MalformedReply),
+    }
+    Ok((channel, ProofCache::new(link.channel_binding), start_time.elapsed()))
+}
+
+struct Connection {
+    guard: LaneGuard,
+    channel: Channel,
+    proofs: ProofCache,
+    roster_listener: RosterListener,
+    /// Requests that await a response, by identifier and therefore by age.
+    written_calls: BTreeMap<u64, Call>,
+    next_request_id: u64,
+    ticks: Interval,
+    /// The time, counted in ticks, since the server sent a byte while requests were outstanding. A
+    /// pause of this process counts as one tick, so it is not blamed on the server.
+    stall_time: Duration,
+    idle_time: Duration,
+    received_bytes_at_tick: u64,
+    reported_traffic: Traffic,
+}
+
+impl Connection {
+    fn new(guard: LaneGuard, channel: Channel, proofs: ProofCache) -> Self {
+        let mut ticks = interval_at(Instant::now() + TICK_INTERVAL, TICK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self {
+            roster_listener: channel.roster.create_listener(),
+            received_bytes_at_tick: channel.reader.total_bytes,
+            guard,
+            channel,
+            proofs,
+            written_calls: BTreeMap::new(),
+            next_request_id: 0,
+            ticks,
+            stall_time: Duration::ZERO,
+            idle_time: Duration::ZERO,
+            reported_traffic: Traffic::default(),
+        }
+    }
+
+    fn poll_until_closed(&mut self, context: &mut Context<'_>) -> Poll<Result<(), CallError>> {
+        self.roster_listener.register_waker(context);
+        // Reading comes first, so that a rejection is reported in place of the write error after it.
+        self.read_responses(context)?;
+        let is_pool_dropped = self.write_requests(context)?;
+        while self.ticks.poll_tick(context).is_ready() {
+            self.check_timeouts()?;
+        }
+        self.report_traffic();
+        let is_unused =
+            is_pool_dropped || self.idle_time >= self.guard.peer.shared.options.idle_timeout;
+        if is_unused && self.guard.close_if_idle() { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    fn read_responses(&mut self, context: &mut Context<'_>) -> Result<(), CallError> {
+        for _ in 0..MAX_FRAMES_PER_POLL {
+            let Poll::Ready(frame) = self.channel.poll_frame(context)? else { return Ok(()) };
+            match frame {
+                Frame::Response { id, response } if id < self.next_request_id => {
+                    self.deliver_response(id, response)?;
+                }
+                Frame::Roster(signed) => self.channel.receive_roster(signed)?,
+                Frame::Heartbeat => {}
+                Frame::Rejected(rejection) => return Err(CallError::Rejected(rejection)),
+                _ => return Err(CallError::MalformedReply),
+            }
+        }
+        context.waker().wake_by_ref();
+        Ok(())
+    }
+
+    fn deliver_response(&mut self, id: u64, response: Response) -> Result<(), CallError> {
+        self.report_traffic();
+        let mut state = self.guard.peer.state.lock();
+        self.guard.peer.check_roster(&mut state)?;
+        // An expired request has no entry.
+        if let Some(call) = self.written_calls.remove(&id) {
+            let now = Instant::now();
+            state.get_lane(self.guard.lane).record_completion(now - call.start_time, now);
+            drop(state);
+            call.complete_with(Ok(response));
+        }
+        Ok(())
+    }
+
+    /// Encodes and writes queued requests until none is left or the stream is full. Returns whether
+    /// the pool is dropped.
+    fn write_requests(&mut self, context: &mut Context<'_>) -> Result<bool, CallError> {
+        loop {
+            if self.channel.writer.has_full_chunk() {
+                self.channel.write_available(context)?;
+            }
+            let is_blocked = self.channel.writer.has_full_chunk();
+            let mut state = self.guard.peer.state.lock();
+            self.guard.peer.check_roster(&mut state)?;
+            let is_pool_dropped = state.is_pool_dropped;
+            let lane_state = state.get_lane(self.guard.lane);
+            let queued = lane_state.queue.pop_front_if(|_| !is_blocked);
+            match &queued {
+                Some(queued) => lane_state.queued_bytes -= queued.request_bytes,
+                None => lane_state.waker = Some(context.waker().clone()),
+            }
+            drop(state);
+            // The serial is read after the dequeue, so a request never overtakes a roster that its
+            // caller had seen.
+            self.channel.share_roster();
+            match queued {
+                Some(queued) => self.encode_request(queued),
+                None if is_blocked => return Ok(is_pool_dropped),
+                None => {
+                    return Ok(self.channel.write_available(context).map(|()| is_pool_dropped)?);
+                }
+            }
+        }
+    }
+
+    fn encode_request(&mut self, QueuedCall { call, request, writer_key, .. }: QueuedCall) {
+        let id = self.next_request_id;
+        self.next_request_id += 1;
+        self.idle_time = Duration::ZERO;
+        let writer_proof = writer_key.map(|key| self.proofs.sign_proof(&key));
+        self.channel.writer.push_frame(&Frame::Request { id, writer_proof, request });
+        self.written_calls.insert(id, call);
+    }
+
+    fn check_timeouts(&mut self) -> Result<(), CallError> {
+        let (now, options) = (Instant::now(), &self.guard.peer.shared.options);
+        let lifetime = match self.guard.lane {
+            Lane::Interactive => options.interactive_timeout,
+            Lane::Bulk => options.bulk_timeout,
+        };
+        let is_expired = |call: &Call| now - call.start_time >= lifetime;
+        let mut state = self.guard.peer.state.lock();
+        let lane_state = state.get_lane(self.guard.lane);
+
+        let received_bytes = self.channel.reader.total_bytes;
+        let is_idle = lane_state.outstanding_count == 0;
+        let is_stalled = !is_idle && received_bytes == self.received_bytes_at_tick;
+        self.received_bytes_at_tick = received_bytes;
+        self.stall_time = if is_stalled { self.stall_time + TICK_INTERVAL } else { Duration::ZERO };
+        self.idle_time = if is_idle { self.idle_time + TICK_INTERVAL } else { Duration::ZERO };
+        // Skipping an unsent request would leave a gap in the order, so the connection fails.
+        if self.stall_time >= options.stall_timeout
+            || lane_state.queue.front().is_some_and(|queued| is_expired(&queued.call))
+        {
+            return Err(CallError::TimedOut);
+        }
+        while let Some(oldest) = self.written_calls.first_entry()
+            && is_expired(oldest.get())
+        {
+            lane_state.record_completion(lifetime, now);
+            oldest.remove().complete_with(Err(CallError::TimedOut));
+        }
+        Ok(())
+    }
+
+    fn report_traffic(&mut self) {
+        let (shared, reported) = (&self.guard.peer.shared, &mut self.reported_traffic);
+        for (counter, reported, total) in [
+            (&shared.bytes_sent, &mut reported.bytes_sent, self.channel.writer.total_bytes),
+            (&shared.bytes_received, &mut reported.bytes_received, self.channel.reader.total_bytes),
+            (&shared.request_count, &mut reported.request_count, self.next_request_id),
+        ] {
+            if total > *reported {
+                counter.fetch_add(total - *reported, Ordering::Relaxed);
+                *reported = total;
+            }
+        }
+    }
+}

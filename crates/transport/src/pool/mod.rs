@@ -1,0 +1,207 @@
+//! The calling side: lazily opened connections to every server, shared by all files.
+
+mod connection;
+mod error;
+mod peer;
+
+pub use error::CallError;
+
+use std::collections::BTreeMap;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+use truckee_format::SigningKey;
+use truckee_protocol::{Request, Response, ServerId, SignedCredential, VerifiedRoster};
+
+use crate::wire::measure_bytes;
+use crate::{Network, RosterCell};
+use peer::{Call, Peer, QueuedCall};
+
+/// Selects one of the two connections to a server, so that transfers do not delay small requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Requests whose latency matters.
+    Interactive,
+    /// Staging, downloads and repair.
+    Bulk,
+}
+
+/// The timeouts of a pool, and the limits of each of its connections.
+#[derive(Clone, Debug)]
+pub struct PoolOptions {
+    /// The time allowed for connecting and being admitted.
+    pub connect_timeout: Duration,
+    /// How long a server may send nothing, not even a heartbeat, while requests are outstanding.
+    pub stall_timeout: Duration,
+    /// The lifetime of a request on the interactive lane.
+    pub interactive_timeout: Duration,
+    /// The lifetime of a request on the bulk lane.
+    pub bulk_timeout: Duration,
+    /// How long an unused connection stays open.
+    pub idle_timeout: Duration,
+    /// The most request bytes that wait to be written.
+    pub max_queued_bytes: usize,
+    /// The most requests without a response.
+    pub max_outstanding_requests: usize,
+}
+
+impl Default for PoolOptions {
+    fn default() -> Self {
+        Self {
+            connect_timeout: Duration::from_secs(4),
+            stall_timeout: Duration::from_secs(5),
+            interactive_timeout: Duration::from_secs(30),
+            bulk_timeout: Duration::from_secs(120),
+            idle_timeout: Duration::from_secs(180),
+            max_queued_bytes: 16 << 20,
+            max_outstanding_requests: 16384,
+        }
+    }
+}
+
+/// A pool's totals since its creation. Bytes are those of frames, without TLS and TCP overhead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// The bytes written to servers.
+    pub bytes_sent: u64,
+    /// The bytes read from servers.
+    pub bytes_received: u64,
+    /// The requests written to servers.
+    pub request_count: u64,
+}
+
+/// What the pool and its connection tasks share.
+struct Shared {
+    network: Arc<dyn Network>,
+    credential: Option<SignedCredential>,
+    roster: RosterCell,
+    options: PoolOptions,
+    bytes_sent: AtomicU64,
+    bytes_received: AtomicU64,
+    request_count: AtomicU64,
+}
+
+/// Only `Pool` clones own this, so its drop marks the drop of the last one.
+struct Peers {
+    shared: Arc<Shared>,
+    by_id: RwLock<BTreeMap<ServerId, Arc<Peer>>>,
+}
+
+impl Drop for Peers {
+    fn drop(&mut self) {
+        self.by_id.get_mut().values().for_each(|peer| peer.close_lanes());
+    }
+}
+
+/// Sends requests to the servers of a roster. Its methods need a tokio runtime.
+///
+/// After the last clone is dropped, each connection finishes its outstanding requests and closes.
+#[derive(Clone)]
+pub struct Pool(Arc<Peers>);
+
+impl Pool {
+    /// Creates a pool without connections. A server has no `credential`.
+    pub fn new(
+        network: Arc<dyn Network>,
+        credential: Option<SignedCredential>,
+        roster: RosterCell,
+        options: PoolOptions,
+    ) -> Self {
+        let (bytes_sent, bytes_received, request_count) = Default::default();
+        let shared = Shared {
+            network,
+            credential,
+            roster,
+            options,
+            bytes_sent,
+            bytes_received,
+            request_count,
+        };
+        Self(Arc::new(Peers { shared: Arc::new(shared), by_id: RwLock::default() }))
+    }
+
+    /// Returns the current roster.
+    pub fn get_roster(&self) -> Arc<VerifiedRoster> {
+        self.0.shared.roster.get()
+    }
+
+    /// Returns the cell that the pool reads and updates.
+    pub fn get_roster_cell(&self) -> RosterCell {
+        self.0.shared.roster.clone()
+    }
+
+    /// Queues `request`. It is sent even if the result is dropped, in order with the other requests
+    /// for `server` and `lane`, and at most once. With `writer_key`, it proves that key.
+    pub fn send(
+        &self,
+        server: ServerId,
+        lane: Lane,
+        request: Request,
+        writer_key: Option<&Arc<SigningKey>>,
+    ) -> PendingResponse {
+        let (sender, receiver) = oneshot::channel();
+        let call = Call { sender, start_time: Instant::now() };
+        match self.find_peer(server) {
+            Some(peer) => {
+                let request_bytes = measure_bytes(&request);
+                let writer_key = writer_key.cloned();
+                peer.enqueue_call(lane, QueuedCall { call, request, request_bytes, writer_key });
+            }
+            None => call.complete_with(Err(CallError::RevokedServer)),
+        }
+        PendingResponse(receiver)
+    }
+
+    /// Asks `server` for its status. By the time of any response, the pool and the server both have
+    /// the newer of their rosters.
+    pub fn probe(&self, server: ServerId) -> PendingResponse {
+        self.send(server, Lane::Interactive, Request::GetStatus, None)
+    }
+
+    /// Returns the larger of the smoothed interactive round trip and the time for which `server`
+    /// has left the interactive lane waiting. It is zero before the first contact.
+    ///
+    /// Returns `None` while the server is revoked or known to be unreachable, and then starts a
+    /// connection attempt if the backoff has passed.
+    pub fn estimate_latency(&self, server: ServerId) -> Option<Duration> {
+        self.find_peer(server)?.estimate_latency()
+    }
+
+    /// Returns the totals over all connections.
+    pub fn get_traffic(&self) -> Traffic {
+        let shared = &self.0.shared;
+        Traffic {
+            bytes_sent: shared.bytes_sent.load(Ordering::Relaxed),
+            bytes_received: shared.bytes_received.load(Ordering::Relaxed),
+            request_count: shared.request_count.load(Ordering::Relaxed),
+        }
+    }
+
+    /// Creates state only for a server of the roster, so forged identifiers cannot grow the map.
+    fn find_peer(&self, server: ServerId) -> Option<Arc<Peer>> {
+        if let Some(peer) = self.0.by_id.read().get(&server) {
+            return Some(peer.clone());
+        }
+        self.get_roster().get_live_server(&server)?;
+        let create_peer = || Arc::new(Peer::new(server, self.0.shared.clone()));
+        Some(self.0.by_id.write().entry(server).or_insert_with(create_peer).clone())
+    }
+}
+
+/// The response to a queued request. Dropping it does not cancel the request.
+pub struct PendingResponse(oneshot::Receiver<Result<Response, CallError>>);
+
+impl Future for PendingResponse {
+    type Output = Result<Response, CallError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let polled = Pin::new(&mut self.0).poll(context);
+        polled.map(|result| result.unwrap_or(Err(CallError::ConnectionLost)))
+    }
+}

@@ -1,0 +1,111 @@
+//! Decides whether a caller may use the server.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::io::AsyncWriteExt;
+use tokio::time::timeout;
+use truckee_format::PublicKey;
+use truckee_protocol::{CredentialError, Role, ServerId, SignedCredential, VerifiedRoster};
+
+use super::ServeBudget;
+use crate::Rejection;
+use crate::wire::{
+    Channel, Frame, MAX_FRAME_BYTES, MAX_HELLO_BYTES, WIRE_VERSION, create_format_error,
+};
+
+const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a rejected caller has to read the reason.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Reads the hello and returns the caller's role, with the welcome queued.
+pub(super) async fn admit_caller(
+    channel: &mut Channel,
+    key: PublicKey,
+    budget: &ServeBudget,
+) -> io::Result<Role> {
+    match timeout(HELLO_TIMEOUT, read_hello(channel, key, budget)).await?? {
+        Ok(role) => {
+            let roster_serial = channel.roster.get_serial();
+            channel.writer.push_frame(&Frame::Welcome { roster_serial });
+            Ok(role)
+        }
+        Err(rejection) => Err(reject_caller(channel, rejection).await),
+    }
+}
+
+async fn read_hello(
+    channel: &mut Channel,
+    key: PublicKey,
+    budget: &ServeBudget,
+) -> io::Result<Result<Role, Rejection>> {
+    let Frame::Hello { wire_version, roster_serial, credential } =
+        channel.exchange_frames(MAX_HELLO_BYTES).await?
+    else {
+        return Err(create_format_error("expected a hello frame"));
+    };
+    if wire_version != WIRE_VERSION {
+        return Ok(Err(Rejection::UnsupportedVersion { server_version: WIRE_VERSION }));
+    }
+    channel.peer_serial = roster_serial;
+    let decide = |channel: &Channel| find_role(&channel.roster.get(), key, credential.as_ref());
+    let decision = decide(channel);
+    if decision != Err(Rejection::UnknownServer) || roster_serial <= channel.roster.get_serial() {
+        return Ok(decision);
+    }
+    // A new server is listed only in a roster that this server has yet to see.
+    let _permit = budget.acquire_unadmitted_roster_permit().await;
+    if roster_serial > channel.roster.get_serial() {
+        channel.writer.push_frame(&Frame::RosterNeeded);
+        let Frame::Roster(signed) = channel.exchange_frames(MAX_FRAME_BYTES).await? else {
+            return Err(create_format_error("expected a roster frame"));
+        };
+        channel.receive_roster(signed)?;
+    }
+    Ok(decide(channel))
+}
+
+fn find_role(
+    roster: &VerifiedRoster,
+    key: PublicKey,
+    credential: Option<&SignedCredential>,
+) -> Result<Role, Rejection> {
+    let Some(credential) = credential else {
+        return check_revocation(roster, Role::Server, key).map(|()| Role::Server);
+    };
+    match roster.check_credential(credential) {
+        Ok(()) if credential.key == key => Ok(credential.role),
+        Ok(()) => Err(Rejection::WrongKey),
+        Err(CredentialError::WrongAuthority) => Err(Rejection::WrongAuthority),
+        Err(CredentialError::Revoked) => Err(Rejection::Revoked),
+        Err(CredentialError::WrongRole) => Err(Rejection::WrongRole),
+    }
+}
+
+/// Checks that `roster` still admits `key` in `role`.
+pub(super) fn check_revocation(
+    roster: &VerifiedRoster,
+    role: Role,
+    key: PublicKey,
+) -> Result<(), Rejection> {
+    if role == Role::Server && roster.get_live_server(&ServerId(key)).is_none() {
+        Err(Rejection::UnknownServer)
+    } else if roster.is_revoked(&key) {
+        Err(Rejection::Revoked)
+    } else {
+        Ok(())
+    }
+}
+
+/// Sends `rejection` and returns it as an error.
+pub(super) async fn reject_caller(channel: &mut Channel, rejection: Rejection) -> io::Error {
+    channel.writer.push_frame(&Frame::Rejected(rejection));
+    // Closing a socket with unread input resets it, which can discard the reason.
+    let linger = async {
+        channel.flush_frames().await?;
+        channel.stream.shutdown().await?;
+        tokio::io::copy(&mut channel.stream, &mut tokio::io::sink()).await
+    };
+    let _ = timeout(LINGER_TIMEOUT, linger).await;
+    io::Error::new(io::ErrorKind::PermissionDenied, rejection)
+}

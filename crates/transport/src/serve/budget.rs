@@ -1,0 +1,159 @@
+//! Bounds the memory of large frames across all connections of a server.
+//!
+//! Each direction has one limit for the server and a lower one for each caller key, so that no
+//! number of connections under one credential can take all of it.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use truckee_format::PublicKey;
+
+use crate::wire::MAX_FRAME_BYTES;
+
+const SERVER_BYTES_PER_DIRECTION: usize = 32 << 20;
+const CALLER_BYTES_PER_DIRECTION: usize = 24 << 20;
+
+/// The bytes that a server, or one caller, holds in each direction.
+struct Quota {
+    limit_bytes: usize,
+    free_request_bytes: Arc<Semaphore>,
+    reply_bytes: AtomicUsize,
+}
+
+impl Quota {
+    fn new(limit_bytes: usize) -> Self {
+        let free_request_bytes = Arc::new(Semaphore::new(limit_bytes));
+        Self { limit_bytes, free_request_bytes, reply_bytes: AtomicUsize::new(0) }
+    }
+
+    fn get_free_reply_bytes(&self) -> usize {
+        self.limit_bytes.saturating_sub(self.reply_bytes.load(Ordering::Relaxed))
+    }
+}
+
+/// The memory that the connections of one server share. Clones refer to the same budget.
+#[derive(Clone)]
+pub struct ServeBudget(Arc<Shared>);
+
+struct Shared {
+    quota: Quota,
+    accounts: Mutex<BTreeMap<PublicKey, Weak<Account>>>,
+    unadmitted_roster_permit: Semaphore,
+}
+
+impl Default for ServeBudget {
+    fn default() -> Self {
+        Self(Arc::new(Shared {
+            quota: Quota::new(SERVER_BYTES_PER_DIRECTION),
+            accounts: Mutex::default(),
+            unadmitted_roster_permit: Semaphore::new(1),
+        }))
+    }
+}
+
+impl ServeBudget {
+    /// Returns the bytes that are charged for frames being received and for unsent replies.
+    pub fn get_used_bytes(&self) -> usize {
+        let quota = &self.0.quota;
+        quota.limit_bytes - quota.free_request_bytes.available_permits()
+            + quota.reply_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Waits for the right to buffer a roster from a caller that is not yet admitted.
+    pub(super) async fn acquire_unadmitted_roster_permit(&self) -> SemaphorePermit<'_> {
+        self.0.unadmitted_roster_permit.acquire().await.expect("the semaphore is never closed")
+    }
+
+    pub(super) fn open_account(&self, key: PublicKey) -> ConnectionBudget {
+        let mut accounts = self.0.accounts.lock();
+        let account = accounts.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let quota = Quota::new(CALLER_BYTES_PER_DIRECTION);
+            let account = Arc::new(Account { key, quota, server: self.0.clone() });
+            accounts.insert(key, Arc::downgrade(&account));
+            account
+        });
+        ConnectionBudget { account, reply_bytes: 0 }
+    }
+}
+
+/// What the connections of one caller key share.
+struct Account {
+    key: PublicKey,
+    quota: Quota,
+    server: Arc<Shared>,
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        let mut accounts = self.server.accounts.lock();
+        // A new connection may have replaced the entry already.
+        if accounts.get(&self.key).is_some_and(|account| account.strong_count() == 0) {
+            accounts.remove(&self.key);
+        }
+    }
+}
+
+/// The right to buffer one large incoming frame.
+pub(super) type Reservation = [OwnedSemaphorePermit; 2];
+
+/// One connection's use of the budget.
+pub(super) struct ConnectionBudget {
+    account: Arc<Account>,
+    reply_bytes: usize,
+}
+
+impl ConnectionBudget {
+    fn get_quotas(&self) -> [&Quota; 2] {
+        [&self.account.quota, &self.account.server.quota]
+    }
+
+    /// Waits, in arrival order, until a frame of `frame_bytes` fits.
+    pub(super) fn reserve_frame(
+        &self,
+        frame_bytes: usize,
+    ) -> impl Future<Output = Reservation> + use<> {
+        let [caller, server] = self.get_quotas().map(|quota| quota.free_request_bytes.clone());
+        let acquire = async move |semaphore: Arc<Semaphore>| {
+            let permit = semaphore.acquire_many_owned(frame_bytes as u32).await;
+            permit.expect("the semaphore is never closed")
+        };
+        async move { [acquire(caller).await, acquire(server).await] }
+    }
+
+    /// Returns whether another connection may be waiting in [`Self::reserve_frame`].
+    pub(super) fn is_request_memory_low(&self) -> bool {
+        let is_low = |quota: &Quota| quota.free_request_bytes.available_permits() < MAX_FRAME_BYTES;
+        self.get_quotas().into_iter().any(is_low)
+    }
+
+    pub(super) fn get_free_reply_bytes(&self) -> usize {
+        let [caller, server] = self.get_quotas().map(Quota::get_free_reply_bytes);
+        caller.min(server)
+    }
+
+    /// Returns whether unsent replies take over half of the caller's limit or its equivalent.
+    pub(super) fn is_reply_memory_low(&self) -> bool {
+        self.get_free_reply_bytes() < CALLER_BYTES_PER_DIRECTION / 2
+    }
+
+    /// Records that the connection holds `reply_bytes` of unsent replies.
+    pub(super) fn set_reply_bytes(&mut self, reply_bytes: usize) {
+        if reply_bytes != self.reply_bytes {
+            // Atomic addition wraps, so a wrapped difference subtracts.
+            let difference = reply_bytes.wrapping_sub(self.reply_bytes);
+            for quota in self.get_quotas() {
+                quota.reply_bytes.fetch_add(difference, Ordering::Relaxed);
+            }
+            self.reply_bytes = reply_bytes;
+        }
+    }
+}
+
+impl Drop for ConnectionBudget {
+    fn drop(&mut self) {
+        self.set_reply_bytes(0);
+    }
+}

@@ -1,0 +1,368 @@
+//! The task that serves one admitted connection.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+use std::{io, mem};
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::time::{Instant, Sleep, sleep, timeout};
+use truckee_format::Signature;
+use truckee_protocol::{FileRequest, MAX_MESSAGE_BYTES, Refusal, Request, Response};
+
+use super::admission::{check_revocation, reject_caller};
+use super::budget::{ConnectionBudget, Reservation};
+use super::{Caller, Handler, Outcome};
+use crate::Rejection;
+use crate::roster_cell::RosterListener;
+use crate::wire::{
+    Channel, Frame, HEARTBEAT_INTERVAL, MAX_FRAMES_PER_POLL, ProofCache, READ_BUFFER_BYTES,
+    create_format_error, measure_bytes,
+};
+
+/// Dispatch pauses while unsent replies and the estimates for pending ones reach this size.
+const MAX_REPLY_BACKLOG_BYTES: usize = 2 << 20;
+/// The least estimate for a pending reply. It limits a connection to 4,096 of them.
+const MIN_REPLY_ESTIMATE_BYTES: usize = 512;
+/// The estimate for each segment of a read. It is a record of the default encoding, rounded up.
+const SEGMENT_ESTIMATE_BYTES: usize = 2 << 10;
+/// The unsent bytes that a connection may hold outside the budget, so that small replies always go.
+const UNCHARGED_REPLY_BYTES: usize = 16 << 10;
+/// A transfer that moves no byte for this many heartbeat intervals closes the connection.
+const MAX_STALLED_TICKS: u32 = 30;
+/// While memory is low, so does one below `MIN_BYTES_PER_TICK` for this many intervals.
+const MAX_SLOW_TICKS: u32 = 3;
+const MIN_BYTES_PER_TICK: u64 = 64 << 10;
+/// Longer than a pool's idle timeout, so that it only removes callers that have disappeared.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long pending outcomes are polled after the connection has closed.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Debug, thiserror::Error)]
+enum CloseReason {
+    #[error(transparent)]
+    Failed(#[from] io::Error),
+    #[error(transparent)]
+    Revoked(#[from] Rejection),
+    #[error("the caller transfers too slowly")]
+    Slow,
+    #[error("the caller is idle")]
+    Idle,
+}
+
+struct ReceivedRequest {
+    id: u64,
+    writer_proof: Option<Signature>,
+    request: Request,
+}
+
+struct PendingReply {
+    id: u64,
+    estimated_bytes: usize,
+    future: BoxFuture<'static, Response>,
+}
+
+impl Future for PendingReply {
+    type Output = (u64, usize, Response);
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        self.future.poll_unpin(context).map(|response| (self.id, self.estimated_bytes, response))
+    }
+}
+
+/// Detects a caller that holds memory in one direction without making progress.
+#[derive(Default)]
+struct TransferMonitor {
+    total_bytes: u64,
+    stalled_ticks: u32,
+    slow_ticks: u32,
+}
+
+impl TransferMonitor {
+    fn check_progress(
+        &mut self,
+        total_bytes: u64,
+        is_waiting: bool,
+        is_memory_low: bool,
+    ) -> Result<(), CloseReason> {
+        let moved_bytes = total_bytes - mem::replace(&mut self.total_bytes, total_bytes);
+        let count_tick =
+            |ticks: u32, is_counted| if is_waiting && is_counted { ticks + 1 } else { 0 };
+        self.stalled_ticks = count_tick(self.stalled_ticks, moved_bytes == 0);
+        self.slow_ticks = count_tick(self.slow_ticks, moved_bytes < MIN_BYTES_PER_TICK);
+        let is_slow = is_memory_low && self.slow_ticks >= MAX_SLOW_TICKS;
+        if is_slow || self.stalled_ticks >= MAX_STALLED_TICKS {
+            Err(CloseReason::Slow)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+pub(super) struct Connection {
+    channel: Channel,
+    caller: Caller,
+    proofs: ProofCache,
+    handler: Arc<dyn Handler>,
+    budget: ConnectionBudget,
+    roster_listener: RosterListener,
+    /// The serial of the last roster that was checked for the caller's revocation.
+    checked_serial: Option<u64>,
+    awaited_reservation: Option<BoxFuture<'static, Reservation>>,
+    /// Covers a large frame from its header until its dispatch.
+    reservation: Option<Reservation>,
+    /// A request that waits for the handler's capacity.
+    blocked_request: Option<(BoxFuture<'static, ()>, ReceivedRequest)>,
+    pending_replies: FuturesUnordered<PendingReply>,
+    pending_estimate_bytes: usize,
+    /// Fires after a heartbeat interval if `is_ticking`, and otherwise after the idle timeout.
+    timer: Pin<Box<Sleep>>,
+    is_ticking: bool,
+    input_monitor: TransferMonitor,
+    output_monitor: TransferMonitor,
+}
+
+impl Connection {
+    pub(super) fn new(
+        channel: Channel,
+        caller: Caller,
+        proofs: ProofCache,
+        handler: Arc<dyn Handler>,
+        budget: ConnectionBudget,
+    ) -> Self {
+        Self {
+            roster_listener: channel.roster.create_listener(),
+            channel,
+            caller,
+            proofs,
+            handler,
+            budget,
+            checked_serial: None,
+            awaited_reservation: None,
+            reservation: None,
+            blocked_request: None,
+            pending_replies: FuturesUnordered::new(),
+            pending_estimate_bytes: 0,
+            timer: Box::pin(sleep(IDLE_TIMEOUT)),
+            is_ticking: false,
+            input_monitor: TransferMonitor::default(),
+            output_monitor: TransferMonitor::default(),
+        }
+    }
+
+    pub(super) async fn run_until_closed(mut self) {
+        let reason = poll_fn(|context| match self.make_progress(context) {
+            Ok(()) => Poll::Pending,
+            Err(reason) => Poll::Ready(reason),
+        })
+        .await;
+        tracing::debug!(caller = ?self.caller.key, %reason, "connection closed");
+        let pending_replies = mem::take(&mut self.pending_replies);
+        let close = async move {
+            if let CloseReason::Revoked(rejection) = reason {
+                reject_caller(&mut self.channel, rejection).await;
+            }
+            drop(self);
+        };
+        // A disconnect does not cancel a handler in the middle of a state change.
+        let drain = timeout(DRAIN_TIMEOUT, pending_replies.count());
+        let _ = Box::pin(futures::future::join(close, drain)).await;
+    }
+
+    fn make_progress(&mut self, context: &mut Context<'_>) -> Result<(), CloseReason> {
+        self.roster_listener.register_waker(context);
+        self.check_roster()?;
+        let mut is_paused = false;
+        for frame_count in 1..=MAX_FRAMES_PER_POLL {
+            is_paused = self.is_backlogged();
+            if is_paused || self.poll_next_frame(context)?.is_pending() {
+                break;
+            } else if frame_count == MAX_FRAMES_PER_POLL {
+                context.waker().wake_by_ref();
+            }
+        }
+        while let Poll::Ready(Some((id, estimated_bytes, response))) =
+            self.pending_replies.poll_next_unpin(context)
+        {
+            self.pending_estimate_bytes -= estimated_bytes;
+            self.queue_response(context, id, response)?;
+        }
+        self.check_timer(context)?;
+        self.write_replies(context)?;
+        if is_paused && !self.is_backlogged() {
+            context.waker().wake_by_ref();
+        }
+        Ok(())
+    }
+
+    /// Checks for a revocation, and queues a newer roster ahead of later replies.
+    fn check_roster(&mut self) -> Result<(), Rejection> {
+        if self.checked_serial != Some(self.channel.roster.get_serial()) {
+            let roster = self.channel.roster.get();
+            check_revocation(&roster, self.caller.role, self.caller.key)?;
+            self.checked_serial = Some(roster.serial);
+            self.channel.share_roster();
+        }
+        Ok(())
+    }
+
+    /// Returns whether dispatch must wait for this connection's own replies to drain.
+    fn is_backlogged(&self) -> bool {
+        let backlog_bytes = self.channel.writer.get_queued_bytes() + self.pending_estimate_bytes;
+        backlog_bytes >= MAX_REPLY_BACKLOG_BYTES
+            || backlog_bytes > UNCHARGED_REPLY_BYTES && self.budget.is_reply_memory_low()
+    }
+
+    /// Receives and handles one frame.
+    fn poll_next_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<(), CloseReason>> {
+        if self.blocked_request.is_none() {
+            match ready!(self.poll_reserved_frame(context))? {
+                Frame::Request { id, writer_proof, request } => {
+                    let received = ReceivedRequest { id, writer_proof, request };
+                    match self.handler.wait_for_capacity() {
+                        Some(capacity) => self.blocked_request = Some((capacity, received)),
+                        None => self.dispatch_request(context, received)?,
+                    }
+                }
+                Frame::Roster(signed) => self.channel.receive_roster(signed)?,
+                _ => Err(create_format_error("expected a request or roster frame"))?,
+            }
+        }
+        if let Some((_, received)) =
+            self.blocked_request.take_if(|(capacity, _)| capacity.poll_unpin(context).is_ready())
+        {
+            self.dispatch_request(context, received)?;
+        }
+        if self.blocked_request.is_some() {
+            return Poll::Pending;
+        }
+        self.reservation = None;
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_reserved_frame(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Frame>> {
+        let frame_bytes = ready!(self.channel.poll_size(context))?;
+        if frame_bytes > READ_BUFFER_BYTES && self.reservation.is_none() {
+            let awaited = (self.awaited_reservation)
+                .get_or_insert_with(|| self.budget.reserve_frame(frame_bytes).boxed());
+            self.reservation = Some(ready!(awaited.poll_unpin(context)));
+            self.awaited_reservation = None;
+        }
+        self.channel.poll_frame(context)
+    }
+
+    fn dispatch_request(
+        &mut self,
+        context: &mut Context<'_>,
+        ReceivedRequest { id, writer_proof, request }: ReceivedRequest,
+    ) -> Result<(), CloseReason> {
+        self.check_roster()?;
+        let is_writer = match (&request, writer_proof) {
+            (Request::File(file_id, _), Some(proof)) => self.proofs.verify_proof(*file_id, proof),
+            _ => false,
+        };
+        let estimated_bytes = estimate_reply_bytes(&request);
+        match self.handler.handle_request(&Caller { is_writer, ..self.caller }, request) {
+            Outcome::Ready(response) => self.queue_response(context, id, response)?,
+            Outcome::Pending(future) => {
+                self.pending_estimate_bytes += estimated_bytes;
+                self.pending_replies.push(PendingReply { id, estimated_bytes, future });
+            }
+        }
+        Ok(())
+    }
+
+    fn queue_response(
+        &mut self,
+        context: &mut Context<'_>,
+        id: u64,
+        mut response: Response,
+    ) -> Result<(), CloseReason> {
+        self.check_roster()?;
+        let response_bytes = measure_bytes(&response);
+        if response_bytes > MAX_MESSAGE_BYTES {
+            let text = format!("reply of {response_bytes} bytes, limit {MAX_MESSAGE_BYTES}");
+            response = Err(Refusal::Invalid(text));
+        } else if response_bytes > UNCHARGED_REPLY_BYTES
+            && response_bytes > self.budget.get_free_reply_bytes()
+        {
+            response = Err(Refusal::Overloaded);
+        }
+        self.channel.writer.push_frame(&Frame::Response { id, response });
+        if self.channel.writer.has_full_chunk() {
+            self.write_replies(context)?;
+        }
+        Ok(())
+    }
+
+    fn write_replies(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        self.channel.write_available(context)?;
+        let queued_bytes = self.channel.writer.get_queued_bytes();
+        self.budget.set_reply_bytes(queued_bytes.saturating_sub(UNCHARGED_REPLY_BYTES));
+        Ok(())
+    }
+
+    /// Ticks only while the connection is in use, so that thousands of idle ones cost no CPU.
+    fn check_timer(&mut self, context: &mut Context<'_>) -> Result<(), CloseReason> {
+        loop {
+            let (reader, writer) = (&self.channel.reader, &self.channel.writer);
+            let has_unanswered_requests = !self.pending_replies.is_empty()
+                || self.blocked_request.is_some()
+                || reader.has_unread_bytes();
+            let is_active = has_unanswered_requests
+                || !writer.is_flushed()
+                || reader.total_bytes != self.input_monitor.total_bytes;
+            if self.is_ticking || !is_active {
+                if self.timer.as_mut().poll(context).is_pending() {
+                    return Ok(());
+                } else if !self.is_ticking {
+                    return Err(CloseReason::Idle);
+                }
+                self.check_transfers(context)?;
+                if has_unanswered_requests && self.channel.writer.is_flushed() {
+                    self.channel.writer.push_frame(&Frame::Heartbeat);
+                }
+            }
+            self.is_ticking = is_active;
+            let delay = if is_active { HEARTBEAT_INTERVAL } else { IDLE_TIMEOUT };
+            self.timer.as_mut().reset(Instant::now() + delay);
+        }
+    }
+
+    fn check_transfers(&mut self, context: &mut Context<'_>) -> Result<(), CloseReason> {
+        let is_reading = self.blocked_request.is_none()
+            && self.awaited_reservation.is_none()
+            && !self.is_backlogged();
+        self.write_replies(context)?;
+        let (reader, writer) = (&self.channel.reader, &self.channel.writer);
+        self.input_monitor.check_progress(
+            reader.total_bytes,
+            is_reading && reader.has_unread_bytes(),
+            self.reservation.is_some() && self.budget.is_request_memory_low(),
+        )?;
+        self.output_monitor.check_progress(
+            writer.total_bytes,
+            !writer.is_flushed(),
+            writer.get_queued_bytes() > UNCHARGED_REPLY_BYTES && self.budget.is_reply_memory_low(),
+        )
+    }
+}
+
+/// Estimates the size of a reply before the handler has it. The budget is charged the real size.
+fn estimate_reply_bytes(request: &Request) -> usize {
+    let segment_count = match request {
+        Request::File(
+            _,
+            FileRequest::ReadRange { range, .. }
+            | FileRequest::ReadLatest { range: Some(range), .. },
+        ) => range.end.saturating_sub(range.start),
+        _ => 0,
+    };
+    (segment_count as usize)
+        .saturating_mul(SEGMENT_ESTIMATE_BYTES)
+        .clamp(MIN_REPLY_ESTIMATE_BYTES, MAX_REPLY_BACKLOG_BYTES)
+}

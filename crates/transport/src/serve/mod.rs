@@ -1,0 +1,67 @@
+//! The serving side: admits a caller, then passes its requests to a handler.
+
+mod admission;
+mod budget;
+mod connection;
+
+pub use budget::ServeBudget;
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use truckee_format::PublicKey;
+use truckee_protocol::{Request, Response, Role};
+
+use crate::wire::{Channel, ProofCache};
+use crate::{Link, RosterCell};
+use connection::Connection;
+
+/// The authenticated sender of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Caller {
+    /// The role of its credential, or `Server` for a live member of the roster.
+    pub role: Role,
+    /// The key that it proved in the handshake.
+    pub key: PublicKey,
+    /// Whether it proved the key of this request's file.
+    pub is_writer: bool,
+}
+
+/// A handler's answer to one request.
+pub enum Outcome {
+    /// The response.
+    Ready(Response),
+    /// A future that the connection's task polls, even after the caller has disconnected.
+    Pending(BoxFuture<'static, Response>),
+}
+
+/// Answers requests.
+pub trait Handler: Send + Sync + 'static {
+    /// Starts `request`. The requests of one connection arrive in the order in which they were sent.
+    fn handle_request(&self, caller: &Caller, request: Request) -> Outcome;
+
+    /// Returns a future that must complete before the connection's next request is dispatched.
+    fn wait_for_capacity(&self) -> Option<BoxFuture<'static, ()>> {
+        None
+    }
+}
+
+/// Serves `link` until it closes. All links of one server share clones of one `budget`.
+pub async fn serve_link(
+    link: Link,
+    roster: RosterCell,
+    handler: Arc<dyn Handler>,
+    budget: ServeBudget,
+) {
+    let key = link.peer_key;
+    let mut channel = Channel::new(link.stream, roster);
+    let role = match Box::pin(admission::admit_caller(&mut channel, key, &budget)).await {
+        Ok(role) => role,
+        Err(error) => return tracing::debug!(caller = ?key, %error, "caller not admitted"),
+    };
+    let caller = Caller { role, key, is_writer: false };
+    let proofs = ProofCache::new(link.channel_binding);
+    Connection::new(channel, caller, proofs, handler, budget.open_account(key))
+        .run_until_closed()
+        .await;
+}

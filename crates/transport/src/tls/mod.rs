@@ -1,0 +1,123 @@
+//! Links over TLS 1.3 and TCP.
+
+mod identity;
+mod socket;
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use rustls::pki_types::ServerName;
+use tokio::net::{TcpListener, TcpSocket, TcpStream, ToSocketAddrs, lookup_host};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use truckee_format::SigningKey;
+use truckee_protocol::ServerEntry;
+
+use crate::{Handler, Link, Network, RosterCell, ServeBudget, serve_link};
+use identity::{create_client_config, create_server_config, identify_peer};
+use socket::ReadAheadSocket;
+
+const LISTEN_BACKLOG: u32 = 4096;
+/// Further connections wait in the listen backlog.
+const MAX_HANDSHAKE_COUNT: usize = 1024;
+/// Further connections are closed at once.
+const MAX_CONNECTION_COUNT: usize = 32768;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// The pause after an accept error such as `EMFILE`, which would otherwise repeat at once.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Connects to the addresses in the roster.
+pub struct TlsNetwork(TlsConnector);
+
+impl TlsNetwork {
+    /// Creates a network whose connections prove `key`.
+    pub fn new(key: Arc<SigningKey>) -> Self {
+        Self(create_client_config(&key).into())
+    }
+}
+
+impl Network for TlsNetwork {
+    fn connect(&self, server: &ServerEntry) -> BoxFuture<'static, io::Result<Link>> {
+        let (connector, address) = (self.0.clone(), server.address.clone());
+        async move {
+            let socket = ReadAheadSocket::new(TcpStream::connect(address).await?)?;
+            // The key identifies the server. With an IP address as its name, rustls sends no SNI.
+            let stream = connector.connect(ServerName::from(Ipv4Addr::UNSPECIFIED), socket).await?;
+            let (peer_key, channel_binding) = identify_peer(stream.get_ref().1)?;
+            Ok(Link { stream: Box::new(stream), peer_key, channel_binding })
+        }
+        .boxed()
+    }
+}
+
+/// A server's listening socket.
+pub struct TlsListener {
+    listener: TcpListener,
+    local_address: SocketAddr,
+    acceptor: TlsAcceptor,
+}
+
+impl TlsListener {
+    /// Listens on the first address to which `address` resolves. Connections prove `key`.
+    pub async fn bind(address: impl ToSocketAddrs, key: Arc<SigningKey>) -> io::Result<Self> {
+        let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        let listener = socket.listen(LISTEN_BACKLOG)?;
+        let local_address = listener.local_addr()?;
+        Ok(Self { listener, local_address, acceptor: create_server_config(&key).into() })
+    }
+
+    /// Returns the bound address.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Serves connections and never returns. Dropping the future closes all of them.
+    pub async fn serve(self, roster: RosterCell, handler: Arc<dyn Handler>) {
+        let budget = ServeBudget::default();
+        let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+        let mut connections = JoinSet::new();
+        loop {
+            let permit = handshake_permits.clone().acquire_owned().await;
+            let (stream, address) = match self.listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            while connections.try_join_next().is_some() {}
+            if connections.len() >= MAX_CONNECTION_COUNT {
+                tracing::debug!(%address, limit = MAX_CONNECTION_COUNT, "too many connections");
+                continue;
+            }
+            // Boxed, so that the handshake's state is freed when it ends.
+            let handshake = Box::pin(accept_link(self.acceptor.clone(), stream));
+            let (roster, handler, budget) = (roster.clone(), handler.clone(), budget.clone());
+            connections.spawn(async move {
+                let accepted = handshake.await;
+                drop(permit);
+                match accepted {
+                    Ok(link) => serve_link(link, roster, handler, budget).await,
+                    Err(error) => tracing::debug!(%address, %error, "TLS handshake failed"),
+                }
+            });
+        }
+    }
+}
+
+async fn accept_link(acceptor: TlsAcceptor, stream: TcpStream) -> io::Result<Link> {
+    let stream =
+        timeout(HANDSHAKE_TIMEOUT, acceptor.accept(ReadAheadSocket::new(stream)?)).await??;
+    let (peer_key, channel_binding) = identify_peer(stream.get_ref().1)?;
+    Ok(Link { stream: Box::new(stream), peer_key, channel_binding })
+}

@@ -1,0 +1,82 @@
+//! A framed stream that keeps its peer's roster current.
+
+use std::future::poll_fn;
+use std::io;
+use std::task::{Context, Poll, ready};
+
+use truckee_protocol::SignedRoster;
+
+use super::reader::FrameReader;
+use super::writer::FrameWriter;
+use super::{Frame, create_format_error};
+use crate::{RosterCell, Stream};
+
+pub(crate) struct Channel {
+    pub(crate) stream: Box<dyn Stream>,
+    pub(crate) reader: FrameReader,
+    pub(crate) writer: FrameWriter,
+    pub(crate) roster: RosterCell,
+    /// The highest serial that the peer has announced, sent or been sent.
+    pub(crate) peer_serial: u64,
+    /// The serial of the last roster that the peer sent.
+    received_serial: Option<u64>,
+}
+
+impl Channel {
+    pub(crate) fn new(stream: Box<dyn Stream>, roster: RosterCell) -> Self {
+        let (reader, writer) = Default::default();
+        Self { stream, reader, writer, roster, peer_serial: 0, received_serial: None }
+    }
+
+    /// Queues the roster if the peer's is older. Call it before queueing any later frame.
+    pub(crate) fn share_roster(&mut self) {
+        if self.roster.get_serial() > self.peer_serial {
+            self.push_roster();
+        }
+    }
+
+    pub(crate) fn push_roster(&mut self) {
+        let (serial, frame) = self.roster.get_frame();
+        self.peer_serial = serial;
+        self.writer.push_encoded(frame);
+    }
+
+    /// Offers a roster from the peer to the cell.
+    pub(crate) fn receive_roster(&mut self, signed: SignedRoster) -> io::Result<()> {
+        if self.received_serial.replace(signed.serial) >= Some(signed.serial) {
+            return Err(create_format_error("the roster serial did not increase"));
+        }
+        self.peer_serial = self.peer_serial.max(signed.serial);
+        self.roster.offer(signed).map(drop).map_err(create_format_error)
+    }
+
+    pub(crate) fn poll_size(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        self.reader.poll_size(context, &mut *self.stream)
+    }
+
+    pub(crate) fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Frame>> {
+        self.reader.poll_frame(context, &mut *self.stream)
+    }
+
+    /// Writes as much as the stream takes now. The task is woken when it takes more.
+    pub(crate) fn write_available(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        let _is_flushed = self.writer.poll_flush(context, &mut *self.stream)?;
+        Ok(())
+    }
+
+    pub(crate) async fn flush_frames(&mut self) -> io::Result<()> {
+        poll_fn(|context| self.writer.poll_flush(context, &mut *self.stream)).await
+    }
+
+    /// Flushes, then reads one handshake frame of at most `max_bytes`.
+    pub(crate) async fn exchange_frames(&mut self, max_bytes: usize) -> io::Result<Frame> {
+        self.flush_frames().await?;
+        poll_fn(|context| match ready!(self.poll_size(context))? {
+            frame_bytes if frame_bytes <= max_bytes => self.poll_frame(context),
+            frame_bytes => Poll::Ready(Err(create_format_error(format!(
+                "handshake frame of {frame_bytes} bytes, limit {max_bytes}"
+            )))),
+        })
+        .await
+    }
+}

@@ -1,0 +1,84 @@
+//! A frame is a little-endian `u32` body length, then the Borsh encoding of a [`Frame`].
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use truckee_format::Signature;
+use truckee_protocol::{MAX_MESSAGE_BYTES, Request, Response, SignedCredential, SignedRoster};
+
+/// The version of the frames and of the messages in them.
+pub(crate) const WIRE_VERSION: u16 = 1;
+pub(crate) const LENGTH_BYTES: usize = 4;
+/// The bytes that decide a frame's limit: its length and its variant tag.
+pub(crate) const HEADER_BYTES: usize = LENGTH_BYTES + 1;
+/// The largest frame from a peer that is not yet admitted.
+pub(crate) const MAX_HELLO_BYTES: usize = 4 << 10;
+/// The largest frame. It holds a roster at every limit of `Roster::validate`.
+pub(crate) const MAX_FRAME_BYTES: usize = 5 << 20;
+/// The header, request identifier and optional signature around a message.
+const MAX_ENVELOPE_BYTES: usize = HEADER_BYTES + 8 + 65;
+const ROSTER_TAG: u8 = 4;
+
+/// Why a server does not admit a caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Rejection {
+    /// The two sides run incompatible releases.
+    #[error("it uses wire format version {server_version}, expected {WIRE_VERSION}")]
+    UnsupportedVersion {
+        /// The server's version.
+        server_version: u16,
+    },
+    /// Another authority signed the credential.
+    #[error("the credential is not signed by its grid's authority")]
+    WrongAuthority,
+    /// The credential names another key than the one that the caller proved.
+    #[error("the credential was issued for another key")]
+    WrongKey,
+    /// The credential claims the server role.
+    #[error("the credential does not grant the client or manager role")]
+    WrongRole,
+    /// The roster revokes the credential.
+    #[error("the credential is revoked")]
+    Revoked,
+    /// The caller has no credential and is no live server.
+    #[error("the caller has no credential, and the roster omits its key or marks it lost")]
+    UnknownServer,
+}
+
+/// The first two variants keep their encoding in every wire version, so that any two releases can
+/// report a mismatch.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Frame {
+    /// The caller's first frame.
+    Hello { wire_version: u16, roster_serial: u64, credential: Option<SignedCredential> },
+    /// The server's last frame.
+    Rejected(Rejection),
+    /// Admits the caller.
+    Welcome { roster_serial: u64 },
+    /// Asks a caller without a credential for the newer roster that lists it.
+    RosterNeeded,
+    /// A roster that is newer than the receiver's last known one.
+    Roster(SignedRoster),
+    /// The server is alive, and has unanswered requests.
+    Heartbeat,
+    /// A request. Identifiers increase on each connection.
+    Request { id: u64, writer_proof: Option<Signature>, request: Request },
+    /// The answer to request `id`.
+    Response { id: u64, response: Response },
+}
+
+/// Returns the largest frame, header included, with variant `tag`.
+pub(crate) fn get_frame_limit(tag: u8) -> usize {
+    if tag == ROSTER_TAG { MAX_FRAME_BYTES } else { MAX_MESSAGE_BYTES + MAX_ENVELOPE_BYTES }
+}
+
+/// Returns the length of the encoding of `value`, without copying its byte strings.
+pub(crate) fn measure_bytes(value: &impl BorshSerialize) -> usize {
+    borsh::object_length(value).unwrap_or(usize::MAX)
+}
+
+/// Appends `frame`, which the caller has checked against its limit, to `output`.
+pub(crate) fn encode_frame(frame: &Frame, output: &mut Vec<u8>) {
+    let body_bytes = measure_bytes(frame);
+    output.reserve(LENGTH_BYTES + body_bytes);
+    output.extend(u32::try_from(body_bytes).expect("the frame is within its limit").to_le_bytes());
+    frame.serialize(output).expect("serializing into a Vec cannot fail");
+}

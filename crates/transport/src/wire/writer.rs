@@ -1,0 +1,97 @@
+//! Coalesces frames into few stream writes.
+
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::{io, mem};
+
+use bytes::{Buf, Bytes};
+
+use super::frame::{Frame, encode_frame};
+use crate::Stream;
+
+/// Frames share a chunk until it has this size, which is what rustls encrypts for one system call.
+const CHUNK_BYTES: usize = 64 << 10;
+
+/// The encoded frames that a stream has not yet taken. It holds no buffer while it is empty.
+#[derive(Default)]
+pub(crate) struct FrameWriter {
+    chunks: VecDeque<Bytes>,
+    chunk_bytes: usize,
+    /// The frames that follow `chunks`.
+    tail: Vec<u8>,
+    needs_flush: bool,
+    /// All bytes written to the stream.
+    pub(crate) total_bytes: u64,
+}
+
+impl FrameWriter {
+    /// Returns the number of bytes that the stream has not yet taken.
+    pub(crate) fn get_queued_bytes(&self) -> usize {
+        self.chunk_bytes + self.tail.len()
+    }
+
+    /// Returns whether enough is queued for a full-size write.
+    pub(crate) fn has_full_chunk(&self) -> bool {
+        self.get_queued_bytes() >= CHUNK_BYTES
+    }
+
+    /// Returns whether every frame has left the stream's own buffer too.
+    pub(crate) fn is_flushed(&self) -> bool {
+        self.get_queued_bytes() == 0 && !self.needs_flush
+    }
+
+    pub(crate) fn push_frame(&mut self, frame: &Frame) {
+        encode_frame(frame, &mut self.tail);
+        if self.tail.len() >= CHUNK_BYTES {
+            self.seal_tail();
+        }
+    }
+
+    pub(crate) fn push_encoded(&mut self, frame: Bytes) {
+        self.seal_tail();
+        self.push_chunk(frame);
+    }
+
+    fn seal_tail(&mut self) {
+        let tail = mem::take(&mut self.tail);
+        self.push_chunk(tail.into());
+    }
+
+    fn push_chunk(&mut self, chunk: Bytes) {
+        if !chunk.is_empty() {
+            self.chunk_bytes += chunk.len();
+            self.chunks.push_back(chunk);
+        }
+    }
+
+    /// Writes and flushes every queued frame.
+    pub(crate) fn poll_flush(
+        &mut self,
+        context: &mut Context<'_>,
+        stream: &mut dyn Stream,
+    ) -> Poll<io::Result<()>> {
+        loop {
+            if self.chunks.is_empty() {
+                self.seal_tail();
+            }
+            let Some(chunk) = self.chunks.front_mut() else { break };
+            let byte_count = ready!(Pin::new(&mut *stream).poll_write(context, chunk))?;
+            if byte_count == 0 {
+                return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+            }
+            chunk.advance(byte_count);
+            if chunk.is_empty() {
+                self.chunks.pop_front();
+            }
+            self.chunk_bytes -= byte_count;
+            self.total_bytes += byte_count as u64;
+            self.needs_flush = true;
+        }
+        if self.needs_flush {
+            ready!(Pin::new(stream).poll_flush(context))?;
+            self.needs_flush = false;
+        }
+        Poll::Ready(Ok(()))
+    }
+}

@@ -1,0 +1,4 @@
+//! Tests the transport through its public interface.
+
+mod support;
+mod tls;

@@ -1,0 +1,85 @@
+//! Real TLS connections on the loopback interface.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::JoinHandle;
+use truckee_protocol::{MAX_MESSAGE_BYTES, Reply, Role};
+use truckee_transport::*;
+
+use crate::support::*;
+
+async fn start_server(
+    address: &str,
+    key: u8,
+) -> (SocketAddr, Arc<RecordingHandler>, JoinHandle<()>) {
+    let listener = TlsListener::bind(address, create_key(key)).await.unwrap();
+    let (address, handler) = (listener.local_address(), RecordingHandler::new(echo_request));
+    let task = tokio::spawn(listener.serve(create_roster_cell(address), handler.clone()));
+    (address, handler, task)
+}
+
+fn create_roster_cell(address: SocketAddr) -> RosterCell {
+    create_cell(sign_roster(1, |roster| roster.servers[0].address = address.to_string()))
+}
+
+fn create_pool(address: SocketAddr, credential_holder: u8) -> Pool {
+    let network = Arc::new(TlsNetwork::new(create_key(CLIENT)));
+    let credential = issue_credential(AUTHORITY, credential_holder, Role::Client);
+    Pool::new(network, credential, create_roster_cell(address), PoolOptions::default())
+}
+
+#[tokio::test]
+async fn carries_every_frame_size_with_a_writer_proof() {
+    let (address, handler, _task) = start_server("127.0.0.1:0", SERVER).await;
+    let (pool, writer_key) = (create_pool(address, CLIENT), create_key(FILE));
+    let sizes = (16_200..16_400).chain([0, 1, 65_536, 1 << 20, MAX_MESSAGE_BYTES - 100, 7]);
+    let send =
+        |size| pool.send(get_server_id(), Lane::Bulk, create_upload(size), Some(&writer_key));
+    for (size, response) in sizes.map(|size| (size, send(size))).collect::<Vec<_>>() {
+        assert!(response.await == Ok(create_range_reply(size)), "size {size}");
+    }
+    let key = create_key(CLIENT).get_public_key();
+    let expected = Caller { role: Role::Client, key, is_writer: true };
+    assert!(handler.calls.lock().iter().all(|(caller, _)| *caller == expected));
+    assert_eq!(handler.count_calls(), 206);
+}
+
+#[tokio::test]
+async fn server_with_another_key_receives_no_request() {
+    let (address, handler, _task) = start_server("127.0.0.1:0", OTHER).await;
+    let response = create_pool(address, CLIENT).probe(get_server_id()).await;
+    assert_eq!(response, Err(CallError::WrongServerKey));
+    assert_eq!(handler.count_calls(), 0);
+}
+
+#[tokio::test]
+async fn credential_for_another_key_is_rejected() {
+    let (address, _, _task) = start_server("127.0.0.1:0", SERVER).await;
+    let response = create_pool(address, OTHER).probe(get_server_id()).await;
+    assert_eq!(response, Err(CallError::Rejected(Rejection::WrongKey)));
+}
+
+#[tokio::test]
+async fn listener_survives_plaintext_and_silent_connections() {
+    let (address, _, _task) = start_server("127.0.0.1:0", SERVER).await;
+    let _silent = TcpStream::connect(address).await.unwrap();
+    let mut plaintext = TcpStream::connect(address).await.unwrap();
+    plaintext.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    let _ = plaintext.read_to_end(&mut Vec::new()).await;
+    assert_eq!(create_pool(address, CLIENT).probe(get_server_id()).await, Ok(Ok(Reply::Done)));
+}
+
+#[tokio::test]
+async fn dropping_the_serve_future_closes_connections() {
+    let (address, _, task) = start_server("127.0.0.1:0", SERVER).await;
+    let pool = create_pool(address, CLIENT);
+    assert_eq!(pool.probe(get_server_id()).await, Ok(Ok(Reply::Done)));
+    task.abort();
+    while pool.estimate_latency(get_server_id()).is_some() {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+}
