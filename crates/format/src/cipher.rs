@@ -4,6 +4,7 @@
 //! read key, the random salt and the buffer's position, so the nonce can be constant.
 
 use std::fmt;
+use std::io::{self, Read};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,6 +18,7 @@ pub(crate) const SEAL_OVERHEAD_BYTES: usize = SALT_BYTES + TAG_BYTES;
 
 /// The longest plaintext that a root's metadata field holds.
 pub const MAX_METADATA_BYTES: usize = 128;
+pub(crate) const MAX_SEALED_METADATA_BYTES: usize = MAX_METADATA_BYTES + SEAL_OVERHEAD_BYTES;
 
 /// The position under which metadata is sealed. No segment has this index.
 const METADATA_POSITION: u64 = u64::MAX;
@@ -30,9 +32,24 @@ pub struct DecryptionError;
 #[derive(Clone, PartialEq, Eq)]
 pub struct ReadKey(pub(crate) Zeroizing<[u8; 32]>);
 
-/// A root's sealed metadata.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+/// A root's sealed metadata. Decoding rejects more than [`MAX_METADATA_BYTES`] of plaintext.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize)]
 pub struct EncryptedMetadata(pub Vec<u8>);
+
+impl BorshDeserialize for EncryptedMetadata {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let length = u32::deserialize_reader(reader)? as usize;
+        if length > MAX_SEALED_METADATA_BYTES {
+            let message = format!(
+                "the metadata has {length} bytes; the limit is {MAX_SEALED_METADATA_BYTES}"
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        let mut bytes = vec![0; length];
+        reader.read_exact(&mut bytes)?;
+        Ok(Self(bytes))
+    }
+}
 
 impl ReadKey {
     fn derive_cipher(&self, salt: &[u8], position: u64) -> LessSafeKey {

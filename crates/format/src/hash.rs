@@ -5,9 +5,11 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use data_encoding::HEXLOWER;
 
+use crate::batch::hash_pairs;
+
 pub(crate) const BLOCK_KEY: &[u8; 32] = b"truckee/1/block\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
 pub(crate) const BLOCK_NODE_KEY: &[u8; 32] = b"truckee/1/block-node\0\0\0\0\0\0\0\0\0\0\0\0";
-pub(crate) const TREE_NODE_KEY: &[u8; 32] = b"truckee/1/tree-node\0\0\0\0\0\0\0\0\0\0\0\0\0";
+const TREE_NODE_KEY: &[u8; 32] = b"truckee/1/tree-node\0\0\0\0\0\0\0\0\0\0\0\0\0";
 const RECORD_KEY: &[u8; 32] = b"truckee/1/record\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
 
 /// A 256-bit hash.
@@ -32,16 +34,28 @@ impl fmt::Debug for Hash {
     }
 }
 
-pub(crate) fn hash_pair(key: &[u8; 32], left: &Hash, right: &Hash) -> Hash {
-    Hash(blake3::keyed_hash(key, [left.0, right.0].as_flattened()).into())
-}
-
 /// Returns the hash of a tree node. Two holes make a hole.
 pub fn hash_children(left: &Hash, right: &Hash) -> Hash {
     if left.is_hole() && right.is_hole() {
         return Hash::HOLE;
     }
-    hash_pair(TREE_NODE_KEY, left, right)
+    Hash(blake3::keyed_hash(TREE_NODE_KEY, [left.0, right.0].as_flattened()).into())
+}
+
+/// Sets each `parents[i]` to `hash_children(children[2 * i], children[2 * i + 1])`, in SIMD batches.
+///
+/// # Panics
+///
+/// If `children` is not twice as long as `parents`.
+pub fn hash_level(children: &[Hash], parents: &mut [Hash]) {
+    assert_eq!(children.len(), 2 * parents.len(), "each parent needs two children");
+    if let ([left, right], [parent]) = (children, &mut *parents) {
+        *parent = hash_children(left, right);
+        return;
+    }
+    parents.fill(Hash::HOLE);
+    let pairs = parents.iter_mut().zip(children.as_chunks().0.iter().copied());
+    hash_pairs(TREE_NODE_KEY, pairs.filter(|(_, pair)| *pair != [Hash::HOLE; 2]));
 }
 
 /// Hashes the canonical bytes of `value` under `domain`.

@@ -2,11 +2,14 @@
 //!
 //! This crate does no I/O and reads no clock. `docs/format.md` specifies every byte.
 
+mod batch;
 mod blob;
+mod block_tree;
 mod capability;
 mod cipher;
 mod encoding;
 mod entropy;
+mod erasure;
 mod hash;
 mod identifiers;
 mod keys;
@@ -16,11 +19,12 @@ mod segment;
 mod tree;
 
 pub use blob::Blob;
+pub use block_tree::{compute_segment_hashes, compute_source_hashes};
 pub use capability::{Capability, CapabilityError, WriteKey};
 pub use cipher::{DecryptionError, EncryptedMetadata, MAX_METADATA_BYTES, ReadKey};
 pub use encoding::{Encoding, EncodingError, MAX_FILE_BYTES, MAX_SHARE_COUNT};
 pub use entropy::Entropy;
-pub use hash::{Hash, hash_children, hash_record};
+pub use hash::{Hash, hash_children, hash_level, hash_record};
 pub use identifiers::{FileId, ShareIndex, StagingId, Version, WriteId};
 pub use keys::{FormatVersion, KeyParseError, PublicKey, Signable, Signature, Signed, SigningKey};
 pub use range::{Payload, RangeData, RecordRun, View};
@@ -28,7 +32,7 @@ pub use records::{
     Ballot, MAX_CHANGE_COUNT, Proposal, ProposalBody, ProposalError, Root, SignedBallot,
     SignedProposal, SignedRoot,
 };
-pub use segment::{DecodeError, EncodedSegments, SegmentCodec, compute_segment_hashes};
+pub use segment::{DecodeError, EncodedSegments, SegmentCodec};
 pub use tree::{
     Change, NodeId, SEGMENT_LIMIT, SegmentRange, TREE_HEIGHT, compute_changes,
     compute_subtree_hash, fold_tree, list_siblings,

@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::cipher::SEAL_OVERHEAD_BYTES;
+use crate::cipher::MAX_SEALED_METADATA_BYTES;
 use crate::{
-    Change, Encoding, EncryptedMetadata, FileId, Hash, MAX_FILE_BYTES, MAX_METADATA_BYTES,
-    Signable, Signed, Version, WriteId, hash_record,
+    Change, Encoding, EncryptedMetadata, FileId, Hash, MAX_FILE_BYTES, Signable, Signed, Version,
+    WriteId, hash_record,
 };
 
 /// The most changes in one proposal.
@@ -64,6 +64,10 @@ pub enum ProposalError {
     TooLarge,
 }
 
+fn is_within_limits(size: u64, metadata: &EncryptedMetadata) -> bool {
+    size <= MAX_FILE_BYTES && metadata.0.len() <= MAX_SEALED_METADATA_BYTES
+}
+
 impl ProposalBody {
     /// Returns the digest that the version's root repeats.
     pub fn compute_digest(&self) -> Hash {
@@ -80,8 +84,7 @@ impl ProposalBody {
         }) {
             return Err(ProposalError::UnorderedChanges);
         }
-        let metadata_limit = MAX_METADATA_BYTES + SEAL_OVERHEAD_BYTES;
-        if self.size > MAX_FILE_BYTES || self.metadata.0.len() > metadata_limit {
+        if !is_within_limits(self.size, &self.metadata) {
             return Err(ProposalError::TooLarge);
         }
         Ok(())
@@ -161,8 +164,13 @@ impl SignedRoot {
         hash_record("root-digest", self)
     }
 
-    /// Returns whether this root belongs to `file_id` and its key signed it.
+    /// Returns whether this root belongs to `file_id`, its key signed it, and it is well formed.
+    ///
+    /// Any client can sign roots for a file of its own, so a signature does not bound `size`.
     pub fn is_valid_for(&self, file_id: &FileId) -> bool {
-        self.file_id == *file_id && self.is_signed_by(&file_id.0)
+        self.file_id == *file_id
+            && self.version > Version(0)
+            && is_within_limits(self.size, &self.metadata)
+            && self.is_signed_by(&file_id.0)
     }
 }

@@ -1,11 +1,14 @@
 //! The segment codec: encrypt, erasure-code and hash, and the reverse.
 
 use bytes::Bytes;
-use rustfs_erasure_codec::galois_8::ReedSolomon;
 
+use crate::block_tree::write_block_paths;
 use crate::cipher::{SALT_BYTES, SEAL_OVERHEAD_BYTES};
-use crate::hash::{BLOCK_KEY, BLOCK_NODE_KEY, hash_pair};
+use crate::erasure::{Interpolator, VECTOR_BYTES};
 use crate::{DecryptionError, Encoding, Entropy, Hash, ReadKey, ShareIndex};
+
+/// The plaintext that is coded and hashed together, so that its records stay in the L2 cache.
+const BATCH_BYTES: usize = 64 << 10;
 
 /// Consecutive segments, coded for all shares.
 #[derive(Clone, Debug)]
@@ -29,53 +32,19 @@ pub enum DecodeError {
 
 /// Codes the segments of files with one [`Encoding`].
 ///
-/// Decoding checks no hash: verify records with [`compute_segment_hashes`] first.
+/// Decoding checks no hash: verify records with [`crate::compute_segment_hashes`] first.
 pub struct SegmentCodec {
     encoding: Encoding,
-    code: ReedSolomon,
-}
-
-fn hash_block(segment_index: u64, share_index: ShareIndex, block: &[u8]) -> Hash {
-    let mut trailer = [0; 9 + 63];
-    trailer[..8].copy_from_slice(&segment_index.to_le_bytes());
-    trailer[8] = share_index.0;
-    let trailer_bytes = (block.len() + 9).next_multiple_of(64) - block.len();
-    let mut hasher = blake3::Hasher::new_keyed(BLOCK_KEY);
-    Hash(hasher.update(block).update(&trailer[..trailer_bytes]).finalize().into())
-}
-
-/// Returns the segment hash that each whole record in `records` proves for its segment.
-pub fn compute_segment_hashes(
-    encoding: &Encoding,
-    share_index: ShareIndex,
-    first_segment: u64,
-    records: &[u8],
-) -> Vec<Hash> {
-    let hash_one_record = |(record, segment_index): (&[u8], u64)| {
-        let (block, path) = record.split_at(encoding.block_bytes());
-        let mut hash = hash_block(segment_index, share_index, block);
-        for (level, sibling) in path.as_chunks().0.iter().enumerate() {
-            hash = match (share_index.0 >> level) & 1 {
-                0 => hash_pair(BLOCK_NODE_KEY, &hash, &Hash(*sibling)),
-                _ => hash_pair(BLOCK_NODE_KEY, &Hash(*sibling), &hash),
-            };
-        }
-        hash
-    };
-    records
-        .chunks_exact(encoding.record_bytes())
-        .zip(first_segment..)
-        .map(hash_one_record)
-        .collect()
+    /// Gives all N shares from the first k.
+    generator: Interpolator,
 }
 
 impl SegmentCodec {
     /// Builds the codec for `encoding`.
     pub fn new(encoding: Encoding) -> Self {
-        let parity_count = encoding.total_shares() - encoding.needed_shares();
-        let code = ReedSolomon::new(encoding.needed_shares(), parity_count)
-            .expect("an Encoding has valid share counts");
-        Self { encoding, code }
+        let sources: Vec<_> =
+            encoding.list_share_indexes().take(encoding.needed_shares()).collect();
+        Self { encoding, generator: Interpolator::new(&sources, encoding.total_shares()) }
     }
 
     /// Encrypts and codes `plaintext` from `first_segment` on. Zeros pad the last segment.
@@ -86,26 +55,23 @@ impl SegmentCodec {
         first_segment: u64,
         plaintext: &[u8],
     ) -> EncodedSegments {
-        let (segment_bytes, block_bytes) =
-            (self.encoding.segment_bytes(), self.encoding.block_bytes());
-        let record_bytes = self.encoding.record_bytes();
-        let share_bytes = plaintext.len().div_ceil(segment_bytes) * record_bytes;
-        let mut shares = vec![vec![0; share_bytes]; self.encoding.total_shares()];
-        let mut sealed = vec![0; block_bytes * self.encoding.needed_shares()];
-        for (offset, segment) in plaintext.chunks(segment_bytes).enumerate() {
-            sealed.fill(0);
-            entropy.fill_bytes(&mut sealed[..SALT_BYTES]);
+        let segment_bytes = self.encoding.segment_bytes();
+        let mut salts = vec![[0; SALT_BYTES]; plaintext.len().div_ceil(segment_bytes)];
+        entropy.fill_bytes(salts.as_flattened_mut());
+        self.build_shares(first_segment, salts.len(), |offset, sealed| {
+            let remainder = &plaintext[offset * segment_bytes..];
+            let segment = &remainder[..segment_bytes.min(remainder.len())];
+            sealed[..SALT_BYTES].copy_from_slice(&salts[offset]);
             sealed[SALT_BYTES..][..segment.len()].copy_from_slice(segment);
-            let position = first_segment + offset as u64;
+            sealed[SALT_BYTES + segment.len()..].fill(0);
+            let position = first_segment.wrapping_add(offset as u64);
             key.seal_in_place(position, &mut sealed[..segment_bytes + SEAL_OVERHEAD_BYTES]);
-            for (share, block) in shares.iter_mut().zip(sealed.chunks(block_bytes)) {
-                share[offset * record_bytes..][..block_bytes].copy_from_slice(block);
-            }
-        }
-        self.complete_records(first_segment, shares)
+        })
     }
 
     /// Decodes and decrypts the records of k shares, and appends whole segments to `output`.
+    ///
+    /// Of more than k sources, it uses the lowest indexes. An error leaves `output` unchanged.
     pub fn decode_segments(
         &self,
         key: &ReadKey,
@@ -113,18 +79,17 @@ impl SegmentCodec {
         sources: &[(ShareIndex, &[u8])],
         output: &mut Vec<u8>,
     ) -> Result<(), DecodeError> {
-        let shares = self.recover_data_shares(sources)?;
-        let (block_bytes, record_bytes) =
-            (self.encoding.block_bytes(), self.encoding.record_bytes());
-        let mut sealed = Vec::new();
-        for offset in 0..shares[0].len() / record_bytes {
-            sealed.clear();
-            for share in &shares {
-                sealed.extend_from_slice(&share[offset * record_bytes..][..block_bytes]);
-            }
-            sealed.truncate(self.encoding.segment_bytes() + SEAL_OVERHEAD_BYTES);
-            output
-                .extend_from_slice(key.open_in_place(first_segment + offset as u64, &mut sealed)?);
+        let decoder = Decoder::new(&self.encoding, sources)?;
+        let (segment_bytes, original_length) = (self.encoding.segment_bytes(), output.len());
+        output.reserve(decoder.segment_count * segment_bytes);
+        let mut sealed = allocate_sealed_buffer(&self.encoding);
+        for offset in 0..decoder.segment_count {
+            decoder.recover_segment(offset, &mut sealed);
+            let position = first_segment.wrapping_add(offset as u64);
+            let plaintext = key
+                .open_in_place(position, &mut sealed[..segment_bytes + SEAL_OVERHEAD_BYTES])
+                .inspect_err(|_| output.truncate(original_length))?;
+            output.extend_from_slice(plaintext);
         }
         Ok(())
     }
@@ -135,57 +100,99 @@ impl SegmentCodec {
         first_segment: u64,
         sources: &[(ShareIndex, &[u8])],
     ) -> Result<EncodedSegments, DecodeError> {
-        let mut shares = self.recover_data_shares(sources)?;
-        shares.resize(self.encoding.total_shares(), vec![0; shares[0].len()]);
-        Ok(self.complete_records(first_segment, shares))
+        let decoder = Decoder::new(&self.encoding, sources)?;
+        Ok(self.build_shares(first_segment, decoder.segment_count, |offset, sealed| {
+            decoder.recover_segment(offset, sealed)
+        }))
     }
 
-    /// Returns the first k shares. Their blocks are right; their paths are not.
-    fn recover_data_shares(
+    /// Builds all records. `fill_sealed(offset, buffer)` writes the k data blocks of one segment.
+    fn build_shares(
         &self,
-        sources: &[(ShareIndex, &[u8])],
-    ) -> Result<Vec<Vec<u8>>, DecodeError> {
-        let mut shares = vec![None; self.encoding.total_shares()];
-        for (index, records) in sources {
-            if !records.len().is_multiple_of(self.encoding.record_bytes()) {
-                return Err(DecodeError::InvalidSources);
-            }
-            *shares.get_mut(index.as_usize()).ok_or(DecodeError::InvalidSources)? =
-                Some(records.to_vec());
-        }
-        self.code.reconstruct_data(&mut shares).map_err(|_| DecodeError::InvalidSources)?;
-        Ok(shares.into_iter().take(self.encoding.needed_shares()).flatten().collect())
-    }
-
-    /// Fills in the parity blocks and all paths, given the blocks of the first k shares.
-    fn complete_records(&self, first_segment: u64, mut shares: Vec<Vec<u8>>) -> EncodedSegments {
-        let (block_bytes, record_bytes) =
-            (self.encoding.block_bytes(), self.encoding.record_bytes());
-        let segment_count = shares[0].len() / record_bytes;
-        if segment_count > 0 {
-            self.code.encode(&mut shares).expect("there are N shares of equal length");
-        }
+        first_segment: u64,
+        segment_count: usize,
+        mut fill_sealed: impl FnMut(usize, &mut [u8]),
+    ) -> EncodedSegments {
+        let encoding = &self.encoding;
+        let (block_bytes, record_bytes) = (encoding.block_bytes(), encoding.record_bytes());
+        let coded_bytes = compute_coded_bytes(encoding);
+        // Separate allocations, so that a slow server's queue does not retain the other shares.
+        let mut shares: Vec<Vec<u8>> = (0..encoding.total_shares())
+            .map(|_| Vec::with_capacity(segment_count * record_bytes))
+            .collect();
         let mut leaves = Vec::with_capacity(segment_count);
-        for offset in 0..segment_count {
-            let start = offset * record_bytes;
-            let mut level: Vec<Hash> = (self.encoding.list_share_indexes().zip(&shares))
-                .map(|(index, share)| {
-                    hash_block(first_segment + offset as u64, index, &share[start..][..block_bytes])
-                })
-                .collect();
-            for depth in 0..self.encoding.block_path_length() {
-                level.resize(level.len().next_multiple_of(2), Hash::HOLE);
+        let mut sealed = allocate_sealed_buffer(encoding);
+        let batch_length = BATCH_BYTES.div_ceil(encoding.segment_bytes());
+        for batch_start in (0..segment_count).step_by(batch_length) {
+            for offset in batch_start..segment_count.min(batch_start + batch_length) {
+                fill_sealed(offset, &mut sealed);
                 for (index, share) in shares.iter_mut().enumerate() {
-                    share[start + block_bytes + 32 * depth..][..32]
-                        .copy_from_slice(&level[(index >> depth) ^ 1].0);
+                    share.resize((offset + 1) * record_bytes, 0);
+                    let inputs = (0..).map(|source| &sealed[source * block_bytes..]);
+                    let output = &mut share[offset * record_bytes..][..coded_bytes];
+                    self.generator.compute_block(index, inputs, output);
                 }
-                level = level
-                    .chunks(2)
-                    .map(|pair| hash_pair(BLOCK_NODE_KEY, &pair[0], &pair[1]))
-                    .collect();
             }
-            leaves.push(level[0]);
+            leaves.extend(write_block_paths(encoding, first_segment, batch_start, &mut shares));
         }
         EncodedSegments { leaves, shares: shares.into_iter().map(Bytes::from).collect() }
+    }
+}
+
+/// Returns the block size rounded up to whole vectors, as far as a record has room.
+///
+/// The excess bytes are meaningless. The record's path or the next data block overwrites them.
+fn compute_coded_bytes(encoding: &Encoding) -> usize {
+    encoding.block_bytes().next_multiple_of(VECTOR_BYTES).min(encoding.record_bytes())
+}
+
+/// Returns a buffer for k data blocks and the excess of the last.
+fn allocate_sealed_buffer(encoding: &Encoding) -> Vec<u8> {
+    vec![0; encoding.needed_shares() * encoding.block_bytes() + VECTOR_BYTES]
+}
+
+/// Recovers data blocks from the records of k shares.
+struct Decoder<'a> {
+    encoding: &'a Encoding,
+    sources: Vec<(ShareIndex, &'a [u8])>,
+    interpolator: Interpolator,
+    segment_count: usize,
+}
+
+impl<'a> Decoder<'a> {
+    fn new(
+        encoding: &'a Encoding,
+        sources: &[(ShareIndex, &'a [u8])],
+    ) -> Result<Self, DecodeError> {
+        let mut sources = sources.to_vec();
+        sources.sort_unstable_by_key(|(index, _)| *index);
+        sources.dedup_by_key(|(index, _)| *index);
+        let share_bytes = sources.first().map_or(0, |(_, records)| records.len());
+        let is_valid = |(index, records): &(ShareIndex, &[u8])| {
+            index.as_usize() < encoding.total_shares() && records.len() == share_bytes
+        };
+        if sources.len() < encoding.needed_shares()
+            || !share_bytes.is_multiple_of(encoding.record_bytes())
+            || !sources.iter().all(is_valid)
+        {
+            return Err(DecodeError::InvalidSources);
+        }
+        sources.truncate(encoding.needed_shares());
+        let indexes: Vec<_> = sources.iter().map(|(index, _)| *index).collect();
+        let interpolator = Interpolator::new(&indexes, encoding.needed_shares());
+        let segment_count = share_bytes / encoding.record_bytes();
+        Ok(Self { encoding, sources, interpolator, segment_count })
+    }
+
+    /// Writes the k data blocks of the record at `offset` to `sealed`.
+    fn recover_segment(&self, offset: usize, sealed: &mut [u8]) {
+        let (block_bytes, coded_bytes) =
+            (self.encoding.block_bytes(), compute_coded_bytes(self.encoding));
+        let record_start = offset * self.encoding.record_bytes();
+        for index in 0..self.encoding.needed_shares() {
+            let inputs = self.sources.iter().map(|(_, records)| &records[record_start..]);
+            let output = &mut sealed[index * block_bytes..][..coded_bytes];
+            self.interpolator.compute_block(index, inputs, output);
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Hash, hash_children};
+use crate::{Hash, hash_level};
 
 /// The level of the root. Leaves are at level 0.
 pub const TREE_HEIGHT: u8 = 30;
@@ -65,7 +65,7 @@ impl SegmentRange {
     pub fn split_into_chunks(self, max_count: u64) -> impl Iterator<Item = Self> {
         (self.start..self.end)
             .step_by(max_count as usize)
-            .map(move |start| Self { start, end: self.end.min(start + max_count) })
+            .map(move |start| Self { start, end: self.end.min(start.saturating_add(max_count)) })
     }
 }
 
@@ -110,7 +110,10 @@ impl NodeId {
     }
 
     /// Iterates over the nodes `depth` levels below this one, in ascending order.
+    ///
+    /// A `depth` above the node's level gives its leaves.
     pub fn list_descendants(self, depth: u8) -> impl Iterator<Item = Self> {
+        let depth = depth.min(self.level);
         let level = self.level - depth;
         (self.index << depth..(self.index + 1) << depth).map(move |index| Self { level, index })
     }
@@ -135,16 +138,20 @@ pub struct Change {
     pub hash: Hash,
 }
 
-/// Returns the root hash over `leaves`, whose count is a power of two.
+/// Returns the root hash over `leaves`. Holes pad their count to a power of two.
 pub fn compute_subtree_hash(leaves: &[Hash]) -> Hash {
-    match leaves {
-        [] => Hash::HOLE,
-        [leaf] => *leaf,
-        _ => {
-            let (left, right) = leaves.split_at(leaves.len() / 2);
-            hash_children(&compute_subtree_hash(left), &compute_subtree_hash(right))
-        }
+    if let [leaf] = leaves {
+        return *leaf;
     }
+    let mut children = leaves.to_vec();
+    children.resize(leaves.len().next_power_of_two(), Hash::HOLE);
+    let mut parents = Vec::new();
+    while children.len() > 1 {
+        parents.resize(children.len() / 2, Hash::HOLE);
+        hash_level(&children, &mut parents);
+        std::mem::swap(&mut children, &mut parents);
+    }
+    children[0]
 }
 
 /// Returns the fewest changes that set the segments from `first_segment` on to `leaves`.
@@ -176,23 +183,72 @@ pub fn list_siblings(nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
 ///
 /// Returns `None` if `changes` is not ascending and disjoint, or `siblings` has the wrong length.
 pub fn fold_tree(changes: &[Change], siblings: &[Hash]) -> Option<Hash> {
-    fn fold_node(node: NodeId, changes: &mut &[Change], siblings: &mut &[Hash]) -> Option<Hash> {
-        match changes.first() {
+    // The proof is a full binary tree whose leaves are the changes and the siblings.
+    let mut proof = ProofTree {
+        changes,
+        siblings,
+        hashes: Vec::with_capacity(2 * (changes.len() + siblings.len())),
+        branches: Vec::with_capacity(changes.len() + siblings.len()),
+    };
+    proof.hashes.push(Hash::HOLE);
+    proof.add_node(NodeId::ROOT, 0)?;
+    (proof.changes.is_empty() && proof.siblings.is_empty()).then(|| proof.compute_root())
+}
+
+/// A node whose hash follows from its children. Both indexes address [`ProofTree::hashes`].
+struct Branch {
+    level: u8,
+    hash_index: usize,
+    left_child_index: usize,
+}
+
+/// The nodes of a proof, collected first so that each level is hashed as one batch.
+struct ProofTree<'a> {
+    /// The changes that no node has consumed yet.
+    changes: &'a [Change],
+    /// The siblings that no node has consumed yet.
+    siblings: &'a [Hash],
+    hashes: Vec<Hash>,
+    branches: Vec<Branch>,
+}
+
+impl ProofTree<'_> {
+    /// Consumes the changes and siblings under `node`. Returns `None` if a sibling is missing.
+    fn add_node(&mut self, node: NodeId, hash_index: usize) -> Option<()> {
+        match self.changes.first() {
             Some(change) if change.node == node => {
-                changes.split_off_first().map(|first| first.hash)
+                self.hashes[hash_index] = self.changes.split_off_first()?.hash;
             }
             Some(change)
                 if change.node.level < node.level
                     && change.node.index >> (node.level - change.node.level) == node.index =>
             {
+                let left_child_index = self.hashes.len();
+                self.hashes.extend([Hash::HOLE; 2]);
                 let [left, right] = node.get_children();
-                let left = fold_node(left, changes, siblings)?;
-                Some(hash_children(&left, &fold_node(right, changes, siblings)?))
+                self.add_node(left, left_child_index)?;
+                self.add_node(right, left_child_index + 1)?;
+                self.branches.push(Branch { level: node.level, hash_index, left_child_index });
             }
-            _ => siblings.split_off_first().copied(),
+            _ => self.hashes[hash_index] = *self.siblings.split_off_first()?,
         }
+        Some(())
     }
-    let (mut changes, mut siblings) = (changes, siblings);
-    let root = fold_node(NodeId::ROOT, &mut changes, &mut siblings)?;
-    (changes.is_empty() && siblings.is_empty()).then_some(root)
+
+    fn compute_root(mut self) -> Hash {
+        self.branches.sort_unstable_by_key(|branch| branch.level);
+        let (mut children, mut parents) = (Vec::new(), Vec::new());
+        for branches in self.branches.chunk_by(|first, second| first.level == second.level) {
+            children.clear();
+            for branch in branches {
+                children.extend_from_slice(&self.hashes[branch.left_child_index..][..2]);
+            }
+            parents.resize(branches.len(), Hash::HOLE);
+            hash_level(&children, &mut parents);
+            for (branch, parent) in branches.iter().zip(&parents) {
+                self.hashes[branch.hash_index] = *parent;
+            }
+        }
+        self.hashes[0]
+    }
 }
