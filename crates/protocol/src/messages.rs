@@ -17,7 +17,7 @@ use crate::{
 /// The largest encoded request or reply.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// The most record bytes that travel with a proposal. Larger writes are staged.
-pub const MAX_INLINE_BYTES: usize = 2 << 20;
+pub const MAX_INLINE_BYTES: usize = 2560 << 10;
 /// The most nodes in one [`FileRequest::GetNodes`].
 pub const MAX_NODE_COUNT: usize = 8192;
 /// The most roots in one [`Reply::Roots`].
@@ -193,9 +193,19 @@ pub enum Reply {
     /// A share's durable state.
     Share(Box<ShareReport>),
     /// The ballot is promised.
-    Promised(AcceptorReport),
+    Promised {
+        /// The share's state after the promise.
+        report: AcceptorReport,
+        /// Whether the server has room for more data. A writer does not propose what cannot fit.
+        has_space: bool,
+    },
     /// The parent root and the proposal are durable.
-    Accepted(Option<TreeProof>),
+    Accepted {
+        /// The requested proof, unless it has over [`MAX_NODE_COUNT`] hashes.
+        proof: Option<TreeProof>,
+        /// Whether the server has room for more data.
+        has_space: bool,
+    },
     /// The share's latest root.
     Latest {
         /// The root's version.

@@ -1,0 +1,230 @@
+//! Reports the state of each share of a file.
+
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt};
+use tokio::time::Instant;
+use truckee_format::{SegmentRange, ShareIndex, Version};
+use truckee_protocol::{FileRequest, Refusal, Reply, ShareSet, Standing, get_max_range_segments};
+use truckee_quorum::{Event, Failure, RangeCollector, Round, TreeSource, TreeWalk, group_leaves};
+use truckee_transport::Lane;
+
+use crate::{File, PinnedReader, Result, ShareLocation};
+
+/// How long a share may take to answer, or to apply a commit that is on its way.
+const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);
+const INSPECTION_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The ranges that a verification reads from all shares at once.
+const VERIFY_WINDOW: usize = 8;
+
+/// What a check found for one share.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ShareState {
+    /// It votes and has the checked version or a newer one.
+    Current,
+    /// Its data is at an older version.
+    Stale(Version),
+    /// It has been moved here and does not vote yet.
+    Joining,
+    /// Its server answers, but has no intact share of the file.
+    Missing,
+    /// It returned blocks or hashes that do not match the signed root.
+    Corrupt,
+    /// Its server gave no usable answer, for this reason.
+    Unreachable(String),
+}
+
+/// One share's location and state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ShareHealth {
+    /// Where the share is.
+    pub location: ShareLocation,
+    /// What the check found.
+    pub state: ShareState,
+}
+
+/// The result of [`File::check`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CheckReport {
+    /// The version that was checked.
+    pub version: Version,
+    /// Its size in bytes.
+    pub size: u64,
+    /// All N shares, by index.
+    pub shares: Vec<ShareHealth>,
+}
+
+impl CheckReport {
+    /// Returns whether all N shares are current and sound.
+    pub fn is_healthy(&self) -> bool {
+        self.shares.iter().all(|share| share.state == ShareState::Current)
+    }
+}
+
+fn classify_failure(failure: &Failure) -> ShareState {
+    match failure {
+        Failure::Refused(Refusal::NoSuchShare) => ShareState::Missing,
+        Failure::Refused(Refusal::Damaged) | Failure::InvalidReply => ShareState::Corrupt,
+        failure => ShareState::Unreachable(failure.to_string()),
+    }
+}
+
+impl File {
+    /// Asks every share for its state. It needs only a verify capability.
+    pub async fn check(&self) -> Result<CheckReport> {
+        let root = self.fetch_latest_root().await?;
+        let states = self.inspect_shares(root.version).await;
+        Ok(self.build_report(root.version, root.size, states))
+    }
+
+    /// Like [`File::check`], and also reads every block of every share and verifies it.
+    ///
+    /// `report_progress` receives the offset reached and the file's size. A share that is found
+    /// corrupt is asked to repair itself.
+    pub async fn verify(&self, mut report_progress: impl FnMut(u64, u64)) -> Result<CheckReport> {
+        let reader = self.pin_latest().await?;
+        let (root, encoding) = (reader.get_root(), self.get_encoding());
+        let mut states = self.inspect_shares(root.version).await;
+        let source = self.build_source(root, Lane::Bulk);
+        let mut walk = TreeWalk::from_root(&self.shared.remote, &source);
+        loop {
+            let batch = walk
+                .fetch_next_batch(|subtrees| subtrees.retain(|subtree| !subtree.hash.is_hole()))
+                .await?;
+            if batch.is_empty() {
+                return Ok(self.build_report(root.version, root.size, states));
+            }
+            // A corrupt share is read to the end, so that it is told of all its damage.
+            let is_answering = |index: &ShareIndex| {
+                matches!(states[index.as_usize()], ShareState::Current | ShareState::Corrupt)
+            };
+            let shares = encoding.list_share_indexes().filter(is_answering).collect();
+            let runs = group_leaves(&batch, get_max_range_segments(&encoding))
+                .into_iter()
+                .filter(|group| group.1.is_none());
+            let ranges: Vec<_> = runs.map(|(range, _)| range).collect();
+            let mut results = stream::iter(ranges)
+                .map(|range| self.verify_range(&reader, &source, shares, range))
+                .buffered(VERIFY_WINDOW);
+            while let Some((range, problems)) = results.next().await {
+                problems.into_iter().for_each(|(index, state)| states[index.as_usize()] = state);
+                report_progress(
+                    root.size.min(range.end * encoding.segment_bytes() as u64),
+                    root.size,
+                );
+            }
+        }
+    }
+
+    fn build_report(&self, version: Version, size: u64, states: Vec<ShareState>) -> CheckReport {
+        let shares = self
+            .list_shares()
+            .into_iter()
+            .zip(states)
+            .map(|(location, state)| ShareHealth { location, state });
+        CheckReport { version, size, shares: shares.collect() }
+    }
+
+    async fn inspect_shares(&self, version: Version) -> Vec<ShareState> {
+        let remote = &self.shared.remote;
+        'placement: loop {
+            let mut round =
+                Round::new(remote, Lane::Interactive, Instant::now() + INSPECTION_TIMEOUT);
+            let placement = round.get_placement();
+            let mut states = vec![classify_failure(&Failure::Silent); placement.members.len()];
+            round.send_to_shares(placement.get_all_shares(), &FileRequest::Inspect);
+            loop {
+                let (index, state) = match round.receive_event(None).await {
+                    Event::Reply(_, Reply::Share(report))
+                        if remote.adopt_placement(&report.placement) =>
+                    {
+                        continue 'placement;
+                    }
+                    Event::Reply(index, Reply::Share(report)) => {
+                        let applied_version = report.acceptor.applied_version;
+                        let state = if report.incarnation != placement.get_member(index).incarnation
+                        {
+                            ShareState::Missing
+                        } else if report.standing != Standing::Voting
+                            || report.placement.epoch != placement.epoch
+                        {
+                            ShareState::Joining
+                        } else if applied_version < version {
+                            ShareState::Stale(applied_version)
+                        } else {
+                            ShareState::Current
+                        };
+                        if matches!(state, ShareState::Joining | ShareState::Stale(_)) {
+                            if let Some(root) = remote.get_highest_root() {
+                                let request = FileRequest::Commit { epoch: placement.epoch, root };
+                                remote.notify_shares(
+                                    &placement,
+                                    ShareSet::from_iter([index]),
+                                    &request,
+                                );
+                            }
+                            round.schedule_request(
+                                index,
+                                FileRequest::Inspect,
+                                INSPECTION_RETRY_DELAY,
+                            );
+                        }
+                        (index, state)
+                    }
+                    Event::Reply(index, _) => (index, ShareState::Corrupt),
+                    Event::Failed(index, failure) => (index, classify_failure(&failure)),
+                    Event::Moved => continue 'placement,
+                    Event::Timer | Event::Ended => return states,
+                };
+                states[index.as_usize()] = state;
+            }
+        }
+    }
+
+    /// Reads `range` from each of `shares`, and returns those that did not prove all of it.
+    async fn verify_range(
+        &self,
+        reader: &PinnedReader,
+        source: &TreeSource,
+        shares: ShareSet,
+        range: SegmentRange,
+    ) -> (SegmentRange, Vec<(ShareIndex, ShareState)>) {
+        let remote = &self.shared.remote;
+        let placement = remote.get_placement();
+        let mut round =
+            Round::new(remote, Lane::Bulk, self.get_deadline()).with_single_attempt(&placement);
+        round.send_to_shares(
+            shares,
+            &FileRequest::ReadRange { view: source.view, root: source.root.clone(), range },
+        );
+        let mut problems = Vec::new();
+        loop {
+            match round.receive_event(None).await {
+                Event::Reply(index, reply) => {
+                    let mut collector =
+                        RangeCollector::new(placement.encoding, range, reader.get_root().tree_root);
+                    if let Reply::Range(data) = reply {
+                        collector.add_answer(index, data);
+                    }
+                    if !collector.get_complete_shares().contains(index) {
+                        remote.notify_shares(
+                            &placement,
+                            ShareSet::from_iter([index]),
+                            &FileRequest::Scrub(range),
+                        );
+                        problems.push((index, ShareState::Corrupt));
+                    }
+                }
+                Event::Failed(index, failure) => problems.push((index, classify_failure(&failure))),
+                Event::Moved | Event::Timer | Event::Ended => break,
+            }
+        }
+        problems.extend(
+            round
+                .get_outstanding_shares()
+                .iter()
+                .map(|index| (index, classify_failure(&Failure::Silent))),
+        );
+        (range, problems)
+    }
+}

@@ -1,0 +1,113 @@
+//! The connection to a grid, and the state that it keeps for open files.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use truckee_format::{Capability, Entropy, FileId};
+use truckee_protocol::{ServerId, ServerStatus};
+use truckee_quorum::RemoteFile;
+use truckee_transport::Pool;
+
+use crate::write::Writer;
+use crate::{File, Result};
+
+/// The closed files whose placement and writer session a client remembers.
+const MAX_CLOSED_FILES: usize = 4096;
+
+/// Settings of a [`Client`].
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// How long one step of an operation waits for servers before it fails. A long transfer has
+    /// many steps, so this bounds its stalls and not its duration.
+    pub timeout: Duration,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { timeout: Duration::from_secs(7) }
+    }
+}
+
+/// A connection to one grid. Clones share connections, and handles to one file share its writer, so
+/// they never compete with each other.
+///
+/// It needs a tokio runtime with the time and I/O drivers.
+#[derive(Clone)]
+pub struct Client(pub(crate) Arc<ClientState>);
+
+pub(crate) struct ClientState {
+    pub(crate) pool: Pool,
+    pub(crate) entropy: Entropy,
+    pub(crate) options: ClientOptions,
+    files: Mutex<FileCache>,
+    /// The last answer of each server that a creation probed, and when it came.
+    pub(crate) server_statuses: Mutex<BTreeMap<ServerId, (Instant, Option<ServerStatus>)>>,
+}
+
+#[derive(Default)]
+struct FileCache {
+    entries: BTreeMap<FileId, Arc<SharedFile>>,
+    /// The entry count at which closed files are dropped.
+    eviction_threshold: usize,
+}
+
+/// What all handles to one file have in common.
+pub(crate) struct SharedFile {
+    pub(crate) remote: RemoteFile,
+    pub(crate) timeout: Duration,
+    pub(crate) writer: OnceLock<Arc<Writer>>,
+}
+
+impl Client {
+    /// Builds a client on `pool`. Outside tests, `entropy` must be [`Entropy::from_system`].
+    pub fn new(pool: Pool, entropy: Entropy, options: ClientOptions) -> Self {
+        let (files, server_statuses) = Default::default();
+        Self(Arc::new(ClientState { pool, entropy, options, files, server_statuses }))
+    }
+
+    /// Returns the client's connections, with their roster and traffic counters.
+    pub fn get_pool(&self) -> &Pool {
+        &self.0.pool
+    }
+
+    /// Returns the client's source of randomness.
+    pub fn get_entropy(&self) -> &Entropy {
+        &self.0.entropy
+    }
+
+    /// Finds the servers of the file that `capability` names.
+    ///
+    /// # Errors
+    ///
+    /// [`crate::Error::Unavailable`] if no server that answers holds the file.
+    pub async fn open_file(&self, capability: &Capability) -> Result<File> {
+        let file_id = capability.get_file_id();
+        let cached = self.0.files.lock().entries.get(&file_id).cloned();
+        let shared = match cached {
+            Some(shared) => shared,
+            None => {
+                let deadline = Instant::now() + self.0.options.timeout;
+                self.register_file(
+                    RemoteFile::locate(&self.0.pool, &self.0.entropy, file_id, deadline).await?,
+                )
+            }
+        };
+        Ok(File::new(shared, capability.clone()))
+    }
+
+    pub(crate) fn register_file(&self, remote: RemoteFile) -> Arc<SharedFile> {
+        let mut cache = self.0.files.lock();
+        if cache.entries.len() >= cache.eviction_threshold {
+            cache.entries.retain(|_, shared| Arc::strong_count(shared) > 1);
+            cache.eviction_threshold = cache.entries.len() + MAX_CLOSED_FILES;
+        }
+        let timeout = self.0.options.timeout;
+        let entry = cache.entries.entry(remote.get_file_id());
+        entry
+            .or_insert_with(|| Arc::new(SharedFile { remote, timeout, writer: OnceLock::new() }))
+            .clone()
+    }
+}

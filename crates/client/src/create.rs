@@ -1,0 +1,207 @@
+//! Chooses a new file's servers and creates its shares.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout_at};
+use truckee_format::{Capability, Encoding, FileId, MAX_FILE_BYTES, WriteKey};
+use truckee_protocol::{
+    Epoch, FileRequest, Incarnation, Member, Placement, PlacementCertificate, PlacementError,
+    Reply, Request, ServerEntry, ServerId, ServerState, ServerStatus, ShareSet, VerifiedRoster,
+    rank_servers, select_servers,
+};
+use truckee_quorum::{Event, RemoteFile, Round};
+use truckee_transport::Lane;
+
+use crate::write::Writer;
+use crate::{Client, Edit, Error, File, Result};
+
+/// How long a server's answer about its capacity, or its silence, is trusted.
+const STATUS_LIFETIME: Duration = Duration::from_secs(5);
+/// How long a creation waits for one server before it picks another.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The keys that a creation tries before it settles for a write quorum of shares.
+const MAX_PARTIAL_ATTEMPTS: usize = 2;
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+fn build_placement(
+    roster: &VerifiedRoster,
+    file_id: FileId,
+    encoding: Encoding,
+    servers: &[&ServerEntry],
+) -> Result<Placement, PlacementError> {
+    let members = servers.iter().map(|entry| Member::new(entry, Incarnation::CREATED)).collect();
+    Placement::new(file_id, Epoch(0), encoding, roster.serial, members)
+}
+
+impl Client {
+    /// Creates a file of `size` zero bytes, which take no space, as version 1.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Placement`] if the grid has too few servers or racks for `encoding`,
+    /// [`Error::DiskFull`] if too few have room, and [`Error::Unavailable`] if too few answer.
+    pub async fn create_file(&self, encoding: Encoding, size: u64) -> Result<File> {
+        Error::check_limit("the file size", size, MAX_FILE_BYTES)?;
+        let file = self.allocate_file(encoding).await?;
+        match file.commit(Edit::new().set_size(size)).await {
+            // The caller never learns the capability, so the outcome does not matter.
+            Err(Error::Indeterminate { cause, .. }) => Err(Error::Unavailable(cause)),
+            result => result.map(|_| file),
+        }
+    }
+
+    /// Places a file that has no version yet. Its first write becomes version 1, and servers
+    /// discard it if none follows.
+    pub async fn allocate_file(&self, encoding: Encoding) -> Result<File> {
+        let deadline = Instant::now() + self.0.options.timeout;
+        let mut attempt_count = 0;
+        loop {
+            // A key signs one epoch-0 placement, so each attempt has a new key.
+            let key = WriteKey::generate(&self.0.entropy);
+            let placement = self.choose_placement(key.get_file_id(), encoding, deadline).await?;
+            let signed = Arc::new(
+                key.get_signing_key()
+                    .sign_record(PlacementCertificate { placement, manager: None }),
+            );
+            let remote =
+                RemoteFile::new(self.0.pool.clone(), self.0.entropy.clone(), signed.clone());
+            let round = Round::new(
+                &remote,
+                Lane::Interactive,
+                deadline.max(Instant::now() + PROBE_TIMEOUT / 2),
+            );
+            let mut round =
+                round.with_writer_key(key.get_signing_key()).with_single_attempt(&signed);
+            round.send_to_shares(signed.get_all_shares(), &FileRequest::Create(signed.clone()));
+            let mut created = ShareSet::default();
+            loop {
+                match round.receive_event(None).await {
+                    Event::Reply(index, _) => {
+                        created.insert(index);
+                        if created.count_shares() == usize::from(signed.quorums.write) {
+                            round.set_deadline(Instant::now() + PROBE_TIMEOUT);
+                        }
+                    }
+                    Event::Ended => break,
+                    Event::Failed(..) | Event::Moved | Event::Timer => {}
+                }
+            }
+            let missing: Vec<_> = signed
+                .get_all_shares()
+                .difference(created)
+                .iter()
+                .map(|index| signed.get_member(index).server)
+                .collect();
+            let were_expected = missing.iter().any(|server| self.has_room(server));
+            missing.iter().for_each(|server| self.remember_status(*server, None));
+            attempt_count += 1;
+            let is_last_attempt = Instant::now() + 2 * RETRY_DELAY >= deadline;
+            if signed.quorums.is_write_quorum(created) {
+                if !were_expected || is_last_attempt || attempt_count > MAX_PARTIAL_ATTEMPTS {
+                    let shared = self.register_file(remote);
+                    shared.writer.get_or_init(|| Writer::for_new_file(&shared, key.clone()));
+                    return Ok(File::new(shared, Capability::Write(key)));
+                }
+                continue;
+            }
+            let cause =
+                round.build_error("creating the file", signed.quorums.write.into(), created);
+            let full_count = cause.count_full_disks();
+            if created.count_shares() + full_count >= usize::from(signed.quorums.write) {
+                return Err(Error::DiskFull { full_count });
+            }
+            if is_last_attempt || !cause.may_be_transient() {
+                return Err(cause.into());
+            }
+            sleep(RETRY_DELAY).await;
+            self.0.server_statuses.lock().clear();
+        }
+    }
+
+    /// Picks N servers in rendezvous order, skipping those that are full or down while it can.
+    async fn choose_placement(
+        &self,
+        file_id: FileId,
+        encoding: Encoding,
+        deadline: Instant,
+    ) -> Result<Placement> {
+        let total = encoding.total_shares();
+        let mut skipped = BTreeSet::new();
+        loop {
+            let roster = self.0.pool.get_roster();
+            let ranked = rank_servers(&roster, &file_id)
+                .into_iter()
+                .filter(|entry| entry.state == ServerState::Active);
+            let (unusable, usable): (Vec<_>, Vec<_>) =
+                ranked.partition(|entry| skipped.contains(&entry.id));
+            let selected = select_servers(&usable, &[], total);
+            let Ok(placement) = build_placement(&roster, file_id, encoding, &selected) else {
+                // A write quorum may still answer. A manager later replaces the other members.
+                let everyone = [usable, unusable].concat();
+                return Ok(build_placement(
+                    &roster,
+                    file_id,
+                    encoding,
+                    &select_servers(&everyone, &[], total),
+                )?);
+            };
+            join_all(selected.iter().map(|entry| self.probe_server(entry.id, deadline))).await;
+            let skipped_count = skipped.len();
+            skipped.extend(
+                selected.iter().map(|entry| entry.id).filter(|server| !self.has_room(server)),
+            );
+            if skipped.len() == skipped_count && roster.serial == self.0.pool.get_roster().serial {
+                return Ok(placement);
+            }
+        }
+    }
+
+    /// Returns the bytes that the grid's active servers can hold, and how many of them are free.
+    ///
+    /// They are raw bytes, before the expansion by the erasure code, of the servers that answer.
+    pub async fn measure_capacity(&self) -> (u64, u64) {
+        let (roster, deadline) = (self.0.pool.get_roster(), Instant::now() + PROBE_TIMEOUT);
+        let servers = roster.servers.iter().filter(|entry| entry.state == ServerState::Active);
+        join_all(servers.clone().map(|entry| self.probe_server(entry.id, deadline))).await;
+        let statuses = self.0.server_statuses.lock();
+        servers.filter_map(|entry| statuses.get(&entry.id)?.1).fold(
+            (0, 0),
+            |(capacity, free), status| {
+                (
+                    status.capacity_bytes.saturating_add(capacity),
+                    status.free_bytes.saturating_add(free),
+                )
+            },
+        )
+    }
+
+    async fn probe_server(&self, server: ServerId, deadline: Instant) {
+        let now = Instant::now();
+        if self
+            .0
+            .server_statuses
+            .lock()
+            .get(&server)
+            .is_some_and(|(time, _)| now < *time + STATUS_LIFETIME)
+        {
+            return;
+        }
+        let response = self.0.pool.send(server, Lane::Interactive, Request::GetStatus, None);
+        match timeout_at(deadline.min(now + PROBE_TIMEOUT), response).await {
+            Ok(Ok(Ok(Reply::Status(status)))) => self.remember_status(server, Some(status)),
+            _ => self.remember_status(server, None),
+        }
+    }
+
+    fn remember_status(&self, server: ServerId, status: Option<ServerStatus>) {
+        self.0.server_statuses.lock().insert(server, (Instant::now(), status));
+    }
+
+    fn has_room(&self, server: &ServerId) -> bool {
+        let status = self.0.server_statuses.lock().get(server).and_then(|(_, status)| *status);
+        status.is_some_and(|status| status.accepts_new_shares)
+    }
+}

@@ -1,0 +1,160 @@
+//! A list of changes that becomes one version.
+
+use bytes::Bytes;
+use truckee_format::{Change, MAX_FILE_BYTES, MAX_METADATA_BYTES, Version};
+
+use crate::write::StagedBlocks;
+use crate::{Error, Result};
+
+/// The most data in one [`Edit`]. [`crate::File::write_stream`] has no such limit.
+pub const MAX_EDIT_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Debug)]
+pub(crate) enum Step {
+    Write {
+        offset: u64,
+        data: Bytes,
+    },
+    Append(Bytes),
+    Zero {
+        offset: u64,
+        length: u64,
+    },
+    SetSize(u64),
+    /// Whole segments that are already on the servers. They end at the byte `end`.
+    Staged {
+        changes: Vec<Change>,
+        end: u64,
+    },
+}
+
+/// Changes that [`crate::File::commit`] applies in order, all in one version or not at all.
+///
+/// An edit holds up to [`MAX_EDIT_BYTES`], in up to 2,048 aligned power-of-two runs of segments.
+/// An edit with no step still makes a version.
+#[derive(Clone, Debug, Default)]
+#[must_use]
+pub struct Edit {
+    pub(crate) steps: Vec<Step>,
+    pub(crate) metadata: Option<Vec<u8>>,
+    pub(crate) base_version: Option<Version>,
+    pub(crate) retries_conflicts: bool,
+    pub(crate) deletes_file: bool,
+    pub(crate) staged: Option<std::sync::Arc<StagedBlocks>>,
+}
+
+/// An acknowledged write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteReceipt {
+    /// The version that holds the write. Concurrent unconditional writes of one client may share it.
+    pub version: Version,
+    /// The file's size right after this write, which is where an append ends.
+    pub size: u64,
+}
+
+impl Edit {
+    /// Starts an edit that changes nothing.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    fn add_step(mut self, step: Step) -> Self {
+        self.steps.push(step);
+        self
+    }
+
+    /// Writes `data` at `offset`, extending the file if needed. Empty data changes nothing.
+    pub fn write(self, offset: u64, data: impl Into<Bytes>) -> Self {
+        self.add_step(Step::Write { offset, data: data.into() })
+    }
+
+    /// Writes `data` at the end of the file.
+    pub fn append(self, data: impl Into<Bytes>) -> Self {
+        self.add_step(Step::Append(data.into()))
+    }
+
+    /// Zeroes up to `length` bytes from `offset` and frees their space. It never extends the file.
+    pub fn zero(self, offset: u64, length: u64) -> Self {
+        self.add_step(Step::Zero { offset, length })
+    }
+
+    /// Shrinks the file, or extends it with zeros that take no space.
+    pub fn set_size(self, size: u64) -> Self {
+        self.add_step(Step::SetSize(size))
+    }
+
+    /// Replaces the file's encrypted metadata, which holds up to [`MAX_METADATA_BYTES`].
+    pub fn set_metadata(mut self, metadata: impl Into<Vec<u8>>) -> Self {
+        self.metadata = Some(metadata.into());
+        self
+    }
+
+    /// Makes the edit the direct successor of `version`, or fails with [`Error::Conflict`].
+    pub fn if_version(mut self, version: Version) -> Self {
+        self.base_version = Some(version);
+        self
+    }
+
+    /// When another writer wins the version, applies the edit to the winner's version instead of
+    /// failing. A conditional edit, or one through an exclusive handle, still fails.
+    pub fn retry_on_conflict(mut self) -> Self {
+        self.retries_conflicts = true;
+        self
+    }
+
+    /// Makes this the final version, which deletes the file and frees its space.
+    pub fn delete_file(mut self) -> Self {
+        self.deletes_file = true;
+        self.set_size(0)
+    }
+
+    pub(crate) fn count_data_bytes(&self) -> usize {
+        let get_length = |step: &Step| match step {
+            Step::Write { data, .. } | Step::Append(data) => data.len(),
+            Step::Zero { .. } | Step::SetSize(_) | Step::Staged { .. } => 0,
+        };
+        self.steps.iter().map(get_length).sum()
+    }
+
+    /// Returns whether the edit must have a version to itself.
+    pub(crate) fn is_solitary(&self) -> bool {
+        self.base_version.is_some() || self.deletes_file || self.staged.is_some()
+    }
+
+    pub(crate) fn check_limits(&self) -> Result<()> {
+        Error::check_limit(
+            "the edit's byte count",
+            self.count_data_bytes() as u64,
+            MAX_EDIT_BYTES as u64,
+        )?;
+        let metadata_bytes = self.metadata.as_ref().map_or(0, Vec::len);
+        Error::check_limit(
+            "the metadata's byte count",
+            metadata_bytes as u64,
+            MAX_METADATA_BYTES as u64,
+        )?;
+        self.compute_size(0).map(drop)
+    }
+
+    /// Returns the size that a file of `size` bytes has after the edit.
+    pub(crate) fn compute_size(&self, mut size: u64) -> Result<u64> {
+        for step in &self.steps {
+            size = step.compute_size(size);
+            Error::check_limit("the file size", size, MAX_FILE_BYTES)?;
+        }
+        Ok(size)
+    }
+}
+
+impl Step {
+    pub(crate) fn compute_size(&self, size: u64) -> u64 {
+        match self {
+            Self::Write { data, .. } if data.is_empty() => size,
+            Self::Write { offset, data } => size.max(offset.saturating_add(data.len() as u64)),
+            Self::Append(data) => size + data.len() as u64,
+            Self::Zero { .. } => size,
+            Self::SetSize(size) => *size,
+            Self::Staged { end, .. } => size.max(*end),
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! What can go wrong, and what the caller may conclude from it.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use truckee_format::{DecryptionError, Version, WriteId};
+use truckee_protocol::PlacementError;
+use truckee_quorum::{FetchError, Unavailable};
+
+/// The result of a client operation.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Names a write whose outcome is not known. Its text form is `VERSION-WRITE_ID` and is no secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PendingWrite {
+    /// The only version that the write can become.
+    pub version: Version,
+    /// The identifier that this version's root has if the write won.
+    pub write_id: WriteId,
+}
+
+impl fmt::Display for PendingWrite {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{:032x}", self.version, self.write_id.0)
+    }
+}
+
+impl FromStr for PendingWrite {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse_fields = |(version, write_id): (&str, &str)| {
+            let write_id =
+                u128::from_str_radix(write_id, 16).ok().filter(|_| write_id.len() == 32)?;
+            let version = version.parse().ok().filter(|version| *version > 0)?;
+            Some(Self { version: Version(version), write_id: WriteId(write_id) })
+        };
+        text.trim().split_once('-').and_then(parse_fields).ok_or(Error::MalformedPendingWrite)
+    }
+}
+
+/// The failure of a client operation.
+///
+/// A write that fails with anything but [`Error::Indeterminate`] is not applied and never will be.
+#[derive(Clone, Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// Another writer changed the file first. Read it again, and decide whether to write again.
+    #[error(
+        "conflict: the write was based on version {base}, but the file has version {current}; nothing was written"
+    )]
+    Conflict {
+        /// The version that the write was meant to follow.
+        base: Version,
+        /// A version that the file had instead.
+        current: Version,
+    },
+    /// Too few servers answered. It is safe to try again.
+    #[error("unavailable: {0}")]
+    Unavailable(#[from] Unavailable),
+    /// The proposal left the client and its fate is unknown. Do not repeat the write blindly: call
+    /// [`crate::File::resolve_write`].
+    #[error("indeterminate: write {pending} may or may not be applied: {cause}")]
+    Indeterminate {
+        /// The write to resolve.
+        pending: PendingWrite,
+        /// Why it could not be decided.
+        cause: Unavailable,
+    },
+    /// Too many of the file's servers have no room. Truncating and deleting still work.
+    #[error("no space: {full_count} of the file's servers have a full disk; nothing was written")]
+    DiskFull {
+        /// The number of servers that have no room.
+        full_count: usize,
+    },
+    /// The file's writer has deleted it.
+    #[error("the file is deleted")]
+    Deleted,
+    /// The file's creator has not committed a first version.
+    #[error("the file has no version: its creation has not finished")]
+    NoVersion,
+    /// The capability names the file, but its read key is not the file's.
+    #[error("wrong key: the capability's read key does not decrypt this file")]
+    WrongKey,
+    /// The capability is too weak.
+    #[error("permission denied: this operation needs a {required} capability")]
+    PermissionDenied {
+        /// "read" or "write".
+        required: &'static str,
+    },
+    /// The roster has too few servers or racks for the encoding.
+    #[error("cannot place the file: {0}")]
+    Placement(#[from] PlacementError),
+    /// An argument is over a limit.
+    #[error("{subject} is {actual}, over the limit of {limit}")]
+    TooLarge {
+        /// What was measured.
+        subject: &'static str,
+        /// Its value.
+        actual: u64,
+        /// The largest allowed value.
+        limit: u64,
+    },
+    /// Too many writes to this file are queued. Wait for some, and try again.
+    #[error("overloaded: the file's write queue is full; nothing was written")]
+    Overloaded,
+    /// A text is not a [`PendingWrite`].
+    #[error("malformed pending write: expected a version, a hyphen and 32 hexadecimal digits")]
+    MalformedPendingWrite,
+    /// The source of a streamed write failed.
+    #[error("cannot read the data to write: {0}")]
+    Source(Arc<std::io::Error>),
+}
+
+impl Error {
+    pub(crate) fn check_limit(subject: &'static str, actual: u64, limit: u64) -> Result<()> {
+        if actual > limit {
+            return Err(Self::TooLarge { subject, actual, limit });
+        }
+        Ok(())
+    }
+}
+
+impl From<FetchError> for Error {
+    fn from(error: FetchError) -> Self {
+        Self::Unavailable(error.cause)
+    }
+}
+
+impl From<DecryptionError> for Error {
+    fn from(_: DecryptionError) -> Self {
+        Self::WrongKey
+    }
+}

@@ -1,0 +1,199 @@
+//! A handle to one file.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::time::Instant;
+use truckee_format::{Capability, Encoding, ReadKey, ShareIndex, SignedRoot, Version, WriteKey};
+use truckee_protocol::get_root_version;
+
+use crate::client::SharedFile;
+use crate::write::{Lineage, Writer};
+use crate::{Edit, Error, PendingWrite, Result, WriteReceipt};
+
+/// An open file. Clones are cheap, and any number of tasks may use them at once.
+///
+/// Writes that are issued while another is in flight are committed together, in the order of their
+/// first poll.
+#[derive(Clone)]
+pub struct File {
+    pub(crate) shared: Arc<SharedFile>,
+    capability: Arc<Capability>,
+    lineage: Option<Lineage>,
+}
+
+/// One version's attributes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FileStatus {
+    /// The version.
+    pub version: Version,
+    /// The size in bytes.
+    pub size: u64,
+    /// The decrypted metadata. It is empty for a verify capability.
+    pub metadata: Vec<u8>,
+}
+
+/// Where one share is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ShareLocation {
+    /// The share.
+    pub index: ShareIndex,
+    /// The name of its server.
+    pub server: String,
+    /// The server's rack.
+    pub rack: String,
+}
+
+/// Returns `root` if it is a version that can be read.
+pub(crate) fn require_version(root: Option<Arc<SignedRoot>>) -> Result<Arc<SignedRoot>> {
+    match root {
+        None => Err(Error::NoVersion),
+        Some(root) if root.deleted => Err(Error::Deleted),
+        Some(root) => Ok(root),
+    }
+}
+
+impl File {
+    pub(crate) fn new(shared: Arc<SharedFile>, capability: Capability) -> Self {
+        Self { shared, capability: Arc::new(capability), lineage: None }
+    }
+
+    /// Returns the capability with which the file was opened.
+    pub fn get_capability(&self) -> &Capability {
+        &self.capability
+    }
+
+    /// Returns the file's coding parameters.
+    pub fn get_encoding(&self) -> Encoding {
+        self.shared.remote.get_encoding()
+    }
+
+    /// Returns the servers of the newest placement that this client has met.
+    pub fn list_shares(&self) -> Vec<ShareLocation> {
+        let (placement, roster) =
+            (self.shared.remote.get_placement(), self.shared.remote.get_pool().get_roster());
+        let locate_share = |index| {
+            let member = placement.get_member(index);
+            let rack = roster.get_server(&member.server).map_or(&member.rack, |entry| &entry.rack);
+            ShareLocation {
+                index,
+                server: roster.get_server_name(&member.server),
+                rack: rack.clone(),
+            }
+        };
+        placement.encoding.list_share_indexes().map(locate_share).collect()
+    }
+
+    /// Returns the attributes of the latest version. It asks a quorum on every call.
+    pub async fn get_status(&self) -> Result<FileStatus> {
+        self.build_status(&*self.fetch_latest_root().await?)
+    }
+
+    /// Returns a handle whose writes succeed only while it has made every version after `base`.
+    ///
+    /// Once anyone else commits, all writes of the handle and its clones fail with
+    /// [`Error::Conflict`]. Unlike conditional edits, its concurrent writes are still batched.
+    pub fn to_exclusive(&self, base: Version) -> Self {
+        Self { lineage: Some(Lineage::new(base)), ..self.clone() }
+    }
+
+    /// Writes `data` at `offset` as one version, extending the file if needed.
+    pub async fn write(&self, offset: u64, data: impl Into<Bytes>) -> Result<WriteReceipt> {
+        self.commit(Edit::new().write(offset, data)).await
+    }
+
+    /// Writes `data` at the end of the file as one version.
+    pub async fn append(&self, data: impl Into<Bytes>) -> Result<WriteReceipt> {
+        self.commit(Edit::new().append(data)).await
+    }
+
+    /// Shrinks the file, or extends it with zeros.
+    pub async fn set_size(&self, size: u64) -> Result<WriteReceipt> {
+        self.commit(Edit::new().set_size(size)).await
+    }
+
+    /// Deletes the file for good. Every later operation fails with [`Error::Deleted`].
+    pub async fn delete(&self) -> Result<WriteReceipt> {
+        self.commit(Edit::new().delete_file().retry_on_conflict()).await
+    }
+
+    /// Applies `edit` as one version, and returns once it is durable.
+    ///
+    /// An unconditional edit is based on the newest version, after any write that an earlier writer
+    /// left half finished has been settled.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Conflict`] if another writer wins that version, [`Error::Unavailable`] if the write
+    /// was refused, and [`Error::Indeterminate`] if its outcome is unknown.
+    pub async fn commit(&self, edit: Edit) -> Result<WriteReceipt> {
+        edit.check_limits()?;
+        self.get_writer()?.commit_edit(edit, self.lineage.clone()).await
+    }
+
+    /// Returns whether an indeterminate write was applied. The answer is final.
+    ///
+    /// If its version is still open, this decides it, which needs a write capability and may commit
+    /// the write or a version that changes nothing.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Indeterminate`] again, if too few servers answer or the version is older than the
+    /// servers' history.
+    pub async fn resolve_write(&self, pending: PendingWrite) -> Result<bool> {
+        let remote = &self.shared.remote;
+        let resolve = async {
+            let latest = remote.read_latest(None, self.get_deadline()).await?;
+            if get_root_version(latest.root.as_ref()) < pending.version {
+                let edit = Edit::new().if_version(Version(pending.version.0 - 1));
+                match self.get_writer()?.commit_edit(edit, None).await {
+                    Ok(_) | Err(Error::Deleted) => {}
+                    Err(Error::Conflict { current, .. }) if current >= pending.version => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok(self.get_deciding_root(pending.version).await?.write_id == pending.write_id)
+        };
+        resolve.await.map_err(|error| match error {
+            Error::Unavailable(cause) | Error::Indeterminate { cause, .. } => {
+                Error::Indeterminate { pending, cause }
+            }
+            error => error,
+        })
+    }
+
+    async fn get_deciding_root(&self, version: Version) -> Result<Arc<SignedRoot>> {
+        Ok(crate::write::find_root(&self.shared.remote, version, self.shared.timeout).await?)
+    }
+
+    pub(crate) fn get_deadline(&self) -> Instant {
+        Instant::now() + self.shared.timeout
+    }
+
+    pub(crate) async fn fetch_latest_root(&self) -> Result<Arc<SignedRoot>> {
+        require_version(self.shared.remote.read_latest(None, self.get_deadline()).await?.root)
+    }
+
+    pub(crate) fn build_status(&self, root: &SignedRoot) -> Result<FileStatus> {
+        let metadata =
+            self.capability.get_read_key().map(|key| key.decrypt_metadata(&root.metadata));
+        Ok(FileStatus {
+            version: root.version,
+            size: root.size,
+            metadata: metadata.transpose()?.unwrap_or_default(),
+        })
+    }
+
+    pub(crate) fn get_read_key(&self) -> Result<&ReadKey> {
+        self.capability.get_read_key().ok_or(Error::PermissionDenied { required: "read" })
+    }
+
+    pub(crate) fn get_write_key(&self) -> Result<&WriteKey> {
+        self.capability.get_write_key().ok_or(Error::PermissionDenied { required: "write" })
+    }
+
+    fn get_writer(&self) -> Result<&Arc<Writer>> {
+        let key = self.get_write_key()?;
+        Ok(self.shared.writer.get_or_init(|| Writer::new(&self.shared, key.clone())))
+    }
+}

@@ -1,0 +1,54 @@
+//! The async client library of the Truckee storage grid.
+//!
+//! A [`Client`] creates and opens [`File`]s. Every change is one atomic version that is durable when
+//! the call returns. Every read is verified and comes from one version, at least as new as any
+//! write that was acknowledged before the read began.
+//!
+//! ```no_run
+//! use truckee_client::{Client, Edit, Encoding};
+//!
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::from_config_file(None)?;
+//! let file = client.create_file(Encoding::default(), 60 << 30).await?;
+//! let receipt = file.write(4096, "first take").await?;
+//!
+//! // Two ranges in one version, unless someone else has written meanwhile.
+//! let edit = Edit::new().write(0, "header").append("trailer").if_version(receipt.version);
+//! file.commit(edit).await?;
+//!
+//! assert_eq!(file.read(4096, 10).await?.data, "first take");
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! # Outcomes of a write
+//!
+//! | Result | The write |
+//! |---|---|
+//! | `Ok` | is applied, and survives the loss of any two racks |
+//! | [`Error::Indeterminate`] | may or may not be applied; [`File::resolve_write`] tells |
+//! | any other error | is not applied, and never will be |
+//!
+//! Dropping the future of a write does not cancel the write.
+
+mod check;
+mod client;
+mod create;
+mod edit;
+mod error;
+mod file;
+mod read;
+mod stream;
+mod write;
+
+pub use check::{CheckReport, ShareHealth, ShareState};
+pub use client::{Client, ClientOptions};
+pub use edit::{Edit, MAX_EDIT_BYTES, WriteReceipt};
+pub use error::{Error, PendingWrite, Result};
+pub use file::{File, FileStatus, ShareLocation};
+pub use read::{MAX_READ_BYTES, PinnedReader, ReadResult};
+pub use stream::StreamPosition;
+pub use truckee_format::{
+    Capability, Encoding, FileId, MAX_FILE_BYTES, MAX_METADATA_BYTES, ShareIndex, Version,
+};
+pub use truckee_quorum::Unavailable;

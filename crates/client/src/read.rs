@@ -1,0 +1,275 @@
+//! Verified reads of the latest version and of a pinned one.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use tokio::time::Instant;
+use truckee_format::{
+    Change, DecodeError, MAX_FILE_BYTES, ReadKey, SegmentRange, SignedRoot, Version,
+};
+use truckee_protocol::get_max_range_segments;
+use truckee_quorum::{RemoteFile, TreeSource, TreeWalk, VerifiedRange, VersionPin};
+use truckee_transport::Lane;
+
+use crate::file::require_version;
+use crate::{Error, File, FileStatus, Result};
+
+/// The most bytes that one read returns. [`PinnedReader::stream_range`] has no such limit.
+pub const MAX_READ_BYTES: u64 = 64 << 20;
+/// The requests of about 1 MiB that a long read keeps in flight.
+const READ_WINDOW: usize = 16;
+/// The longest read that relies on the servers' short retention of old versions instead of a pin.
+const MAX_UNPINNED_BYTES: u64 = 4 << 20;
+
+/// The bytes of a range, and the version that they come from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReadResult {
+    /// The version.
+    pub version: Version,
+    /// That version's size.
+    pub size: u64,
+    /// The bytes, cut at the end of the file.
+    pub data: Bytes,
+}
+
+/// Decrypts `runs` into whole segments, with zeros for the holes in `range`.
+pub(crate) fn decode_range(
+    remote: &RemoteFile,
+    key: &ReadKey,
+    range: SegmentRange,
+    runs: &VerifiedRange,
+) -> Result<Vec<u8>> {
+    let segment_bytes = remote.get_encoding().segment_bytes();
+    let mut plaintext = Vec::with_capacity(range.count_segments() as usize * segment_bytes);
+    for run in runs {
+        plaintext.resize((run.segments.start - range.start) as usize * segment_bytes, 0);
+        match remote.get_codec().decode_segments(
+            key,
+            run.segments.start,
+            &run.get_sources(),
+            &mut plaintext,
+        ) {
+            Err(DecodeError::InvalidSources) => unreachable!("a verified run has k equal sources"),
+            result => result.map_err(|_| Error::WrongKey)?,
+        }
+    }
+    plaintext.resize(range.count_segments() as usize * segment_bytes, 0);
+    Ok(plaintext)
+}
+
+fn clip_range(offset: u64, length: u64, size: u64) -> Range<u64> {
+    offset.min(size)..offset.saturating_add(length).min(size)
+}
+
+/// Joins the pieces of one read, without a copy if there is only one.
+async fn concatenate_chunks(
+    first: Bytes,
+    rest: BoxStream<'static, Result<Bytes>>,
+) -> Result<Bytes> {
+    let mut chunks: Vec<Bytes> = rest.try_collect().await?;
+    if !first.is_empty() {
+        chunks.insert(0, first);
+    }
+    Ok(if chunks.len() == 1 { chunks.swap_remove(0) } else { chunks.concat().into() })
+}
+
+impl File {
+    /// Reads up to `length` bytes at `offset` from the latest version.
+    ///
+    /// A read of up to 1 MiB normally takes one round trip.
+    pub async fn read(&self, offset: u64, length: u64) -> Result<ReadResult> {
+        self.get_read_key()?;
+        if length <= MAX_UNPINNED_BYTES {
+            let version_before = self.shared.remote.get_highest_version();
+            match self.read_unpinned(offset, length).await {
+                // A writer may have replaced the version before all of it was read.
+                Err((Error::Unavailable(_), Some(version)))
+                    if self.shared.remote.get_highest_version() > version.max(version_before) => {}
+                result => return result.map_err(|(error, _)| error),
+            }
+        }
+        let reader = self.pin_latest().await?;
+        let FileStatus { version, size, .. } = *reader.get_status();
+        Ok(ReadResult { version, size, data: reader.read(offset, length).await? })
+    }
+
+    /// On failure, also returns the version that was being read.
+    async fn read_unpinned(
+        &self,
+        offset: u64,
+        length: u64,
+    ) -> Result<ReadResult, (Error, Option<Version>)> {
+        let (remote, encoding) = (&self.shared.remote, self.get_encoding());
+        let requested = clip_range(offset, length, MAX_FILE_BYTES);
+        let segments = encoding.locate_bytes(requested.start, requested.end);
+        let first_chunk = segments.split_into_chunks(get_max_range_segments(&encoding)).next();
+        let latest = remote
+            .read_latest(first_chunk, self.get_deadline())
+            .await
+            .map_err(|error| (error.into(), None))?;
+        let root = require_version(latest.root).map_err(|error| (error, None))?;
+        let read_data = async {
+            let mut bytes = clip_range(offset, length, root.size);
+            let (mut first, source) = (Bytes::new(), self.build_source(&root, Lane::Interactive));
+            let mut has_decrypted = false;
+            if let Some(collector) = latest.collector.filter(|_| !bytes.is_empty()) {
+                let chunk = collector.get_range();
+                let runs = remote.complete_range(&source, collector).await?;
+                has_decrypted = !runs.is_empty();
+                first = self.decode_chunk(chunk, &runs, &bytes)?;
+                bytes.start += first.len() as u64;
+            }
+            if !has_decrypted {
+                // Holes decrypt nothing, so only the metadata shows a wrong key.
+                self.build_status(&root)?;
+            }
+            if bytes.is_empty() {
+                return Ok(first);
+            }
+            concatenate_chunks(first, self.stream_chunks(source, bytes)).await
+        };
+        let data = read_data.await.map_err(|error| (error, Some(root.version)))?;
+        Ok(ReadResult { version: root.version, size: root.size, data })
+    }
+
+    /// Pins the latest version, so that it stays readable however the file changes.
+    pub async fn pin_latest(&self) -> Result<PinnedReader> {
+        let (remote, deadline) = (&self.shared.remote, self.get_deadline());
+        loop {
+            let root = require_version(remote.read_latest(None, deadline).await?.root)?;
+            let status = self.build_status(&root)?;
+            match VersionPin::acquire(remote, &root, deadline).await {
+                Ok(pin) => {
+                    return Ok(PinnedReader { file: self.clone(), pin: Arc::new(pin), status });
+                }
+                Err(_)
+                    if remote.get_highest_version() > root.version && Instant::now() < deadline => {
+                }
+                Err(cause) => return Err(cause.into()),
+            }
+        }
+    }
+
+    pub(crate) fn build_source(&self, root: &Arc<SignedRoot>, lane: Lane) -> TreeSource {
+        TreeSource::from_root(Some(root), lane, self.shared.timeout)
+    }
+
+    /// Returns the part of `bytes` that lies in the segments `chunk`.
+    fn decode_chunk(
+        &self,
+        chunk: SegmentRange,
+        runs: &VerifiedRange,
+        bytes: &Range<u64>,
+    ) -> Result<Bytes> {
+        let plaintext =
+            Bytes::from(decode_range(&self.shared.remote, self.get_read_key()?, chunk, runs)?);
+        let chunk_start = chunk.start * self.get_encoding().segment_bytes() as u64;
+        let end = plaintext.len().min((bytes.end - chunk_start) as usize);
+        Ok(plaintext.slice(bytes.start.saturating_sub(chunk_start) as usize..end))
+    }
+
+    fn stream_chunks(
+        &self,
+        source: TreeSource,
+        bytes: Range<u64>,
+    ) -> BoxStream<'static, Result<Bytes>> {
+        if bytes.is_empty() {
+            return stream::empty().boxed();
+        }
+        let (file, encoding) = (self.clone(), self.get_encoding());
+        let chunks = encoding
+            .locate_bytes(bytes.start, bytes.end)
+            .split_into_chunks(get_max_range_segments(&encoding));
+        let fetch_chunk = move |chunk| {
+            let (file, source, bytes) = (file.clone(), source.clone(), bytes.clone());
+            // A task for each chunk spreads the hashing and decryption over the runtime's threads.
+            let task = tokio::spawn(async move {
+                let runs = file.shared.remote.fetch_range(&source, chunk).await?;
+                file.decode_chunk(chunk, &runs, &bytes)
+            });
+            async { task.await.expect("the read task does not panic") }
+        };
+        stream::iter(chunks).map(fetch_chunk).buffered(READ_WINDOW).boxed()
+    }
+}
+
+/// Reads one version. Servers keep that version until the last clone is dropped.
+///
+/// Its reads need only k servers. A server forgets its pins when it restarts, and limits the space
+/// that they hold; if fewer than k servers still have the version, reads fail as unavailable.
+#[derive(Clone)]
+pub struct PinnedReader {
+    file: File,
+    pin: Arc<VersionPin>,
+    status: FileStatus,
+}
+
+impl PinnedReader {
+    /// Returns the pinned version's attributes.
+    pub fn get_status(&self) -> &FileStatus {
+        &self.status
+    }
+
+    pub(crate) fn get_root(&self) -> &Arc<SignedRoot> {
+        self.pin.get_root()
+    }
+
+    /// Reads up to `length` bytes at `offset`.
+    pub async fn read(&self, offset: u64, length: u64) -> Result<Bytes> {
+        let bytes = clip_range(offset, length, self.status.size);
+        Error::check_limit("the read's byte count", bytes.end - bytes.start, MAX_READ_BYTES)?;
+        concatenate_chunks(Bytes::new(), self.stream_range(offset, length)).await
+    }
+
+    /// Streams up to `length` bytes from `offset`, in order and in bounded memory.
+    pub fn stream_range(&self, offset: u64, length: u64) -> BoxStream<'static, Result<Bytes>> {
+        let bytes = clip_range(offset, length, self.status.size);
+        let lane = if bytes.end - bytes.start > MAX_UNPINNED_BYTES {
+            Lane::Bulk
+        } else {
+            Lane::Interactive
+        };
+        let pin = self.pin.clone();
+        let chunks = self.file.stream_chunks(self.file.build_source(self.get_root(), lane), bytes);
+        chunks.inspect(move |_| _ = &pin).boxed()
+    }
+
+    /// Returns the first `max_count` byte ranges within the given one that are not holes.
+    ///
+    /// Holes are whole segments. The ranges are ascending, not adjacent, and verified.
+    pub async fn list_data_ranges(
+        &self,
+        offset: u64,
+        length: u64,
+        max_count: usize,
+    ) -> Result<Vec<Range<u64>>> {
+        let (bytes, encoding) =
+            (clip_range(offset, length, self.status.size), self.file.get_encoding());
+        let (segments, segment_bytes) =
+            (encoding.locate_bytes(bytes.start, bytes.end), encoding.segment_bytes() as u64);
+        let source = self.file.build_source(self.get_root(), Lane::Interactive);
+        let mut walk = TreeWalk::from_root(&self.file.shared.remote, &source);
+        let is_relevant = |subtree: &Change| {
+            !subtree.hash.is_hole() && subtree.node.get_segments().intersect(segments).is_some()
+        };
+        let mut ranges: Vec<Range<u64>> = Vec::new();
+        while !bytes.is_empty() && ranges.len() <= max_count {
+            let batch = walk.fetch_next_batch(|subtrees| subtrees.retain(is_relevant)).await?;
+            if batch.is_empty() {
+                break;
+            }
+            for leaf in batch.iter().filter(|leaf| is_relevant(leaf)) {
+                let start = leaf.node.index * segment_bytes;
+                let range = start.max(bytes.start)..bytes.end.min(start + segment_bytes);
+                match ranges.last_mut() {
+                    Some(last) if last.end == range.start => last.end = range.end,
+                    _ => ranges.push(range),
+                }
+            }
+        }
+        ranges.truncate(max_count);
+        Ok(ranges)
+    }
+}

@@ -1,0 +1,211 @@
+//! Turns byte-level edits into the segments and holes that one version replaces.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use truckee_format::{Change, Encoding, Hash, NodeId, SEGMENT_LIMIT, SegmentRange};
+
+use crate::Edit;
+use crate::edit::Step;
+
+/// Bytes that the edits replace, up to `end`. `None` stands for zeros.
+struct Extent {
+    end: u64,
+    data: Option<Bytes>,
+}
+
+/// The combined effect of some edits on a file of `old_size` bytes.
+pub(super) struct Plan {
+    encoding: Encoding,
+    old_size: u64,
+    size: u64,
+    /// Disjoint extents by their first byte.
+    extents: BTreeMap<u64, Extent>,
+    staged_changes: Vec<Change>,
+}
+
+/// The segments of a [`Plan`], by what becomes of them.
+#[derive(Default)]
+pub(super) struct Layout {
+    /// Ascending runs that get new records.
+    pub(super) data_runs: Vec<SegmentRange>,
+    /// The segments among those that keep some of their old bytes.
+    pub(super) partial_segments: Vec<u64>,
+    /// The changes that need no inline records: holes, and subtrees that are already staged.
+    pub(super) ready_changes: Vec<Change>,
+}
+
+fn extend_runs(runs: &mut Vec<SegmentRange>, range: SegmentRange) {
+    match runs.last_mut() {
+        _ if range.is_empty() => {}
+        Some(last) if last.end >= range.start => last.end = last.end.max(range.end),
+        _ => runs.push(range),
+    }
+}
+
+impl Plan {
+    pub(super) fn new(encoding: Encoding, size: u64) -> Self {
+        Self {
+            encoding,
+            old_size: size,
+            size,
+            extents: BTreeMap::new(),
+            staged_changes: Vec::new(),
+        }
+    }
+
+    pub(super) fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    fn get_segment_bytes(&self) -> u64 {
+        self.encoding.segment_bytes() as u64
+    }
+
+    /// Applies `edit`, which the caller has checked to keep the size within its limit.
+    pub(super) fn apply_edit(&mut self, edit: &Edit) {
+        for step in &edit.steps {
+            match step {
+                Step::Write { data, .. } | Step::Append(data) if data.is_empty() => {}
+                Step::Write { offset, data } => {
+                    self.replace_bytes(*offset..offset + data.len() as u64, Some(data.clone()))
+                }
+                Step::Append(data) => {
+                    self.replace_bytes(self.size..self.size + data.len() as u64, Some(data.clone()))
+                }
+                Step::Zero { offset, length } => {
+                    self.replace_bytes(*offset..self.size.min(offset.saturating_add(*length)), None)
+                }
+                // Bytes past the end are zeros in the tree, so that a later extension needs no write.
+                Step::SetSize(size) => self.replace_bytes(*size..self.size, None),
+                Step::Staged { changes, end } => {
+                    let start = changes.first().map_or(*end, |change| {
+                        change.node.get_segments().start * self.get_segment_bytes()
+                    });
+                    self.remove_extents(&(start..*end));
+                    self.staged_changes.extend(changes);
+                }
+            }
+            self.size = step.compute_size(self.size);
+        }
+    }
+
+    fn split_extent(&mut self, offset: u64) {
+        if let Some((start, extent)) =
+            self.extents.range_mut(..offset).next_back().filter(|(_, extent)| extent.end > offset)
+        {
+            let data = extent.data.as_mut().map(|data| data.split_off((offset - start) as usize));
+            let right = Extent { end: std::mem::replace(&mut extent.end, offset), data };
+            self.extents.insert(offset, right);
+        }
+    }
+
+    fn remove_extents(&mut self, bytes: &Range<u64>) {
+        self.split_extent(bytes.start);
+        self.split_extent(bytes.end);
+        self.extents.extract_if(bytes.clone(), |_, _| true).for_each(drop);
+    }
+
+    fn replace_bytes(&mut self, bytes: Range<u64>, data: Option<Bytes>) {
+        if !bytes.is_empty() {
+            self.remove_extents(&bytes);
+            self.extents.insert(bytes.start, Extent { end: bytes.end, data });
+        }
+    }
+
+    /// Iterates over the extents that overlap `bytes`, with their start and the overlap.
+    fn list_overlaps(&self, bytes: Range<u64>) -> impl Iterator<Item = (u64, &Extent, Range<u64>)> {
+        let first =
+            self.extents.range(..=bytes.start).next_back().map_or(bytes.start, |(start, _)| *start);
+        let extents = self.extents.range(first..bytes.end.max(first));
+        extents
+            .map(move |(start, extent)| {
+                (*start, extent, bytes.start.max(*start)..bytes.end.min(extent.end))
+            })
+            .filter(|(_, _, overlap)| !overlap.is_empty())
+    }
+
+    fn locate_segments(&self, segments: SegmentRange) -> Range<u64> {
+        segments.start * self.get_segment_bytes()..segments.end * self.get_segment_bytes()
+    }
+
+    fn keeps_old_bytes(&self, segment: u64) -> bool {
+        let bytes = self.locate_segments(SegmentRange::new(segment, segment + 1));
+        let old_bytes = bytes.start..bytes.end.min(self.old_size).max(bytes.start);
+        let replaced: u64 = self
+            .list_overlaps(old_bytes.clone())
+            .map(|(_, _, overlap)| overlap.end - overlap.start)
+            .sum();
+        replaced < old_bytes.end - old_bytes.start
+    }
+
+    /// Decides which segments are rewritten and which become holes.
+    pub(super) fn compute_layout(&self) -> Layout {
+        let (mut layout, mut touched) = (Layout::default(), Vec::new());
+        for (start, extent) in &self.extents {
+            let segments = self.encoding.locate_bytes(*start, extent.end);
+            extend_runs(&mut touched, segments);
+            for (position, edge) in [segments.start, segments.end - 1].into_iter().enumerate() {
+                if layout.partial_segments.last() != Some(&edge) && self.keeps_old_bytes(edge) {
+                    layout.partial_segments.push(edge);
+                    extend_runs(&mut layout.data_runs, SegmentRange::new(edge, edge + 1));
+                }
+                if position == 0 && extent.data.is_some() {
+                    extend_runs(&mut layout.data_runs, segments);
+                }
+            }
+        }
+        // Every other touched segment is all zeros. Past the old end it is a hole already.
+        let old_segments =
+            SegmentRange::new(0, self.encoding.count_segments(self.old_size).min(SEGMENT_LIMIT));
+        let mut data_runs = layout.data_runs.iter().peekable();
+        let mut holes = Vec::new();
+        for mut range in touched {
+            while let Some(run) = data_runs.next_if(|run| run.start < range.end) {
+                holes.push(SegmentRange::new(range.start, run.start));
+                range.start = run.end;
+            }
+            holes.push(range);
+        }
+        let hole_nodes = holes
+            .iter()
+            .filter_map(|hole| hole.intersect(old_segments))
+            .flat_map(|hole| hole.list_covering_nodes());
+        let punch_node = |node: NodeId| Change { node, hash: Hash::HOLE };
+        layout.ready_changes =
+            hole_nodes.map(punch_node).chain(self.staged_changes.iter().copied()).collect();
+        layout
+    }
+
+    /// Returns the new plaintext of `segments`, given the old plaintext of the partial ones.
+    pub(super) fn build_plaintext(
+        &self,
+        segments: SegmentRange,
+        old_segments: &BTreeMap<u64, Vec<u8>>,
+    ) -> Bytes {
+        let bytes = self.locate_segments(segments);
+        let to_positions = |range: &Range<u64>, origin: u64| {
+            (range.start - origin) as usize..(range.end - origin) as usize
+        };
+        if let Some((start, Extent { data: Some(data), .. }, overlap)) =
+            self.list_overlaps(bytes.clone()).next()
+            && overlap == bytes
+        {
+            return data.slice(to_positions(&overlap, start));
+        }
+        let mut plaintext = vec![0; (bytes.end - bytes.start) as usize];
+        for (segment, old) in old_segments.range(segments.start..segments.end) {
+            plaintext[(segment - segments.start) as usize * old.len()..][..old.len()]
+                .copy_from_slice(old);
+        }
+        for (start, extent, overlap) in self.list_overlaps(bytes.clone()) {
+            let target = &mut plaintext[to_positions(&overlap, bytes.start)];
+            match &extent.data {
+                Some(data) => target.copy_from_slice(&data[to_positions(&overlap, start)]),
+                None => target.fill(0),
+            }
+        }
+        plaintext.into()
+    }
+}

@@ -1,0 +1,289 @@
+//! Decides one version: proposes a candidate, and signs the root once it is complete.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep_until};
+use truckee_format::{
+    Ballot, EncryptedMetadata, Hash, Proposal, ProposalBody, SignedBallot, SignedRoot, Version,
+    WriteId, WriteKey,
+};
+use truckee_protocol::{FileRequest, Refusal, Reply, ShareSet, get_root_version};
+use truckee_quorum::{Event, Failure, RemoteFile, Round, TreeSource, Unavailable, apply_changes};
+use truckee_transport::Lane;
+
+use super::Lineage;
+use super::upload::Records;
+use crate::Error;
+
+/// The shares that are asked to send the changed nodes' proof with their acceptance.
+const PROVER_COUNT: usize = 2;
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+
+/// A ballot that a write quorum has promised, with nothing left to settle.
+#[derive(Clone)]
+pub(super) struct Session {
+    pub(super) ballot: SignedBallot,
+    /// The root that the next proposal follows.
+    pub(super) head: Option<Arc<SignedRoot>>,
+    /// The shares that last said that they have no room.
+    pub(super) full_shares: ShareSet,
+}
+
+/// A proposal and its records.
+pub(super) struct Candidate {
+    pub(super) body: ProposalBody,
+    pub(super) records: Records,
+}
+
+/// The state of one file's writer between batches.
+pub(super) struct Proposer {
+    pub(super) remote: RemoteFile,
+    pub(super) key: WriteKey,
+    pub(super) timeout: Duration,
+    /// It is dropped whenever a proposal fails, because a ballot signs one proposal for a version.
+    pub(super) session: Option<Session>,
+    /// The highest ballot counter that this writer has used or seen.
+    pub(super) highest_counter: u64,
+}
+
+/// Returns the root of a version that is decided.
+pub(crate) async fn find_root(
+    remote: &RemoteFile,
+    version: Version,
+    timeout: Duration,
+) -> Result<Arc<SignedRoot>, Unavailable> {
+    match remote.get_highest_root().filter(|root| root.version == version) {
+        Some(root) => Ok(root),
+        None => Ok(remote
+            .fetch_roots(version, 1, timeout)
+            .await
+            .map_err(|error| error.cause)?
+            .swap_remove(0)),
+    }
+}
+
+impl Proposer {
+    pub(super) fn new(remote: RemoteFile, key: WriteKey, timeout: Duration) -> Self {
+        Self { remote, key, timeout, session: None, highest_counter: 0 }
+    }
+
+    /// Signs a ballot with `counter` and a new writer id.
+    pub(super) fn sign_ballot(&self, counter: u64) -> SignedBallot {
+        self.key
+            .get_signing_key()
+            .sign_record(Ballot { counter, writer_id: self.remote.get_entropy().generate_u128() })
+    }
+
+    /// Returns a proposal that follows `head` and changes nothing.
+    pub(super) fn build_empty_body(&self, head: Option<&Arc<SignedRoot>>) -> ProposalBody {
+        ProposalBody {
+            file_id: self.remote.get_file_id(),
+            version: get_root_version(head).get_next(),
+            parent: head.map_or(Hash::HOLE, |root| root.compute_digest()),
+            write_id: WriteId(self.remote.get_entropy().generate_u128()),
+            size: head.map_or(0, |root| root.size),
+            deleted: false,
+            metadata: head.map_or_else(|| self.encrypt_metadata(&[]), |root| root.metadata.clone()),
+            changes: Vec::new(),
+        }
+    }
+
+    pub(super) fn encrypt_metadata(&self, metadata: &[u8]) -> EncryptedMetadata {
+        self.key.get_read_key().encrypt_metadata(metadata, self.remote.get_entropy())
+    }
+
+    /// Fails if so many shares are full that `records` cannot reach a write quorum.
+    pub(super) fn check_space(&self, session: &Session, records: &Records) -> Result<(), Error> {
+        let placement = self.remote.get_placement();
+        if records.needs_space()
+            && !placement
+                .quorums
+                .is_write_quorum(placement.get_all_shares().difference(session.full_shares))
+        {
+            return Err(Error::DiskFull { full_count: session.full_shares.count_shares() });
+        }
+        Ok(())
+    }
+
+    /// Returns whether `failure` proves that a ballot above `ballot` exists, and remembers it if so.
+    pub(super) fn note_preemption(&mut self, ballot: &SignedBallot, failure: &Failure) -> bool {
+        let Failure::Refused(Refusal::Preempted(rival)) = failure else { return false };
+        let is_preempted = rival.content > ballot.content && self.remote.is_valid_ballot(rival);
+        if is_preempted {
+            self.highest_counter = self.highest_counter.max(rival.counter);
+        }
+        is_preempted
+    }
+
+    /// Sleeps for a random time that grows with `attempt_count`, so that one rival gets ahead.
+    pub(super) async fn back_off(&self, attempt_count: u32, deadline: Instant) {
+        let unit = self.remote.estimate_hedge_delay(&self.remote.get_placement());
+        let limit = MAX_BACKOFF.max(4 * unit).min(unit * (1 << attempt_count.min(10)));
+        let delay = Duration::from_micros(
+            self.remote.get_entropy().generate_below(limit.as_micros() as u64),
+        );
+        sleep_until(deadline.min(Instant::now() + delay)).await;
+    }
+
+    /// Proposes `candidate` and goes on until its version has a root, which it returns.
+    ///
+    /// The root may be a rival's. An error leaves the outcome unknown.
+    pub(super) async fn decide_version(
+        &mut self,
+        mut session: Session,
+        candidate: &Candidate,
+        lineage: Option<&Lineage>,
+    ) -> Result<Arc<SignedRoot>, Unavailable> {
+        let (version, deadline) = (candidate.body.version, Instant::now() + self.timeout);
+        let mut attempt_count = 0;
+        loop {
+            // If the disks have filled meanwhile, an empty version makes the failure definite.
+            let is_blocked =
+                attempt_count > 0 && self.check_space(&session, &candidate.records).is_err();
+            let empty = is_blocked.then(|| Candidate {
+                body: self.build_empty_body(session.head.as_ref()),
+                records: Records::default(),
+            });
+            let proposed = empty.as_ref().unwrap_or(candidate);
+            if let Some(lineage) = lineage.filter(|_| attempt_count == 0 || is_blocked) {
+                lineage.record_attempt(proposed.body.write_id);
+            }
+            let cause = match self
+                .propose_body(&mut session, &proposed.body, &proposed.records, deadline)
+                .await
+            {
+                Ok(root) => {
+                    self.session = Some(session);
+                    return Ok(root);
+                }
+                Err(cause) => cause,
+            };
+            attempt_count += 1;
+            // A rival may have committed this candidate, so preemption alone is no conflict.
+            if self.remote.get_highest_version() < version {
+                self.back_off(attempt_count, deadline).await;
+            }
+            if self.remote.get_highest_version() < version {
+                match Box::pin(self.take_over(Some(candidate), deadline)).await {
+                    Ok(new_session) => session = new_session,
+                    Err(Error::Unavailable(cause)) if cause.usable_count > 0 => return Err(cause),
+                    Err(_) => return Err(cause),
+                }
+                if get_root_version(session.head.as_ref()).get_next() == version {
+                    continue;
+                }
+                self.session = Some(session);
+            }
+            return find_root(&self.remote, version, self.timeout).await;
+        }
+    }
+
+    /// Proposes `body` under the session's ballot. Once a write quorum has accepted it, signs its
+    /// root and makes that the session's head.
+    pub(super) async fn propose_body(
+        &mut self,
+        session: &mut Session,
+        body: &ProposalBody,
+        records: &Records,
+        deadline: Instant,
+    ) -> Result<Arc<SignedRoot>, Unavailable> {
+        let (remote, key) = (self.remote.clone(), self.key.get_signing_key().clone());
+        let proposal = Arc::new(
+            key.sign_record(Proposal { ballot: session.ballot.clone(), body: body.clone() }),
+        );
+        let parent = TreeSource::from_root(session.head.as_ref(), Lane::Interactive, self.timeout);
+        let mut tree_root = body.changes.is_empty().then_some(parent.tree_root);
+        'placement: loop {
+            let mut round = Round::new(&remote, Lane::Interactive, deadline).with_writer_key(&key);
+            let placement = round.get_placement();
+            let (epoch, quorums) = (placement.epoch, placement.quorums);
+            let provers = remote
+                .select_best_shares(&placement, if tree_root.is_some() { 0 } else { PROVER_COUNT });
+            let send_order =
+                provers.iter().chain(placement.get_all_shares().difference(provers).iter());
+            for index in send_order {
+                let (parent, proposal, payload) =
+                    (parent.root.clone(), proposal.clone(), records.build_payload(index));
+                round.send_request(
+                    index,
+                    FileRequest::Propose {
+                        epoch,
+                        parent,
+                        proposal,
+                        payload,
+                        include_proof: provers.contains(index),
+                    },
+                );
+            }
+            let (mut accepted, mut timer) = (ShareSet::default(), None);
+            loop {
+                let is_complete = quorums.is_write_quorum(accepted);
+                if is_complete
+                    && (tree_root.is_some()
+                        || provers.intersection(round.get_awaited_shares()).is_empty())
+                {
+                    break 'placement;
+                }
+                let mut is_doomed = false;
+                match round.receive_event(timer).await {
+                    Event::Reply(index, Reply::Accepted { proof, has_space }) => {
+                        accepted.insert(index);
+                        if has_space {
+                            session.full_shares.remove(index);
+                        } else {
+                            session.full_shares.insert(index);
+                        }
+                        tree_root = tree_root
+                            .or_else(|| apply_changes(&parent.tree_root, &body.changes, &proof?));
+                        if !is_complete && quorums.is_write_quorum(accepted) && tree_root.is_none()
+                        {
+                            timer =
+                                Some(Instant::now() + remote.estimate_hedge_delay(&placement) / 3);
+                        }
+                    }
+                    Event::Reply(index, _) => round.record_failure(index, Failure::InvalidReply),
+                    Event::Failed(_, Failure::Refused(Refusal::Superseded(root))) => {
+                        is_doomed = remote.authenticate_root(&root) && root.version >= body.version;
+                    }
+                    Event::Failed(_, failure) => {
+                        // The other shares may still complete the proposal, so give them a moment.
+                        if timer.is_none() && self.note_preemption(&session.ballot, &failure) {
+                            timer = Some(Instant::now() + remote.estimate_hedge_delay(&placement));
+                        }
+                        is_doomed = !quorums
+                            .is_write_quorum(accepted.union(round.get_outstanding_shares()));
+                    }
+                    Event::Timer | Event::Ended | Event::Moved if is_complete => break 'placement,
+                    Event::Moved => continue 'placement,
+                    Event::Timer | Event::Ended => is_doomed = true,
+                }
+                if is_doomed && !quorums.is_write_quorum(accepted) {
+                    return Err(round.build_error(
+                        "proposing the write",
+                        quorums.write.into(),
+                        accepted,
+                    ));
+                }
+            }
+        }
+        // Each acceptance also made the parent root durable.
+        if let Some(root) = &parent.root {
+            remote.mark_confirmed(root);
+        }
+        let tree_root = match tree_root {
+            Some(tree_root) => tree_root,
+            None => {
+                let proof = Box::pin(remote.fetch_proof(&parent, &body.changes))
+                    .await
+                    .map_err(|error| error.cause)?;
+                apply_changes(&parent.tree_root, &body.changes, &proof)
+                    .expect("the proof is verified")
+            }
+        };
+        let root = Arc::new(key.sign_record(body.build_root(remote.get_encoding(), tree_root)));
+        remote.remember_own_root(&root);
+        session.head = Some(root.clone());
+        Ok(root)
+    }
+}

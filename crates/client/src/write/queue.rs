@@ -1,0 +1,169 @@
+//! Queues one file's edits, commits them in batches, and reports each outcome.
+//!
+//! One proposal is in flight at a time. Edits that arrive meanwhile form the next, whose message
+//! also commits the previous root. A task drives the queue only while it has edits.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+use truckee_format::{SignedRoot, WriteKey};
+use truckee_protocol::ShareSet;
+use truckee_quorum::RemoteFile;
+
+use super::Lineage;
+use super::batch::{Batch, Decision, QueuedEdit};
+use super::proposer::{Proposer, Session};
+use crate::client::SharedFile;
+use crate::{Edit, Error, PendingWrite, Result, WriteReceipt};
+
+const MAX_QUEUED_EDITS: usize = 16384;
+const MAX_QUEUED_BYTES: usize = 256 << 20;
+const MAX_BATCH_EDITS: usize = 256;
+/// Edits are merged up to this much data, which still travels inline with the default encoding.
+const MAX_BATCH_BYTES: usize = 4 << 20;
+
+pub(crate) struct Writer {
+    remote: RemoteFile,
+    timeout: Duration,
+    queue: Mutex<Queue>,
+}
+
+struct Queue {
+    edits: VecDeque<QueuedEdit>,
+    byte_count: usize,
+    /// It is here while no task drives the queue.
+    idle_proposer: Option<Box<Proposer>>,
+}
+
+impl Queue {
+    fn pop_edit_if(&mut self, predicate: impl FnOnce(&QueuedEdit) -> bool) -> Option<QueuedEdit> {
+        let queued = self.edits.pop_front_if(|queued| predicate(queued))?;
+        self.byte_count -= queued.edit.count_data_bytes();
+        Some(queued)
+    }
+
+    /// Removes the oldest edits that can share a version.
+    fn take_batch(&mut self, max_count: usize) -> Vec<QueuedEdit> {
+        let mut edits: Vec<QueuedEdit> = Vec::new();
+        let mut byte_count = 0;
+        while let Some(queued) = self.pop_edit_if(|next| {
+            byte_count += next.edit.count_data_bytes();
+            edits.first().is_none_or(|first| {
+                !first.edit.is_solitary()
+                    && !next.edit.is_solitary()
+                    && first.lineage == next.lineage
+                    && edits.len() < max_count
+                    && byte_count <= MAX_BATCH_BYTES
+            })
+        }) {
+            edits.push(queued);
+        }
+        edits
+    }
+
+    fn restore_edits(&mut self, edits: Vec<QueuedEdit>) {
+        for queued in edits.into_iter().rev() {
+            self.byte_count += queued.edit.count_data_bytes();
+            self.edits.push_front(queued);
+        }
+    }
+}
+
+impl Writer {
+    pub(crate) fn new(shared: &SharedFile, key: WriteKey) -> Arc<Self> {
+        Self::from_proposer(Proposer::new(shared.remote.clone(), key, shared.timeout))
+    }
+
+    /// Builds the writer of a file whose key was just generated.
+    ///
+    /// It needs no promise: only the creator uses counter 0, so no lower ballot can exist.
+    pub(crate) fn for_new_file(shared: &SharedFile, key: WriteKey) -> Arc<Self> {
+        let mut proposer = Proposer::new(shared.remote.clone(), key, shared.timeout);
+        proposer.session = Some(Session {
+            ballot: proposer.sign_ballot(0),
+            head: None,
+            full_shares: ShareSet::default(),
+        });
+        Self::from_proposer(proposer)
+    }
+
+    fn from_proposer(proposer: Proposer) -> Arc<Self> {
+        let (remote, timeout) = (proposer.remote.clone(), proposer.timeout);
+        let queue = Queue {
+            edits: VecDeque::new(),
+            byte_count: 0,
+            idle_proposer: Some(Box::new(proposer)),
+        };
+        Arc::new(Self { remote, timeout, queue: Mutex::new(queue) })
+    }
+
+    pub(crate) async fn commit_edit(
+        self: &Arc<Self>,
+        edit: Edit,
+        lineage: Option<Lineage>,
+    ) -> Result<WriteReceipt> {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut queue = self.queue.lock();
+            let byte_count = queue.byte_count + edit.count_data_bytes();
+            if queue.edits.len() >= MAX_QUEUED_EDITS || byte_count > MAX_QUEUED_BYTES {
+                return Err(Error::Overloaded);
+            }
+            queue.byte_count = byte_count;
+            queue.edits.push_back(QueuedEdit {
+                edit,
+                lineage,
+                sender,
+                arrival_time: Instant::now(),
+            });
+            if let Some(proposer) = queue.idle_proposer.take() {
+                tokio::spawn(self.clone().drive_queue(proposer));
+            }
+        }
+        // The sender is dropped only when the runtime shuts down.
+        let Ok(decision) = receiver.await else { return std::future::pending().await };
+        let Decision { root, size } = decision?;
+        let pending = PendingWrite { version: root.version, write_id: root.write_id };
+        let confirmation =
+            self.remote.wait_until_confirmed(&root, None, Instant::now() + self.timeout).await;
+        confirmation.map_err(|cause| Error::Indeterminate { pending, cause })?;
+        Ok(WriteReceipt { version: root.version, size })
+    }
+
+    async fn drive_queue(self: Arc<Self>, mut proposer: Box<Proposer>) {
+        let mut uncommitted_root: Option<Arc<SignedRoot>> = None;
+        let mut max_count = MAX_BATCH_EDITS;
+        loop {
+            let edits = {
+                let mut queue = self.queue.lock();
+                if queue.edits.is_empty() {
+                    queue.idle_proposer = Some(proposer);
+                    break;
+                }
+                queue.take_batch(max_count)
+            };
+            let edit_count = edits.len();
+            let result = Batch::new(&mut proposer, edits, uncommitted_root.take()).run().await;
+            uncommitted_root = result.uncommitted_root;
+            max_count = if result.is_too_large { edit_count / 2 } else { MAX_BATCH_EDITS };
+            let mut queue = self.queue.lock();
+            queue.restore_edits(result.unfinished_edits);
+            // Edits that waited out an outage behind this batch do not wait for a second one.
+            if let Some(cause) = result.outage {
+                while let Some(queued) =
+                    queue.pop_edit_if(|next| next.arrival_time.elapsed() >= self.timeout / 4)
+                {
+                    queued.fail(cause.clone().into());
+                }
+            }
+        }
+        if let Some(root) = uncommitted_root {
+            // The edits' own tasks wait for the result, and report a failure.
+            let _ = self.remote.commit_root(&root, None, Instant::now() + self.timeout).await;
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! Streams records to the staging of every share that keeps up.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use truckee_format::{
+    Blob, EncodedSegments, RecordRun, ShareIndex, SigningKey, StagingId, WriteKey,
+};
+use truckee_protocol::{FileRequest, Request, ShareSet, SignedPlacement, StagingStep};
+use truckee_quorum::{Event, Failure, RemoteFile, Round};
+use truckee_transport::Lane;
+
+use crate::{Error, Result};
+
+/// The most record bytes in flight to one share.
+const WINDOW_BYTES: usize = 4 << 20;
+const MAX_WINDOW_REQUESTS: usize = 256;
+/// How long a server may take to sync a staging.
+const SEAL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time that slow shares may add to an upload, plus as much as the upload has taken otherwise.
+/// A share that is dropped must rebuild the whole write from k others, so it is worth a wait.
+const BASE_STRAGGLER_ALLOWANCE: Duration = Duration::from_secs(1);
+/// The longest wait for a slow share in one step.
+const MAX_STRAGGLER_WAIT: Duration = Duration::from_secs(3);
+
+/// A staging on a file's servers. Dropping it frees whatever no proposal uses.
+pub(crate) struct StagedBlocks {
+    remote: RemoteFile,
+    placement: Arc<SignedPlacement>,
+    key: Arc<SigningKey>,
+    pub(super) staging_id: StagingId,
+}
+
+impl fmt::Debug for StagedBlocks {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.staging_id.fmt(formatter)
+    }
+}
+
+impl StagedBlocks {
+    fn build_request(&self, step: StagingStep) -> FileRequest {
+        FileRequest::Stage { staging_id: self.staging_id, step }
+    }
+}
+
+impl Drop for StagedBlocks {
+    fn drop(&mut self) {
+        // The lane of proposals, so that a slow share sees the proposal first.
+        for member in &self.placement.members {
+            let request =
+                Request::File(self.placement.file_id, self.build_request(StagingStep::Discard));
+            drop(self.remote.get_pool().send(
+                member.server,
+                Lane::Interactive,
+                request,
+                Some(&self.key),
+            ));
+        }
+    }
+}
+
+pub(crate) struct Stager {
+    staged: StagedBlocks,
+    timeout: Duration,
+    /// The shares that have taken every step so far.
+    live_shares: ShareSet,
+    /// The steps in flight, and their size for one share.
+    window: VecDeque<(Round, usize)>,
+    dropped_shares: Vec<(ShareIndex, Failure)>,
+    start_time: Instant,
+    straggler_time: Duration,
+}
+
+impl Stager {
+    pub(crate) async fn begin(
+        remote: &RemoteFile,
+        key: &WriteKey,
+        timeout: Duration,
+    ) -> Result<Self> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            // A vote finds the current placement, and waits out servers that are restarting.
+            if remote.read_latest(None, deadline).await?.root.is_some_and(|root| root.deleted) {
+                return Err(Error::Deleted);
+            }
+            let placement = remote.get_placement();
+            let (key, staging_id) =
+                (key.get_signing_key().clone(), StagingId(remote.get_entropy().generate_u128()));
+            let mut stager = Self {
+                live_shares: placement.get_all_shares(),
+                staged: StagedBlocks { remote: remote.clone(), placement, key, staging_id },
+                timeout: deadline.saturating_duration_since(Instant::now()),
+                window: VecDeque::new(),
+                dropped_shares: Vec::new(),
+                start_time: Instant::now(),
+                straggler_time: Duration::ZERO,
+            };
+            stager.send_step(0, |_| StagingStep::Begin);
+            let retry_time = Instant::now() + BASE_STRAGGLER_ALLOWANCE / 4;
+            match stager.wait_for_oldest_step().await {
+                Err(Error::Unavailable(cause))
+                    if cause.may_be_transient()
+                        && retry_time + BASE_STRAGGLER_ALLOWANCE < deadline =>
+                {
+                    tokio::time::sleep_until(retry_time).await;
+                }
+                result => return result.map(|()| Self { timeout, ..stager }),
+            }
+        }
+    }
+
+    /// Sends segments that follow all earlier ones and fit one request.
+    pub(crate) async fn append_segments(
+        &mut self,
+        first_segment: u64,
+        encoded: &EncodedSegments,
+    ) -> Result<()> {
+        self.send_step(encoded.shares[0].len(), |index| {
+            StagingStep::Append(RecordRun {
+                first_segment,
+                records: Blob(encoded.shares[index.as_usize()].clone()),
+            })
+        });
+        while self.window.len() > MAX_WINDOW_REQUESTS
+            || self.window.iter().map(|step| step.1).sum::<usize>() > WINDOW_BYTES
+        {
+            self.wait_for_oldest_step().await?;
+        }
+        Ok(())
+    }
+
+    /// Restarts the staging's idle timeout.
+    pub(crate) async fn renew(&mut self) -> Result<()> {
+        self.send_step(0, |_| {
+            StagingStep::Append(RecordRun { first_segment: 0, records: Blob::default() })
+        });
+        self.wait_for_all_steps().await
+    }
+
+    /// Waits until a write quorum has all records durably.
+    pub(crate) async fn seal(mut self) -> Result<StagedBlocks> {
+        self.wait_for_all_steps().await?;
+        self.timeout = self.timeout.max(SEAL_TIMEOUT.min(self.start_time.elapsed()));
+        self.send_step(0, |_| StagingStep::Seal);
+        self.wait_for_all_steps().await?;
+        Ok(self.staged)
+    }
+
+    fn send_step(&mut self, byte_count: usize, build_step: impl Fn(ShareIndex) -> StagingStep) {
+        let round = Round::new(&self.staged.remote, Lane::Bulk, Instant::now() + self.timeout);
+        let mut round =
+            round.with_writer_key(&self.staged.key).with_single_attempt(&self.staged.placement);
+        for index in self.live_shares.iter() {
+            round.send_request(index, self.staged.build_request(build_step(index)));
+        }
+        self.window.push_back((round, byte_count));
+    }
+
+    async fn wait_for_all_steps(&mut self) -> Result<()> {
+        while !self.window.is_empty() {
+            self.wait_for_oldest_step().await?;
+        }
+        Ok(())
+    }
+
+    async fn wait_for_oldest_step(&mut self) -> Result<()> {
+        let (mut round, _) = self.window.pop_front().expect("a step is in flight");
+        let quorums = self.staged.placement.quorums;
+        round.set_deadline(Instant::now() + self.timeout);
+        let (mut done, mut quorum_time) = (ShareSet::default(), None);
+        while !self.live_shares.difference(done).is_empty() {
+            match round.receive_event(None).await {
+                Event::Reply(index, _) if self.live_shares.contains(index) => done.insert(index),
+                Event::Failed(index, failure) if self.live_shares.contains(index) => {
+                    self.live_shares.remove(index);
+                    self.dropped_shares.push((index, failure));
+                }
+                Event::Ended => break,
+                _ => {}
+            }
+            if quorum_time.is_none() && quorums.is_write_quorum(done) {
+                let allowance = (BASE_STRAGGLER_ALLOWANCE + self.start_time.elapsed())
+                    .saturating_sub(2 * self.straggler_time);
+                quorum_time = Some(Instant::now());
+                round.set_deadline(Instant::now() + allowance.min(MAX_STRAGGLER_WAIT));
+            }
+        }
+        self.straggler_time += quorum_time.map_or(Duration::ZERO, |time| time.elapsed());
+        self.dropped_shares
+            .extend(self.live_shares.difference(done).iter().map(|index| (index, Failure::Silent)));
+        self.live_shares = done;
+        if quorums.is_write_quorum(done) {
+            return Ok(());
+        }
+        for (index, failure) in self.dropped_shares.drain(..) {
+            round.record_failure(index, failure);
+        }
+        let cause = round.build_error("uploading the blocks", quorums.write.into(), done);
+        Err(match cause.count_full_disks() {
+            0 => Error::Unavailable(cause),
+            full_count => Error::DiskFull { full_count },
+        })
+    }
+}

@@ -1,0 +1,93 @@
+//! Collects one proposal's records, inline while they fit and in a staging otherwise.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use truckee_format::{Blob, EncodedSegments, Payload, RecordRun, ShareIndex, WriteKey};
+use truckee_protocol::MAX_INLINE_BYTES;
+use truckee_quorum::RemoteFile;
+
+use super::{StagedBlocks, Stager};
+use crate::Result;
+
+/// Where every share finds its records for one proposal.
+#[derive(Default)]
+pub(super) struct Records {
+    inline_runs: Vec<(u64, EncodedSegments)>,
+    staged: Option<Arc<StagedBlocks>>,
+}
+
+impl Records {
+    pub(super) fn build_payload(&self, index: ShareIndex) -> Payload {
+        let build_run = |(first_segment, encoded): &(u64, EncodedSegments)| RecordRun {
+            first_segment: *first_segment,
+            records: Blob(encoded.shares[index.as_usize()].clone()),
+        };
+        Payload {
+            staging: self.staged.as_ref().map(|staged| staged.staging_id),
+            runs: self.inline_runs.iter().map(build_run).collect(),
+        }
+    }
+
+    /// Returns whether accepting the proposal takes space that a server has not given yet.
+    pub(super) fn needs_space(&self) -> bool {
+        !self.inline_runs.is_empty() && self.staged.is_none()
+    }
+}
+
+pub(super) struct Upload<'a> {
+    remote: &'a RemoteFile,
+    key: &'a WriteKey,
+    timeout: Duration,
+    records: Records,
+    inline_bytes: usize,
+    stager: Option<Stager>,
+}
+
+impl<'a> Upload<'a> {
+    /// With `staged`, the caller adds at most two segments, which always fit inline.
+    pub(super) fn new(
+        remote: &'a RemoteFile,
+        key: &'a WriteKey,
+        timeout: Duration,
+        staged: Option<Arc<StagedBlocks>>,
+    ) -> Self {
+        Self {
+            remote,
+            key,
+            timeout,
+            records: Records { inline_runs: Vec::new(), staged },
+            inline_bytes: 0,
+            stager: None,
+        }
+    }
+
+    /// Adds segments that follow all earlier ones and fit one request.
+    pub(super) async fn add_segments(
+        &mut self,
+        first_segment: u64,
+        encoded: EncodedSegments,
+    ) -> Result<()> {
+        self.inline_bytes += encoded.shares[0].len();
+        self.records.inline_runs.push((first_segment, encoded));
+        if self.inline_bytes > MAX_INLINE_BYTES {
+            let stager = match &mut self.stager {
+                Some(stager) => stager,
+                None => self
+                    .stager
+                    .insert(Box::pin(Stager::begin(self.remote, self.key, self.timeout)).await?),
+            };
+            for (first_segment, encoded) in std::mem::take(&mut self.records.inline_runs) {
+                stager.append_segments(first_segment, &encoded).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn finish(mut self) -> Result<Records> {
+        if let Some(stager) = self.stager {
+            self.records.staged = Some(Arc::new(Box::pin(stager.seal()).await?));
+        }
+        Ok(self.records)
+    }
+}

@@ -1,0 +1,185 @@
+//! Verifies shares' answers for a range until each segment has k sound records.
+
+use bytes::Bytes;
+use truckee_format::{Encoding, Hash, RangeData, SegmentRange, ShareIndex, compute_segment_hashes};
+use truckee_protocol::ShareSet;
+
+/// Consecutive segments and the verified records of k shares.
+#[derive(Clone, Debug)]
+pub struct VerifiedRun {
+    /// The segments. None of them is a hole.
+    pub segments: SegmentRange,
+    records: Vec<(ShareIndex, Bytes)>,
+}
+
+impl VerifiedRun {
+    /// Returns the records in the form that the codec takes.
+    pub fn get_sources(&self) -> Vec<(ShareIndex, &[u8])> {
+        self.records.iter().map(|(index, records)| (*index, &records[..])).collect()
+    }
+}
+
+/// The verified contents of a range: ascending runs, with holes between them.
+pub type VerifiedRange = Vec<VerifiedRun>;
+
+struct Source {
+    index: ShareIndex,
+    records: Bytes,
+    /// For each segment of the range, the position of its record, if that record is sound.
+    positions: Vec<Option<usize>>,
+}
+
+/// Collects answers for one range of one tree.
+///
+/// An answer from another version helps for each segment that the two versions have in common.
+pub struct RangeCollector {
+    encoding: Encoding,
+    range: SegmentRange,
+    tree_root: Hash,
+    /// The range's segment hashes, once some answer has proved them.
+    leaves: Option<Vec<Hash>>,
+    unchecked: Vec<(ShareIndex, RangeData)>,
+    sources: Vec<Source>,
+    missing_count: usize,
+    complete_shares: ShareSet,
+    corrupt_shares: ShareSet,
+}
+
+impl RangeCollector {
+    /// Starts collecting `range` of the tree with `tree_root`.
+    pub fn new(encoding: Encoding, range: SegmentRange, tree_root: Hash) -> Self {
+        Self {
+            encoding,
+            range,
+            tree_root,
+            leaves: None,
+            unchecked: Vec::new(),
+            sources: Vec::new(),
+            missing_count: encoding.needed_shares(),
+            complete_shares: ShareSet::default(),
+            corrupt_shares: ShareSet::default(),
+        }
+    }
+
+    /// Returns the range.
+    pub fn get_range(&self) -> SegmentRange {
+        self.range
+    }
+
+    /// Returns how many more sound answers the range needs.
+    pub fn count_missing_shares(&self) -> usize {
+        match self.leaves {
+            Some(_) => self.missing_count,
+            None => self.missing_count.saturating_sub(self.unchecked.len()).max(1),
+        }
+    }
+
+    /// Returns the shares that have supplied a sound record for every segment.
+    pub fn get_complete_shares(&self) -> ShareSet {
+        self.complete_shares
+    }
+
+    /// Returns the shares whose records contradict their own segment hashes.
+    pub fn get_corrupt_shares(&self) -> ShareSet {
+        self.corrupt_shares
+    }
+
+    /// Verifies one share's answer.
+    pub fn add_answer(&mut self, index: ShareIndex, data: RangeData) {
+        if self.leaves.is_none() && data.proves_leaves(self.range, &self.tree_root) {
+            self.leaves = Some(data.leaves.clone());
+        }
+        self.unchecked.push((index, data));
+        let Some(leaves) = self.leaves.take() else { return };
+        for (index, data) in std::mem::take(&mut self.unchecked) {
+            self.check_records(&leaves, index, data);
+        }
+        let sound_counts = (0..leaves.len())
+            .filter(|offset| !leaves[*offset].is_hole())
+            .map(|offset| self.list_sources(offset).count());
+        let needed = self.encoding.needed_shares();
+        self.missing_count = needed.saturating_sub(sound_counts.min().unwrap_or(needed));
+        self.leaves = Some(leaves);
+    }
+
+    fn check_records(&mut self, leaves: &[Hash], index: ShareIndex, data: RangeData) {
+        let record_bytes = self.encoding.record_bytes();
+        let record_count = data.leaves.iter().filter(|leaf| !leaf.is_hole()).count();
+        if data.leaves.len() != leaves.len() || data.records.len() != record_count * record_bytes {
+            self.corrupt_shares.insert(index);
+            return;
+        }
+        let mut positions = vec![None; leaves.len()];
+        let (mut offset, mut position) = (0, 0);
+        for claimed in data.leaves.chunk_by(|first, second| first.is_hole() == second.is_hole()) {
+            if !claimed[0].is_hole() {
+                let records =
+                    &data.records[position * record_bytes..][..claimed.len() * record_bytes];
+                let first_segment = self.range.start + offset as u64;
+                let computed =
+                    compute_segment_hashes(&self.encoding, index, first_segment, records);
+                if computed != claimed {
+                    self.corrupt_shares.insert(index);
+                }
+                for (step, hash) in computed.iter().enumerate() {
+                    positions[offset + step] =
+                        (*hash == leaves[offset + step]).then_some(position + step);
+                }
+                position += claimed.len();
+            }
+            offset += claimed.len();
+        }
+        if positions.iter().zip(leaves).all(|(position, leaf)| position.is_some() || leaf.is_hole())
+        {
+            self.complete_shares.insert(index);
+        }
+        self.sources.push(Source { index, records: data.records.0, positions });
+    }
+
+    /// Iterates over the sources that have a sound record at `offset`, one for each share.
+    fn list_sources(&self, offset: usize) -> impl Iterator<Item = (usize, usize)> {
+        let mut seen = ShareSet::default();
+        self.sources.iter().enumerate().filter_map(move |(source_index, source)| {
+            let position = source.positions[offset].filter(|_| !seen.contains(source.index))?;
+            seen.insert(source.index);
+            Some((source_index, position))
+        })
+    }
+
+    /// Returns the verified records, or `None` while shares are missing.
+    pub fn build_result(&self) -> Option<VerifiedRange> {
+        let leaves = self.leaves.as_ref().filter(|_| self.missing_count == 0)?;
+        let record_bytes = self.encoding.record_bytes();
+        let mut runs = Vec::new();
+        let mut offset = 0;
+        while offset < leaves.len() {
+            if leaves[offset].is_hole() {
+                offset += 1;
+                continue;
+            }
+            let chosen: Vec<_> =
+                self.list_sources(offset).take(self.encoding.needed_shares()).collect();
+            let is_sound = |next: &usize| {
+                chosen.iter().all(|(source, _)| self.sources[*source].positions[*next].is_some())
+            };
+            let length = (offset..leaves.len()).take_while(is_sound).count();
+            let slice_records = |(source, position): &(usize, usize)| {
+                let source = &self.sources[*source];
+                (
+                    source.index,
+                    source
+                        .records
+                        .slice(position * record_bytes..(position + length) * record_bytes),
+                )
+            };
+            let start = self.range.start + offset as u64;
+            let segments = SegmentRange::new(start, start + length as u64);
+            runs.push(VerifiedRun {
+                segments,
+                records: chosen.iter().map(slice_records).collect(),
+            });
+            offset += length;
+        }
+        Some(runs)
+    }
+}

@@ -1,0 +1,289 @@
+//! Hedged reads of a named tree. They verify themselves, so they need no quorum.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use truckee_format::{
+    Change, Hash, NodeId, ProposalBody, SegmentRange, ShareIndex, SignedRoot, Version, View,
+    fold_tree, list_siblings,
+};
+use truckee_protocol::{FileRequest, Refusal, Reply, ShareSet, TreeProof, get_root_version};
+use truckee_transport::Lane;
+
+use crate::remote_file::{INVALID_REPLY_PENALTY, LATE_REPLY_PENALTY};
+use crate::{Event, Failure, RangeCollector, RemoteFile, Round, Unavailable, VerifiedRange};
+
+/// Added to the hedge delay on the bulk lane, where replies queue behind each other.
+const BULK_HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// The changes whose proof fits one request, however they are scattered.
+const PROOF_CHUNK_CHANGES: usize = 256;
+
+/// A tree whose root hash is trusted, and where to read it.
+#[derive(Clone, Debug)]
+pub struct TreeSource {
+    /// The tree's name on the servers.
+    pub view: View,
+    /// The root to send along, for shares that missed its commit.
+    pub root: Option<Arc<SignedRoot>>,
+    /// The trusted root hash.
+    pub tree_root: Hash,
+    /// The shares not to ask.
+    pub excluded: ShareSet,
+    /// The lane for ranges.
+    pub lane: Lane,
+    /// How long one fetch may take.
+    pub timeout: Duration,
+}
+
+impl TreeSource {
+    /// Describes the version with `root`, or the empty version 0.
+    pub fn from_root(root: Option<&Arc<SignedRoot>>, lane: Lane, timeout: Duration) -> Self {
+        Self {
+            view: View::Version(get_root_version(root)),
+            root: root.cloned(),
+            tree_root: root.map_or(Hash::HOLE, |root| root.tree_root),
+            excluded: ShareSet::default(),
+            lane,
+            timeout,
+        }
+    }
+}
+
+/// Too few shares returned verifiable data.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{cause}")]
+pub struct FetchError {
+    /// Each server's reason.
+    pub cause: Unavailable,
+    /// The shares that returned invalid data or denied having the tree. Silent ones are not here.
+    pub denying_shares: ShareSet,
+}
+
+/// Returns the tree root after `changes`, if `proof` is right for the tree with `parent_root`.
+pub fn apply_changes(parent_root: &Hash, changes: &[Change], proof: &TreeProof) -> Option<Hash> {
+    let replaced: Vec<_> = changes
+        .iter()
+        .zip(&proof.replaced)
+        .map(|(change, hash)| Change { node: change.node, hash: *hash })
+        .collect();
+    if replaced.len() != changes.len() || fold_tree(&replaced, &proof.siblings)? != *parent_root {
+        return None;
+    }
+    fold_tree(changes, &proof.siblings)
+}
+
+/// What one reply did for a hedged fetch.
+pub(crate) struct Progress {
+    pub(crate) is_valid: bool,
+    pub(crate) missing_count: usize,
+}
+
+impl RemoteFile {
+    /// Sends `request` to the best `missing_count` shares, and to more whenever one fails or is
+    /// late, until `handle_reply` misses no more.
+    async fn fetch_hedged(
+        &self,
+        source: &TreeSource,
+        request: &FileRequest,
+        mut missing_count: usize,
+        mut handle_reply: impl FnMut(ShareIndex, Reply) -> Progress,
+    ) -> Result<(), FetchError> {
+        let deadline = Instant::now() + source.timeout;
+        let lane = if matches!(request, FileRequest::ReadRange { .. }) {
+            source.lane
+        } else {
+            Lane::Interactive
+        };
+        'placement: loop {
+            let mut round = Round::new(self, lane, deadline);
+            let placement = round.get_placement();
+            let ranking = self
+                .rank_shares(&placement, placement.get_all_shares().difference(source.excluded));
+            let hedge_delay = ranking.hedge_delay
+                + if lane == Lane::Bulk { BULK_HEDGE_DELAY } else { Duration::ZERO };
+            let mut unasked = ranking.shares.into_iter();
+            let [mut late, mut usable, mut denying_shares] = [ShareSet::default(); 3];
+            let mut hedge_time = Instant::now() + hedge_delay;
+            while missing_count > 0 {
+                let awaited_count = round.get_awaited_shares().difference(late).count_shares();
+                for index in unasked.by_ref().take(missing_count.saturating_sub(awaited_count)) {
+                    round.send_request(index, request.clone());
+                    hedge_time = Instant::now() + hedge_delay;
+                }
+                match round.receive_event((unasked.len() > 0).then_some(hedge_time)).await {
+                    Event::Reply(index, reply) => {
+                        let progress = handle_reply(index, reply);
+                        missing_count = progress.missing_count;
+                        if progress.is_valid {
+                            usable.insert(index);
+                        } else {
+                            denying_shares.insert(index);
+                            round.record_failure(index, Failure::InvalidReply);
+                        }
+                    }
+                    Event::Failed(index, Failure::Refused(refusal)) if !refusal.is_transient() => {
+                        if let Refusal::ViewUnavailable(Some(root)) = &refusal {
+                            self.authenticate_root(root);
+                        }
+                        denying_shares.insert(index);
+                    }
+                    Event::Failed(..) => {}
+                    Event::Timer => late = round.get_awaited_shares(),
+                    Event::Moved => continue 'placement,
+                    Event::Ended => {
+                        let needed_count = usable.count_shares() + missing_count;
+                        let cause =
+                            round.build_error("fetching verified data", needed_count, usable);
+                        return Err(FetchError { cause, denying_shares });
+                    }
+                }
+                // Waiting for silent shares is pointless once the others have dropped this version.
+                let is_superseded = !matches!(source.view, View::Version(version) if version >= self.get_highest_version());
+                if is_superseded
+                    && unasked.len() == 0
+                    && denying_shares.count_shares() > placement.encoding.tolerated_liars()
+                {
+                    round.set_deadline(deadline.min(hedge_time + 4 * hedge_delay));
+                }
+            }
+            for index in late.intersection(round.get_awaited_shares()).iter() {
+                self.penalize_share(index, LATE_REPLY_PENALTY);
+            }
+            return Ok(());
+        }
+    }
+
+    /// Asks one share after another until `validate` accepts a reply.
+    pub(crate) async fn fetch_from_any<T>(
+        &self,
+        source: &TreeSource,
+        request: &FileRequest,
+        mut validate: impl FnMut(Reply) -> Option<T>,
+    ) -> Result<T, FetchError> {
+        let mut result = None;
+        let handle_reply = |_, reply| {
+            result = validate(reply);
+            Progress { is_valid: result.is_some(), missing_count: usize::from(result.is_none()) }
+        };
+        self.fetch_hedged(source, request, 1, handle_reply).await?;
+        Ok(result.expect("the fetch ends on a valid reply"))
+    }
+
+    /// Returns k verified records of each segment in `range`, which must fit one request.
+    pub async fn fetch_range(
+        &self,
+        source: &TreeSource,
+        range: SegmentRange,
+    ) -> Result<VerifiedRange, FetchError> {
+        self.complete_range(
+            source,
+            RangeCollector::new(self.get_encoding(), range, source.tree_root),
+        )
+        .await
+    }
+
+    /// Fetches what `collector` still lacks. Shares with corrupt records are asked to repair them.
+    pub async fn complete_range(
+        &self,
+        source: &TreeSource,
+        mut collector: RangeCollector,
+    ) -> Result<VerifiedRange, FetchError> {
+        let range = collector.get_range();
+        let mut result = Ok(());
+        if collector.count_missing_shares() > 0 {
+            let request =
+                FileRequest::ReadRange { view: source.view, root: source.root.clone(), range };
+            let excluded = source.excluded.union(collector.get_complete_shares());
+            let source = TreeSource { excluded, ..source.clone() };
+            let missing_count = collector.count_missing_shares();
+            let handle_reply = |index, reply| {
+                if let Reply::Range(data) = reply {
+                    collector.add_answer(index, data);
+                }
+                let is_valid = collector.get_complete_shares().contains(index);
+                Progress { is_valid, missing_count: collector.count_missing_shares() }
+            };
+            result = self.fetch_hedged(&source, &request, missing_count, handle_reply).await;
+        }
+        let corrupt_shares = collector.get_corrupt_shares();
+        if !corrupt_shares.is_empty() {
+            corrupt_shares
+                .iter()
+                .for_each(|index| self.penalize_share(index, INVALID_REPLY_PENALTY));
+            self.notify_shares(&self.get_placement(), corrupt_shares, &FileRequest::Scrub(range));
+        }
+        result.map(|()| collector.build_result().expect("no share is missing"))
+    }
+
+    /// Returns the verified proof of `changes` in the tree of `source`.
+    pub async fn fetch_proof(
+        &self,
+        source: &TreeSource,
+        changes: &[Change],
+    ) -> Result<TreeProof, FetchError> {
+        // Every sibling of the whole list is also a sibling of one chunk.
+        let mut hashes = BTreeMap::from([(NodeId::ROOT, source.tree_root)]);
+        for chunk in changes.chunks(PROOF_CHUNK_CHANGES) {
+            let changed_nodes = chunk.iter().map(|change| change.node);
+            let nodes: Vec<_> = changed_nodes.clone().chain(list_siblings(changed_nodes)).collect();
+            let request = FileRequest::GetNodes {
+                view: source.view,
+                root: source.root.clone(),
+                nodes: nodes.clone(),
+            };
+            let validate = |reply| {
+                let Reply::Nodes(hashes) = reply else { return None };
+                let (replaced, siblings) = hashes.split_at_checked(chunk.len())?;
+                let proof = TreeProof { replaced: replaced.to_vec(), siblings: siblings.to_vec() };
+                apply_changes(&source.tree_root, chunk, &proof).map(|_| hashes)
+            };
+            hashes.extend(
+                nodes.into_iter().zip(self.fetch_from_any(source, &request, validate).await?),
+            );
+        }
+        let changed_nodes = changes.iter().map(|change| change.node);
+        Ok(TreeProof {
+            replaced: changed_nodes.clone().map(|node| hashes[&node]).collect(),
+            siblings: list_siblings(changed_nodes).iter().map(|node| hashes[node]).collect(),
+        })
+    }
+
+    /// Describes the tree that results from the uncommitted `body`, which only `holders` have.
+    pub async fn build_accepted_source(
+        &self,
+        parent: &TreeSource,
+        body: &ProposalBody,
+        holders: ShareSet,
+    ) -> Result<TreeSource, FetchError> {
+        let proof = self.fetch_proof(parent, &body.changes).await?;
+        Ok(TreeSource {
+            view: View::Accepted(body.compute_digest()),
+            root: None,
+            tree_root: apply_changes(&parent.tree_root, &body.changes, &proof)
+                .expect("the proof is verified"),
+            excluded: self.get_placement().get_all_shares().difference(holders),
+            ..parent.clone()
+        })
+    }
+
+    /// Returns the root of the version `newest` and up to `count - 1` of its ancestors, from the
+    /// servers' histories, in descending order.
+    pub async fn fetch_roots(
+        &self,
+        newest: Version,
+        count: u32,
+        timeout: Duration,
+    ) -> Result<Vec<Arc<SignedRoot>>, FetchError> {
+        let validate = |reply| {
+            let Reply::Roots(roots) = reply else { return None };
+            let first = roots.first().filter(|root| root.version == newest)?;
+            let is_chain = roots.windows(2).all(|pair| pair[0].parent == pair[1].compute_digest());
+            (is_chain && self.authenticate_root(first)).then_some(roots)
+        };
+        let source = TreeSource::from_root(None, Lane::Interactive, timeout);
+        let source = TreeSource { view: View::Version(Version(u64::MAX)), ..source };
+        self.fetch_from_any(&source, &FileRequest::GetRoots { newest, count }, validate).await
+    }
+}

@@ -1,0 +1,25 @@
+//! Talks to the servers of one file: lookup, fan-out, hedging and verified reads.
+//!
+//! Nothing here needs a file's keys, so clients, servers that catch up, and managers all use it.
+//! Every value that leaves this crate has been checked against a signature or a hash.
+
+mod collector;
+mod fetch;
+mod latest;
+mod lookup;
+mod pin;
+mod rebuild;
+mod remote_file;
+mod round;
+mod unavailable;
+mod walk;
+
+pub use collector::{RangeCollector, VerifiedRange, VerifiedRun};
+pub use fetch::{FetchError, TreeSource, apply_changes};
+pub use latest::LatestRead;
+pub use pin::VersionPin;
+pub use rebuild::Rebuilt;
+pub use remote_file::RemoteFile;
+pub use round::{Event, Round};
+pub use unavailable::{Failure, Unavailable};
+pub use walk::{TreeWalk, group_leaves};

@@ -1,0 +1,139 @@
+//! Finds a file's placement with no metadata server, by asking servers in rendezvous order.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep_until, timeout_at};
+use truckee_format::{Entropy, FileId};
+use truckee_protocol::{
+    Epoch, FileRequest, Reply, Request, ServerId, SignedPlacement, rank_servers,
+};
+use truckee_transport::{Lane, Pool};
+
+use crate::{Failure, RemoteFile, Unavailable};
+
+/// The first wave asks this many servers, and each later wave four times as many.
+const FIRST_WAVE_SIZE: usize = 4;
+const WAVE_DELAY: Duration = Duration::from_millis(100);
+/// The pause before asking again, when a holder may be among the servers that did not answer.
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// How far a search for a newer placement goes. Moves follow the same order, so holders rank high.
+const MAX_REFRESH_SERVERS: usize = 128;
+const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Returns the first valid placement of at least `min_epoch` from the first `server_limit` servers.
+async fn search_servers(
+    pool: &Pool,
+    file_id: FileId,
+    min_epoch: Epoch,
+    server_limit: usize,
+    deadline: Instant,
+) -> Result<Arc<SignedPlacement>, BTreeMap<ServerId, Failure>> {
+    let roster = pool.get_roster();
+    let mut unasked = rank_servers(&roster, &file_id).into_iter().take(server_limit);
+    let mut failures = BTreeMap::new();
+    let mut pending = FuturesUnordered::new();
+    let mut wave_size = FIRST_WAVE_SIZE;
+    while Instant::now() < deadline {
+        for entry in unasked.by_ref().take(wave_size) {
+            let (server, request) = (entry.id, Request::File(file_id, FileRequest::Locate));
+            let response = pool.send(server, Lane::Interactive, request, None);
+            pending.push(async move { (server, response.await) });
+            failures.insert(server, Failure::Silent);
+        }
+        wave_size = server_limit.min(wave_size.saturating_mul(4));
+        if pending.is_empty() {
+            break;
+        }
+        let wave_end = deadline.min(Instant::now() + WAVE_DELAY);
+        while let Ok(Some((server, result))) = timeout_at(wave_end, pending.next()).await {
+            let failure = match result {
+                Ok(Ok(Reply::Placement(placement)))
+                    if placement.epoch >= min_epoch
+                        && pool.get_roster().check_placement(&file_id, &placement).is_ok() =>
+                {
+                    return Ok(placement);
+                }
+                Ok(Ok(_)) => Failure::InvalidReply,
+                Ok(Err(refusal)) => Failure::Refused(refusal),
+                Err(error) => Failure::Call(error),
+            };
+            failures.insert(server, failure);
+        }
+    }
+    Err(failures)
+}
+
+impl RemoteFile {
+    /// Finds the servers of `file_id`.
+    ///
+    /// Only a signed deletion proves that a file is gone, so a failed search is [`Unavailable`].
+    pub async fn locate(
+        pool: &Pool,
+        entropy: &Entropy,
+        file_id: FileId,
+        deadline: Instant,
+    ) -> Result<Self, Unavailable> {
+        loop {
+            let serial = pool.get_roster().serial;
+            let attempt_deadline = deadline.min(Instant::now() + REFRESH_INTERVAL);
+            let failures =
+                match search_servers(pool, file_id, Epoch(0), usize::MAX, attempt_deadline).await {
+                    Ok(placement) => {
+                        return Ok(Self::new(pool.clone(), entropy.clone(), placement));
+                    }
+                    Err(failures) => failures,
+                };
+            let roster = pool.get_roster();
+            let may_succeed =
+                roster.serial > serial || failures.values().any(Failure::is_transient);
+            let retry_time = Instant::now() + RETRY_DELAY;
+            if !may_succeed || retry_time + WAVE_DELAY >= deadline {
+                let failures = failures
+                    .into_iter()
+                    .map(|(server, failure)| (roster.get_server_name(&server), failure));
+                return Err(Unavailable {
+                    operation: "locating the file",
+                    needed_count: 1,
+                    usable_count: 0,
+                    failures: failures.collect(),
+                });
+            }
+            sleep_until(retry_time).await;
+        }
+    }
+
+    /// Like [`RemoteFile::refresh_placement`], but gives up at `deadline`.
+    pub async fn refresh_placement_until(&self, deadline: Instant) {
+        if Instant::now() < deadline {
+            let _ = timeout_at(deadline, Box::pin(self.clone().refresh_placement())).await;
+        }
+    }
+
+    /// Looks beyond the known members for a newer placement, in case all of them are gone.
+    ///
+    /// It does nothing if this handle has searched recently.
+    pub async fn refresh_placement(self) {
+        let now = Instant::now();
+        {
+            let last_lookup = &mut self.0.state.lock().last_lookup;
+            if last_lookup.is_some_and(|time| now < time + REFRESH_INTERVAL) {
+                return;
+            }
+            *last_lookup = Some(now);
+        }
+        let (pool, min_epoch) = (self.get_pool(), self.get_placement().epoch.get_next());
+        let search = search_servers(
+            pool,
+            self.get_file_id(),
+            min_epoch,
+            MAX_REFRESH_SERVERS,
+            now + REFRESH_INTERVAL,
+        );
+        if let Ok(placement) = search.await {
+            self.adopt_placement(&placement);
+        }
+    }
+}

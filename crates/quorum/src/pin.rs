@@ -1,0 +1,103 @@
+//! Keeps one version readable while writers replace it.
+
+use std::sync::Arc;
+
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep};
+use truckee_format::SignedRoot;
+use truckee_protocol::{FileRequest, PIN_LIFETIME, Refusal, ShareSet};
+use truckee_transport::Lane;
+
+use crate::{Event, Failure, RemoteFile, Round, Unavailable};
+
+/// A pin on every reachable share. It is renewed in the background and released on drop.
+pub struct VersionPin {
+    file: RemoteFile,
+    pin_id: u128,
+    root: Arc<SignedRoot>,
+    renewal: AbortHandle,
+}
+
+impl VersionPin {
+    /// Asks the shares to pin the version with `root`, and waits for none of them.
+    pub fn request(file: &RemoteFile, root: &Arc<SignedRoot>) -> Self {
+        let pin = Self::start_renewal(file, root);
+        let placement = file.get_placement();
+        file.notify_shares(&placement, placement.get_all_shares(), &pin.build_request());
+        pin
+    }
+
+    /// Pins the version with `root` on at least k shares, and on all that answer promptly.
+    pub async fn acquire(
+        file: &RemoteFile,
+        root: &Arc<SignedRoot>,
+        deadline: Instant,
+    ) -> Result<Self, Unavailable> {
+        let pin = Self::start_renewal(file, root);
+        let mut round = Round::new(file, Lane::Interactive, deadline);
+        let placement = round.get_placement();
+        round.send_to_shares(placement.get_all_shares(), &pin.build_request());
+        let needed_count = placement.encoding.needed_shares();
+        let settle_time = Instant::now() + file.estimate_hedge_delay(&placement);
+        let mut holders = ShareSet::default();
+        loop {
+            let has_enough = holders.count_shares() >= needed_count;
+            let is_superseded = file.get_highest_version() > root.version;
+            if placement.quorums.is_write_quorum(holders)
+                || (has_enough && round.get_awaited_shares().is_empty())
+            {
+                return Ok(pin);
+            }
+            match round.receive_event((has_enough || is_superseded).then_some(settle_time)).await {
+                Event::Reply(index, _) => holders.insert(index),
+                Event::Failed(_, Failure::Refused(Refusal::ViewUnavailable(Some(root)))) => {
+                    file.authenticate_root(&root);
+                }
+                Event::Failed(..) => {}
+                Event::Timer | Event::Moved | Event::Ended if has_enough => return Ok(pin),
+                Event::Timer
+                    if Instant::now() < deadline
+                        && holders.union(round.get_awaited_shares()).count_shares()
+                            >= needed_count =>
+                {
+                    sleep(file.estimate_hedge_delay(&placement)).await;
+                }
+                Event::Timer | Event::Moved | Event::Ended => {
+                    return Err(round.build_error("pinning the version", needed_count, holders));
+                }
+            }
+        }
+    }
+
+    fn start_renewal(file: &RemoteFile, root: &Arc<SignedRoot>) -> Self {
+        let pin_id = file.get_entropy().generate_u128();
+        let (renewed_file, request) =
+            (file.clone(), FileRequest::Pin { pin_id, root: root.clone() });
+        let renewal = tokio::spawn(async move {
+            loop {
+                sleep(PIN_LIFETIME / 6).await;
+                let placement = renewed_file.get_placement();
+                renewed_file.notify_shares(&placement, placement.get_all_shares(), &request);
+            }
+        });
+        Self { file: file.clone(), pin_id, root: root.clone(), renewal: renewal.abort_handle() }
+    }
+
+    fn build_request(&self) -> FileRequest {
+        FileRequest::Pin { pin_id: self.pin_id, root: self.root.clone() }
+    }
+
+    /// Returns the pinned version's root.
+    pub fn get_root(&self) -> &Arc<SignedRoot> {
+        &self.root
+    }
+}
+
+impl Drop for VersionPin {
+    fn drop(&mut self) {
+        self.renewal.abort();
+        let placement = self.file.get_placement();
+        let request = FileRequest::Unpin { pin_id: self.pin_id };
+        self.file.notify_shares(&placement, placement.get_all_shares(), &request);
+    }
+}

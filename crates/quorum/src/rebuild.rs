@@ -1,0 +1,71 @@
+//! Rebuilds every share's records from those of k shares, with no key.
+
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use truckee_format::{Change, EncodedSegments, NodeId, SegmentRange};
+use truckee_protocol::get_max_range_segments;
+
+use crate::{FetchError, RemoteFile, TreeSource, group_leaves};
+
+/// The fetches in flight when each is as large as a request allows.
+const MIN_CONCURRENT_FETCHES: u64 = 2;
+const MAX_CONCURRENT_FETCHES: u64 = 64;
+
+/// One piece of a rebuilt tree.
+#[derive(Debug)]
+pub enum Rebuilt {
+    /// A subtree with no segment.
+    Hole(NodeId),
+    /// Consecutive segments.
+    Segments {
+        /// The index of the first.
+        first_segment: u64,
+        /// Their records for all shares.
+        encoded: EncodedSegments,
+    },
+}
+
+impl RemoteFile {
+    /// Fetches and rebuilds one batch of a [`crate::TreeWalk`], in ascending order.
+    pub fn rebuild_batch<'a>(
+        &'a self,
+        source: &'a TreeSource,
+        batch: &[Change],
+    ) -> BoxStream<'a, Result<Rebuilt, FetchError>> {
+        let max_segments = get_max_range_segments(&self.get_encoding());
+        let groups = group_leaves(batch, max_segments);
+        let longest_run = groups
+            .iter()
+            .filter(|group| group.1.is_none())
+            .map(|group| group.0.count_segments())
+            .max();
+        let concurrency = MAX_CONCURRENT_FETCHES
+            .min(MIN_CONCURRENT_FETCHES * max_segments / longest_run.unwrap_or(1));
+        stream::iter(groups)
+            .map(move |(segments, hole)| self.rebuild_group(source, segments, hole))
+            .buffered(concurrency as usize)
+            .map_ok(|pieces| stream::iter(pieces.into_iter().map(Ok)))
+            .try_flatten()
+            .boxed()
+    }
+
+    async fn rebuild_group(
+        &self,
+        source: &TreeSource,
+        segments: SegmentRange,
+        hole: Option<NodeId>,
+    ) -> Result<Vec<Rebuilt>, FetchError> {
+        if let Some(node) = hole {
+            return Ok(vec![Rebuilt::Hole(node)]);
+        }
+        let runs = self.fetch_range(source, segments).await?;
+        let rebuild_run = |run: &crate::VerifiedRun| {
+            let first_segment = run.segments.start;
+            let encoded = self.get_codec().rebuild_segments(first_segment, &run.get_sources());
+            Rebuilt::Segments {
+                first_segment,
+                encoded: encoded.expect("a verified run has k equal sources"),
+            }
+        };
+        Ok(runs.iter().map(rebuild_run).collect())
+    }
+}

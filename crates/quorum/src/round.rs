@@ -1,0 +1,253 @@
+//! Requests to several shares of one placement, and their replies as a stream of events.
+
+use std::collections::BTreeMap;
+use std::future::{Future, poll_fn};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::time::{Instant, Sleep, sleep_until};
+use truckee_format::{ShareIndex, SigningKey};
+use truckee_protocol::{FileRequest, Refusal, Reply, Request, Response, ShareSet, SignedPlacement};
+use truckee_transport::{CallError, Lane, PendingResponse};
+
+use crate::remote_file::{INVALID_REPLY_PENALTY, LATE_REPLY_PENALTY};
+use crate::{Failure, RemoteFile, Unavailable};
+
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(4);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// How long a round runs before it looks for a newer placement on other servers.
+const RELOCATION_DELAY: Duration = Duration::from_secs(1);
+
+/// What happened next in a [`Round`].
+#[derive(Debug)]
+pub enum Event {
+    /// A share answered.
+    Reply(ShareIndex, Reply),
+    /// A share refused or could not be reached. If that is transient, the round asks it again.
+    Failed(ShareIndex, Failure),
+    /// The file has a newer placement. No quorum may mix epochs, so start a new round.
+    Moved,
+    /// The time given to [`Round::receive_event`] has come.
+    Timer,
+    /// The deadline has passed, or no request is outstanding.
+    Ended,
+}
+
+enum CallState {
+    Sent(PendingResponse),
+    Scheduled(Instant),
+}
+
+struct Call {
+    index: ShareIndex,
+    request: FileRequest,
+    retry_delay: Duration,
+    state: CallState,
+}
+
+/// One step of the protocol in one epoch.
+///
+/// Dropping a round abandons its replies and retries. Requests that it has queued are still sent.
+pub struct Round {
+    file: RemoteFile,
+    placement: Arc<SignedPlacement>,
+    lane: Lane,
+    writer_key: Option<Arc<SigningKey>>,
+    retries_enabled: bool,
+    deadline: Instant,
+    calls: Vec<Call>,
+    failures: BTreeMap<ShareIndex, Failure>,
+    timer: Pin<Box<Sleep>>,
+    relocation_time: Instant,
+    relocation: Option<BoxFuture<'static, ()>>,
+}
+
+impl Round {
+    /// Starts a round on the file's current placement that ends at `deadline`.
+    pub fn new(file: &RemoteFile, lane: Lane, deadline: Instant) -> Self {
+        Self {
+            file: file.clone(),
+            placement: file.get_placement(),
+            lane,
+            writer_key: None,
+            retries_enabled: true,
+            deadline,
+            calls: Vec::with_capacity(file.get_encoding().total_shares()),
+            failures: BTreeMap::new(),
+            timer: Box::pin(sleep_until(deadline)),
+            relocation_time: Instant::now() + RELOCATION_DELAY,
+            relocation: None,
+        }
+    }
+
+    /// Proves the file's key with each request.
+    pub fn with_writer_key(mut self, key: &Arc<SigningKey>) -> Self {
+        self.writer_key = Some(key.clone());
+        self
+    }
+
+    /// Sends each request once, to the members of `placement`, and never reports [`Event::Moved`].
+    pub fn with_single_attempt(mut self, placement: &Arc<SignedPlacement>) -> Self {
+        self.placement = placement.clone();
+        self.retries_enabled = false;
+        self
+    }
+
+    /// Returns the placement that the round addresses.
+    pub fn get_placement(&self) -> Arc<SignedPlacement> {
+        self.placement.clone()
+    }
+
+    /// Moves the round's deadline.
+    pub fn set_deadline(&mut self, deadline: Instant) {
+        self.deadline = deadline;
+    }
+
+    /// Queues `request` for the share `index`.
+    pub fn send_request(&mut self, index: ShareIndex, request: FileRequest) {
+        let state = self.transmit_request(index, &request);
+        self.calls.push(Call { index, request, retry_delay: FIRST_RETRY_DELAY, state });
+    }
+
+    /// Queues `request` for each of `shares`.
+    pub fn send_to_shares(&mut self, shares: ShareSet, request: &FileRequest) {
+        for index in shares.iter() {
+            self.send_request(index, request.clone());
+        }
+    }
+
+    /// Sends `request` to the share `index` after `delay`.
+    pub fn schedule_request(&mut self, index: ShareIndex, request: FileRequest, delay: Duration) {
+        let state = CallState::Scheduled(Instant::now() + delay);
+        self.calls.push(Call { index, request, retry_delay: FIRST_RETRY_DELAY, state });
+    }
+
+    fn transmit_request(&self, index: ShareIndex, request: &FileRequest) -> CallState {
+        let request = Request::File(self.placement.file_id, request.clone());
+        let server = self.placement.get_member(index).server;
+        CallState::Sent(self.file.get_pool().send(
+            server,
+            self.lane,
+            request,
+            self.writer_key.as_ref(),
+        ))
+    }
+
+    /// Returns the shares that have a request in flight or scheduled.
+    pub fn get_outstanding_shares(&self) -> ShareSet {
+        self.calls.iter().map(|call| call.index).collect()
+    }
+
+    /// Returns the outstanding shares that have not failed so far.
+    pub fn get_awaited_shares(&self) -> ShareSet {
+        self.get_outstanding_shares().difference(self.failures.keys().copied().collect())
+    }
+
+    /// Records that a reply of the share `index` does not count, and why.
+    pub fn record_failure(&mut self, index: ShareIndex, failure: Failure) {
+        match failure {
+            Failure::InvalidReply => {
+                let server = self.placement.get_member(index).server;
+                tracing::debug!(%server, share = index.0, "a reply failed verification");
+                self.file.penalize_share(index, INVALID_REPLY_PENALTY);
+            }
+            _ => self.file.penalize_share(index, LATE_REPLY_PENALTY),
+        }
+        self.failures.insert(index, failure);
+    }
+
+    /// Describes the round's failure, given the shares that did count.
+    pub fn build_error(
+        &self,
+        operation: &'static str,
+        needed_count: usize,
+        usable: ShareSet,
+    ) -> Unavailable {
+        let roster = self.file.get_pool().get_roster();
+        let asked = self.get_outstanding_shares().union(self.failures.keys().copied().collect());
+        let describe_share = |index: ShareIndex| {
+            let failure = self.failures.get(&index).cloned().unwrap_or(Failure::Silent);
+            (roster.get_server_name(&self.placement.get_member(index).server), failure)
+        };
+        let failures = asked.difference(usable).iter().map(describe_share).collect();
+        Unavailable { operation, needed_count, usable_count: usable.count_shares(), failures }
+    }
+
+    /// Waits for the next event. With a `timer`, that is [`Event::Timer`] at the latest.
+    pub async fn receive_event(&mut self, timer: Option<Instant>) -> Event {
+        poll_fn(|context| self.poll_event(context, timer)).await
+    }
+
+    fn poll_event(&mut self, context: &mut Context<'_>, timer: Option<Instant>) -> Poll<Event> {
+        loop {
+            let now = Instant::now();
+            let mut wake_time = timer.unwrap_or(self.deadline).min(self.deadline);
+            for position in 0..self.calls.len() {
+                let call = &self.calls[position];
+                if matches!(call.state, CallState::Scheduled(time) if time <= now && now < self.deadline)
+                {
+                    self.calls[position].state = self.transmit_request(call.index, &call.request);
+                }
+                match &mut self.calls[position].state {
+                    CallState::Scheduled(time) => wake_time = wake_time.min(*time),
+                    CallState::Sent(pending) => {
+                        if let Poll::Ready(result) = pending.poll_unpin(context) {
+                            return Poll::Ready(self.handle_result(position, result));
+                        }
+                    }
+                }
+            }
+            if self.retries_enabled {
+                if now >= self.relocation_time {
+                    self.relocation_time = now + 2 * RELOCATION_DELAY;
+                    self.relocation = Some(self.file.clone().refresh_placement().boxed());
+                }
+                wake_time = wake_time.min(self.relocation_time);
+                self.relocation.take_if(|lookup| lookup.poll_unpin(context).is_ready());
+                if self.file.get_placement().epoch > self.placement.epoch {
+                    return Poll::Ready(Event::Moved);
+                }
+            }
+            if now >= self.deadline || (self.calls.is_empty() && timer.is_none()) {
+                return Poll::Ready(Event::Ended);
+            }
+            if timer.is_some_and(|time| now >= time) {
+                return Poll::Ready(Event::Timer);
+            }
+            if self.timer.deadline() != wake_time {
+                self.timer.as_mut().reset(wake_time);
+            }
+            std::task::ready!(self.timer.as_mut().poll(context));
+        }
+    }
+
+    fn handle_result(&mut self, position: usize, result: Result<Response, CallError>) -> Event {
+        let mut call = self.calls.swap_remove(position);
+        let index = call.index;
+        let failure = match result {
+            Ok(Ok(reply)) => {
+                self.failures.remove(&index);
+                return Event::Reply(index, reply);
+            }
+            Ok(Err(refusal)) => Failure::Refused(refusal),
+            Err(error) => Failure::Call(error),
+        };
+        if let Failure::Refused(Refusal::Moved(placement)) = &failure
+            && self.file.adopt_placement(placement)
+            && self.retries_enabled
+        {
+            return Event::Moved;
+        }
+        if self.retries_enabled && failure.is_transient() {
+            call.state = CallState::Scheduled(Instant::now() + call.retry_delay);
+            call.retry_delay = MAX_RETRY_DELAY.min(2 * call.retry_delay);
+            self.calls.push(call);
+        }
+        self.record_failure(index, failure.clone());
+        Event::Failed(index, failure)
+    }
+}

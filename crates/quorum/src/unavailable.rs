@@ -1,0 +1,97 @@
+//! The error of a quorum that did not form.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use truckee_protocol::Refusal;
+use truckee_transport::CallError;
+
+/// The most server names that a message lists for one reason.
+const MAX_LISTED_SERVERS: usize = 10;
+
+/// Why one server did not count.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Failure {
+    /// The request or its reply did not arrive.
+    #[error(transparent)]
+    Call(CallError),
+    /// The server refused.
+    #[error(transparent)]
+    Refused(Refusal),
+    /// The reply failed verification.
+    #[error("returned data that failed verification")]
+    InvalidReply,
+    /// There was no reply before the deadline.
+    #[error("did not answer in time")]
+    Silent,
+}
+
+impl Failure {
+    pub(crate) fn is_transient(&self) -> bool {
+        match self {
+            Self::Call(error) => matches!(
+                error,
+                CallError::Unreachable(_)
+                    | CallError::ConnectionLost
+                    | CallError::TimedOut
+                    | CallError::QueueFull
+            ),
+            Self::Refused(refusal) => refusal.is_transient(),
+            Self::Silent => true,
+            Self::InvalidReply => false,
+        }
+    }
+}
+
+/// Too few servers gave a usable answer.
+#[derive(Clone, Debug, thiserror::Error)]
+pub struct Unavailable {
+    /// The step that failed, such as "reading the latest version".
+    pub operation: &'static str,
+    /// The number of servers that the step needs.
+    pub needed_count: usize,
+    /// The number that gave a usable answer.
+    pub usable_count: usize,
+    /// The name of each other server that was asked, and why it did not count.
+    pub failures: Vec<(String, Failure)>,
+}
+
+impl Unavailable {
+    /// Returns whether some server failed in a way that a later attempt may not meet.
+    pub fn may_be_transient(&self) -> bool {
+        self.failures.iter().any(|(_, failure)| failure.is_transient())
+    }
+
+    /// Returns the number of servers that refused because their disks are full.
+    pub fn count_full_disks(&self) -> usize {
+        let is_full = |(_, failure): &&(String, Failure)| {
+            matches!(failure, Failure::Refused(Refusal::DiskFull))
+        };
+        self.failures.iter().filter(is_full).count()
+    }
+}
+
+impl fmt::Display for Unavailable {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { operation, needed_count, usable_count, failures } = self;
+        write!(
+            formatter,
+            "{operation} needs {needed_count} of the servers and got {usable_count}"
+        )?;
+        let mut servers_by_reason = BTreeMap::<String, Vec<&str>>::new();
+        for (server, failure) in failures {
+            servers_by_reason.entry(failure.to_string()).or_default().push(server);
+        }
+        for (reason, servers) in servers_by_reason {
+            let (listed, omitted) = servers.split_at(servers.len().min(MAX_LISTED_SERVERS));
+            let ellipsis = if omitted.is_empty() { "" } else { ", ..." };
+            let (count, names) = (servers.len(), listed.join(", "));
+            write!(
+                formatter,
+                "; {count} of {} ({names}{ellipsis}): {reason}",
+                usable_count + failures.len()
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,113 @@
+//! Walks a remote tree from the top, in ascending order and bounded memory.
+
+use truckee_format::{Change, NodeId, SegmentRange, compute_subtree_hash};
+use truckee_protocol::{FileRequest, MAX_NODE_COUNT, Reply};
+
+use crate::{FetchError, RemoteFile, TreeSource};
+
+/// The levels that one request descends.
+const STEP_DEPTH: u8 = 6;
+
+fn is_terminal(subtree: &Change) -> bool {
+    subtree.node.level == 0 || subtree.hash.is_hole()
+}
+
+/// A walk that yields the holes and the leaves under some trusted subtrees.
+pub struct TreeWalk<'a> {
+    file: &'a RemoteFile,
+    source: &'a TreeSource,
+    /// The subtrees still to visit, the lowest segments last.
+    stack: Vec<Change>,
+}
+
+impl<'a> TreeWalk<'a> {
+    /// Starts a walk under `subtrees`, which are ascending and disjoint.
+    pub fn new(file: &'a RemoteFile, source: &'a TreeSource, mut subtrees: Vec<Change>) -> Self {
+        subtrees.reverse();
+        Self { file, source, stack: subtrees }
+    }
+
+    /// Starts a walk of the whole tree.
+    pub fn from_root(file: &'a RemoteFile, source: &'a TreeSource) -> Self {
+        Self::new(file, source, vec![Change { node: NodeId::ROOT, hash: source.tree_root }])
+    }
+
+    /// Returns the next holes and leaves, or none at the end.
+    ///
+    /// `prune` receives each fetched list of subtrees, and removes those that are of no interest.
+    pub async fn fetch_next_batch(
+        &mut self,
+        mut prune: impl FnMut(&mut Vec<Change>),
+    ) -> Result<Vec<Change>, FetchError> {
+        loop {
+            let terminal_count =
+                self.stack.iter().rev().take_while(|subtree| is_terminal(subtree)).count();
+            if terminal_count > 0 || self.stack.is_empty() {
+                return Ok(self.stack.drain(self.stack.len() - terminal_count..).rev().collect());
+            }
+            let level = self.stack[self.stack.len() - 1].node.level;
+            let next = self.stack.iter().rev().take_while(|subtree| subtree.node.level <= level);
+            let count = next.take(MAX_NODE_COUNT >> STEP_DEPTH).count();
+            let parents: Vec<_> = self.stack.drain(self.stack.len() - count..).rev().collect();
+            let mut descendants = self.fetch_descendants(&parents).await?;
+            prune(&mut descendants);
+            self.stack.extend(descendants.into_iter().rev());
+        }
+    }
+
+    /// Replaces each of `parents` that is not terminal by its verified descendants.
+    async fn fetch_descendants(&self, parents: &[Change]) -> Result<Vec<Change>, FetchError> {
+        let list_descendants =
+            |parent: &Change| parent.node.list_descendants(parent.node.level.min(STEP_DEPTH));
+        let nodes = parents
+            .iter()
+            .filter(|parent| !is_terminal(parent))
+            .flat_map(list_descendants)
+            .collect();
+        let request =
+            FileRequest::GetNodes { view: self.source.view, root: self.source.root.clone(), nodes };
+        let validate = |reply| {
+            let Reply::Nodes(hashes) = reply else { return None };
+            let (mut remaining, mut descendants) = (&hashes[..], Vec::new());
+            for parent in parents {
+                if is_terminal(parent) {
+                    descendants.push(*parent);
+                    continue;
+                }
+                let hashes = remaining.split_off(..1 << parent.node.level.min(STEP_DEPTH))?;
+                if compute_subtree_hash(hashes) != parent.hash {
+                    return None;
+                }
+                descendants.extend(
+                    list_descendants(parent)
+                        .zip(hashes)
+                        .map(|(node, hash)| Change { node, hash: *hash }),
+                );
+            }
+            Some(descendants)
+        };
+        self.file.fetch_from_any(self.source, &request, validate).await
+    }
+}
+
+/// Groups a walk's batch into single holes and into runs of at most `max_segments` adjacent leaves.
+///
+/// Each item has the segments, and the node if it is a hole.
+pub fn group_leaves(batch: &[Change], max_segments: u64) -> Vec<(SegmentRange, Option<NodeId>)> {
+    let mut groups: Vec<(SegmentRange, Option<NodeId>)> = Vec::new();
+    for subtree in batch {
+        let (segments, hole) =
+            (subtree.node.get_segments(), subtree.hash.is_hole().then_some(subtree.node));
+        match groups.last_mut() {
+            Some((run, None))
+                if hole.is_none()
+                    && run.end == segments.start
+                    && run.count_segments() < max_segments =>
+            {
+                run.end = segments.end;
+            }
+            _ => groups.push((segments, hole)),
+        }
+    }
+    groups
+}
