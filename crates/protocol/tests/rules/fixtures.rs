@@ -1,0 +1,98 @@
+//! Deterministic keys, rosters and signed records.
+
+use std::sync::Arc;
+
+use truckee_format::{
+    Ballot, Encoding, FileId, Hash, Proposal, ProposalBody, PublicKey, ShareIndex, SignedBallot,
+    SignedProposal, SignedRoot, SigningKey, Version, WriteId,
+};
+use truckee_protocol::{
+    Credential, Epoch, Incarnation, Member, Placement, PlacementError, Role, Roster, ServerEntry,
+    ServerId, ServerState, ShareSet, SignedCredential, VerifiedRoster,
+};
+
+pub fn create_authority_key() -> SigningKey {
+    SigningKey::from_seed([1; 32])
+}
+
+pub fn create_file_key() -> SigningKey {
+    SigningKey::from_seed([2; 32])
+}
+
+pub fn create_manager_key() -> SigningKey {
+    SigningKey::from_seed([3; 32])
+}
+
+pub fn get_file_id() -> FileId {
+    FileId(create_file_key().get_public_key())
+}
+
+pub fn collect_shares(indexes: impl IntoIterator<Item = u8>) -> ShareSet {
+    indexes.into_iter().map(ShareIndex).collect()
+}
+
+/// Builds a roster with serial 1 that assigns its servers to racks in rotation.
+pub fn build_roster(server_count: u8, rack_count: u8) -> Roster {
+    let build_entry = |index| ServerEntry {
+        id: ServerId(PublicKey([index; 32])),
+        name: format!("s{index}"),
+        address: format!("s{index}.test:7000"),
+        rack: format!("r{}", index % rack_count),
+        state: ServerState::Active,
+        weight: 1,
+    };
+    Roster {
+        serial: 1,
+        servers: (0..server_count).map(build_entry).collect(),
+        revoked_keys: vec![],
+    }
+}
+
+pub fn verify_roster(roster: Roster) -> VerifiedRoster {
+    let authority = create_authority_key();
+    VerifiedRoster::new(authority.get_public_key(), authority.sign_record(roster)).unwrap()
+}
+
+/// Issues a credential for the manager key.
+pub fn issue_credential(role: Role) -> SignedCredential {
+    let key = create_manager_key().get_public_key();
+    create_authority_key().sign_record(Credential { key, role, name: "m".into() })
+}
+
+pub fn build_placement<'a>(
+    encoding: Encoding,
+    servers: impl IntoIterator<Item = &'a ServerEntry>,
+) -> Result<Placement, PlacementError> {
+    let members = servers.into_iter().map(|entry| Member::new(entry, Incarnation::CREATED));
+    Placement::new(get_file_id(), Epoch(0), encoding, 1, members.collect())
+}
+
+/// Builds a 3-of-10 placement in ten racks: W = 7, R = 6.
+pub fn build_default_placement() -> Placement {
+    build_placement(Encoding::default(), &build_roster(10, 10).servers).unwrap()
+}
+
+pub fn sign_ballot(counter: u64) -> SignedBallot {
+    create_file_key().sign_record(Ballot { counter, writer_id: 1 })
+}
+
+pub fn build_body(parent: Option<&SignedRoot>, write_id: u128) -> ProposalBody {
+    ProposalBody {
+        file_id: get_file_id(),
+        version: parent.map_or(Version(1), |root| root.version.get_next()),
+        parent: parent.map_or(Hash::HOLE, SignedRoot::compute_digest),
+        write_id: WriteId(write_id),
+        size: 0,
+        deleted: false,
+        metadata: Default::default(),
+        changes: vec![],
+    }
+}
+
+pub fn sign_proposal(counter: u64, body: ProposalBody) -> Arc<SignedProposal> {
+    Arc::new(create_file_key().sign_record(Proposal { ballot: sign_ballot(counter), body }))
+}
+
+pub fn sign_root(body: &ProposalBody) -> Arc<SignedRoot> {
+    Arc::new(create_file_key().sign_record(body.build_root(Encoding::default(), Hash::HOLE)))
+}

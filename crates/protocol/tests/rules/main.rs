@@ -1,0 +1,9 @@
+//! Tests of the protocol's pure rules, and of the test vectors in `docs/format.md`.
+
+mod acceptor;
+mod fixtures;
+mod placement;
+mod quorums;
+mod roster;
+mod takeover;
+mod vectors;

@@ -1,0 +1,117 @@
+//! The takeover rule at k = 3, N = 10, f = 2, W = 7 and R = 6.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use truckee_format::{ShareIndex, SignedProposal};
+use truckee_protocol::{AcceptorReport, Takeover, TakeoverStep};
+
+use crate::fixtures::*;
+
+fn start_takeover(live: Range<u8>) -> Takeover {
+    Takeover::new(&build_default_placement(), collect_shares(live))
+}
+
+fn add_reports(takeover: &mut Takeover, shares: Range<u8>, accepted: Option<&Arc<SignedProposal>>) {
+    for index in shares {
+        let report = AcceptorReport { accepted: accepted.cloned(), ..Default::default() };
+        takeover.add_report(ShareIndex(index), report);
+    }
+}
+
+fn build_recovery(candidate: &Arc<SignedProposal>, holders: Range<u8>) -> TakeoverStep {
+    TakeoverStep::Recover { candidate: candidate.clone(), holders: collect_shares(holders) }
+}
+
+#[test]
+fn decision_follows_the_counts_of_holders_and_non_holders() {
+    let (empty, proposal) = (start_takeover(0..10), sign_proposal(1, build_body(None, 1)));
+    for report_count in 0..=10 {
+        for holder_count in 0..=report_count {
+            let mut takeover = empty.clone();
+            add_reports(&mut takeover, 0..holder_count, Some(&proposal));
+            add_reports(&mut takeover, holder_count..report_count, None);
+            let expected = match (report_count, holder_count) {
+                (..7, _) | (7, 2) => TakeoverStep::Wait,
+                _ if report_count - holder_count >= 6 => TakeoverStep::Proceed,
+                _ => build_recovery(&proposal, 0..holder_count),
+            };
+            assert_eq!(
+                takeover.decide_step(),
+                expected,
+                "{holder_count} of {report_count} hold it"
+            );
+        }
+    }
+}
+
+#[test]
+fn complete_proposal_survives_any_replies_with_two_liars() {
+    let complete = sign_proposal(2, build_body(None, 1));
+    let older = sign_proposal(1, build_body(None, 2));
+    let (empty, mut recovery_count) = (start_takeover(0..10), 0);
+    // Shares 0..7 accepted `complete`. The liars 5 and 6 deny it, and 7..10 never received it.
+    for denial in [None, Some(&older)] {
+        for reply_mask in 0..1024 {
+            let mut takeover = empty.clone();
+            for index in (0..10).filter(|index| reply_mask >> index & 1 == 1) {
+                let accepted = if index < 5 { Some(&complete) } else { denial };
+                add_reports(&mut takeover, index..index + 1, accepted);
+            }
+            match takeover.decide_step() {
+                TakeoverStep::Wait => assert!(takeover.get_reporters().count_shares() < 8),
+                TakeoverStep::Proceed => panic!("replies {reply_mask:#b} discard the proposal"),
+                TakeoverStep::Recover { candidate, .. } => {
+                    assert_eq!(candidate, complete);
+                    recovery_count += 1;
+                }
+            }
+        }
+    }
+    assert!(recovery_count > 0);
+}
+
+#[test]
+fn holders_count_under_any_ballot() {
+    let [low, high] = [1, 3].map(|counter| sign_proposal(counter, build_body(None, 1)));
+    let mut takeover = start_takeover(0..10);
+    add_reports(&mut takeover, 0..1, Some(&high));
+    add_reports(&mut takeover, 1..3, Some(&low));
+    add_reports(&mut takeover, 3..7, Some(&sign_proposal(2, build_body(None, 2))));
+    assert_eq!(takeover.decide_step(), build_recovery(&high, 0..3));
+    assert_eq!(takeover.get_highest_ballot(), Some(&high.ballot));
+}
+
+#[test]
+fn rejected_holders_count_as_non_holders() {
+    let (mut takeover, proposal) = (start_takeover(0..10), sign_proposal(1, build_body(None, 1)));
+    add_reports(&mut takeover, 0..3, Some(&proposal));
+    add_reports(&mut takeover, 3..7, None);
+    takeover.reject_holders(&proposal, collect_shares([0]));
+    assert_eq!(takeover.decide_step(), TakeoverStep::Wait);
+    takeover.reject_holders(&proposal, collect_shares([1]));
+    assert_eq!(takeover.decide_step(), TakeoverStep::Proceed);
+}
+
+#[test]
+fn one_root_settles_its_version() {
+    let (mut takeover, proposal) = (start_takeover(0..10), sign_proposal(1, build_body(None, 1)));
+    add_reports(&mut takeover, 0..7, Some(&proposal));
+    let root = sign_root(&proposal.body);
+    let (latest_root, applied_version) = (Some(root.clone()), root.version);
+    let report = AcceptorReport { latest_root, applied_version, ..Default::default() };
+    takeover.add_report(ShareIndex(0), report);
+    assert_eq!(takeover.decide_step(), TakeoverStep::Proceed);
+    assert_eq!(takeover.get_head(), Some(&root));
+    assert_eq!(takeover.get_current_shares(), collect_shares([0]));
+}
+
+#[test]
+fn lost_servers_do_not_vote_and_are_not_awaited() {
+    let (mut takeover, proposal) = (start_takeover(0..6), sign_proposal(1, build_body(None, 1)));
+    add_reports(&mut takeover, 0..2, Some(&proposal));
+    add_reports(&mut takeover, 3..10, None);
+    assert_eq!(takeover.decide_step(), TakeoverStep::Wait);
+    add_reports(&mut takeover, 2..3, None);
+    assert_eq!(takeover.decide_step(), TakeoverStep::Proceed);
+}
