@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use truckee_format::PublicKey;
@@ -20,13 +21,17 @@ const CALLER_BYTES_PER_DIRECTION: usize = 24 << 20;
 struct Quota {
     limit_bytes: usize,
     free_request_bytes: Arc<Semaphore>,
+    /// Large reads reserve their estimated replies here before dispatch. It is half of the limit,
+    /// so that they queue instead of filling `reply_bytes`.
+    free_read_bytes: Arc<Semaphore>,
     reply_bytes: AtomicUsize,
 }
 
 impl Quota {
     fn new(limit_bytes: usize) -> Self {
         let free_request_bytes = Arc::new(Semaphore::new(limit_bytes));
-        Self { limit_bytes, free_request_bytes, reply_bytes: AtomicUsize::new(0) }
+        let free_read_bytes = Arc::new(Semaphore::new(limit_bytes / 2));
+        Self { limit_bytes, free_request_bytes, free_read_bytes, reply_bytes: AtomicUsize::new(0) }
     }
 
     fn get_free_reply_bytes(&self) -> usize {
@@ -96,8 +101,18 @@ impl Drop for Account {
     }
 }
 
-/// The right to buffer one large incoming frame.
+/// The right to buffer one large incoming frame, or the reply to one large read.
 pub(super) type Reservation = [OwnedSemaphorePermit; 2];
+
+/// Acquires from the caller's semaphore, then from the server's, each in arrival order.
+async fn reserve_bytes(semaphores: [Arc<Semaphore>; 2], byte_count: usize) -> Reservation {
+    let acquire = async |semaphore: Arc<Semaphore>| {
+        let permit = semaphore.acquire_many_owned(byte_count as u32).await;
+        permit.expect("the semaphore is never closed")
+    };
+    let [caller, server] = semaphores;
+    [acquire(caller).await, acquire(server).await]
+}
 
 /// One connection's use of the budget.
 pub(super) struct ConnectionBudget {
@@ -110,17 +125,22 @@ impl ConnectionBudget {
         [&self.account.quota, &self.account.server.quota]
     }
 
-    /// Waits, in arrival order, until a frame of `frame_bytes` fits.
-    pub(super) fn reserve_frame(
-        &self,
-        frame_bytes: usize,
-    ) -> impl Future<Output = Reservation> + use<> {
-        let [caller, server] = self.get_quotas().map(|quota| quota.free_request_bytes.clone());
-        let acquire = async move |semaphore: Arc<Semaphore>| {
-            let permit = semaphore.acquire_many_owned(frame_bytes as u32).await;
-            permit.expect("the semaphore is never closed")
-        };
-        async move { [acquire(caller).await, acquire(server).await] }
+    /// Waits until an incoming frame of `frame_bytes` fits.
+    pub(super) fn reserve_frame(&self, frame_bytes: usize) -> BoxFuture<'static, Reservation> {
+        let semaphores = self.get_quotas().map(|quota| quota.free_request_bytes.clone());
+        Box::pin(reserve_bytes(semaphores, frame_bytes))
+    }
+
+    /// Waits until a read with a reply of `estimated_bytes` may start.
+    pub(super) fn reserve_read(&self, estimated_bytes: usize) -> BoxFuture<'static, Reservation> {
+        let semaphores = self.get_quotas().map(|quota| quota.free_read_bytes.clone());
+        Box::pin(reserve_bytes(semaphores, estimated_bytes))
+    }
+
+    /// Returns whether another connection may be waiting in [`Self::reserve_read`].
+    pub(super) fn is_read_memory_low(&self) -> bool {
+        let is_low = |quota: &Quota| quota.free_read_bytes.available_permits() < MAX_FRAME_BYTES;
+        self.get_quotas().into_iter().any(is_low)
     }
 
     /// Returns whether another connection may be waiting in [`Self::reserve_frame`].

@@ -1,5 +1,6 @@
 //! The task that serves one admitted connection.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -7,15 +8,16 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use std::{io, mem};
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, Sleep, sleep, timeout};
-use truckee_format::Signature;
-use truckee_protocol::{FileRequest, MAX_MESSAGE_BYTES, Refusal, Request, Response};
+use truckee_protocol::{MAX_MESSAGE_BYTES, Refusal, Request, Response};
 
 use super::admission::{check_revocation, reject_caller};
 use super::budget::{ConnectionBudget, Reservation};
+use super::monitor::TransferMonitor;
+use super::request::{PendingReply, ReceivedRequest, ReplySlot};
 use super::{Caller, Handler, Outcome};
 use crate::Rejection;
 use crate::roster_cell::RosterListener;
@@ -26,17 +28,8 @@ use crate::wire::{
 
 /// Dispatch pauses while unsent replies and the estimates for pending ones reach this size.
 const MAX_REPLY_BACKLOG_BYTES: usize = 2 << 20;
-/// The least estimate for a pending reply. It limits a connection to 4,096 of them.
-const MIN_REPLY_ESTIMATE_BYTES: usize = 512;
-/// The estimate for each segment of a read. It is a record of the default encoding, rounded up.
-const SEGMENT_ESTIMATE_BYTES: usize = 2 << 10;
 /// The unsent bytes that a connection may hold outside the budget, so that small replies always go.
 const UNCHARGED_REPLY_BYTES: usize = 16 << 10;
-/// A transfer that moves no byte for this many heartbeat intervals closes the connection.
-const MAX_STALLED_TICKS: u32 = 30;
-/// While memory is low, so does one below `MIN_BYTES_PER_TICK` for this many intervals.
-const MAX_SLOW_TICKS: u32 = 3;
-const MIN_BYTES_PER_TICK: u64 = 64 << 10;
 /// Longer than a pool's idle timeout, so that it only removes callers that have disappeared.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long pending outcomes are polled after the connection has closed.
@@ -48,59 +41,8 @@ enum CloseReason {
     Failed(#[from] io::Error),
     #[error(transparent)]
     Revoked(#[from] Rejection),
-    #[error("the caller transfers too slowly")]
-    Slow,
     #[error("the caller is idle")]
     Idle,
-}
-
-struct ReceivedRequest {
-    id: u64,
-    writer_proof: Option<Signature>,
-    request: Request,
-}
-
-struct PendingReply {
-    id: u64,
-    estimated_bytes: usize,
-    future: BoxFuture<'static, Response>,
-}
-
-impl Future for PendingReply {
-    type Output = (u64, usize, Response);
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        self.future.poll_unpin(context).map(|response| (self.id, self.estimated_bytes, response))
-    }
-}
-
-/// Detects a caller that holds memory in one direction without making progress.
-#[derive(Default)]
-struct TransferMonitor {
-    total_bytes: u64,
-    stalled_ticks: u32,
-    slow_ticks: u32,
-}
-
-impl TransferMonitor {
-    fn check_progress(
-        &mut self,
-        total_bytes: u64,
-        is_waiting: bool,
-        is_memory_low: bool,
-    ) -> Result<(), CloseReason> {
-        let moved_bytes = total_bytes - mem::replace(&mut self.total_bytes, total_bytes);
-        let count_tick =
-            |ticks: u32, is_counted| if is_waiting && is_counted { ticks + 1 } else { 0 };
-        self.stalled_ticks = count_tick(self.stalled_ticks, moved_bytes == 0);
-        self.slow_ticks = count_tick(self.slow_ticks, moved_bytes < MIN_BYTES_PER_TICK);
-        let is_slow = is_memory_low && self.slow_ticks >= MAX_SLOW_TICKS;
-        if is_slow || self.stalled_ticks >= MAX_STALLED_TICKS {
-            Err(CloseReason::Slow)
-        } else {
-            Ok(())
-        }
-    }
 }
 
 pub(super) struct Connection {
@@ -115,8 +57,10 @@ pub(super) struct Connection {
     awaited_reservation: Option<BoxFuture<'static, Reservation>>,
     /// Covers a large frame from its header until its dispatch.
     reservation: Option<Reservation>,
-    /// A request that waits for the handler's capacity.
-    blocked_request: Option<(BoxFuture<'static, ()>, ReceivedRequest)>,
+    /// A request that waits for the handler's capacity, or for the memory of its reply.
+    blocked_request: Option<(BoxFuture<'static, Option<Reservation>>, ReceivedRequest)>,
+    /// The reservation of each unsent reply to a large read, with the stream offset of its end.
+    read_reservations: VecDeque<(u64, Reservation)>,
     pending_replies: FuturesUnordered<PendingReply>,
     pending_estimate_bytes: usize,
     /// Fires after a heartbeat interval if `is_ticking`, and otherwise after the idle timeout.
@@ -145,6 +89,7 @@ impl Connection {
             awaited_reservation: None,
             reservation: None,
             blocked_request: None,
+            read_reservations: VecDeque::new(),
             pending_replies: FuturesUnordered::new(),
             pending_estimate_bytes: 0,
             timer: Box::pin(sleep(IDLE_TIMEOUT)),
@@ -185,11 +130,11 @@ impl Connection {
                 context.waker().wake_by_ref();
             }
         }
-        while let Poll::Ready(Some((id, estimated_bytes, response))) =
+        while let Poll::Ready(Some((slot, response))) =
             self.pending_replies.poll_next_unpin(context)
         {
-            self.pending_estimate_bytes -= estimated_bytes;
-            self.queue_response(context, id, response)?;
+            self.pending_estimate_bytes -= slot.estimated_bytes;
+            self.queue_response(context, slot, response)?;
         }
         self.check_timer(context)?;
         self.write_replies(context)?;
@@ -222,23 +167,16 @@ impl Connection {
         if self.blocked_request.is_none() {
             match ready!(self.poll_reserved_frame(context))? {
                 Frame::Request { id, writer_proof, request } => {
-                    let received = ReceivedRequest { id, writer_proof, request };
-                    match self.handler.wait_for_capacity() {
-                        Some(capacity) => self.blocked_request = Some((capacity, received)),
-                        None => self.dispatch_request(context, received)?,
-                    }
+                    self.start_request(context, ReceivedRequest::new(id, writer_proof, request))?;
                 }
                 Frame::Roster(signed) => self.channel.receive_roster(signed)?,
                 _ => Err(create_format_error("expected a request or roster frame"))?,
             }
         }
-        if let Some((_, received)) =
-            self.blocked_request.take_if(|(capacity, _)| capacity.poll_unpin(context).is_ready())
-        {
-            self.dispatch_request(context, received)?;
-        }
-        if self.blocked_request.is_some() {
-            return Poll::Pending;
+        if let Some((wait, _)) = &mut self.blocked_request {
+            let reservation = ready!(wait.poll_unpin(context));
+            let (_, received) = self.blocked_request.take().expect("the request was just polled");
+            self.dispatch_request(context, received, reservation)?;
         }
         self.reservation = None;
         Poll::Ready(Ok(()))
@@ -248,29 +186,50 @@ impl Connection {
         let frame_bytes = ready!(self.channel.poll_size(context))?;
         if frame_bytes > READ_BUFFER_BYTES && self.reservation.is_none() {
             let awaited = (self.awaited_reservation)
-                .get_or_insert_with(|| self.budget.reserve_frame(frame_bytes).boxed());
+                .get_or_insert_with(|| self.budget.reserve_frame(frame_bytes));
             self.reservation = Some(ready!(awaited.poll_unpin(context)));
             self.awaited_reservation = None;
         }
         self.channel.poll_frame(context)
     }
 
+    /// Dispatches `received`, or makes it the blocked request.
+    fn start_request(
+        &mut self,
+        context: &mut Context<'_>,
+        received: ReceivedRequest,
+    ) -> Result<(), CloseReason> {
+        let reserve = || self.budget.reserve_read(received.estimated_reply_bytes);
+        let memory = received.is_large_read().then(reserve);
+        let capacity = self.handler.wait_for_capacity();
+        if memory.is_none() && capacity.is_none() {
+            return self.dispatch_request(context, received, None);
+        }
+        let wait = async {
+            OptionFuture::from(capacity).await;
+            OptionFuture::from(memory).await
+        };
+        self.blocked_request = Some((wait.boxed(), received));
+        Ok(())
+    }
+
     fn dispatch_request(
         &mut self,
         context: &mut Context<'_>,
-        ReceivedRequest { id, writer_proof, request }: ReceivedRequest,
+        ReceivedRequest { id, writer_proof, request, estimated_reply_bytes }: ReceivedRequest,
+        reservation: Option<Reservation>,
     ) -> Result<(), CloseReason> {
         self.check_roster()?;
         let is_writer = match (&request, writer_proof) {
             (Request::File(file_id, _), Some(proof)) => self.proofs.verify_proof(*file_id, proof),
             _ => false,
         };
-        let estimated_bytes = estimate_reply_bytes(&request);
+        let slot = ReplySlot { id, estimated_bytes: estimated_reply_bytes, reservation };
         match self.handler.handle_request(&Caller { is_writer, ..self.caller }, request) {
-            Outcome::Ready(response) => self.queue_response(context, id, response)?,
+            Outcome::Ready(response) => self.queue_response(context, slot, response)?,
             Outcome::Pending(future) => {
-                self.pending_estimate_bytes += estimated_bytes;
-                self.pending_replies.push(PendingReply { id, estimated_bytes, future });
+                self.pending_estimate_bytes += slot.estimated_bytes;
+                self.pending_replies.push(PendingReply { slot: Some(slot), future });
             }
         }
         Ok(())
@@ -279,7 +238,7 @@ impl Connection {
     fn queue_response(
         &mut self,
         context: &mut Context<'_>,
-        id: u64,
+        slot: ReplySlot,
         mut response: Response,
     ) -> Result<(), CloseReason> {
         self.check_roster()?;
@@ -292,7 +251,12 @@ impl Connection {
         {
             response = Err(Refusal::Overloaded);
         }
-        self.channel.writer.push_frame(&Frame::Response { id, response });
+        let writer = &mut self.channel.writer;
+        writer.push_frame(&Frame::Response { id: slot.id, response });
+        if let Some(reservation) = slot.reservation {
+            let end_offset = writer.total_bytes + writer.get_queued_bytes() as u64;
+            self.read_reservations.push_back((end_offset, reservation));
+        }
         if self.channel.writer.has_full_chunk() {
             self.write_replies(context)?;
         }
@@ -301,6 +265,8 @@ impl Connection {
 
     fn write_replies(&mut self, context: &mut Context<'_>) -> io::Result<()> {
         self.channel.write_available(context)?;
+        let written_bytes = self.channel.writer.total_bytes;
+        while self.read_reservations.pop_front_if(|(end, _)| *end <= written_bytes).is_some() {}
         let queued_bytes = self.channel.writer.get_queued_bytes();
         self.budget.set_reply_bytes(queued_bytes.saturating_sub(UNCHARGED_REPLY_BYTES));
         Ok(())
@@ -333,7 +299,7 @@ impl Connection {
         }
     }
 
-    fn check_transfers(&mut self, context: &mut Context<'_>) -> Result<(), CloseReason> {
+    fn check_transfers(&mut self, context: &mut Context<'_>) -> io::Result<()> {
         let is_reading = self.blocked_request.is_none()
             && self.awaited_reservation.is_none()
             && !self.is_backlogged();
@@ -347,22 +313,8 @@ impl Connection {
         self.output_monitor.check_progress(
             writer.total_bytes,
             !writer.is_flushed(),
-            writer.get_queued_bytes() > UNCHARGED_REPLY_BYTES && self.budget.is_reply_memory_low(),
+            writer.get_queued_bytes() > UNCHARGED_REPLY_BYTES && self.budget.is_reply_memory_low()
+                || !self.read_reservations.is_empty() && self.budget.is_read_memory_low(),
         )
     }
-}
-
-/// Estimates the size of a reply before the handler has it. The budget is charged the real size.
-fn estimate_reply_bytes(request: &Request) -> usize {
-    let segment_count = match request {
-        Request::File(
-            _,
-            FileRequest::ReadRange { range, .. }
-            | FileRequest::ReadLatest { range: Some(range), .. },
-        ) => range.end.saturating_sub(range.start),
-        _ => 0,
-    };
-    (segment_count as usize)
-        .saturating_mul(SEGMENT_ESTIMATE_BYTES)
-        .clamp(MIN_REPLY_ESTIMATE_BYTES, MAX_REPLY_BACKLOG_BYTES)
 }

@@ -3,6 +3,8 @@
 mod admission;
 mod budget;
 mod connection;
+mod monitor;
+mod request;
 
 pub use budget::ServeBudget;
 

@@ -1,4 +1,7 @@
 //! Tests the transport through its public interface.
 
+mod limits;
+mod pool;
+mod rosters;
 mod support;
 mod tls;

@@ -1,7 +1,9 @@
 //! A one-server grid and a scriptable handler.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use truckee_format::{
     FileId, RangeData, RecordRun, SegmentRange, SigningKey, StagingId, Version, View,
@@ -10,7 +12,7 @@ use truckee_protocol::{
     Credential, FileRequest, Reply, Request, Response, Role, Roster, ServerEntry, ServerId,
     ServerState, SignedCredential, SignedRoster, StagingStep, VerifiedRoster,
 };
-use truckee_transport::{Caller, Handler, Outcome, RosterCell};
+use truckee_transport::{Caller, Handler, MemoryNetwork, Outcome, Pool, PoolOptions, RosterCell};
 
 pub const AUTHORITY: u8 = 1;
 pub const SERVER: u8 = 2;
@@ -54,8 +56,7 @@ pub fn issue_credential(signer: u8, holder: u8, role: Role) -> Option<SignedCred
 }
 
 pub fn create_file_request(request: FileRequest) -> Request {
-    static FILE_ID: std::sync::LazyLock<FileId> =
-        std::sync::LazyLock::new(|| FileId(create_key(FILE).get_public_key()));
+    static FILE_ID: LazyLock<FileId> = LazyLock::new(|| FileId(create_key(FILE).get_public_key()));
     Request::File(*FILE_ID, request)
 }
 
@@ -114,5 +115,42 @@ impl Handler for RecordingHandler {
         let outcome = (self.responder)(&request);
         self.calls.lock().push((*caller, request));
         outcome
+    }
+}
+
+pub fn reply_after(delay: Duration, response: Response) -> Outcome {
+    Outcome::Pending(tokio::time::sleep(delay).map(|()| response).boxed())
+}
+
+/// A server on a memory network.
+pub struct Grid {
+    pub network: MemoryNetwork,
+    pub roster: RosterCell,
+    pub handler: Arc<RecordingHandler>,
+}
+
+impl Grid {
+    pub fn new(responder: impl Fn(&Request) -> Outcome + Send + Sync + 'static) -> Self {
+        let roster = create_cell(sign_roster(1, |_| {}));
+        let grid = Self {
+            network: MemoryNetwork::new(),
+            roster,
+            handler: RecordingHandler::new(responder),
+        };
+        grid.start_server();
+        grid
+    }
+
+    pub fn start_server(&self) {
+        self.network.add_server(get_server_id(), self.roster.clone(), self.handler.clone());
+    }
+
+    pub fn create_pool_for(&self, key: u8, credential: Option<SignedCredential>) -> Pool {
+        let network = self.network.create_endpoint(create_key(key).get_public_key());
+        Pool::new(network, credential, create_cell(sign_roster(1, |_| {})), PoolOptions::default())
+    }
+
+    pub fn create_pool(&self) -> Pool {
+        self.create_pool_for(CLIENT, issue_credential(AUTHORITY, CLIENT, Role::Client))
     }
 }

@@ -1,0 +1,41 @@
+//! Detects a caller that holds memory without making progress.
+
+use std::{io, mem};
+
+/// A transfer that moves no byte for this many heartbeat intervals closes the connection.
+const MAX_STALLED_TICKS: u32 = 30;
+/// While memory is low, so does one below `MIN_BYTES_PER_TICK` for this many intervals.
+const MAX_SLOW_TICKS: u32 = 3;
+const MIN_BYTES_PER_TICK: u64 = 64 << 10;
+
+/// Watches one direction of a connection.
+#[derive(Default)]
+pub(super) struct TransferMonitor {
+    /// The direction's byte count at the last tick.
+    pub(super) total_bytes: u64,
+    stalled_ticks: u32,
+    slow_ticks: u32,
+}
+
+impl TransferMonitor {
+    /// Records one tick. `is_waiting` says that the server waits for the caller, and
+    /// `is_memory_low` that the transfer holds memory which other connections need.
+    pub(super) fn check_progress(
+        &mut self,
+        total_bytes: u64,
+        is_waiting: bool,
+        is_memory_low: bool,
+    ) -> io::Result<()> {
+        let moved_bytes = total_bytes - mem::replace(&mut self.total_bytes, total_bytes);
+        let count_tick =
+            |ticks: u32, is_counted| if is_waiting && is_counted { ticks + 1 } else { 0 };
+        self.stalled_ticks = count_tick(self.stalled_ticks, moved_bytes == 0);
+        self.slow_ticks = count_tick(self.slow_ticks, moved_bytes < MIN_BYTES_PER_TICK);
+        if self.stalled_ticks >= MAX_STALLED_TICKS
+            || is_memory_low && self.slow_ticks >= MAX_SLOW_TICKS
+        {
+            return Err(io::Error::new(io::ErrorKind::TimedOut, "the caller transfers too slowly"));
+        }
+        Ok(())
+    }
+}
