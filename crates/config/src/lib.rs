@@ -1,0 +1,18 @@
+//! The TOML files of a grid: its authority key, its roster, and each client's and server's settings.
+//!
+//! Writes are atomic and synced, files with a private key have mode 0600, and no error repeats a key.
+
+mod authority;
+mod client;
+mod error;
+mod file;
+mod grid;
+mod roster;
+mod server;
+
+pub use authority::Authority;
+pub use client::ClientConfig;
+pub use error::ConfigError;
+pub use grid::{GridDirectory, ServerSpec, create_grid};
+pub use roster::{load_roster, open_roster, save_roster, save_roster_if_newer};
+pub use server::ServerConfig;

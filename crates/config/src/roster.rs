@@ -1,0 +1,111 @@
+//! The signed roster as a file.
+
+use std::fs::File;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use truckee_format::{PublicKey, Signature, Signed};
+use truckee_protocol::{Roster, ServerEntry, ServerId, ServerState, SignedRoster, VerifiedRoster};
+use truckee_transport::RosterCell;
+
+use crate::ConfigError;
+use crate::file::{FileKind, Text, get_directory, read_toml, write_toml};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RosterFile {
+    serial: u64,
+    signature: Text<Signature>,
+    #[serde(default)]
+    revoked_keys: Vec<Text<PublicKey>>,
+    #[serde(default)]
+    servers: Vec<ServerTable>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ServerTable {
+    name: String,
+    key: Text<PublicKey>,
+    address: String,
+    rack: String,
+    #[serde(with = "StateName")]
+    state: ServerState,
+    weight: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ServerState", rename_all = "lowercase")]
+enum StateName {
+    Active,
+    Draining,
+    Lost,
+}
+
+/// Reads the roster at `path`, and verifies it against the grid's `authority` key.
+pub fn load_roster(path: &Path, authority: PublicKey) -> Result<VerifiedRoster, ConfigError> {
+    let file: RosterFile = read_toml(path)?;
+    let create_entry = |ServerTable { name, key, address, rack, state, weight }| ServerEntry {
+        id: ServerId(key.0),
+        name,
+        address,
+        rack,
+        state,
+        weight,
+    };
+    let roster = Roster {
+        serial: file.serial,
+        servers: file.servers.into_iter().map(create_entry).collect(),
+        revoked_keys: file.revoked_keys.into_iter().map(|key| key.0).collect(),
+    };
+    VerifiedRoster::new(authority, Signed::from_parts(roster, file.signature.0))
+        .map_err(|error| ConfigError::from_invalid(path, error))
+}
+
+/// Writes `roster` to `path`.
+pub fn save_roster(path: &Path, roster: &SignedRoster) -> Result<(), ConfigError> {
+    let create_table = |ServerEntry { id, name, address, rack, state, weight }| ServerTable {
+        name,
+        key: Text(id.0),
+        address,
+        rack,
+        state,
+        weight,
+    };
+    let file = RosterFile {
+        serial: roster.serial,
+        signature: Text(roster.signature),
+        revoked_keys: roster.revoked_keys.iter().copied().map(Text).collect(),
+        servers: roster.servers.iter().cloned().map(create_table).collect(),
+    };
+    write_toml(path, "Truckee roster. Any edit invalidates the signature.", &file, FileKind::Public)
+}
+
+/// Replaces the valid roster at `path` if `roster` has a higher serial, and returns whether it did.
+/// A lock on the directory keeps processes that share the file from rolling it back.
+pub fn save_roster_if_newer(path: &Path, roster: &VerifiedRoster) -> Result<bool, ConfigError> {
+    let lock = get_directory(path).and_then(File::open).and_then(|file| file.lock().map(|()| file));
+    let _lock = lock.map_err(|cause| ConfigError::from_write(path, cause))?;
+    let is_newer = roster.serial > load_roster(path, roster.get_authority())?.serial;
+    if is_newer {
+        save_roster(path, roster.get_signed())?;
+    }
+    Ok(is_newer)
+}
+
+/// Loads the roster at `path` into a cell, and spawns a tokio task that saves the cell's later
+/// rosters. A failed save is only logged, because peers send a newer roster again.
+pub fn open_roster(path: &Path, authority: PublicKey) -> Result<RosterCell, ConfigError> {
+    let cell = RosterCell::new(load_roster(path, authority)?);
+    let (mut changes, path) = (cell.subscribe(), path.to_owned());
+    tokio::spawn(async move {
+        while changes.changed().await.is_ok() {
+            let (roster, path) = (changes.borrow_and_update().clone(), path.clone());
+            let save = tokio::task::spawn_blocking(move || save_roster_if_newer(&path, &roster));
+            if let Ok(Err(error)) = save.await {
+                tracing::warn!(%error, "cannot save the newer roster");
+            }
+        }
+    });
+    Ok(cell)
+}

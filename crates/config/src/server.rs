@@ -1,0 +1,123 @@
+//! The settings of a storage server.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize, Serializer};
+use truckee_format::{PublicKey, SigningKey};
+use truckee_protocol::{ServerId, VerifiedRoster};
+use truckee_transport::{Pool, PoolOptions, TlsNetwork};
+
+use crate::file::{
+    FileKind, PrivateKey, Text, read_toml, relativize_path, resolve_path, write_toml,
+};
+use crate::{ConfigError, load_roster, open_roster};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ServerFile {
+    authority: Text<PublicKey>,
+    private_key: PrivateKey,
+    roster: PathBuf,
+    data_directory: PathBuf,
+    listen_address: Option<SocketAddr>,
+    #[serde(serialize_with = "serialize_exact_size")]
+    capacity: Option<ByteSize>,
+    metrics_address: Option<SocketAddr>,
+}
+
+/// `ByteSize` itself serializes to rounded text.
+fn serialize_exact_size<S: Serializer>(
+    size: &Option<ByteSize>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    size.map(|size| size.0).serialize(serializer)
+}
+
+/// What a storage server needs to run. `load` resolves relative paths against the file's directory.
+#[derive(Clone, Debug)]
+pub struct ServerConfig {
+    /// The grid authority's key.
+    pub authority: PublicKey,
+    /// The key whose public half the roster lists.
+    pub private_key: Arc<SigningKey>,
+    /// The roster file.
+    pub roster_path: PathBuf,
+    /// The directory of the server's shares.
+    pub data_directory: PathBuf,
+    /// The address to bind. The default is the roster's port on all interfaces.
+    pub listen_address: Option<SocketAddr>,
+    /// The most bytes to store.
+    pub capacity_bytes: Option<u64>,
+    /// The address at which to serve metrics.
+    pub metrics_address: Option<SocketAddr>,
+}
+
+impl ServerConfig {
+    /// Reads the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let file: ServerFile = read_toml(path)?;
+        if file.capacity == Some(ByteSize(0)) {
+            return Err(ConfigError::from_invalid(path, "capacity must be above 0"));
+        }
+        Ok(Self {
+            authority: file.authority.0,
+            private_key: file.private_key.0,
+            roster_path: resolve_path(path, &file.roster)?,
+            data_directory: resolve_path(path, &file.data_directory)?,
+            listen_address: file.listen_address,
+            capacity_bytes: file.capacity.map(|size| size.0),
+            metrics_address: file.metrics_address,
+        })
+    }
+
+    /// Writes the file at `path`.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        let file = ServerFile {
+            authority: Text(self.authority),
+            private_key: PrivateKey(self.private_key.clone()),
+            roster: relativize_path(path, &self.roster_path)?,
+            data_directory: relativize_path(path, &self.data_directory)?,
+            listen_address: self.listen_address,
+            capacity: self.capacity_bytes.map(ByteSize),
+            metrics_address: self.metrics_address,
+        };
+        write_toml(path, "Truckee server. Keep this file secret.", &file, FileKind::Secret)
+    }
+
+    /// Returns the identifier under which the roster lists this server.
+    pub fn get_server_id(&self) -> ServerId {
+        ServerId(self.private_key.get_public_key())
+    }
+
+    /// Reads and verifies the roster file.
+    pub fn load_roster(&self) -> Result<VerifiedRoster, ConfigError> {
+        load_roster(&self.roster_path, self.authority)
+    }
+
+    /// Returns the address to bind, or an error if this server is not live in `roster`.
+    pub fn get_listen_address(&self, roster: &VerifiedRoster) -> Result<SocketAddr, ConfigError> {
+        let id = self.get_server_id();
+        let entry = roster.get_live_server(&id).ok_or_else(|| {
+            let cause = format!("the roster omits this server's key {id} or marks it lost");
+            ConfigError::from_invalid(&self.roster_path, cause)
+        })?;
+        let port = entry.address.rsplit(':').next().and_then(|port| port.parse().ok());
+        let port = port.expect("a verified roster's addresses end in a port");
+        let interface: IpAddr = match entry.address.starts_with('[') {
+            true => Ipv6Addr::UNSPECIFIED.into(),
+            false => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        Ok(self.listen_address.unwrap_or(SocketAddr::new(interface, port)))
+    }
+
+    /// Returns a TLS pool for calls to other servers. Pass its roster cell to the listener, so that
+    /// newer rosters from either side are saved to the roster file. It needs a tokio runtime.
+    pub fn connect_pool(&self) -> Result<Pool, ConfigError> {
+        let roster = open_roster(&self.roster_path, self.authority)?;
+        let network = Arc::new(TlsNetwork::new(self.private_key.clone()));
+        Ok(Pool::new(network, None, roster, PoolOptions::default()))
+    }
+}
