@@ -1,0 +1,157 @@
+//! What all shares of a store have in common: the disk, the log, caches and space accounting.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use truckee_format::NodeId;
+
+use crate::cache::Cache;
+use crate::disk::{Disk, DiskFile, DiskSpace, PAGE_BYTES};
+use crate::log::Log;
+use crate::tree::{Location, Tile};
+use crate::{Result, StoreError, StoreOptions};
+
+pub(crate) const SHARES_DIRECTORY: &str = "shares";
+
+/// Returns the directory of the shares whose file id starts with the byte `shard`.
+pub(crate) fn build_shard_path(shard: u8) -> String {
+    format!("{SHARES_DIRECTORY}/{shard:02x}")
+}
+
+/// A total that several threads update.
+#[derive(Clone, Default)]
+pub(crate) struct Counter(Arc<AtomicU64>);
+
+impl Counter {
+    pub fn get_total(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    /// Adds `amount` and returns the previous total.
+    pub fn add_amount(&self, amount: u64) -> u64 {
+        self.0.fetch_add(amount, Ordering::Relaxed)
+    }
+
+    pub fn subtract_amount(&self, amount: u64) {
+        let subtract = |total: u64| Some(total.saturating_sub(amount));
+        let _ = self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract);
+    }
+
+    /// Adds `amount` until the result is dropped.
+    pub fn charge_amount(&self, amount: u64) -> Charge {
+        self.add_amount(amount);
+        Charge { counter: self.clone(), amount }
+    }
+}
+
+/// A contribution to a [`Counter`].
+pub(crate) struct Charge {
+    counter: Counter,
+    amount: u64,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.counter.subtract_amount(self.amount);
+    }
+}
+
+pub(crate) struct Context {
+    pub disk: Arc<dyn Disk>,
+    pub options: StoreOptions,
+    pub log: Log,
+    /// Keyed by the share's serial, the tile's node and its location.
+    pub tiles: Cache<(u64, NodeId, Location), Arc<Tile>>,
+    /// Keyed by the share's serial and the layer.
+    pub layer_files: Cache<(u64, u8), Arc<dyn DiskFile>>,
+    /// The shards whose directories exist durably.
+    pub shards: Mutex<BTreeSet<u8>>,
+    pub next_serial: Counter,
+    pub share_count: Counter,
+    pub staging_count: Counter,
+    /// The disk space of layer and history files.
+    pub data_bytes: Counter,
+    /// The disk space that checkpoints of logged records will need.
+    pub reserved_bytes: Counter,
+    pub overlay_bytes: Counter,
+    pub share_cache_bytes: Counter,
+    /// The bytes written to any file but the log.
+    pub data_written_bytes: Counter,
+    /// Whether a write was refused for lack of space since the last round of checkpoints.
+    pub was_disk_full: AtomicBool,
+    pub maintenance_requested: Notify,
+}
+
+impl Context {
+    pub fn new(disk: Arc<dyn Disk>, options: StoreOptions, log: Log, shards: BTreeSet<u8>) -> Self {
+        Self {
+            tiles: Cache::new(options.tile_cache_bytes as usize / size_of::<Tile>()),
+            layer_files: Cache::new(options.open_file_count),
+            disk,
+            options,
+            log,
+            shards: Mutex::new(shards),
+            next_serial: Counter::default(),
+            share_count: Counter::default(),
+            staging_count: Counter::default(),
+            data_bytes: Counter::default(),
+            reserved_bytes: Counter::default(),
+            overlay_bytes: Counter::default(),
+            share_cache_bytes: Counter::default(),
+            data_written_bytes: Counter::default(),
+            was_disk_full: AtomicBool::new(false),
+            maintenance_requested: Notify::new(),
+        }
+    }
+
+    pub fn create_shard(&self, shard: u8) -> Result<()> {
+        let mut shards = self.shards.lock();
+        if !shards.contains(&shard) {
+            self.disk.create_directory(&build_shard_path(shard))?;
+            self.log.require_success(self.disk.sync_directory(SHARES_DIRECTORY))?;
+            shards.insert(shard);
+        }
+        Ok(())
+    }
+
+    /// Returns the store's disk usage, counting one page for each header.
+    pub fn get_used_bytes(&self) -> u64 {
+        let header_bytes = self.share_count.get_total() * PAGE_BYTES as u64;
+        self.log.get_capacity_bytes() + self.data_bytes.get_total() + header_bytes
+    }
+
+    /// Returns the capacity and the space left for new records, within both disk and quota.
+    pub fn get_space(&self) -> Result<DiskSpace> {
+        let disk = self.disk.get_space()?;
+        let quota_bytes = self.options.capacity_bytes.unwrap_or(u64::MAX);
+        let free_bytes = (disk.free_bytes.saturating_sub(self.options.headroom_bytes))
+            .min(quota_bytes.saturating_sub(self.get_used_bytes()))
+            .saturating_sub(self.reserved_bytes.get_total());
+        Ok(DiskSpace { capacity_bytes: disk.capacity_bytes.min(quota_bytes), free_bytes })
+    }
+
+    /// Fails unless `byte_count` more bytes fit.
+    pub fn check_space(&self, byte_count: u64) -> Result<()> {
+        if byte_count > 0 && byte_count > self.get_space()?.free_bytes {
+            // A checkpoint replaces reservations with real usage, which is less.
+            self.was_disk_full.store(true, Ordering::Relaxed);
+            return Err(StoreError::DiskFull);
+        }
+        Ok(())
+    }
+
+    /// Returns whether checkpoints must run now, even at the expense of retention.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.overlay_bytes.get_total() > self.options.overlay_bytes / 2
+            || self.log.get_used_bytes() > self.log.get_capacity_bytes() / 2
+    }
+
+    /// Returns whether new mutations must wait for a checkpoint.
+    pub fn is_overlay_full(&self) -> bool {
+        self.overlay_bytes.get_total() > self.options.overlay_bytes
+            || self.log.get_used_bytes() > self.log.get_capacity_bytes()
+    }
+}

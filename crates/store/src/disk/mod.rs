@@ -1,0 +1,94 @@
+//! The boundary between the store and a file system.
+
+mod file_system;
+#[cfg(feature = "memory-disk")]
+mod memory;
+#[cfg(feature = "memory-disk")]
+mod memory_file;
+
+use std::io;
+use std::sync::Arc;
+
+pub use file_system::FileSystemDisk;
+use futures::future::BoxFuture;
+#[cfg(feature = "memory-disk")]
+pub use memory::{DiskCounters, DiskSnapshot, MemoryDisk, PowerLoss};
+
+/// The unit that a power loss keeps or drops whole.
+pub(crate) const SECTOR_BYTES: usize = 512;
+/// The unit of allocation.
+pub(crate) const PAGE_BYTES: usize = 4096;
+
+/// One name in a directory.
+#[derive(Clone, Debug)]
+pub struct DirectoryEntry {
+    /// The name, without its directory.
+    pub name: String,
+    /// The disk space that the file occupies.
+    pub allocated_bytes: u64,
+}
+
+/// The size of a file system.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskSpace {
+    /// The total size.
+    pub capacity_bytes: u64,
+    /// The space that this process can still allocate.
+    pub free_bytes: u64,
+}
+
+/// A directory tree. Paths are relative and use `/`; the top directory is the empty path.
+///
+/// A created, removed or renamed name is durable only after [`Disk::sync_directory`].
+pub trait Disk: Send + Sync + 'static {
+    /// Opens an existing file for reading and writing.
+    fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Creates an empty file, replacing any file at `path`.
+    fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Removes a file. A missing file is not an error.
+    fn remove_file(&self, path: &str) -> io::Result<()>;
+    /// Renames a file within its directory, atomically replacing `destination`.
+    fn rename_file(&self, source: &str, destination: &str) -> io::Result<()>;
+    /// Creates a directory unless it exists.
+    fn create_directory(&self, path: &str) -> io::Result<()>;
+    /// Lists a directory in ascending order of name.
+    fn list_directory(&self, path: &str) -> io::Result<Vec<DirectoryEntry>>;
+    /// Makes the directory's names durable.
+    fn sync_directory(&self, path: &str) -> io::Result<()>;
+    /// Returns the size of the file system.
+    fn get_space(&self) -> io::Result<DiskSpace>;
+    /// Returns a number that clients cannot predict.
+    fn generate_salt(&self) -> u64;
+    /// Runs `job` where it may block, and resolves when it has returned.
+    fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;
+}
+
+/// An open sparse file.
+pub trait DiskFile: Send + Sync + 'static {
+    /// Fills `buffer` from `offset`. Holes and bytes past the end read as zeros.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `bytes` at `offset`.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Makes the file's bytes and length durable.
+    fn sync_data(&self) -> io::Result<()>;
+    /// Zeroes a range and frees its whole pages. The length does not change.
+    fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()>;
+    /// Fills an empty file with `length` zeros, so that overwriting them allocates nothing.
+    fn preallocate_zeros(&self, length: u64) -> io::Result<()>;
+    /// Returns the file's length.
+    fn get_length(&self) -> io::Result<u64>;
+    /// Returns the disk space that the file occupies.
+    fn get_allocated_bytes(&self) -> io::Result<u64>;
+}
+
+/// Runs `job` through [`Disk::run_blocking`] and returns its result.
+pub(crate) async fn run_job<T: Send + 'static>(
+    disk: &dyn Disk,
+    job: impl FnOnce() -> crate::Result<T> + Send + 'static,
+) -> crate::Result<T> {
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    disk.run_blocking(Box::new(move || drop(sender.send(job())))).await;
+    receiver.await.unwrap_or_else(|_| {
+        Err(crate::StoreError::Failed(Arc::new(io::Error::other("a disk job did not finish"))))
+    })
+}

@@ -1,0 +1,110 @@
+//! The store's error type.
+
+use std::io;
+use std::sync::Arc;
+
+use truckee_format::{FileId, NodeId, Version};
+
+/// The result of a store operation.
+pub type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+/// Why a store operation failed. A refused mutation changes nothing.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StoreError {
+    /// The disk or the quota has no room for the records.
+    #[error("the disk or the storage quota is full")]
+    DiskFull,
+    /// The records do not hash to what the changes or the root state.
+    #[error("the records do not match the hash of node {} at level {}", node.index, node.level)]
+    PayloadMismatch {
+        /// The first subtree that differs.
+        node: NodeId,
+    },
+    /// The version is not applied, retained or pinned.
+    #[error("version {version} is not available; the applied version is {applied}")]
+    VersionUnavailable {
+        /// The requested version.
+        version: Version,
+        /// The share's applied version.
+        applied: Version,
+    },
+    /// No proposal with the requested digest is accepted.
+    #[error("no accepted proposal has the requested digest")]
+    ProposalUnavailable,
+    /// The proposal, root or staging does not follow the applied version.
+    #[error("version {version} does not follow the applied version {applied}")]
+    VersionMismatch {
+        /// The version of the proposal or root, or the base version of the staging.
+        version: Version,
+        /// The share's applied version.
+        applied: Version,
+    },
+    /// A subtree is unreadable. Replace the whole node with `install` or `install_staging`.
+    #[error("node {} at level {} is damaged on disk", node.index, node.level)]
+    Damaged {
+        /// The subtree.
+        node: NodeId,
+    },
+    /// The share's voting state is corrupt or incomplete. Only `remove_share` clears this.
+    #[error("the stored state of file {file_id} is corrupt or incomplete")]
+    StateLost {
+        /// The share's file.
+        file_id: FileId,
+    },
+    /// `create_share` found a share of that file.
+    #[error("a share of this file already exists")]
+    ShareExists,
+    /// The share was removed, or its file was deleted.
+    #[error("the share was removed or its file was deleted")]
+    ShareRemoved,
+    /// The staging was never created, was discarded or has expired.
+    #[error("the staging does not exist or has expired")]
+    StagingNotFound,
+    /// An argument is malformed.
+    #[error("invalid argument: {0}")]
+    InvalidArgument(&'static str),
+    /// An argument is larger than a fixed limit.
+    #[error("{name} is {value}; the limit is {limit}")]
+    LimitExceeded {
+        /// The limited quantity.
+        name: &'static str,
+        /// Its value.
+        value: u64,
+        /// Its largest allowed value.
+        limit: u64,
+    },
+    /// Too many pins or stagings exist. A later retry can succeed.
+    #[error("too many {0} are in use; retry later")]
+    Busy(&'static str),
+    /// The directory cannot be opened as a store.
+    #[error("the store is corrupt or has an unsupported format: {0}")]
+    Corrupt(&'static str),
+    /// A disk operation failed and can be retried.
+    #[error("disk operation failed: {0}")]
+    Io(Arc<io::Error>),
+    /// A sync or a log write failed. The store reports nothing durable until it is opened again.
+    #[error("the store stopped after a failed sync or log write: {0}")]
+    Failed(Arc<io::Error>),
+}
+
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull,
+            _ => Self::Io(Arc::new(error)),
+        }
+    }
+}
+
+pub(crate) fn check_limit(name: &'static str, value: u64, limit: usize) -> Result<()> {
+    if value > limit as u64 {
+        return Err(StoreError::LimitExceeded { name, value, limit: limit as u64 });
+    }
+    Ok(())
+}
+
+/// Returns whether `error` means that stored bytes are gone, as opposed to a transient failure.
+pub(crate) fn is_data_loss(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::NotFound
+        || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+}

@@ -1,0 +1,30 @@
+//! The crash-safe store for all shares of one server.
+//!
+//! A mutation is appended to one write-ahead log and takes effect in an in-memory overlay at once.
+//! Checkpoints move it into the share's sparse files in the background. The store knows nothing of
+//! quorums, ballot order or signatures. `docs/storage.md` specifies the bytes and the crash order.
+
+mod cache;
+mod checksum;
+mod context;
+mod disk;
+mod error;
+mod log;
+mod maintenance;
+mod options;
+mod registry;
+mod share;
+mod store;
+mod tree;
+
+pub use disk::{DirectoryEntry, Disk, DiskFile, DiskSpace, FileSystemDisk};
+#[cfg(feature = "memory-disk")]
+pub use disk::{DiskCounters, DiskSnapshot, MemoryDisk, PowerLoss};
+pub use error::{Result, StoreError};
+pub use log::LogPosition;
+pub use options::{
+    MAX_CONTROL_BYTES, MAX_HISTORIC_ROOT_COUNT, MAX_INLINE_BYTES, MAX_NODE_COUNT, MAX_PIN_COUNT,
+    MAX_READ_BYTES, MAX_READ_SEGMENTS, MAX_SHARE_STAGING_COUNT, StoreOptions,
+};
+pub use share::{Share, ShareGuard, StagingBase};
+pub use store::{Store, StoreUsage};

@@ -1,0 +1,122 @@
+//! The bytes of one group commit, and the ring that holds them.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use truckee_format::FileId;
+
+use super::LogPosition;
+use super::superblock::SUPERBLOCK_BYTES;
+use crate::checksum::{FRAME_OVERHEAD_BYTES, compute_checksum, encode_frame};
+use crate::disk::{DiskFile, SECTOR_BYTES};
+
+pub(super) const HEADER_BYTES: usize = FRAME_OVERHEAD_BYTES + 44;
+pub(super) const FILE_ID_BYTES: usize = 32;
+
+/// A header with no entries is an end mark: it proves that the batch before it was synced.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct BatchHeader {
+    /// The stream offset, which tells this batch from those of the ring's earlier laps.
+    pub offset: u64,
+    pub first_position: LogPosition,
+    pub entry_count: u32,
+    pub entry_bytes: u32,
+    /// The length of the list of affected files, which limits the loss if the entries rot.
+    pub file_id_bytes: u32,
+    pub entry_checksum: u64,
+    pub file_id_checksum: u64,
+}
+
+impl BatchHeader {
+    pub fn get_padded_bytes(&self) -> usize {
+        (HEADER_BYTES + self.entry_bytes as usize + self.file_id_bytes as usize)
+            .next_multiple_of(SECTOR_BYTES)
+    }
+
+    /// Returns the position after the last entry.
+    pub fn get_end_position(&self) -> LogPosition {
+        LogPosition(self.first_position.0 + u64::from(self.entry_count))
+    }
+}
+
+/// Entries that are not written yet.
+pub(super) struct Batch {
+    first_position: LogPosition,
+    /// Room for the header, then the entries.
+    bytes: Vec<u8>,
+    /// The file of each entry.
+    file_ids: Vec<FileId>,
+}
+
+impl Batch {
+    pub fn new(first_position: LogPosition, entry_bytes: usize) -> Self {
+        let mut bytes = Vec::with_capacity(entry_bytes + 2 * SECTOR_BYTES);
+        bytes.resize(HEADER_BYTES, 0);
+        Self { first_position, bytes, file_ids: Vec::new() }
+    }
+
+    pub fn push_entry(&mut self, file_id: FileId, entry: &impl BorshSerialize) {
+        (file_id, entry).serialize(&mut self.bytes).expect("serializing into a Vec cannot fail");
+        self.file_ids.push(file_id);
+    }
+
+    /// Returns an upper bound on the length of the encoded batch.
+    pub fn get_max_bytes(&self) -> usize {
+        (self.bytes.len() + self.file_ids.len() * FILE_ID_BYTES).next_multiple_of(SECTOR_BYTES)
+    }
+
+    pub fn encode_at(mut self, offset: u64, salt: u64) -> (BatchHeader, Vec<u8>) {
+        let (entry_count, entries_end) = (self.file_ids.len() as u32, self.bytes.len());
+        self.file_ids.sort_unstable();
+        self.file_ids.dedup();
+        self.bytes.extend(self.file_ids.iter().flat_map(|file_id| &file_id.0.0));
+        let (entries, file_ids) = self.bytes[HEADER_BYTES..].split_at(entries_end - HEADER_BYTES);
+        let header = BatchHeader {
+            offset,
+            first_position: self.first_position,
+            entry_count,
+            entry_bytes: entries.len() as u32,
+            file_id_bytes: file_ids.len() as u32,
+            entry_checksum: compute_checksum(entries, salt),
+            file_id_checksum: compute_checksum(file_ids, salt),
+        };
+        self.bytes[..HEADER_BYTES].copy_from_slice(&encode_frame(&header, salt));
+        self.bytes.resize(header.get_padded_bytes(), 0);
+        (header, self.bytes)
+    }
+}
+
+/// Maps stream offsets, which only grow, onto a fixed region of the log file.
+pub(super) struct Ring {
+    pub file: Arc<dyn DiskFile>,
+    pub capacity_bytes: u64,
+    pub salt: u64,
+}
+
+impl Ring {
+    /// Returns the file offset of `offset`, and how many of `length` bytes precede the wrap.
+    fn locate_bytes(&self, offset: u64, length: usize) -> (u64, usize) {
+        let start = offset % self.capacity_bytes;
+        (SUPERBLOCK_BYTES + start, length.min((self.capacity_bytes - start) as usize))
+    }
+
+    pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let (file_offset, count) = self.locate_bytes(offset, buffer.len());
+        self.file.read_at(file_offset, &mut buffer[..count])?;
+        self.file.read_at(SUPERBLOCK_BYTES, &mut buffer[count..])
+    }
+
+    pub fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (file_offset, count) = self.locate_bytes(offset, bytes.len());
+        self.file.write_at(file_offset, &bytes[..count])?;
+        if count < bytes.len() {
+            self.file.write_at(SUPERBLOCK_BYTES, &bytes[count..])?;
+        }
+        Ok(())
+    }
+
+    pub fn write_end_mark(&self, offset: u64, next_position: LogPosition) -> io::Result<()> {
+        self.write_at(offset, &Batch::new(next_position, 0).encode_at(offset, self.salt).1)
+    }
+}

@@ -1,0 +1,53 @@
+//! The superblock: the log's parameters and the offset at which replay starts.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::LogPosition;
+use crate::checksum::{decode_frame, encode_frame};
+use crate::disk::{DiskFile, PAGE_BYTES, SECTOR_BYTES};
+use crate::error::is_data_loss;
+
+const COPY_OFFSETS: [u64; 2] = [0, PAGE_BYTES as u64];
+/// The log file's bytes before the ring of batches.
+pub(super) const SUPERBLOCK_BYTES: u64 = 2 * PAGE_BYTES as u64;
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Superblock {
+    /// Seeds the log's checksums, so that no client can forge a batch header inside its records.
+    pub salt: u64,
+    pub ring_bytes: u64,
+    /// The stream offset of the first batch that replay needs.
+    pub start_offset: u64,
+    /// The first position that was assigned after the latest open.
+    pub open_position: LogPosition,
+    /// Every share that was created before this position has lost state.
+    pub lost_before: LogPosition,
+}
+
+impl Superblock {
+    /// Returns the first valid copy.
+    pub fn read_from(file: &dyn DiskFile) -> io::Result<Option<Self>> {
+        for offset in COPY_OFFSETS {
+            let mut sector = [0; SECTOR_BYTES];
+            match file.read_at(offset, &mut sector) {
+                Err(error) if is_data_loss(&error) => continue,
+                result => result?,
+            }
+            if let Some(superblock) = decode_frame(&sector, 0) {
+                return Ok(Some(superblock));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Writes and syncs both copies in turn, so that a crash leaves at least one valid.
+    pub fn write_to(&self, file: &dyn DiskFile) -> io::Result<()> {
+        let frame = encode_frame(self, 0);
+        COPY_OFFSETS.into_iter().try_for_each(|offset| {
+            file.write_at(offset, &frame)?;
+            file.sync_data()
+        })
+    }
+}

@@ -1,0 +1,164 @@
+//! The store's two background loops: group commit, and rounds of checkpoints.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::context::Counter;
+use crate::disk::run_job;
+use crate::registry::Registry;
+use crate::share::{Round, Share};
+use crate::{LogPosition, Result, StoreError};
+
+/// How often active shares are checked for expiry and due checkpoints.
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Maintenance {
+    pub registry: Registry,
+    /// The number of callers of `wait_until_checkpointed`.
+    pub flush_count: Counter,
+    /// The first error of the latest round.
+    pub round_error: Mutex<Option<StoreError>>,
+    /// Wakes all waiters after each round, and when the store fails.
+    pub round_finished: Notify,
+    /// The shards that have not been swept since the store was opened.
+    unswept_shards: Mutex<Vec<u8>>,
+}
+
+impl Maintenance {
+    pub fn new(registry: Registry) -> Self {
+        let unswept_shards = Mutex::new(registry.context.shards.lock().iter().copied().collect());
+        let (flush_count, round_error, round_finished) = Default::default();
+        Self { registry, flush_count, round_error, round_finished, unswept_shards }
+    }
+
+    pub async fn run_group_commit(self: &Arc<Self>) -> Result<Infallible> {
+        let context = &self.registry.context;
+        loop {
+            context.log.check_health()?;
+            if !context.log.has_commit_work() {
+                // The ring may be too full for the first pending batch.
+                self.request_round_if_needed();
+                context.log.work_added.notified().await;
+                continue;
+            }
+            let this = self.clone();
+            let commit =
+                move || this.registry.context.log.commit_batches(|| this.request_round_if_needed());
+            run_job(&*context.disk, commit).await?;
+        }
+    }
+
+    fn request_round_if_needed(&self) {
+        let context = &self.registry.context;
+        if context.needs_checkpoint() || self.flush_count.get_total() > 0 {
+            context.maintenance_requested.notify_one();
+        }
+    }
+
+    /// Expires state and chooses the round's parameters and shares.
+    fn plan_round(&self) -> (Round, Vec<Arc<Share>>) {
+        let context = &self.registry.context;
+        let (now, durable_position) = (Instant::now(), context.log.get_durable_position());
+        let mut shares = self.registry.list_active();
+        let mut oldest_time = now;
+        for share in &shares {
+            let mut guard = share.lock();
+            guard.expire_state(now);
+            oldest_time =
+                guard.get_oldest_mutation().map_or(now, |oldest| oldest.1).min(oldest_time);
+        }
+        let is_disk_full = context.was_disk_full.swap(false, Ordering::Relaxed);
+        let (is_forced, min_age) = if self.flush_count.get_total() > 0 {
+            (true, Duration::ZERO)
+        } else if context.needs_checkpoint() {
+            // The younger half stays in memory, so that readers of recent versions succeed.
+            (true, context.options.retention.min((now - oldest_time) / 2))
+        } else {
+            (is_disk_full, context.options.retention)
+        };
+        let round = Round { now, durable_position, min_age, is_forced, is_disk_full };
+        shares.retain(|share| share.lock().has_due_work(&round));
+        (round, shares)
+    }
+
+    /// Returns the position up to which every mutation is checkpointed.
+    pub fn get_checkpointed_position(&self) -> LogPosition {
+        let durable_position = self.registry.context.log.get_durable_position();
+        (self.registry.list_active().iter())
+            .filter_map(|share| share.lock().get_oldest_mutation())
+            .fold(durable_position, |minimum, (position, _)| minimum.min(position.get_previous()))
+    }
+
+    pub fn has_pending_work(&self) -> bool {
+        let round = Round {
+            now: Instant::now(),
+            durable_position: LogPosition(u64::MAX),
+            min_age: Duration::ZERO,
+            is_forced: true,
+            is_disk_full: false,
+        };
+        !self.unswept_shards.lock().is_empty()
+            || self.registry.list_active().iter().any(|share| share.lock().has_due_work(&round))
+    }
+
+    /// Returns the first error that a later round can retry; a fatal error is returned as `Err`.
+    fn run_round(&self, round: &Round, shares: &[Arc<Share>]) -> Result<Option<StoreError>> {
+        let log = &self.registry.context.log;
+        let mut first_error = None;
+        for share in shares {
+            log.check_health()?;
+            if let Err(error) = share.run_checkpoint(round) {
+                tracing::warn!(file_id = %share.get_file_id(), %error, "checkpoint failed");
+                first_error.get_or_insert(error);
+            }
+        }
+        log.check_health()?;
+        log.release_through(self.get_checkpointed_position())?;
+        let shard = self.unswept_shards.lock().last().copied();
+        if let Some(shard) = shard {
+            if let Err(error) = self.registry.sweep_shard(shard) {
+                tracing::warn!(shard, %error, "cannot remove leftover files");
+            }
+            self.unswept_shards.lock().pop();
+        }
+        Ok(first_error)
+    }
+
+    pub async fn run_rounds(self: &Arc<Self>) -> Result<Infallible> {
+        let context = &self.registry.context;
+        let mut next_tick = Instant::now() + TICK_INTERVAL;
+        loop {
+            let (round, shares) = self.plan_round();
+            let has_work = !shares.is_empty()
+                || !self.unswept_shards.lock().is_empty()
+                || context.log.can_release(self.get_checkpointed_position());
+            let mut error = None;
+            if has_work {
+                let this = self.clone();
+                error = run_job(&*context.disk, move || this.run_round(&round, &shares)).await?;
+            }
+            let has_failed = error.is_some();
+            *self.round_error.lock() = error;
+            self.registry.evict_shares();
+            self.round_finished.notify_waiters();
+            if has_failed {
+                tokio::time::sleep(TICK_INTERVAL).await;
+            } else if !has_work && self.registry.list_active().is_empty() {
+                context.maintenance_requested.notified().await;
+            } else if !has_work {
+                let requested = context.maintenance_requested.notified();
+                let _ = tokio::time::timeout_at(next_tick, requested).await;
+            }
+            if Instant::now() >= next_tick {
+                next_tick = Instant::now() + TICK_INTERVAL;
+                context.log.request_mark_sync();
+            }
+        }
+    }
+}

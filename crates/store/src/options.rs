@@ -1,0 +1,92 @@
+//! Tunable sizes and fixed limits.
+
+use std::time::Duration;
+
+const MIB: u64 = 1 << 20;
+
+/// The largest control record.
+pub const MAX_CONTROL_BYTES: usize = 64 << 10;
+/// The most record bytes in one `accept` or `install`.
+pub const MAX_INLINE_BYTES: usize = 4 << 20;
+/// The most segments in one `read_range`.
+pub const MAX_READ_SEGMENTS: usize = 1 << 16;
+/// The most record bytes that one `read_range` returns.
+pub const MAX_READ_BYTES: usize = 16 << 20;
+/// The most nodes in one `get_node_hashes`, `install` or `find_damage` result.
+pub const MAX_NODE_COUNT: usize = 8192;
+/// The most roots in one `add_historic_roots`.
+pub const MAX_HISTORIC_ROOT_COUNT: usize = 4096;
+/// The most pins on one share.
+pub const MAX_PIN_COUNT: usize = 1024;
+/// The most stagings on one share.
+pub const MAX_SHARE_STAGING_COUNT: usize = 12;
+
+/// The store's configuration. The defaults use about 96 MiB of memory.
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    /// The size of the log file, at least 64 KiB. One mutation can use half of it. It is fixed
+    /// when the store is created.
+    pub log_bytes: u64,
+    /// The memory for mutations that await a checkpoint. Checkpoints start at half of it.
+    pub overlay_bytes: u64,
+    /// The memory for cached tiles of hash trees.
+    pub tile_cache_bytes: u64,
+    /// The memory for shares that are loaded but idle.
+    pub share_cache_bytes: u64,
+    /// The most cached file descriptors.
+    pub open_file_count: usize,
+    /// The most stagings of all shares. Each holds one file descriptor.
+    pub staging_count: usize,
+    /// A quota on the store's disk usage, including the log.
+    pub capacity_bytes: Option<u64>,
+    /// The free disk space that records may not use, so that checkpoints can always finish.
+    pub headroom_bytes: u64,
+    /// How much a share's files may grow during a pin before the pin is dropped.
+    pub pin_quota_bytes: u64,
+    /// How long a replaced version stays readable, unless the overlay or the log is half full.
+    pub retention: Duration,
+    /// The age at which a mutation is checkpointed when nothing else requires it.
+    pub checkpoint_interval: Duration,
+    /// How long an idle staging lasts.
+    pub staging_timeout: Duration,
+    /// How many of a share's latest roots are kept. Changing it invalidates the kept roots.
+    pub history_length: u64,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self {
+            log_bytes: 64 * MIB,
+            overlay_bytes: 56 * MIB,
+            tile_cache_bytes: 24 * MIB,
+            share_cache_bytes: 8 * MIB,
+            open_file_count: 256,
+            staging_count: 128,
+            capacity_bytes: None,
+            headroom_bytes: 64 * MIB,
+            pin_quota_bytes: 128 << 30,
+            retention: Duration::from_secs(2),
+            checkpoint_interval: Duration::from_secs(30),
+            staging_timeout: Duration::from_secs(600),
+            history_length: 16384,
+        }
+    }
+}
+
+impl StoreOptions {
+    /// Returns options with small caches and frequent checkpoints, for tests and simulation.
+    ///
+    /// The log still holds a mutation of [`MAX_INLINE_BYTES`].
+    pub fn build_small() -> Self {
+        Self {
+            log_bytes: 9 * MIB,
+            overlay_bytes: MIB / 2,
+            tile_cache_bytes: MIB / 8,
+            share_cache_bytes: 16 << 10,
+            open_file_count: 8,
+            headroom_bytes: MIB / 4,
+            checkpoint_interval: Duration::from_secs(5),
+            ..Self::default()
+        }
+    }
+}
