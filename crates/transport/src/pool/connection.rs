@@ -83,7 +83,8 @@ struct Connection {
     /// The time, counted in ticks, since the server sent a byte while requests were outstanding. A
     /// pause of this process counts as one tick, so it is not blamed on the server.
     stall_time: Duration,
-    idle_time: Duration,
+    /// Whether the next tick is the idle timeout, so that an unused connection costs no CPU.
+    is_idle: bool,
     received_bytes_at_tick: u64,
     reported_traffic: Traffic,
 }
@@ -102,7 +103,7 @@ impl Connection {
             next_request_id: 0,
             ticks,
             stall_time: Duration::ZERO,
-            idle_time: Duration::ZERO,
+            is_idle: false,
             reported_traffic: Traffic::default(),
         }
     }
@@ -111,13 +112,12 @@ impl Connection {
         self.roster_listener.register_waker(context);
         // Reading comes first, so that a rejection is reported in place of the write error after it.
         self.read_responses(context)?;
-        let is_pool_dropped = self.write_requests(context)?;
+        let mut is_unused = self.write_requests(context)?;
         while self.ticks.poll_tick(context).is_ready() {
+            is_unused |= self.is_idle;
             self.check_timeouts()?;
         }
         self.report_traffic();
-        let is_unused =
-            is_pool_dropped || self.idle_time >= self.guard.peer.shared.options.idle_timeout;
         if is_unused && self.guard.close_if_idle() { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 
@@ -164,6 +164,10 @@ impl Connection {
             self.guard.peer.check_roster(&mut state)?;
             let is_pool_dropped = state.is_pool_dropped;
             let lane_state = state.get_lane(self.guard.lane);
+            if self.is_idle && lane_state.outstanding_count > 0 {
+                self.is_idle = false;
+                self.ticks.reset();
+            }
             let queued = lane_state.queue.pop_front_if(|_| !is_blocked);
             match &queued {
                 Some(queued) => lane_state.queued_bytes -= queued.request_bytes,
@@ -186,7 +190,6 @@ impl Connection {
     fn encode_request(&mut self, QueuedCall { call, request, writer_key, .. }: QueuedCall) {
         let id = self.next_request_id;
         self.next_request_id += 1;
-        self.idle_time = Duration::ZERO;
         let writer_proof = writer_key.map(|key| self.proofs.sign_proof(&key));
         self.channel.writer.push_frame(&Frame::Request { id, writer_proof, request });
         self.written_calls.insert(id, call);
@@ -203,11 +206,13 @@ impl Connection {
         let lane_state = state.get_lane(self.guard.lane);
 
         let received_bytes = self.channel.reader.total_bytes;
-        let is_idle = lane_state.outstanding_count == 0;
-        let is_stalled = !is_idle && received_bytes == self.received_bytes_at_tick;
+        self.is_idle = lane_state.outstanding_count == 0;
+        let is_stalled = !self.is_idle && received_bytes == self.received_bytes_at_tick;
         self.received_bytes_at_tick = received_bytes;
         self.stall_time = if is_stalled { self.stall_time + TICK_INTERVAL } else { Duration::ZERO };
-        self.idle_time = if is_idle { self.idle_time + TICK_INTERVAL } else { Duration::ZERO };
+        if self.is_idle {
+            self.ticks.reset_after(options.idle_timeout.max(TICK_INTERVAL));
+        }
         // Skipping an unsent request would leave a gap in the order, so the connection fails.
         if self.stall_time >= options.stall_timeout
             || lane_state.queue.front().is_some_and(|queued| is_expired(&queued.call))

@@ -132,6 +132,16 @@ async fn silent_server_times_out_and_then_gets_a_short_queue() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn stall_is_detected_after_an_idle_period() {
+    let pool = create_scripted_pool(vec![encode_frame(7, (0_u64, Response::Ok(Reply::Done)))]);
+    assert_eq!(pool.probe(get_server_id()).await, Ok(Ok(Reply::Done)));
+    sleep(20 * SECOND).await;
+    let start_time = Instant::now();
+    assert_eq!(pool.probe(get_server_id()).await, Err(CallError::TimedOut));
+    assert_eq!(start_time.elapsed(), 5 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
 async fn requests_expire_when_a_server_trickles_and_never_reads() {
     let frame = encode_frame(7, (0_u64, create_range_reply(500)));
     let pool = create_scripted_pool(frame.into_iter().map(|byte| vec![byte]).collect());
