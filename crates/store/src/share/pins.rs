@@ -16,8 +16,9 @@ use crate::{MAX_PIN_COUNT, Result, StoreError};
 
 /// A longer time to live is shortened to this.
 const MAX_PIN_TTL: Duration = Duration::from_secs(7 * 24 * 3600);
-/// No pin or staging may raise the layer demand past this; checkpoints need the other layers.
-const MAX_LAYER_DEMAND: usize = 48;
+/// The layer demand at which a new pinned version is refused. It is below the limit for stagings,
+/// so that readers cannot block large writes.
+const MAX_PIN_LAYER_DEMAND: usize = 32;
 
 /// The stored tree of a pinned version.
 #[derive(Clone, Copy)]
@@ -46,13 +47,13 @@ impl Core {
         self.pins.values().filter(|pin| pin.version == version).find_map(|pin| pin.tree)
     }
 
-    /// Fails unless the share has a spare layer, counting those that pins will still require.
-    pub(super) fn check_spare_layer(&self) -> Result<()> {
+    /// Fails if the layers that exist, or that pins and stagings will require, reach `max_demand`.
+    pub(super) fn check_spare_layer(&self, max_demand: usize) -> Result<()> {
         let pending = self.pins.values().filter(|pin| pin.tree.is_none()).map(|pin| pin.version);
         let demand = self.existing_layers.count_layers()
             + self.stagings.len()
             + pending.collect::<BTreeSet<_>>().len();
-        if demand >= MAX_LAYER_DEMAND {
+        if demand >= max_demand {
             return Err(StoreError::Busy("pinned versions and unmerged stagings"));
         }
         Ok(())
@@ -79,7 +80,7 @@ impl ShareGuard<'_> {
             return Err(StoreError::Busy("pins"));
         }
         if self.core.pins.values().all(|pin| pin.version != version) {
-            self.core.check_spare_layer()?;
+            self.core.check_spare_layer(MAX_PIN_LAYER_DEMAND)?;
         }
         let deadline = Instant::now() + ttl.min(MAX_PIN_TTL);
         self.core.pins.insert(pin_id, Pin { version, deadline, tree });

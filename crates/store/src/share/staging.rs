@@ -20,6 +20,9 @@ use crate::tree::{
 };
 use crate::{MAX_READ_BYTES, MAX_SHARE_STAGING_COUNT, Result, StoreError};
 
+/// The layer demand at which a new staging is refused. Checkpoints need the other layers.
+const MAX_STAGING_LAYER_DEMAND: usize = 48;
+
 /// What a new staging contains.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StagingBase {
@@ -157,7 +160,7 @@ impl ShareGuard<'_> {
         if self.core.is_short_of_layers() {
             context.maintenance_requested.notify_one();
         }
-        self.core.check_spare_layer()?;
+        self.core.check_spare_layer(MAX_STAGING_LAYER_DEMAND)?;
         let layer = self.core.allocate_layer()?;
         let file = files.create_layer(layer)?;
         let mut staging =

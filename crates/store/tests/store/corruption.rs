@@ -1,0 +1,162 @@
+//! Rot in layers, headers and the log, and failed syncs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use truckee_format::{FileId, NodeId, SegmentRange, StagingId, View};
+use truckee_store::{MemoryDisk, PowerLoss, StagingBase, Store, StoreError, StoreOptions};
+
+use crate::fixture::*;
+
+const OTHER_FILE_ID: FileId = build_file_id(8);
+/// The file offset of the first batch.
+const RING_OFFSET: u64 = 8192;
+
+fn is_lost(running: &RunningStore, file_id: FileId) -> bool {
+    matches!(running.store.get_share(file_id), Err(StoreError::StateLost { .. }))
+}
+
+#[tokio::test(start_paused = true)]
+async fn scrubbing_finds_rot_and_installing_heals_it() {
+    let mut damaged_levels = std::collections::BTreeSet::new();
+    for seed in 0..120 {
+        let disk = MemoryDisk::new(seed);
+        let running = RunningStore::open_small(&disk);
+        let share = running.create_share(FILE_ID);
+        let mut content = Content::default();
+        for start in [60, 4090, 1 << 20, 1 << 25] {
+            content = apply_candidate(&share, content.build_write(start, start + 8));
+        }
+        running.checkpoint_all().await;
+        // This edit stays in the overlay, above tiles that may rot.
+        content = apply_candidate(&share, content.build_write(61, 62));
+        for _ in 0..3 {
+            disk.corrupt_random_byte(|path| path.ends_with(".layer")).unwrap();
+        }
+        let everything = NodeId::ROOT.get_segments();
+        let mut damaged = share.lock().find_damage(everything).unwrap();
+        if seed % 3 == 0 {
+            running.checkpoint_all().await;
+            damaged = share.lock().find_damage(everything).unwrap();
+        }
+        damaged_levels.extend(damaged.iter().map(|node| node.level));
+        let view = View::Version(content.get_version());
+        let (changes, runs) = content.build_changes(&damaged);
+        let hashes = share.lock().get_node_hashes(view, &damaged).unwrap();
+        assert!(hashes.iter().eq(changes.iter().map(|change| &change.hash)));
+
+        let (root, staging_id) = (content.root.clone().unwrap(), StagingId(1));
+        if seed % 2 == 0 {
+            share.lock().install(root, &changes, &runs).unwrap();
+        } else {
+            share.lock().create_staging(staging_id, StagingBase::Applied).unwrap();
+            damaged.iter().for_each(|node| share.lock().stage_hole(staging_id, *node).unwrap());
+            runs.iter().for_each(|run| share.lock().stage_records(staging_id, run).unwrap());
+            share.seal_staging(staging_id).await.unwrap();
+            share.lock().install_staging(root, staging_id).unwrap();
+        }
+        content.verify_version(&share).unwrap();
+        running.checkpoint_all().await;
+        let running = running.cycle_power(&disk).await;
+        assert_eq!(running.get_share().lock().find_damage(everything).unwrap(), []);
+        content.verify_version(&running.get_share()).unwrap();
+    }
+    assert!(damaged_levels.into_iter().eq([0, 6, 12, 18, 24, 30]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_reports_a_rotten_tile() {
+    let (disk, running, share) = start_store();
+    let content = apply_candidate(&share, Content::default().build_write(0, 2));
+    running.checkpoint_all().await;
+    assert!(disk.corrupt_byte(&list_layer_paths(&disk)[0], 100));
+    let running = running.cycle_power(&disk).await;
+    let view = View::Version(content.get_version());
+    let result = running.get_share().lock().read_range(view, SegmentRange::new(0, 1), true);
+    assert!(matches!(result, Err(StoreError::Damaged { node: NodeId::ROOT })), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_header_is_lost_state_until_removal() {
+    let (disk, mut running, share) = start_store();
+    apply_candidate(&share, Content::default().build_write(0, 2));
+    running.checkpoint_all().await;
+    disk.corrupt_random_byte(|path| path.ends_with(".header")).unwrap();
+    for _ in 0..2 {
+        running = running.cycle_power(&disk).await;
+        assert!(is_lost(&running, FILE_ID));
+        assert_eq!(running.store.list_shares(None, 9).unwrap(), [FILE_ID]);
+        running.checkpoint_all().await;
+    }
+    running.store.remove_share(FILE_ID).unwrap();
+    running.checkpoint_all().await;
+    assert_eq!(disk.list_paths(), ["log"]);
+}
+
+/// Flips a bit at many offsets of a log whose batches are all acknowledged.
+#[tokio::test(start_paused = true)]
+async fn log_corruption_never_rolls_a_share_back_silently() {
+    let (disk, running, share) = start_store();
+    running.create_share(OTHER_FILE_ID);
+    running.checkpoint_all().await;
+    let mut content = Content::default();
+    for segment in 0..3 {
+        content = apply_candidate(&share, content.build_write(segment, segment + 1));
+        running.sync_share(&share).await;
+    }
+    // The idle store syncs its end mark, which vouches for the last batch.
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    let log_end = RING_OFFSET + running.store.get_usage().log_written_bytes;
+    running.kill_process().await;
+    disk.lose_power(PowerLoss::DropUnsynced);
+    let snapshot = disk.take_snapshot();
+    let mut outcome_counts = [0; 3];
+    for offset in (0..64).chain(4096..4160).step_by(5).chain((RING_OFFSET..log_end).step_by(23)) {
+        disk.restore_snapshot(&snapshot);
+        assert!(disk.corrupt_byte("log", offset));
+        let running = RunningStore::open_small(&disk);
+        let outcome = [FILE_ID, OTHER_FILE_ID].map(|file_id| is_lost(&running, file_id));
+        outcome_counts[usize::from(outcome[0]) + usize::from(outcome[1])] += 1;
+        if !outcome[0] {
+            content.verify_version(&running.get_share()).unwrap();
+        }
+        let new_file_id = running.create_share(build_file_id(9)).get_file_id();
+        running.checkpoint_all().await;
+        let running = running.cycle_power(&disk).await;
+        assert_eq!([FILE_ID, OTHER_FILE_ID].map(|file_id| is_lost(&running, file_id)), outcome);
+        assert!(running.store.get_share(new_file_id).unwrap().is_some());
+        running.kill_process().await;
+    }
+    let [harmless_count, one_share_count, all_shares_count] = outcome_counts;
+    assert!(harmless_count > 0 && all_shares_count > 0 && one_share_count > all_shares_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_without_a_valid_log_does_not_open() {
+    let (disk, running, _share) = start_store();
+    running.checkpoint_all().await;
+    running.kill_process().await;
+    let open = || Store::open(Arc::new(disk.clone()), StoreOptions::build_small());
+    assert!(disk.corrupt_byte("log", 20) && disk.corrupt_byte("log", 4096 + 20));
+    assert!(matches!(open(), Err(StoreError::Corrupt(_))));
+    truckee_store::Disk::remove_file(&disk, "log").unwrap();
+    assert!(matches!(open(), Err(StoreError::Corrupt(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_sync_stops_the_store() {
+    let (disk, running, share) = start_store();
+    running.sync_share(&share).await;
+    disk.fail_sync_after(0);
+    let content = apply_candidate(&share, Content::default().build_write(0, 1));
+    let position = share.lock().get_log_position();
+    assert!(matches!(running.store.wait_until_durable(position).await, Err(StoreError::Failed(_))));
+    assert!(matches!(running.task.await.unwrap(), StoreError::Failed(_)));
+    assert!(!running.store.is_durable(position));
+    assert!(matches!(share.lock().set_control(Default::default()), Err(StoreError::Failed(_))));
+
+    // The page cache still shows the batch, so a new process must make it durable.
+    let running = RunningStore::open_small(&disk);
+    content.verify_version(&running.get_share()).unwrap();
+    content.verify_version(&running.cycle_power(&disk).await.get_share()).unwrap();
+}

@@ -1,0 +1,244 @@
+//! A plain model of a share's versions, and a store that can be crashed and reopened.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::task::JoinHandle;
+use truckee_format::{
+    Ballot, Change, Encoding, EncryptedMetadata, FileId, Hash, NodeId, Payload, Proposal,
+    ProposalBody, PublicKey, RecordRun, SegmentRange, ShareIndex, Signature, Signed,
+    SignedProposal, SignedRoot, StagingId, Version, View, WriteId, compute_segment_hashes,
+    hash_children,
+};
+use truckee_store::{
+    Disk, MemoryDisk, PowerLoss, Result, Share, ShareGuard, StagingBase, Store, StoreError,
+    StoreOptions,
+};
+
+pub const SHARE_INDEX: ShareIndex = ShareIndex(3);
+pub const FILE_ID: FileId = build_file_id(7);
+/// The store checks no signatures.
+const SIGNATURE: Signature = Signature([0; 64]);
+
+pub const fn build_file_id(number: u8) -> FileId {
+    FileId(PublicKey([number; 32]))
+}
+
+/// Any bytes are a valid record: they determine the segment hash.
+fn build_record(tag: u64, segment: u64) -> Vec<u8> {
+    let pattern = [(!tag).to_le_bytes(), segment.to_le_bytes()].concat();
+    pattern.repeat(Encoding::default().record_bytes() / pattern.len())
+}
+
+/// One version of a share: the tag and hash of each segment that is not a hole.
+#[derive(Clone, Default)]
+pub struct Content {
+    pub root: Option<Arc<SignedRoot>>,
+    pub segments: BTreeMap<u64, (u64, Hash)>,
+}
+
+/// A proposal with everything needed to accept, install or verify it.
+#[derive(Clone)]
+pub struct Candidate {
+    pub proposal: Arc<SignedProposal>,
+    pub payload: Payload,
+    pub content: Content,
+}
+
+impl Candidate {
+    pub fn get_root(&self) -> Arc<SignedRoot> {
+        self.content.root.clone().unwrap()
+    }
+
+    pub fn build_with_ballot(&self, counter: u64) -> Arc<SignedProposal> {
+        let mut proposal = SignedProposal::clone(&self.proposal);
+        proposal.content.ballot.content.counter = counter;
+        Arc::new(proposal)
+    }
+}
+
+impl Content {
+    pub fn get_version(&self) -> Version {
+        self.root.as_ref().map_or(Version(0), |root| root.version)
+    }
+
+    pub fn compute_hash(&self, node: NodeId) -> Hash {
+        let segments = node.get_segments();
+        match self.segments.range(segments.start..segments.end).next() {
+            None => Hash::HOLE,
+            Some((_, (_, hash))) if node.level == 0 => *hash,
+            Some(_) => {
+                let [left, right] = node.get_children().map(|child| self.compute_hash(child));
+                hash_children(&left, &right)
+            }
+        }
+    }
+
+    pub fn build_runs(&self, range: SegmentRange) -> Vec<RecordRun> {
+        let segments: Vec<_> = self.segments.range(range.start..range.end).collect();
+        let build_run = |run: &[(&u64, &(u64, Hash))]| {
+            let records = run.iter().map(|(segment, (tag, _))| build_record(*tag, **segment));
+            RecordRun {
+                first_segment: *run[0].0,
+                records: records.collect::<Vec<_>>().concat().into(),
+            }
+        };
+        segments.chunk_by(|first, second| first.0 + 1 == *second.0).map(build_run).collect()
+    }
+
+    /// Returns the changes and runs that set `nodes` to this content.
+    pub fn build_changes(&self, nodes: &[NodeId]) -> (Vec<Change>, Vec<RecordRun>) {
+        let changes = nodes.iter().map(|&node| Change { node, hash: self.compute_hash(node) });
+        let runs = nodes.iter().flat_map(|node| self.build_runs(node.get_segments()));
+        (changes.collect(), runs.collect())
+    }
+
+    /// Builds the next version: `replaced` becomes holes, except for the segments of `written`.
+    pub fn build_edit(
+        &self,
+        file_id: FileId,
+        replaced: SegmentRange,
+        written: impl IntoIterator<Item = u64>,
+        tag: u64,
+    ) -> Candidate {
+        let encoding = Encoding::default();
+        let mut content = self.clone();
+        content.segments.retain(|segment, _| !(replaced.start..replaced.end).contains(segment));
+        for segment in written {
+            let record = build_record(tag, segment);
+            let hash = compute_segment_hashes(&encoding, SHARE_INDEX, segment, &record)[0];
+            content.segments.insert(segment, (tag, hash));
+        }
+        let (changes, runs) = content.build_changes(&replaced.list_covering_nodes());
+        let body = ProposalBody {
+            file_id,
+            version: self.get_version().get_next(),
+            parent: self.root.as_ref().map_or(Hash::HOLE, |root| root.compute_digest()),
+            write_id: WriteId(tag.into()),
+            size: 0,
+            deleted: false,
+            metadata: EncryptedMetadata::default(),
+            changes,
+        };
+        let root = body.build_root(encoding, content.compute_hash(NodeId::ROOT));
+        content.root = Some(Arc::new(Signed::from_parts(root, SIGNATURE)));
+        let ballot = Signed::from_parts(Ballot { counter: 1, writer_id: 1 }, SIGNATURE);
+        let proposal = Arc::new(Signed::from_parts(Proposal { ballot, body }, SIGNATURE));
+        Candidate { proposal, payload: Payload { staging: None, runs }, content }
+    }
+
+    pub fn build_write(&self, start: u64, end: u64) -> Candidate {
+        self.build_edit(FILE_ID, SegmentRange::new(start, end), start..end, self.get_version().0)
+    }
+
+    pub fn build_hole(&self, start: u64, end: u64) -> Candidate {
+        self.build_edit(FILE_ID, SegmentRange::new(start, end), [], self.get_version().0)
+    }
+
+    /// Asserts that `view` has this content in `range`.
+    pub fn verify_range(&self, guard: &ShareGuard, view: View, range: SegmentRange) -> Result<()> {
+        let data = guard.read_range(view, range, true)?;
+        let tree_root = self.root.as_ref().map_or(Hash::HOLE, |root| root.tree_root);
+        assert!(data.proves_leaves(range, &tree_root), "invalid proof of {range:?} in {view:?}");
+        let runs = self.build_runs(range);
+        let expected = runs.iter().map(|run| &run.records[..]).collect::<Vec<_>>().concat();
+        assert!(*data.records == *expected, "wrong records of {range:?} in {view:?}");
+        Ok(())
+    }
+
+    /// Asserts that `view` has exactly this content.
+    pub fn verify_view(&self, guard: &ShareGuard, view: View) -> Result<()> {
+        let mut chunks: Vec<u64> = self.segments.keys().map(|segment| segment / 128).collect();
+        chunks.push(0);
+        chunks.dedup();
+        chunks.into_iter().try_for_each(|index| {
+            self.verify_range(guard, view, NodeId { level: 7, index }.get_segments())
+        })
+    }
+
+    pub fn verify_version(&self, share: &Share) -> Result<()> {
+        self.verify_view(&share.lock(), View::Version(self.get_version()))
+    }
+}
+
+/// Accepts and commits `candidate`.
+pub fn apply_candidate(share: &Share, candidate: Candidate) -> Content {
+    let mut guard = share.lock();
+    guard.accept(candidate.proposal.clone(), &candidate.payload).unwrap();
+    guard.record_root(candidate.get_root()).unwrap();
+    assert_eq!(guard.get_applied_root(), Some(&candidate.get_root()));
+    candidate.content
+}
+
+/// Moves the candidate's records into a sealed staging.
+pub async fn stage_candidate(
+    share: &Share,
+    candidate: &mut Candidate,
+    staging_id: StagingId,
+) -> Result<()> {
+    share.lock().create_staging(staging_id, StagingBase::Empty)?;
+    for run in std::mem::take(&mut candidate.payload.runs) {
+        share.lock().stage_records(staging_id, &run)?;
+    }
+    candidate.payload.staging = Some(staging_id);
+    share.seal_staging(staging_id).await
+}
+
+/// A store and its background task.
+pub struct RunningStore {
+    pub store: Store,
+    pub task: JoinHandle<StoreError>,
+}
+
+impl RunningStore {
+    pub fn open(disk: Arc<dyn Disk>, options: StoreOptions) -> Result<Self> {
+        let store = Store::open(disk, options)?;
+        Ok(Self { task: tokio::spawn(store.run()), store })
+    }
+
+    pub fn open_small(disk: &MemoryDisk) -> Self {
+        Self::open(Arc::new(disk.clone()), StoreOptions::build_small()).unwrap()
+    }
+
+    /// Simulates a killed process.
+    pub async fn kill_process(self) {
+        self.task.abort();
+        let _ = self.task.await;
+    }
+
+    pub async fn cycle_power(self, disk: &MemoryDisk) -> Self {
+        self.kill_process().await;
+        disk.lose_power(PowerLoss::DropUnsynced);
+        Self::open_small(disk)
+    }
+
+    pub fn create_share(&self, file_id: FileId) -> Arc<Share> {
+        self.store.create_share(file_id, Encoding::default(), SHARE_INDEX, Bytes::new()).unwrap()
+    }
+
+    pub fn get_share(&self) -> Arc<Share> {
+        self.store.get_share(FILE_ID).unwrap().unwrap()
+    }
+
+    pub async fn sync_share(&self, share: &Share) {
+        let position = share.lock().get_log_position();
+        self.store.wait_until_durable(position).await.unwrap();
+    }
+
+    pub async fn checkpoint_all(&self) {
+        self.store.wait_until_checkpointed().await.unwrap();
+    }
+}
+
+/// Returns a new disk, its store and the share of [`FILE_ID`].
+pub fn start_store() -> (MemoryDisk, RunningStore, Arc<Share>) {
+    let disk = MemoryDisk::new(1);
+    let running = RunningStore::open_small(&disk);
+    let share = running.create_share(FILE_ID);
+    (disk, running, share)
+}
+
+pub fn list_layer_paths(disk: &MemoryDisk) -> Vec<String> {
+    disk.list_paths().into_iter().filter(|path| path.ends_with(".layer")).collect()
+}

@@ -1,0 +1,8 @@
+//! Tests of the store through its public API.
+
+mod basics;
+mod corruption;
+mod file_system;
+mod fixture;
+mod model;
+mod space;

@@ -1,0 +1,464 @@
+//! Random operations against a plain model, with crashes, full disks and failed syncs.
+//!
+//! After each crash the store must equal the model at some log position that is at least the last
+//! one reported durable. `STORE_SEED_COUNT` runs more seeds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
+use tokio::time::Instant;
+use truckee_format::{
+    Encoding, NodeId, SEGMENT_LIMIT, SegmentRange, SignedProposal, SignedRoot, StagingId, Version,
+    View,
+};
+use truckee_store::{
+    LogPosition, MemoryDisk, PowerLoss, Result, Share, StagingBase, StoreError, StoreOptions,
+};
+
+use crate::fixture::*;
+
+const SHARE_COUNT: usize = 3;
+const STEP_COUNT: usize = 250;
+/// Edits cluster at the boundaries of tiles of every tier.
+const HOT_SEGMENTS: [u64; 5] = [0, 4050, (1 << 18) - 40, (1 << 24) - 40, SEGMENT_LIMIT - 400];
+
+#[derive(Clone, Default)]
+struct ShareModel {
+    control: Bytes,
+    applied: Arc<Content>,
+    latest_root: Option<Arc<SignedRoot>>,
+    accepted: Option<Arc<Candidate>>,
+}
+
+type Summary =
+    (Bytes, Option<Arc<SignedRoot>>, Option<Arc<SignedRoot>>, Option<Arc<SignedProposal>>);
+type Models = [Option<ShareModel>; SHARE_COUNT];
+
+impl ShareModel {
+    fn build_summary(&self) -> Summary {
+        let accepted = self.accepted.as_ref().map(|candidate| candidate.proposal.clone());
+        (self.control.clone(), self.applied.root.clone(), self.latest_root.clone(), accepted)
+    }
+
+    fn apply_content(&mut self, content: Content) {
+        let latest = self.latest_root.as_ref().map_or(Version(0), |root| root.version);
+        if content.get_version() > latest {
+            self.latest_root = content.root.clone();
+        }
+        self.applied = Arc::new(content);
+        self.accepted = None;
+    }
+
+    fn verify_share(&self, share: &Share) {
+        assert!(self.build_summary() == read_summary(share), "the voting state differs");
+        self.applied.verify_version(share).unwrap();
+        if let Some(candidate) = &self.accepted {
+            let view = View::Accepted(candidate.proposal.body.compute_digest());
+            candidate.content.verify_view(&share.lock(), view).unwrap();
+        }
+    }
+}
+
+fn read_summary(share: &Share) -> Summary {
+    let guard = share.lock();
+    let (applied, latest) = (guard.get_applied_root().cloned(), guard.get_latest_root().cloned());
+    (guard.get_control().clone(), applied, latest, guard.get_accepted().cloned())
+}
+
+/// A version that was applied in this process, and until when it must stay readable.
+struct OldVersion {
+    share_number: usize,
+    content: Arc<Content>,
+    pin_deadline: Option<Instant>,
+}
+
+struct Simulation {
+    random: ChaCha8Rng,
+    disk: MemoryDisk,
+    options: StoreOptions,
+    running: RunningStore,
+    models: Models,
+    /// The models after each mutation, from the last one known to be durable.
+    snapshots: Vec<(LogPosition, Models)>,
+    old_versions: Vec<OldVersion>,
+    has_fault: bool,
+    was_disk_limited: bool,
+}
+
+type Coverage = BTreeMap<&'static str, u64>;
+
+impl Simulation {
+    fn new(seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let disk = MemoryDisk::new(seed);
+        disk.set_max_delay(Duration::from_millis(random.random_range(0..3) * 2));
+        let options = StoreOptions {
+            log_bytes: 1 << random.random_range(20..22),
+            overlay_bytes: 1 << random.random_range(15..23),
+            tile_cache_bytes: 1 << random.random_range(12..20),
+            share_cache_bytes: 0,
+            open_file_count: 2,
+            history_length: 16,
+            staging_timeout: Duration::from_secs(20),
+            ..StoreOptions::build_small()
+        };
+        let running = RunningStore::open(Arc::new(disk.clone()), options.clone()).unwrap();
+        Self {
+            random,
+            disk,
+            options,
+            running,
+            models: Models::default(),
+            snapshots: vec![Default::default()],
+            old_versions: Vec::new(),
+            has_fault: false,
+            was_disk_limited: false,
+        }
+    }
+
+    fn choose_segment(&mut self) -> u64 {
+        HOT_SEGMENTS[self.random.random_range(0..HOT_SEGMENTS.len())]
+            + self.random.random_range(0..150)
+    }
+
+    fn build_candidate(&mut self, number: usize, parent: &Content) -> Candidate {
+        let start = self.choose_segment();
+        let length = [1, 3, 20, 150][self.random.random_range(0..4)];
+        let end = start + self.random.random_range(1..=length);
+        let (replaced, density) = match self.random.random_range(0..20) {
+            0 => (SegmentRange::new(start, SEGMENT_LIMIT), 0.0),
+            1 => (SegmentRange::new(0, SEGMENT_LIMIT), 0.9),
+            2 | 3 => (SegmentRange::new(start, end), 0.0),
+            4..=6 => (SegmentRange::new(start, end), 0.7),
+            _ => (SegmentRange::new(start, end), 1.0),
+        };
+        let written: Vec<u64> = (start..end).filter(|_| self.random.random_bool(density)).collect();
+        parent.build_edit(build_file_id(number as u8), replaced, written, self.random.random())
+    }
+
+    fn record_mutation(&mut self, number: usize, share: &Share, model: ShareModel) {
+        assert!(model.build_summary() == read_summary(share), "the voting state differs");
+        let content = model.applied.clone();
+        self.old_versions.push(OldVersion { share_number: number, content, pin_deadline: None });
+        self.models[number] = Some(model);
+        let position = share.lock().get_log_position().max(self.snapshots.last().unwrap().0);
+        self.snapshots.push((position, self.models.clone()));
+    }
+
+    async fn accept_candidate(
+        &mut self,
+        number: usize,
+        share: &Share,
+        model: &mut ShareModel,
+    ) -> Result<()> {
+        let mut candidate = self.build_candidate(number, &model.applied);
+        if self.random.random_bool(0.25) {
+            stage_candidate(share, &mut candidate, StagingId(self.random.random_range(0..3)))
+                .await?;
+        }
+        share.lock().accept(candidate.proposal.clone(), &candidate.payload)?;
+        model.accepted = Some(Arc::new(candidate));
+        self.record_mutation(number, share, model.clone());
+        Ok(())
+    }
+
+    /// Skips versions, or reinstalls part of the applied one, inline or through a staging.
+    async fn install_version(
+        &mut self,
+        number: usize,
+        share: &Share,
+        model: &mut ShareModel,
+    ) -> Result<()> {
+        let mut target = Content::clone(&model.applied);
+        for _ in 0..self.random.random_range(u32::from(target.root.is_none())..3) {
+            target = self.build_candidate(number, &target).content;
+        }
+        let (old, new) = (&model.applied.segments, &target.segments);
+        let differing = old.keys().chain(new.keys()).filter(|key| old.get(key) != new.get(key));
+        let level = self.random.random_range(0..8);
+        let mut nodes: Vec<NodeId> = (differing.copied().chain([self.choose_segment()]))
+            .map(|segment| NodeId { level, index: segment >> level })
+            .collect();
+        nodes.sort();
+        nodes.dedup();
+        let (changes, runs) = target.build_changes(&nodes);
+        let root = target.root.clone().unwrap();
+        if runs.iter().map(|run| run.records.len()).sum::<usize>() < 300_000 && self.random.random()
+        {
+            share.lock().install(root, &changes, &runs)?;
+        } else {
+            let staging_id = StagingId(9);
+            share.lock().create_staging(staging_id, StagingBase::Applied)?;
+            nodes.iter().try_for_each(|node| share.lock().stage_hole(staging_id, *node))?;
+            // Checkpoints may pass the staging's base meanwhile.
+            tokio::time::sleep(Duration::from_millis(self.random.random_range(0..7000))).await;
+            runs.iter().try_for_each(|run| share.lock().stage_records(staging_id, run))?;
+            share.seal_staging(staging_id).await?;
+            share.lock().install_staging(root, staging_id)?;
+        }
+        if target.get_version() > model.applied.get_version() {
+            model.apply_content(target);
+        }
+        Ok(())
+    }
+
+    async fn mutate_share(&mut self, coverage: &mut Coverage) -> Result<()> {
+        let number = self.random.random_range(0..2 * SHARE_COUNT).saturating_sub(SHARE_COUNT);
+        let (file_id, store) = (build_file_id(number as u8), self.running.store.clone());
+        store.wait_for_log_space().await?;
+        let Some(mut model) = self.models[number].clone() else {
+            let share =
+                store.create_share(file_id, Encoding::default(), SHARE_INDEX, Bytes::new())?;
+            self.record_mutation(number, &share, ShareModel::default());
+            return Ok(());
+        };
+        let share = store.get_share(file_id)?.unwrap();
+        match (self.random.random_range(0..100), model.accepted.clone()) {
+            (0, _) => {
+                let position = store.remove_share(file_id)?;
+                self.models[number] = None;
+                self.old_versions.retain(|old| old.share_number != number);
+                self.snapshots.push((position, self.models.clone()));
+                return Ok(());
+            }
+            (1..5, _) => {
+                model.control = self.random.random::<[u8; 20]>().to_vec().into();
+                share.lock().set_control(model.control.clone())?;
+            }
+            (5..8, _) => {
+                share.lock().clear_accepted()?;
+                model.accepted = None;
+            }
+            (8..20, _) => {
+                self.install_version(number, &share, &mut model).await?;
+                *coverage.entry("install").or_default() += 1;
+            }
+            (20..30, Some(candidate)) => {
+                let proposal = candidate.build_with_ballot(self.random.random());
+                share.lock().accept(proposal.clone(), &Default::default())?;
+                model.accepted =
+                    Some(Arc::new(Candidate { proposal, ..Candidate::clone(&candidate) }));
+            }
+            (30..40, _) => return self.accept_candidate(number, &share, &mut model).await,
+            (_, accepted) => {
+                if accepted.is_none() {
+                    self.accept_candidate(number, &share, &mut model).await?;
+                }
+                let candidate = model.accepted.clone().unwrap();
+                share.lock().record_root(candidate.get_root())?;
+                model.apply_content(candidate.content.clone());
+                *coverage.entry("commit").or_default() += 1;
+            }
+        }
+        self.record_mutation(number, &share, model);
+        Ok(())
+    }
+
+    /// Reads an old version, and sometimes pins it.
+    fn read_old_version(&mut self, coverage: &mut Coverage) -> Result<()> {
+        let (now, count) = (Instant::now(), self.old_versions.len());
+        let recent = count.saturating_sub(self.random.random_range(1..8));
+        for (index, old) in self.old_versions.iter_mut().enumerate() {
+            let is_pinned = old.pin_deadline.is_some_and(|deadline| deadline > now);
+            if index != recent && !is_pinned {
+                continue;
+            }
+            let share =
+                self.running.store.get_share(build_file_id(old.share_number as u8))?.unwrap();
+            match old.content.verify_version(&share) {
+                Err(StoreError::VersionUnavailable { .. })
+                    if !is_pinned || self.was_disk_limited =>
+                {
+                    continue;
+                }
+                result => result?,
+            }
+            *coverage
+                .entry(if is_pinned { "pinned read" } else { "retained read" })
+                .or_default() += 1;
+            if !is_pinned && self.random.random_bool(0.3) {
+                let ttl = Duration::from_secs(self.random.random_range(1..60));
+                share.lock().pin(self.random.random(), old.content.get_version(), ttl)?;
+                old.pin_deadline = Some(now + ttl);
+            }
+        }
+        Ok(())
+    }
+
+    fn forget_durable_snapshots(&mut self) {
+        let store = &self.running.store;
+        let durable_count =
+            self.snapshots.partition_point(|(position, _)| store.is_durable(*position));
+        self.snapshots.drain(..durable_count.saturating_sub(1));
+    }
+
+    async fn crash_store(mut self, coverage: &mut Coverage) -> Self {
+        self.forget_durable_snapshots();
+        self.running.kill_process().await;
+        self.running = loop {
+            match self.random.random_range(0..6) {
+                0 => self.disk.cancel_faults(),
+                1 => self.disk.lose_power(PowerLoss::DropUnsynced),
+                2 => self.disk.lose_power(PowerLoss::KeepUnsynced),
+                _ => self.disk.lose_power(PowerLoss::TearUnsynced),
+            }
+            self.has_fault = self.random.random_bool(0.2);
+            if self.has_fault {
+                self.disk.halt_after(self.random.random_range(0..20));
+            }
+            match RunningStore::open(Arc::new(self.disk.clone()), self.options.clone()) {
+                Ok(running) => break running,
+                Err(error) => assert!(self.has_fault, "cannot open the store: {error}"),
+            }
+            *coverage.entry("crash in recovery").or_default() += 1;
+        };
+        let store = &self.running.store;
+        let shares: [_; SHARE_COUNT] =
+            std::array::from_fn(|number| store.get_share(build_file_id(number as u8)).unwrap());
+        let summaries = shares.each_ref().map(|share| share.as_deref().map(read_summary));
+        let index = self.snapshots.iter().rposition(|(_, models)| {
+            models.each_ref().map(|model| model.as_ref().map(ShareModel::build_summary))
+                == summaries
+        });
+        let index = index.expect("the recovered state is no prefix that includes the durable one");
+        *coverage.entry("lost tail").or_default() += u64::from(index + 1 < self.snapshots.len());
+        self.models = self.snapshots[index].1.clone();
+        self.snapshots = vec![(LogPosition::default(), self.models.clone())];
+        self.old_versions.clear();
+        self.verify_store();
+        self
+    }
+
+    fn verify_store(&self) {
+        let (store, mut file_ids) = (&self.running.store, Vec::new());
+        for (number, model) in self.models.iter().enumerate() {
+            let Some(model) = model else { continue };
+            let share = store.get_share(build_file_id(number as u8)).unwrap().unwrap();
+            model.verify_share(&share);
+            assert_eq!(share.lock().find_damage(NodeId::ROOT.get_segments()).unwrap(), []);
+            file_ids.push(share.get_file_id());
+        }
+        assert_eq!(store.list_shares(None, 10).unwrap(), file_ids);
+        assert_eq!(store.get_usage().share_count, file_ids.len() as u64);
+    }
+
+    async fn run_step(&mut self, coverage: &mut Coverage) -> Result<()> {
+        match self.random.random_range(0..100) {
+            0..3 => {
+                self.has_fault = true;
+                self.disk.halt_after(self.random.random_range(0..60));
+            }
+            3 => {
+                self.has_fault = true;
+                self.disk.fail_sync_after(self.random.random_range(0..20));
+            }
+            4 if self.random.random_bool(0.3) => {
+                self.was_disk_limited = true;
+                let free_bytes = self.random.random_range(0..500_000);
+                self.disk.set_capacity(self.disk.get_allocated_bytes() + free_bytes);
+            }
+            5..8 => self.disk.set_capacity(1 << 40),
+            8..18 => {
+                let position = self.snapshots.last().unwrap().0;
+                // A log that is full stays so while checkpoints fail.
+                let wait = self.running.store.wait_until_durable(position);
+                if let Ok(result) = tokio::time::timeout(Duration::from_secs(5), wait).await {
+                    return result;
+                }
+                assert!(self.has_fault || self.was_disk_limited, "the log is stuck");
+            }
+            18..30 => {
+                let limit_ms = [5, 500, 8000][self.random.random_range(0..3)];
+                tokio::time::sleep(Duration::from_millis(self.random.random_range(0..limit_ms)))
+                    .await;
+            }
+            30..42 => self.read_old_version(coverage)?,
+            42 => self.verify_store(),
+            43 => self.running.store.wait_until_checkpointed().await?,
+            _ => self.mutate_share(coverage).await?,
+        }
+        Ok(())
+    }
+
+    /// Asserts that nothing leaks once pins and stagings have expired.
+    async fn verify_cleanup(mut self, coverage: &mut Coverage) {
+        self.disk.set_capacity(1 << 40);
+        while self.has_fault {
+            self = self.crash_store(coverage).await;
+        }
+        for file_id in self.running.store.list_shares(None, 10).unwrap() {
+            self.running
+                .store
+                .get_share(file_id)
+                .unwrap()
+                .unwrap()
+                .lock()
+                .clear_accepted()
+                .unwrap();
+        }
+        self.models.iter_mut().flatten().for_each(|model| model.accepted = None);
+        tokio::time::sleep(Duration::from_secs(120)).await;
+        self.verify_store();
+        let nonempty =
+            self.models.iter().flatten().filter(|model| !model.applied.segments.is_empty());
+        assert_eq!(list_layer_paths(&self.disk).len(), nonempty.count());
+        let usage = self.running.store.get_usage();
+        assert_eq!(usage.overlay_bytes, 0);
+        assert_eq!(usage.used_bytes + 8192, self.disk.get_allocated_bytes());
+        self.running.kill_process().await;
+    }
+}
+
+async fn run_seed(seed: u64, coverage: &mut Coverage) {
+    let mut simulation = Simulation::new(seed);
+    for _ in 0..STEP_COUNT {
+        let must_crash = match simulation.run_step(coverage).await {
+            Ok(()) => simulation.random.random_bool(0.02),
+            Err(StoreError::Io(_) | StoreError::Failed(_)) if simulation.has_fault => true,
+            Err(StoreError::DiskFull) if simulation.was_disk_limited => {
+                *coverage.entry("full disk").or_default() += 1;
+                false
+            }
+            Err(StoreError::Busy(_)) => false,
+            Err(error) => panic!("unexpected error: {error}"),
+        };
+        simulation.forget_durable_snapshots();
+        if must_crash {
+            simulation = simulation.crash_store(coverage).await;
+        }
+    }
+    simulation.verify_cleanup(coverage).await;
+}
+
+async fn run_seeds(first_seed: u64) {
+    let seed_count = std::env::var("STORE_SEED_COUNT").map_or(16, |text| text.parse().unwrap());
+    let mut coverage = Coverage::new();
+    for seed in first_seed..first_seed + seed_count {
+        println!("seed {seed}");
+        run_seed(seed, &mut coverage).await;
+    }
+    println!("{coverage:?}");
+    let branches = ["commit", "install", "pinned read", "retained read", "lost tail", "full disk"];
+    for branch in branches.into_iter().chain(["crash in recovery"]) {
+        assert!(coverage.get(branch).is_some_and(|count| *count > 0), "never reached: {branch}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_matches_model_from_seed_0() {
+    run_seeds(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_matches_model_from_seed_1000000() {
+    run_seeds(1_000_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_matches_model_from_seed_2000000() {
+    run_seeds(2_000_000).await;
+}

@@ -1,0 +1,139 @@
+//! Bounds on disk space, memory and I/O.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use truckee_format::{SEGMENT_LIMIT, StagingId};
+use truckee_store::{MemoryDisk, StoreError, StoreOptions};
+
+use crate::fixture::*;
+
+async fn verify_refusal_when_full(disk: MemoryDisk, options: StoreOptions) {
+    let running = RunningStore::open(Arc::new(disk.clone()), options).unwrap();
+    let share = running.create_share(FILE_ID);
+    let mut content = Content::default();
+    let refused = loop {
+        let start = content.segments.len() as u64;
+        let candidate = content.build_write(start, start + 64);
+        let result = share.lock().accept(candidate.proposal.clone(), &candidate.payload);
+        match result {
+            Ok(()) => content = apply_candidate(&share, candidate),
+            Err(StoreError::DiskFull) => break candidate,
+            Err(error) => panic!("{error}"),
+        }
+    };
+    assert!(content.segments.len() > 500);
+    running.checkpoint_all().await;
+    content.verify_version(&share).unwrap();
+    let usage = running.store.get_usage();
+    assert!(usage.used_bytes <= usage.capacity_bytes);
+    share.lock().set_control(Bytes::from_static(b"ballot")).unwrap();
+    content = apply_candidate(&share, content.build_hole(10, SEGMENT_LIMIT));
+    running.checkpoint_all().await;
+    assert!(running.store.get_usage().free_bytes > usage.free_bytes + 700_000);
+    let start = refused.payload.runs[0].first_segment;
+    apply_candidate(&share, content.build_write(start, start + 64)).verify_version(&share).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_disk_refuses_records_until_a_hole_frees_space() {
+    let disk = MemoryDisk::new(1);
+    disk.set_capacity(11 << 20);
+    verify_refusal_when_full(disk, StoreOptions::build_small()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_quota_refuses_records_until_a_hole_frees_space() {
+    let options = StoreOptions { capacity_bytes: Some(11 << 20), ..StoreOptions::build_small() };
+    verify_refusal_when_full(MemoryDisk::new(1), options).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_pins_under_writes_keep_memory_and_layers_bounded() {
+    let (disk, running, share) = start_store();
+    let first = apply_candidate(&share, Content::default().build_write(0, 300));
+    share.lock().pin(0, first.get_version(), Duration::from_secs(86400)).unwrap();
+    let mut content = first.clone();
+    for step in 0..1500 {
+        running.store.wait_for_log_space().await.unwrap();
+        assert!(
+            running.store.get_usage().overlay_bytes <= StoreOptions::build_small().overlay_bytes
+        );
+        let start = step * 37 % 290;
+        content = apply_candidate(&share, content.build_write(start, start + 1 + step % 4));
+        if step % 10 == 0 {
+            let pin_id = u128::from(1 + step / 10 % 2);
+            share.lock().pin(pin_id, content.get_version(), Duration::from_secs(60)).unwrap();
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    first.verify_version(&share).unwrap();
+    share.lock().unpin(0);
+    tokio::time::sleep(Duration::from_secs(100)).await;
+    assert_eq!(list_layer_paths(&disk).len(), 1);
+    content.verify_version(&share).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn pin_is_dropped_past_its_quota() {
+    let options = StoreOptions { pin_quota_bytes: 100_000, ..StoreOptions::build_small() };
+    let running = RunningStore::open(Arc::new(MemoryDisk::new(1)), options).unwrap();
+    let share = running.create_share(FILE_ID);
+    let pinned = apply_candidate(&share, Content::default().build_write(0, 200));
+    share.lock().pin(0, pinned.get_version(), Duration::from_secs(3600)).unwrap();
+    let mut content = pinned.clone();
+    for (end, is_readable) in [(1, true), (200, true), (1, false)] {
+        content = apply_candidate(&share, content.build_write(0, end));
+        running.checkpoint_all().await;
+        assert_eq!(pinned.verify_version(&share).is_ok(), is_readable);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn staged_writes_in_a_row_never_run_out_of_layers() {
+    let (_disk, running, share) = start_store();
+    let mut content = Content::default();
+    for step in 0..200 {
+        let mut candidate = content.build_write(step * 3, step * 3 + 3);
+        stage_candidate(&share, &mut candidate, StagingId(step.into())).await.unwrap();
+        content = apply_candidate(&share, candidate);
+        running.sync_share(&share).await;
+    }
+    content.verify_version(&share).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_staging_is_written_once_and_a_restart_does_not_read_it() {
+    let (disk, running, share) = start_store();
+    let content = apply_candidate(&share, Content::default().build_write(0, 1));
+    running.checkpoint_all().await;
+    let mut candidate = content.build_write(0, 8192);
+    let record_bytes = candidate.payload.runs[0].records.len() as u64;
+    stage_candidate(&share, &mut candidate, StagingId(1)).await.unwrap();
+    let content = apply_candidate(&share, candidate);
+    running.checkpoint_all().await;
+    assert!(disk.get_counters().written_bytes < record_bytes * 11 / 10);
+
+    let read_bytes = disk.get_counters().read_bytes;
+    let running = running.cycle_power(&disk).await;
+    running.checkpoint_all().await;
+    let log_bytes = StoreOptions::build_small().log_bytes;
+    assert!(disk.get_counters().read_bytes - read_bytes < log_bytes + 16384);
+    content.verify_version(&running.get_share()).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn edit_writes_the_same_bytes_anywhere_in_a_file() {
+    let (disk, running, share) = start_store();
+    let mut content = Content::default();
+    for segment in [0, 15_000_000, SEGMENT_LIMIT - 1] {
+        running.checkpoint_all().await;
+        let before =
+            (disk.get_counters().written_bytes, running.store.get_usage().log_written_bytes);
+        content = apply_candidate(&share, content.build_write(segment, segment + 1));
+        running.checkpoint_all().await;
+        assert_eq!(running.store.get_usage().log_written_bytes - before.1, 2560);
+        assert!(disk.get_counters().written_bytes - before.0 < 28 << 10);
+    }
+}
