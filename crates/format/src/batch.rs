@@ -128,8 +128,9 @@ pub(crate) fn hash_blocks(key: &[u8; 32], inputs: &[BlockInput]) -> Vec<Hash> {
     let mut hashes = Vec::with_capacity(inputs.len());
     for lanes in inputs.chunks(LANE_COUNT) {
         let chunk_count = lanes[0].get_padded_bytes().div_ceil(CHUNK_LEN);
-        if lanes.len() < chunk_count.min(LANE_COUNT) {
-            // The library fills more lanes with the chunks of one input.
+        // A batch takes one pass for each chunk. Alone, an input fills the lanes with its own
+        // chunks, and its remainder takes about two more passes.
+        if lanes.len() * (chunk_count / LANE_COUNT + 2) <= chunk_count {
             hashes.extend(lanes.iter().map(|input| input.hash_alone(key)));
         } else {
             let outputs = hash_chunk_range(key, lanes, 0, chunk_count, ROOT);
