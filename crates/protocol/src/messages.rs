@@ -10,7 +10,7 @@ use truckee_format::{
 };
 
 use crate::{
-    AcceptorReport, Epoch, Incarnation, PlacementRegister, Refusal, SignedManagerBallot,
+    AcceptorReport, Epoch, Incarnation, Placement, PlacementRegister, Refusal, SignedManagerBallot,
     SignedPlacement, SignedPlacementProposal,
 };
 
@@ -298,4 +298,14 @@ pub struct ShareReport {
     pub acceptor: AcceptorReport,
     /// Its voting state for the next placement.
     pub register: PlacementRegister,
+}
+
+impl ShareReport {
+    /// Returns whether this is the intact share `index` of `placement`, and has voted in its epoch.
+    ///
+    /// Only such a share's state counts toward a quorum of that epoch. A move's target never does.
+    pub fn has_voted_in(&self, placement: &Placement, index: ShareIndex) -> bool {
+        self.incarnation == placement.get_member(index).incarnation
+            && self.voted_epoch >= Some(placement.epoch)
+    }
 }

@@ -7,6 +7,7 @@ use std::ops::Deref;
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{Encoding, FileId, ShareIndex, Signable, Signed};
 
+use crate::roster::MAX_LABEL_BYTES;
 use crate::{
     CredentialError, QuorumError, Quorums, ServerEntry, ServerId, ShareSet, SignedCredential,
     VerifiedRoster,
@@ -141,6 +142,7 @@ impl Placement {
             roster.get_server(&member.server).is_some_and(|entry| entry.rack == member.rack)
         };
         if compute_quorums(&self.encoding, &self.members)? != self.quorums
+            || self.members.iter().any(|member| member.rack.len() > MAX_LABEL_BYTES)
             || (roster.serial == self.roster_serial && !self.members.iter().all(has_roster_rack))
         {
             return Err(PlacementError::Inconsistent);

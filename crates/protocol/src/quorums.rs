@@ -133,7 +133,9 @@ impl Quorums {
         let durable = two_racks + needed.max(liars + 1);
         // Those k holders are honest, unless f silent liars could then block every write.
         let durable_with_liars = (two_racks + needed + liars).min(total - liars);
-        let write = intersecting.max(durable).max(durable_with_liars);
+        // A complete proposal has k honest holders, so a takeover can always fetch it.
+        let recoverable = needed + liars;
+        let write = intersecting.max(durable).max(durable_with_liars).max(recoverable);
         if write >= total {
             return Err(QuorumError::WriteQuorumTooLarge { total, rack_count, write });
         }

@@ -12,7 +12,7 @@ use crate::{CredentialError, Role, SignedCredential};
 /// The most servers in a roster.
 pub const MAX_ROSTER_SERVERS: usize = 8192;
 const MAX_REVOKED_KEYS: usize = 32768;
-const MAX_LABEL_BYTES: usize = 64;
+pub(crate) const MAX_LABEL_BYTES: usize = 64;
 const MAX_ADDRESS_BYTES: usize = 260;
 
 /// Names a server. It is the public key that the server proves in the TLS handshake.
@@ -108,7 +108,11 @@ fn is_valid_text(text: &str, max_bytes: usize) -> bool {
 
 impl ServerEntry {
     fn find_invalid_field(&self) -> Option<&'static str> {
-        let port = self.address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+        let port = self
+            .address
+            .rsplit_once(':')
+            .filter(|(host, _)| !host.is_empty())
+            .and_then(|(_, port)| port.parse::<u16>().ok());
         if !is_valid_text(&self.name, MAX_LABEL_BYTES) {
             Some("a name of 1 to 64 bytes without control characters or outer spaces")
         } else if !is_valid_text(&self.rack, MAX_LABEL_BYTES) {
