@@ -1,11 +1,13 @@
 //! The connection to a grid, and the state that it keeps for open files.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use truckee_config::{ClientConfig, ConfigError};
 use truckee_format::{Capability, Entropy, FileId};
 use truckee_protocol::{ServerId, ServerStatus};
 use truckee_quorum::RemoteFile;
@@ -62,6 +64,15 @@ pub(crate) struct SharedFile {
 }
 
 impl Client {
+    /// Builds a client from the configuration file at `path`, or else the one that
+    /// `TRUCKEE_CONFIG` names, or else the one in the user's configuration directory.
+    ///
+    /// Connections open when they are first needed.
+    pub fn from_config_file(path: Option<&Path>) -> Result<Self, ConfigError> {
+        let config = ClientConfig::load(&ClientConfig::find_path(path)?)?;
+        Ok(Self::new(config.connect_pool()?, Entropy::from_system(), ClientOptions::default()))
+    }
+
     /// Builds a client on `pool`. Outside tests, `entropy` must be [`Entropy::from_system`].
     pub fn new(pool: Pool, entropy: Entropy, options: ClientOptions) -> Self {
         let (files, server_statuses) = Default::default();

@@ -125,6 +125,11 @@ impl Store {
         }
     }
 
+    /// Returns whether [`Store::wait_for_log_space`] would return at once.
+    pub fn has_log_space(&self) -> bool {
+        !self.get_context().is_overlay_full()
+    }
+
     /// Waits until the overlay and the log have room. Call it before each mutation with records.
     ///
     /// It is normally ready at once. It fails if checkpoints are failing and there is no room.

@@ -167,7 +167,7 @@ impl<'a> Batch<'a> {
             Err(error) => return Err(error),
         };
         self.proposer.session = None;
-        if let Err(error) = self.proposer.check_space(&session, &candidate.records) {
+        if let Err(error) = self.proposer.check_space(&session, &candidate) {
             return if self.is_head_fresh { Err(error) } else { Ok(()) };
         }
 
@@ -204,7 +204,7 @@ impl<'a> Batch<'a> {
             .await
             .map_err(|cause| Error::Indeterminate { pending, cause })?;
         if let Some(session) = &self.proposer.session {
-            self.proposer.check_space(session, &candidate.records)?;
+            self.proposer.check_space(session, candidate)?;
         }
         let conflict = Error::Conflict {
             base: truckee_format::Version(root.version.0 - 1),

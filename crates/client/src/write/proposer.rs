@@ -93,10 +93,16 @@ impl Proposer {
         self.key.get_read_key().encrypt_metadata(metadata, self.remote.get_entropy())
     }
 
-    /// Fails if so many shares are full that `records` cannot reach a write quorum.
-    pub(super) fn check_space(&self, session: &Session, records: &Records) -> Result<(), Error> {
+    /// Fails if so many shares are full that `candidate` cannot reach a write quorum. A truncation
+    /// may use the servers' reserve.
+    pub(super) fn check_space(
+        &self,
+        session: &Session,
+        candidate: &Candidate,
+    ) -> Result<(), Error> {
         let placement = self.remote.get_placement();
-        if records.needs_space()
+        if candidate.records.needs_space()
+            && session.head.as_ref().is_none_or(|head| candidate.body.size >= head.size)
             && !placement
                 .quorums
                 .is_write_quorum(placement.get_all_shares().difference(session.full_shares))
@@ -139,8 +145,7 @@ impl Proposer {
         let mut attempt_count = 0;
         loop {
             // If the disks have filled meanwhile, an empty version makes the failure definite.
-            let is_blocked =
-                attempt_count > 0 && self.check_space(&session, &candidate.records).is_err();
+            let is_blocked = attempt_count > 0 && self.check_space(&session, candidate).is_err();
             let empty = is_blocked.then(|| Candidate {
                 body: self.build_empty_body(session.head.as_ref()),
                 records: Records::default(),

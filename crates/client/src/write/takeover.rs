@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use tokio::time::Instant;
 use truckee_format::SignedProposal;
 use truckee_protocol::{
-    FileRequest, Refusal, Reply, ShareSet, Takeover, TakeoverStep, get_root_version,
+    FileRequest, Placement, Refusal, Reply, ShareSet, Takeover, TakeoverStep, get_root_version,
 };
 use truckee_quorum::{Event, Failure, FetchError, Rebuilt, Round, TreeSource, TreeWalk};
 use truckee_transport::Lane;
@@ -134,7 +134,14 @@ impl Proposer {
                             timer = Some(wait_end);
                         } else {
                             match self
-                                .recover_candidate(&mut session, &candidate, holders, own, deadline)
+                                .recover_candidate(
+                                    &mut session,
+                                    &placement,
+                                    &candidate,
+                                    holders,
+                                    own,
+                                    deadline,
+                                )
                                 .await?
                             {
                                 None => return Ok(session),
@@ -193,6 +200,7 @@ impl Proposer {
     async fn recover_candidate(
         &mut self,
         session: &mut Session,
+        placement: &Placement,
         candidate: &Arc<SignedProposal>,
         holders: ShareSet,
         own: Option<&Candidate>,
@@ -201,12 +209,14 @@ impl Proposer {
         let (remote, body) = (self.remote.clone(), &candidate.body);
         let is_overtaken = |proposer: &Self, session: &Session| {
             remote.get_highest_version() >= body.version
+                // In another epoch the holders' indexes name other servers.
+                || remote.get_placement().epoch != placement.epoch
                 || proposer.highest_counter > session.ballot.counter
         };
         let mut result = None;
         if let Some(own) = own {
             result = Some(self.propose_body(session, body, &own.records, *deadline).await);
-        } else if remote.get_placement().quorums.is_write_quorum(holders) {
+        } else if placement.quorums.is_write_quorum(holders) {
             let reaccept_deadline = (*deadline).min(Instant::now() + REACCEPT_TIMEOUT);
             let reaccepted =
                 self.propose_body(session, body, &Records::default(), reaccept_deadline).await;

@@ -1,0 +1,58 @@
+//! Why a server stops, and how a store error reaches a caller.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use truckee_config::ConfigError;
+use truckee_protocol::Refusal;
+use truckee_store::StoreError;
+
+/// Why a server did not start, or stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    /// The configuration or the roster is not usable.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// The data directory cannot be used.
+    #[error("cannot open the data directory {}: {cause}", path.display())]
+    DataDirectory {
+        /// The directory.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// The address cannot be bound.
+    #[error("cannot listen on {address}: {cause}")]
+    Listen {
+        /// The address.
+        address: SocketAddr,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// The store cannot be opened, or has stopped after a failed sync.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// Translates an error of the store into the refusal that tells a caller what to do next.
+pub(crate) fn convert_store_error(error: StoreError) -> Refusal {
+    match error {
+        StoreError::DiskFull => Refusal::DiskFull,
+        StoreError::VersionUnavailable { .. } | StoreError::ProposalUnavailable => {
+            Refusal::ViewUnavailable(None)
+        }
+        StoreError::VersionMismatch { .. } => Refusal::Behind,
+        StoreError::Damaged { .. } => Refusal::Damaged,
+        StoreError::StateLost { .. } | StoreError::ShareRemoved => Refusal::NoSuchShare,
+        StoreError::StagingNotFound => Refusal::StagingUnavailable,
+        StoreError::Busy(_) => Refusal::Overloaded,
+        StoreError::PayloadMismatch { .. }
+        | StoreError::ShareExists
+        | StoreError::InvalidArgument(_)
+        | StoreError::LimitExceeded { .. } => Refusal::Invalid(error.to_string()),
+        StoreError::Corrupt(_) | StoreError::Io(_) | StoreError::Failed(_) => {
+            Refusal::StorageFailed(error.to_string())
+        }
+    }
+}

@@ -1,0 +1,291 @@
+//! A share as the server sees it: the store's data, the decoded control record, and repair state.
+
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use tokio::time::Instant;
+use truckee_format::{FileId, NodeId, SignedRoot, encode_to_vec};
+use truckee_protocol::{
+    Acceptor, Epoch, Refusal, ShareReport, SignedPlacement, Standing, get_root_version,
+};
+use truckee_store::{Share, ShareGuard, StoreError};
+
+use crate::Server;
+use crate::backlog::Backlog;
+use crate::control::Control;
+use crate::error::convert_store_error;
+
+/// The damaged nodes that one share remembers. Scrubbing finds the rest again.
+const MAX_DAMAGED_NODES: usize = 4096;
+
+pub(crate) struct HostedShare {
+    pub(crate) store_share: Arc<Share>,
+    state: Mutex<State>,
+}
+
+pub(crate) struct State {
+    /// Always equal to the record in the store.
+    control: Control,
+    pub(crate) backlog: Backlog,
+    /// The subtrees to fetch again although their hashes match.
+    pub(crate) damaged_nodes: Vec<NodeId>,
+    /// Whether a repair task exists for the share.
+    pub(crate) is_repairing: bool,
+    /// Whether damage is being replaced, for which the applied version must stand still.
+    pub(crate) is_healing: bool,
+    /// Whether to ask the peers again. Unlike the sync after a restart, this blocks no vote.
+    pub(crate) needs_resync: bool,
+    /// When a writer, reader or manager last used the share since it was loaded.
+    pub(crate) last_request: Option<Instant>,
+}
+
+/// Exclusive access to a share. It must not be held across an `await`.
+pub(crate) struct LockedShare<'a> {
+    pub(crate) server: &'a Server,
+    pub(crate) hosted: &'a Arc<HostedShare>,
+    pub(crate) state: MutexGuard<'a, State>,
+    pub(crate) store: ShareGuard<'a>,
+}
+
+impl HostedShare {
+    /// Returns `None` if the control record does not describe this share.
+    pub(crate) fn decode(store_share: Arc<Share>) -> Option<Arc<Self>> {
+        let control: Control = borsh::from_slice(store_share.lock().get_control()).ok()?;
+        if control.placement.members.len() != store_share.get_encoding().total_shares() {
+            return None;
+        }
+        let state = State {
+            control,
+            backlog: Backlog::default(),
+            damaged_nodes: Vec::new(),
+            is_repairing: false,
+            is_healing: false,
+            needs_resync: false,
+            last_request: None,
+        };
+        Some(Arc::new(Self { store_share, state: Mutex::new(state) }))
+    }
+
+    pub(crate) fn get_file_id(&self) -> FileId {
+        self.store_share.get_file_id()
+    }
+
+    pub(crate) fn get_last_request(&self) -> Option<Instant> {
+        self.state.lock().last_request
+    }
+
+    pub(crate) fn lock<'a>(self: &'a Arc<Self>, server: &'a Server) -> LockedShare<'a> {
+        LockedShare {
+            server,
+            hosted: self,
+            state: self.state.lock(),
+            store: self.store_share.lock(),
+        }
+    }
+}
+
+impl LockedShare<'_> {
+    pub(crate) fn get_control(&self) -> &Control {
+        &self.state.control
+    }
+
+    /// Changes the control record, and logs it if it differs.
+    pub(crate) fn update_control(
+        &mut self,
+        update: impl FnOnce(&mut Control),
+    ) -> Result<(), StoreError> {
+        let mut control = self.state.control.clone();
+        update(&mut control);
+        if control != self.state.control {
+            self.store.set_control(encode_to_vec(&control).into())?;
+            self.state.control = control;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_standing(&self) -> Standing {
+        self.state.control.get_standing(self.server.id, self.hosted.store_share.get_share_index())
+    }
+
+    pub(crate) fn is_synced(&self) -> bool {
+        self.state.control.synced_boot_id == self.server.boot_id
+    }
+
+    pub(crate) fn is_behind(&self) -> bool {
+        self.store.get_applied_version() < get_root_version(self.store.get_latest_root())
+    }
+
+    pub(crate) fn get_acceptor(&self) -> Acceptor<'_> {
+        Acceptor {
+            promised: self.state.control.promised.as_ref(),
+            accepted: self.store.get_accepted(),
+            latest_root: self.store.get_latest_root(),
+            applied_root: self.store.get_applied_root(),
+        }
+    }
+
+    pub(crate) fn build_report(&self) -> ShareReport {
+        let control = &self.state.control;
+        ShareReport {
+            placement: control.placement.clone(),
+            previous_placement: control.previous_placement.clone(),
+            share_index: self.hosted.store_share.get_share_index(),
+            incarnation: control.incarnation,
+            standing: self.get_standing(),
+            voted_epoch: control.voted_epoch,
+            acceptor: self.get_acceptor().build_report(),
+            register: control.register.clone(),
+        }
+    }
+
+    /// Fails unless the share may vote in `epoch`.
+    pub(crate) fn check_vote(&mut self, epoch: Epoch) -> Result<(), Refusal> {
+        let placement = &self.state.control.placement;
+        if epoch < placement.epoch {
+            return Err(Refusal::Moved(placement.clone()));
+        }
+        if epoch > placement.epoch {
+            self.state.needs_resync = true;
+        } else {
+            match self.get_standing() {
+                Standing::Voting if self.is_synced() => return Ok(()),
+                Standing::Voting | Standing::Joining => {}
+                Standing::Target | Standing::Retired | Standing::Released => {
+                    return Err(Refusal::NoSuchShare);
+                }
+            }
+        }
+        self.start_repair();
+        Err(Refusal::Syncing)
+    }
+
+    /// Records an authenticated root, and applies whatever it commits.
+    pub(crate) fn record_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), StoreError> {
+        if root.version <= self.store.get_applied_version() || self.state.control.is_released {
+            return Ok(());
+        }
+        self.state.backlog.add_root(root);
+        let result = self.store.record_root(root.clone());
+        self.apply_backlog();
+        if self.is_behind() {
+            self.start_repair();
+        }
+        result
+    }
+
+    /// Applies the committed proposals that arrived while the share was behind.
+    pub(crate) fn apply_backlog(&mut self) {
+        while !self.state.is_healing && !self.state.backlog.is_empty() {
+            let Some((proposal, payload, root)) =
+                self.state.backlog.take_successor(self.store.get_applied_version())
+            else {
+                return;
+            };
+            // A failure leaves the share behind, and catch-up takes over.
+            if self
+                .store
+                .accept(proposal, &payload)
+                .and_then(|()| self.store.record_root(root))
+                .is_err()
+            {
+                return;
+            }
+        }
+    }
+
+    /// Installs a checked placement, and learns the checked placement before it.
+    pub(crate) fn install_placement(
+        &mut self,
+        placement: &Arc<SignedPlacement>,
+        previous: Option<&Arc<SignedPlacement>>,
+    ) -> Result<(), StoreError> {
+        self.update_control(|control| {
+            if placement.epoch > control.placement.epoch {
+                let replaced = std::mem::replace(&mut control.placement, placement.clone());
+                control.previous_placement =
+                    Some(replaced).filter(|replaced| replaced.epoch.get_next() == placement.epoch);
+                control.register = Default::default();
+            } else if placement.placement == control.placement.placement {
+                // Another manager has signed the same decision.
+                control.placement = placement.clone();
+            }
+            if control.previous_placement.is_none() {
+                control.previous_placement = previous
+                    .filter(|previous| previous.epoch.get_next() == control.placement.epoch)
+                    .cloned();
+            }
+        })?;
+        if matches!(self.get_standing(), Standing::Joining | Standing::Retired) {
+            self.start_repair();
+        }
+        Ok(())
+    }
+
+    /// Installs what is valid and new in a placement and its predecessor that a peer has sent.
+    pub(crate) fn offer_placement(
+        &mut self,
+        placement: &Arc<SignedPlacement>,
+        previous: Option<&Arc<SignedPlacement>>,
+    ) -> Result<(), StoreError> {
+        let (roster, control) = (self.server.pool.get_roster(), &self.state.control);
+        let is_valid = |candidate: &SignedPlacement| {
+            candidate.encoding == control.placement.encoding
+                && roster.check_placement(&control.placement.file_id, candidate).is_ok()
+        };
+        let is_newer = placement.epoch > control.placement.epoch;
+        let replaces_revoked = placement.epoch == control.placement.epoch
+            && *placement != control.placement
+            && !is_valid(&control.placement);
+        let installed = if (is_newer || replaces_revoked) && is_valid(placement) {
+            placement
+        } else {
+            &control.placement
+        }
+        .clone();
+        let lacks_previous =
+            installed.epoch > control.placement.epoch || control.previous_placement.is_none();
+        let previous = previous.filter(|previous| {
+            lacks_previous && previous.epoch.get_next() == installed.epoch && is_valid(previous)
+        });
+        if previous.is_none() && Arc::ptr_eq(&installed, &control.placement) {
+            return Ok(());
+        }
+        self.install_placement(&installed, previous)
+    }
+
+    /// Schedules the replacement of damaged subtrees.
+    pub(crate) fn report_damage(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        for node in nodes {
+            if self.state.damaged_nodes.len() < MAX_DAMAGED_NODES
+                && !self.state.damaged_nodes.contains(&node)
+            {
+                tracing::warn!(file = ?self.hosted.get_file_id().0, level = node.level, index = node.index, "found damaged data");
+                self.state.damaged_nodes.push(node);
+                self.start_repair();
+            }
+        }
+    }
+
+    /// Turns `error` into a refusal, and schedules a repair if it shows damage.
+    pub(crate) fn handle_store_error(&mut self, error: StoreError) -> Refusal {
+        if let StoreError::Damaged { node } = error {
+            self.report_damage([node]);
+        }
+        match convert_store_error(error) {
+            Refusal::ViewUnavailable(_) => {
+                Refusal::ViewUnavailable(self.store.get_latest_root().cloned())
+            }
+            refusal => refusal,
+        }
+    }
+
+    /// Makes sure that a task works on whatever the share lacks.
+    pub(crate) fn start_repair(&mut self) {
+        // When the queue is full, the next request or sweep tries again.
+        if !self.state.is_repairing
+            && self.server.repair_queue.try_send(self.hosted.clone()).is_ok()
+        {
+            self.state.is_repairing = true;
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! The storage server: votes on versions, serves verifiable blocks, and repairs its own shares.
+//!
+//! `requests` answers callers with short synchronous steps on the store. Whatever needs other
+//! servers (syncing after a restart, catch-up, joining a new placement) runs in `repair`, as at
+//! most one background task for each share.
+
+mod backlog;
+mod control;
+mod error;
+mod hosted_share;
+mod options;
+mod process;
+mod repair;
+mod requests;
+mod server;
+
+pub use error::ServerError;
+pub use options::ServerOptions;
+pub use process::run_server;
+pub use server::Server;

@@ -1,0 +1,36 @@
+//! A server's tunable settings.
+
+use std::time::Duration;
+
+use truckee_store::StoreOptions;
+
+/// Settings of a [`crate::Server`].
+#[derive(Clone, Debug)]
+pub struct ServerOptions {
+    /// The store's settings.
+    pub store: StoreOptions,
+    /// The pause between two passes that compare every share with its peers. The first pass starts
+    /// with the server.
+    pub sweep_interval: Duration,
+    /// The pause before each pass that rehashes every stored block.
+    pub scrub_interval: Duration,
+    /// The most record bytes that scrubbing reads in a second.
+    pub scrub_bytes_per_second: u64,
+    /// The most record bytes that the server rebuilds in a second as the target of moves.
+    pub move_bytes_per_second: u64,
+    /// How long an idle share is kept whose creation or move was never finished.
+    pub abandonment_timeout: Duration,
+}
+
+impl Default for ServerOptions {
+    fn default() -> Self {
+        Self {
+            store: StoreOptions::default(),
+            sweep_interval: Duration::from_secs(300),
+            scrub_interval: Duration::from_secs(3600),
+            scrub_bytes_per_second: 8 << 20,
+            move_bytes_per_second: 32 << 20,
+            abandonment_timeout: Duration::from_secs(3600),
+        }
+    }
+}

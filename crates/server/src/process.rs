@@ -1,0 +1,47 @@
+//! Runs a server on a real disk and a TLS listener.
+
+use std::sync::Arc;
+
+use truckee_config::ServerConfig;
+use truckee_format::Entropy;
+use truckee_store::FileSystemDisk;
+use truckee_transport::TlsListener;
+
+use crate::{Server, ServerError, ServerOptions};
+
+/// Serves until `shutdown` completes or the store fails. It listens only once the store is open.
+///
+/// Every reply was durable when it was sent, so stopping needs no flush.
+pub async fn run_server(
+    config: ServerConfig,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), ServerError> {
+    let pool = config.connect_pool()?;
+    let address = config.get_listen_address(&pool.get_roster())?;
+    let path = &config.data_directory;
+    let disk = FileSystemDisk::open(path)
+        .map_err(|cause| ServerError::DataDirectory { path: path.clone(), cause })?;
+    let mut options = ServerOptions::default();
+    options.store.capacity_bytes = config.capacity_bytes;
+    let server = Server::open(
+        config.get_server_id(),
+        Arc::new(disk),
+        pool.clone(),
+        Entropy::from_system(),
+        options,
+    )?;
+    let listener = TlsListener::bind(address, config.private_key.clone())
+        .await
+        .map_err(|cause| ServerError::Listen { address, cause })?;
+    tracing::info!(%address, share_count = server.get_status().share_count, "the server is listening");
+    let listener = tokio::spawn(listener.serve(pool.get_roster_cell(), server.get_handler()));
+    let mut background = tokio::spawn(async move { server.run().await });
+    let result = tokio::select! {
+        biased;
+        error = &mut background => Err(error.expect("the background task is neither cancelled nor unwound")),
+        () = shutdown => Ok(()),
+    };
+    listener.abort();
+    background.abort();
+    result
+}

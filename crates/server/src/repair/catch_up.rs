@@ -1,0 +1,128 @@
+//! Brings a share's data to its latest root, and replaces damaged subtrees, with no key.
+//!
+//! The cost follows the difference: only subtrees whose hashes differ from the peers' are visited.
+
+use std::sync::Arc;
+
+use truckee_format::{Change, NodeId, SignedRoot, Version, View};
+use truckee_protocol::MAX_ROOT_COUNT;
+use truckee_quorum::{TreeSource, TreeWalk, VersionPin};
+use truckee_store::{StagingBase, StoreError};
+use truckee_transport::Lane;
+
+use super::sink::Sink;
+use super::{FETCH_TIMEOUT, Repair, RepairError, RepairResult};
+
+impl Repair<'_> {
+    pub(super) async fn catch_up(&self) -> RepairResult {
+        let mut sink = Sink::new(self, StagingBase::Applied).await;
+        let (root, applied_version, damaged_nodes) = {
+            let mut share = self.hosted.lock(self.server);
+            let Some(root) = share.store.get_latest_root().filter(|root| !root.deleted).cloned()
+            else {
+                share.state.damaged_nodes.clear();
+                return Ok(());
+            };
+            if !share.is_behind() && share.state.damaged_nodes.is_empty() {
+                return Ok(());
+            }
+            share.state.is_healing = !share.state.damaged_nodes.is_empty();
+            (root, share.store.get_applied_version(), share.state.damaged_nodes.clone())
+        };
+        let result = self.copy_version(&mut sink, &root, applied_version, &damaged_nodes).await;
+        drop(sink);
+        {
+            let mut share = self.hosted.lock(self.server);
+            share.state.is_healing = false;
+            match &result {
+                Ok(()) => share.state.damaged_nodes.retain(|node| !damaged_nodes.contains(node)),
+                Err(RepairError::Store(StoreError::Damaged { node })) => {
+                    share.report_damage([*node])
+                }
+                Err(_) => {}
+            }
+            share.apply_backlog();
+        }
+        result?;
+        tracing::debug!(file = ?root.file_id.0, from = applied_version.0, to = root.version.0, "caught up");
+        if !self.hosted.lock(self.server).is_behind() {
+            // The history only resolves old indeterminate writes, so a gap in it is no failure.
+            let _ = self.fill_history(root.version).await;
+        }
+        Ok(())
+    }
+
+    async fn copy_version(
+        &self,
+        sink: &mut Sink<'_>,
+        root: &Arc<SignedRoot>,
+        applied_version: Version,
+        damaged_nodes: &[NodeId],
+    ) -> RepairResult {
+        self.remote.remember_root(root);
+        let _pin = VersionPin::request(&self.remote, root);
+        let mut source = TreeSource::from_root(Some(root), Lane::Bulk, FETCH_TIMEOUT);
+        source.excluded =
+            self.remote.get_placement().find_share_index(&self.server.id).into_iter().collect();
+        let store_share = &self.hosted.store_share;
+        if !damaged_nodes.is_empty() {
+            sink.start_staging().await?;
+            let staging_id = sink.staging_id.expect("the staging has started");
+            // An ancestor goes first, because punching a node reads the tiles above it.
+            let mut damaged_nodes = damaged_nodes.to_vec();
+            damaged_nodes.sort_unstable_by(|first, second| second.cmp(first));
+            damaged_nodes
+                .iter()
+                .try_for_each(|node| store_share.lock().stage_hole(staging_id, *node))?;
+        }
+        let is_damaged = |subtree: &Change| {
+            damaged_nodes
+                .iter()
+                .any(|node| node.get_segments().intersect(subtree.node.get_segments()).is_some())
+        };
+        let remove_equal_subtrees = |subtrees: &mut Vec<Change>| {
+            let nodes: Vec<_> = subtrees
+                .iter()
+                .filter(|subtree| !is_damaged(subtree))
+                .map(|subtree| subtree.node)
+                .collect();
+            let mut own_hashes = store_share
+                .lock()
+                .get_node_hashes(View::Version(applied_version), &nodes)?
+                .into_iter();
+            subtrees
+                .retain(|subtree| is_damaged(subtree) || own_hashes.next() != Some(subtree.hash));
+            Ok(())
+        };
+        sink.copy_tree(
+            &self.remote,
+            &source,
+            TreeWalk::from_root(&self.remote, &source),
+            remove_equal_subtrees,
+        )
+        .await?;
+        let mut share = store_share.lock();
+        if share.get_applied_version() != applied_version {
+            return Err(RepairError::Outdated);
+        }
+        Ok(match sink.staging_id {
+            Some(staging_id) => share.install_staging(root.clone(), staging_id),
+            None => share.install(root.clone(), &sink.changes, &sink.runs),
+        }?)
+    }
+
+    /// Copies the roots that the share has missed, newest first.
+    async fn fill_history(&self, mut before: Version) -> RepairResult {
+        loop {
+            let gap = self.hosted.store_share.lock().get_history_gap(before)?;
+            let Some(gap) = gap else { return Ok(()) };
+            let count = u64::from(MAX_ROOT_COUNT).min(gap.end().0 - gap.start().0 + 1);
+            let roots =
+                self.remote.fetch_roots(*gap.end(), count as u32, FETCH_TIMEOUT / 10).await?;
+            let roots: Vec<_> =
+                roots.into_iter().take(count as usize).map(Arc::unwrap_or_clone).collect();
+            before = Version(gap.end().0 + 1 - roots.len() as u64);
+            self.hosted.store_share.lock().add_historic_roots(&roots)?;
+        }
+    }
+}

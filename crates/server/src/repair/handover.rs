@@ -1,0 +1,183 @@
+//! Carries the voting state of one epoch into the next.
+//!
+//! Every member of a new placement, continuing or not, votes only after it holds whatever a write
+//! quorum of the previous placement may have completed.
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use truckee_format::{Payload, ShareIndex, SignedProposal};
+use truckee_protocol::{
+    FileRequest, ShareReport, ShareSet, SignedPlacement, Takeover, TakeoverStep, get_root_version,
+};
+use truckee_quorum::{RemoteFile, TreeSource, TreeWalk};
+use truckee_store::StagingBase;
+use truckee_transport::Lane;
+
+use super::peers::PeerReports;
+use super::sink::Sink;
+use super::{FETCH_TIMEOUT, Repair, RepairError, RepairResult};
+
+impl Repair<'_> {
+    pub(super) async fn join_placement(&self) -> RepairResult {
+        let (report, position) = {
+            let share = self.hosted.lock(self.server);
+            (share.build_report(), share.store.get_log_position())
+        };
+        // This share's own report counts only if no crash can take the installation back.
+        self.server.store.wait_until_durable(position).await?;
+        let mut result = Err(RepairError::TooFewPeers);
+        if let Some(previous) = &report.previous_placement {
+            result = self.take_state_from(previous, &report).await;
+        }
+        if result.is_err() {
+            // A late joiner may find the previous members gone. Those that vote now have their state.
+            result = self.take_state_from(&report.placement, &report).await;
+        }
+        let mut share = self.hosted.lock(self.server);
+        if share.get_control().placement.epoch != report.placement.epoch {
+            return Ok(());
+        }
+        result?;
+        share.update_control(|control| {
+            control.voted_epoch = Some(report.placement.epoch);
+            control.synced_boot_id = self.server.boot_id;
+        })?;
+        tracing::debug!(file = ?report.placement.file_id.0, epoch = report.placement.epoch.0, "joined a placement");
+        Ok(())
+    }
+
+    /// Adopts the state of a write quorum of `voters` that has installed the placement in `own`.
+    async fn take_state_from(
+        &self,
+        voters: &Arc<SignedPlacement>,
+        own: &ShareReport,
+    ) -> RepairResult {
+        let counts = |index: ShareIndex, report: &ShareReport| {
+            report.has_voted_in(voters, index) && report.placement.epoch >= own.placement.epoch
+        };
+        let mut own_takeover =
+            Takeover::new(voters, voters.get_live_shares(&self.server.pool.get_roster()));
+        if voters.get_member(own.share_index).server == self.server.id
+            && counts(own.share_index, own)
+        {
+            own_takeover.add_report(own.share_index, own.acceptor.clone());
+        }
+        let build_takeover = |peers: &PeerReports| {
+            let mut takeover = own_takeover.clone();
+            for (index, report) in
+                peers.reports.iter().filter(|(index, report)| counts(*index, report))
+            {
+                takeover.add_report(*index, report.acceptor.clone());
+            }
+            takeover
+        };
+        let hedge_delay = self.remote.estimate_hedge_delay(voters);
+        let mut straggler_deadline = None;
+        let get_deadline = |peers: &PeerReports| match build_takeover(peers).decide_step() {
+            TakeoverStep::Wait => None,
+            TakeoverStep::Proceed => Some(Instant::now()),
+            TakeoverStep::Recover { candidate, .. } if self.is_settled(&candidate) => {
+                Some(Instant::now())
+            }
+            // A false holder is known only after the fetch, and more reports may then be needed.
+            TakeoverStep::Recover { .. } => {
+                Some(*straggler_deadline.get_or_insert_with(|| Instant::now() + hedge_delay))
+            }
+        };
+        let request = FileRequest::InstallPlacement {
+            placement: own.placement.clone(),
+            previous: own.previous_placement.clone(),
+        };
+        let mut takeover = build_takeover(&self.ask_peers(voters, &request, get_deadline).await?);
+        loop {
+            match takeover.decide_step() {
+                TakeoverStep::Wait => return Err(RepairError::TooFewPeers),
+                TakeoverStep::Proceed => return Ok(()),
+                TakeoverStep::Recover { candidate, holders } => {
+                    match self.adopt_candidate(voters, &candidate, holders).await? {
+                        None => return Ok(()),
+                        Some(false_holders) => takeover.reject_holders(&candidate, false_holders),
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns whether the share has a root for the version of `candidate`, or a proposal for it
+    /// under at least as high a ballot.
+    fn is_settled(&self, candidate: &SignedProposal) -> bool {
+        let share = self.hosted.store_share.lock();
+        get_root_version(share.get_latest_root()) >= candidate.body.version
+            || share.get_accepted().is_some_and(|held| {
+                held.body.version == candidate.body.version
+                    && held.ballot.content >= candidate.ballot.content
+            })
+    }
+
+    /// Makes the share a holder of `candidate`. If it cannot be fetched, returns the false holders.
+    async fn adopt_candidate(
+        &self,
+        voters: &Arc<SignedPlacement>,
+        candidate: &Arc<SignedProposal>,
+        holders: ShareSet,
+    ) -> RepairResult<Option<ShareSet>> {
+        while !self.is_settled(candidate) && self.hosted.lock(self.server).is_behind() {
+            self.catch_up().await?;
+        }
+        if self.is_settled(candidate) {
+            return Ok(None);
+        }
+        let (parent_root, is_held) = {
+            let share = self.hosted.store_share.lock();
+            (
+                share.get_applied_root().cloned(),
+                share.get_accepted().is_some_and(|held| held.body == candidate.body),
+            )
+        };
+        let mut sink = Sink::new(self, StagingBase::Empty).await;
+        if !is_held {
+            let remote = RemoteFile::new(
+                self.server.pool.clone(),
+                self.server.entropy.clone(),
+                voters.clone(),
+            );
+            let parent =
+                TreeSource::from_root(parent_root.as_ref(), Lane::Interactive, FETCH_TIMEOUT);
+            let result = match remote.build_accepted_source(&parent, &candidate.body, holders).await
+            {
+                Ok(source) => {
+                    sink.copy_tree(
+                        &remote,
+                        &source,
+                        TreeWalk::new(&remote, &source, candidate.body.changes.clone()),
+                        |_| Ok(()),
+                    )
+                    .await
+                }
+                Err(_) => Err(RepairError::TooFewPeers),
+            };
+            if let Some(root) = remote.get_highest_root() {
+                self.hosted.lock(self.server).record_root(&root)?;
+            }
+            match result {
+                _ if self.is_settled(candidate) => return Ok(None),
+                // In another epoch the same indexes name other servers, whose denials prove nothing.
+                Err(RepairError::Fetch(error))
+                    if remote.get_placement().epoch == voters.epoch
+                        && !error.denying_shares.intersection(holders).is_empty() =>
+                {
+                    return Ok(Some(error.denying_shares));
+                }
+                result => result?,
+            }
+        }
+        if !self.is_settled(candidate) {
+            let payload = Payload { staging: sink.staging_id, runs: sink.runs.clone() };
+            let mut share = self.hosted.lock(self.server);
+            share.update_control(|control| control.raise_promised(&candidate.ballot))?;
+            share.store.accept(candidate.clone(), &payload)?;
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,159 @@
+//! Background work that brings each share to the state that its placement requires.
+
+mod catch_up;
+mod handover;
+mod peers;
+mod scrub;
+mod sink;
+mod sweep;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
+pub(crate) use scrub::run_scrubber;
+pub(crate) use sweep::run_sweeps;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, sleep};
+use truckee_protocol::Standing;
+use truckee_quorum::{FetchError, RemoteFile};
+use truckee_store::StoreError;
+
+use crate::Server;
+use crate::backlog::Backlog;
+use crate::hosted_share::HostedShare;
+
+const MAX_REPAIR_TASKS: usize = 512;
+/// The copies that may hold fetched records in memory at once, about 12 MiB each at most.
+const MAX_SMALL_COPIES: usize = 4;
+/// The same for copies that have outgrown memory and write to a staging, which take much longer.
+const MAX_LARGE_COPIES: usize = 3;
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// How long a task goes on failing. The next request or sweep starts another.
+const GIVE_UP_TIME: Duration = Duration::from_secs(30);
+/// How long one fetch from peers may take.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The limits that all repairs of one server share.
+pub(crate) struct RepairLimits {
+    small_copies: Semaphore,
+    large_copies: Semaphore,
+    /// The time until which moves have used up their rate.
+    move_busy_until: Mutex<Instant>,
+}
+
+impl RepairLimits {
+    pub(crate) fn new() -> Self {
+        Self {
+            small_copies: Semaphore::new(MAX_SMALL_COPIES),
+            large_copies: Semaphore::new(MAX_LARGE_COPIES),
+            move_busy_until: Mutex::new(Instant::now()),
+        }
+    }
+}
+
+/// Why one step of a repair did not finish.
+#[derive(Debug, thiserror::Error)]
+enum RepairError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Fetch(#[from] FetchError),
+    #[error("too few peers have given the required answer")]
+    TooFewPeers,
+    #[error("the share changed during the step")]
+    Outdated,
+}
+
+type RepairResult<T = ()> = Result<T, RepairError>;
+
+/// The repair of one share.
+struct Repair<'a> {
+    server: &'a Server,
+    hosted: &'a Arc<HostedShare>,
+    /// The peers in the share's placement.
+    remote: RemoteFile,
+}
+
+enum Step {
+    Sync,
+    Join,
+    CatchUp,
+    Release,
+}
+
+/// Runs one task for each share that `receiver` yields.
+pub(crate) async fn run_repairs(server: &Server, mut receiver: mpsc::Receiver<Arc<HostedShare>>) {
+    let shares = stream::poll_fn(|context| receiver.poll_recv(context));
+    shares
+        .for_each_concurrent(MAX_REPAIR_TASKS, |hosted| async move {
+            repair_share(server, &hosted, GIVE_UP_TIME).await
+        })
+        .await;
+}
+
+/// Works on a share whose `is_repairing` the caller has set, until nothing is left to do or steps
+/// have failed for `give_up_time`.
+async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, give_up_time: Duration) {
+    let placement = hosted.lock(server).get_control().placement.clone();
+    let repair = Repair {
+        server,
+        hosted,
+        remote: RemoteFile::new(server.pool.clone(), server.entropy.clone(), placement),
+    };
+    let (mut retry_delay, mut failing_since) = (FIRST_RETRY_DELAY, None);
+    while let Some(step) = repair.choose_step() {
+        let result = match step {
+            Step::Sync => Box::pin(repair.sync_with_peers()).await,
+            Step::Join => Box::pin(repair.join_placement()).await,
+            Step::CatchUp => Box::pin(repair.catch_up()).await,
+            Step::Release => Box::pin(repair.release_if_replaced()).await,
+        };
+        let result = result.and(repair.adopt_findings());
+        let Err(error) = result else {
+            (retry_delay, failing_since) = (FIRST_RETRY_DELAY, None);
+            continue;
+        };
+        tracing::debug!(file = ?hosted.get_file_id().0, %error, "a repair step failed");
+        if failing_since.get_or_insert_with(Instant::now).elapsed() >= give_up_time {
+            break;
+        }
+        sleep(retry_delay).await;
+        retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+    }
+    let mut share = hosted.lock(server);
+    share.state.is_repairing = false;
+    share.state.damaged_nodes.clear();
+    if failing_since.is_some() {
+        share.state.backlog = Backlog::default();
+    }
+}
+
+impl Repair<'_> {
+    fn choose_step(&self) -> Option<Step> {
+        let mut share = self.hosted.lock(self.server);
+        self.remote.adopt_placement(&share.get_control().placement);
+        share.apply_backlog();
+        match share.get_standing() {
+            _ if self.hosted.store_share.is_removed() => None,
+            Standing::Released => None,
+            Standing::Retired => Some(Step::Release),
+            Standing::Joining => Some(Step::Join),
+            _ if share.state.needs_resync || !share.is_synced() => Some(Step::Sync),
+            _ if share.is_behind() || !share.state.damaged_nodes.is_empty() => Some(Step::CatchUp),
+            Standing::Voting | Standing::Target => None,
+        }
+    }
+
+    /// Records any newer placement or root that the step has come across.
+    fn adopt_findings(&self) -> RepairResult {
+        if self.hosted.store_share.is_removed() {
+            return Ok(());
+        }
+        let mut share = self.hosted.lock(self.server);
+        share.offer_placement(&self.remote.get_placement(), None)?;
+        self.remote.get_highest_root().map_or(Ok(()), |root| Ok(share.record_root(&root)?))
+    }
+}

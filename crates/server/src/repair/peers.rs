@@ -1,0 +1,180 @@
+//! Compares a share with its peers: after a restart, in sweeps, and before it frees its data.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use truckee_format::ShareIndex;
+use truckee_protocol::{
+    FileRequest, Placement, Refusal, Reply, ShareReport, ShareSet, SignedPlacement, Standing,
+};
+use truckee_quorum::{Event, Failure, Round};
+use truckee_transport::Lane;
+
+use super::{Repair, RepairError, RepairResult};
+use crate::control::Control;
+
+/// How long a share waits for all of its peers, once enough of them have answered.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
+const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What the members of one placement have said.
+#[derive(Default)]
+pub(super) struct PeerReports {
+    /// The authenticated reports.
+    pub(super) reports: Vec<(ShareIndex, ShareReport)>,
+    /// The members that say that they have no share.
+    pub(super) absent_shares: ShareSet,
+}
+
+impl PeerReports {
+    pub(super) fn select_shares(
+        &self,
+        predicate: impl Fn(ShareIndex, &ShareReport) -> bool,
+    ) -> ShareSet {
+        self.reports
+            .iter()
+            .filter(|(index, report)| predicate(*index, report))
+            .map(|(index, _)| *index)
+            .collect()
+    }
+
+    fn select_voters(&self, placement: &Placement) -> ShareSet {
+        self.select_shares(|index, report| report.has_voted_in(placement, index))
+    }
+}
+
+impl Repair<'_> {
+    /// Sends `request` to the other members of `placement`, and adopts the highest placement, ballots
+    /// and root in their reports. `get_deadline` may end the wait early after each report.
+    pub(super) async fn ask_peers(
+        &self,
+        placement: &Arc<SignedPlacement>,
+        request: &FileRequest,
+        mut get_deadline: impl FnMut(&PeerReports) -> Option<Instant>,
+    ) -> RepairResult<PeerReports> {
+        let mut round = Round::new(&self.remote, Lane::Interactive, Instant::now() + PEER_TIMEOUT)
+            .with_single_attempt(placement);
+        let own_share: ShareSet = placement.find_share_index(&self.server.id).into_iter().collect();
+        round.send_to_shares(placement.get_all_shares().difference(own_share), request);
+        let mut peers = PeerReports::default();
+        loop {
+            match round.receive_event(None).await {
+                Event::Reply(index, Reply::Share(report)) if self.adopt_report(&report)? => {
+                    peers.reports.push((index, *report))
+                }
+                Event::Failed(index, Failure::Refused(Refusal::NoSuchShare)) => {
+                    peers.absent_shares.insert(index)
+                }
+                Event::Ended => return Ok(peers),
+                _ => {}
+            }
+            if let Some(deadline) = get_deadline(&peers) {
+                round.set_deadline(deadline);
+            }
+        }
+    }
+
+    /// Returns whether `report` is authentic, and raises the share's state to it if so.
+    fn adopt_report(&self, report: &ShareReport) -> RepairResult<bool> {
+        let mut share = self.hosted.lock(self.server);
+        share.store.get_applied_root().inspect(|root| self.remote.remember_root(root));
+        if !self.remote.authenticate_report(&report.acceptor, share.get_control().promised.as_ref())
+        {
+            return Ok(false);
+        }
+        share.offer_placement(&report.placement, report.previous_placement.as_ref())?;
+        let (roster, control) = (self.server.pool.get_roster(), share.get_control());
+        let is_higher = |own: Option<truckee_format::Ballot>, other| own < Some(other);
+        let ballot = report.acceptor.promised.as_ref().filter(|ballot| {
+            is_higher(control.promised.as_ref().map(|own| own.content), ballot.content)
+        });
+        let manager_ballot = report.register.promised.as_ref().filter(|ballot| {
+            is_higher(control.register.promised.as_ref().map(|own| own.ballot), ballot.ballot)
+                && roster.is_valid_manager_ballot(&control.placement, ballot)
+        });
+        if ballot.is_some() || manager_ballot.is_some() {
+            share.update_control(|control| {
+                ballot.inspect(|ballot| control.raise_promised(ballot));
+                control.register.promised =
+                    manager_ballot.or(control.register.promised.as_ref()).cloned();
+            })?;
+        }
+        if let Some(root) = &report.acceptor.latest_root {
+            share.record_root(root)?;
+        }
+        Ok(true)
+    }
+
+    pub(super) fn get_placement(&self) -> Arc<SignedPlacement> {
+        self.hosted.lock(self.server).get_control().placement.clone()
+    }
+
+    /// Asks all peers, and waits for them or a timeout.
+    pub(super) async fn inspect_peers(
+        &self,
+        placement: &Arc<SignedPlacement>,
+    ) -> RepairResult<PeerReports> {
+        let straggler_deadline = Instant::now() + STRAGGLER_TIMEOUT;
+        let get_deadline = |peers: &PeerReports| {
+            placement
+                .quorums
+                .is_sync_quorum(peers.select_voters(placement))
+                .then_some(straggler_deadline)
+        };
+        let peers = self.ask_peers(placement, &FileRequest::Inspect, get_deadline).await?;
+        if !placement.quorums.is_sync_quorum(peers.select_voters(placement))
+            && self.get_placement().epoch == placement.epoch
+        {
+            // The file may have moved on while every known peer was replaced.
+            self.remote.clone().refresh_placement().await;
+        }
+        Ok(peers)
+    }
+
+    /// Learns what the peers know. After a restart the disk may be old, so no vote precedes this.
+    pub(super) async fn sync_with_peers(&self) -> RepairResult {
+        self.hosted.lock(self.server).state.needs_resync = false;
+        let placement = self.get_placement();
+        let peers = self.inspect_peers(&placement).await?;
+        let mut share = self.hosted.lock(self.server);
+        if share.get_control().placement.epoch != placement.epoch {
+            share.state.needs_resync = true;
+            return Ok(());
+        }
+        if !share.is_synced() && !placement.quorums.is_sync_quorum(peers.select_voters(&placement))
+        {
+            return Err(RepairError::TooFewPeers);
+        }
+        Ok(share.update_control(|control| control.synced_boot_id = self.server.boot_id)?)
+    }
+
+    /// Frees a former member's data once the new placement no longer needs it.
+    pub(super) async fn release_if_replaced(&self) -> RepairResult {
+        let (placement, own_index) =
+            (self.get_placement(), self.hosted.store_share.get_share_index());
+        let version = self.hosted.lock(self.server).store.get_applied_version();
+        let peers = self.inspect_peers(&placement).await?;
+        let holders = peers.select_shares(|index, report| {
+            report.has_voted_in(&placement, index) && report.acceptor.applied_version >= version
+        });
+        let joiners = peers.select_shares(|_, report| report.standing == Standing::Joining);
+        let share = self.hosted.lock(self.server);
+        if share.get_control().placement.epoch != placement.epoch {
+            return Ok(());
+        }
+        if !placement.quorums.is_write_quorum(holders)
+            || !holders.contains(own_index)
+            || joiners.count_shares() > placement.encoding.tolerated_liars()
+        {
+            return Err(RepairError::TooFewPeers);
+        }
+        let mut tombstone =
+            Control::new(placement, share.get_control().incarnation, self.server.boot_id);
+        tombstone.is_released = true;
+        drop(share);
+        self.server.replace_share(Some(self.hosted), own_index, &tombstone)?;
+        tracing::info!(file = ?self.hosted.get_file_id().0, share = own_index.0, "released a share that has moved");
+        Ok(())
+    }
+}

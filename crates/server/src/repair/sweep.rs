@@ -1,0 +1,152 @@
+//! Visits every share, so that one which nobody uses still catches up, is released or expires.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, Stream, StreamExt};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use truckee_format::FileId;
+use truckee_protocol::Standing;
+use truckee_quorum::RemoteFile;
+
+use super::{Repair, RepairResult, repair_share};
+use crate::Server;
+use crate::hosted_share::HostedShare;
+
+const PAGE_SHARES: usize = 256;
+/// The shares that the first sweep after a start works on at once.
+const CONCURRENT_SHARES: usize = 32;
+/// The pause before each share in later sweeps, which bounds their load on a server with many.
+const SHARE_PAUSE: Duration = Duration::from_millis(10);
+/// The pause before the next sweep while shares are unsynced or behind. It doubles each time.
+const FIRST_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The unfinished creations and moves whose age is tracked at once.
+const MAX_TRACKED_SHARES: usize = 16384;
+
+/// Yields the identifier of each stored share, a page at a time.
+pub(super) fn list_file_ids(server: &Server, after: Option<FileId>) -> impl Stream<Item = FileId> {
+    let pages = stream::unfold(after, move |after| async move {
+        tokio::task::yield_now().await;
+        let page = server
+            .store
+            .list_shares(after, PAGE_SHARES)
+            .inspect_err(|error| tracing::warn!(%error, "cannot list the shares"))
+            .ok()?;
+        let last = *page.last()?;
+        Some((stream::iter(page), Some(last)))
+    });
+    pages.flatten()
+}
+
+/// When each share whose creation or move is unfinished was last seen in use.
+type IdleTimes = BTreeMap<FileId, Instant>;
+
+pub(crate) async fn run_sweeps(server: &Server) {
+    let (mut idle_times, mut retry_interval) = (IdleTimes::new(), FIRST_RETRY_INTERVAL);
+    let mut is_retry = true;
+    loop {
+        let sweep =
+            Sweep { server, is_retry, old_idle_times: idle_times, idle_times: Mutex::default() };
+        let file_ids = list_file_ids(server, None).then(|file_id| async move {
+            if !is_retry {
+                sleep(SHARE_PAUSE).await;
+            }
+            file_id
+        });
+        let visits =
+            file_ids.map(|file_id| sweep.visit_share(file_id)).buffer_unordered(CONCURRENT_SHARES);
+        let has_unfinished = visits
+            .fold(
+                false,
+                |has_unfinished, is_finished| async move { has_unfinished || !is_finished },
+            )
+            .await;
+        idle_times = sweep.idle_times.into_inner();
+        is_retry = has_unfinished && retry_interval < server.options.sweep_interval;
+        sleep(if is_retry { retry_interval } else { server.options.sweep_interval }).await;
+        retry_interval = if is_retry { 2 * retry_interval } else { FIRST_RETRY_INTERVAL };
+    }
+}
+
+struct Sweep<'a> {
+    server: &'a Server,
+    /// Whether the sweep skips the shares that have nothing known to do.
+    is_retry: bool,
+    old_idle_times: IdleTimes,
+    idle_times: Mutex<IdleTimes>,
+}
+
+impl Sweep<'_> {
+    /// Returns whether the share has nothing left to do.
+    async fn visit_share(&self, file_id: FileId) -> bool {
+        let server = self.server;
+        let hosted = match server.find_share(file_id) {
+            Ok(Some(hosted)) => hosted,
+            Ok(None) => {
+                tracing::warn!(file = ?file_id.0, "removing a share that has lost its state");
+                return server.remove_share(file_id, None).is_ok();
+            }
+            Err(_) => return false,
+        };
+        let is_claimed = {
+            let mut share = hosted.lock(server);
+            let is_deleted = share.store.get_latest_root().is_some_and(|root| root.deleted);
+            share.state.needs_resync |= !self.is_retry && !is_deleted;
+            !std::mem::replace(&mut share.state.is_repairing, true)
+        };
+        if is_claimed {
+            repair_share(server, &hosted, Duration::ZERO).await;
+        }
+        // A failure leaves the share in place until the next sweep.
+        let _ = self.expire_if_abandoned(&hosted).await;
+        let share = hosted.lock(server);
+        match share.get_standing() {
+            Standing::Voting => share.is_synced() && !share.is_behind(),
+            Standing::Joining | Standing::Retired => false,
+            Standing::Target | Standing::Released => true,
+        }
+    }
+
+    /// Removes a move's target that no placement names, and a share of a file with no version.
+    ///
+    /// Neither holds anything acknowledged, and a share that is gone counts in no quorum.
+    async fn expire_if_abandoned(&self, hosted: &Arc<HostedShare>) -> RepairResult {
+        let (server, file_id) = (self.server, hosted.get_file_id());
+        let is_unfinished = || {
+            let share = hosted.lock(server);
+            let standing = share.get_standing();
+            standing == Standing::Target
+                || (standing != Standing::Released && share.store.get_latest_root().is_none())
+        };
+        if !is_unfinished() {
+            return Ok(());
+        }
+        let last_request = hosted.get_last_request();
+        let idle_since = self.old_idle_times.get(&file_id).copied().unwrap_or_else(Instant::now);
+        let idle_since = last_request.map_or(idle_since, |time| time.max(idle_since));
+        if self.idle_times.lock().len() < MAX_TRACKED_SHARES {
+            self.idle_times.lock().insert(file_id, idle_since);
+        }
+        if idle_since.elapsed() < server.options.abandonment_timeout {
+            return Ok(());
+        }
+        let placement = hosted.lock(server).get_control().placement.clone();
+        let repair = Repair {
+            server,
+            hosted,
+            remote: RemoteFile::new(server.pool.clone(), server.entropy.clone(), placement.clone()),
+        };
+        let peers = repair.inspect_peers(&placement).await?;
+        let answered = peers.select_shares(|_, _| true).union(peers.absent_shares);
+        if placement.quorums.is_sync_quorum(answered)
+            && is_unfinished()
+            && hosted.get_last_request() == last_request
+        {
+            tracing::info!(file = ?file_id.0, "removing a share whose creation or move was abandoned");
+            server.remove_share(file_id, Some(hosted))?;
+        }
+        Ok(())
+    }
+}

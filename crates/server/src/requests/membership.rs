@@ -1,0 +1,183 @@
+//! The requests that create shares and decide placements.
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use truckee_format::{FileId, ShareIndex};
+use truckee_protocol::{
+    Epoch, Incarnation, MAX_LISTED_SHARES, PlacementRegister, Refusal, Reply, ShareSummary,
+    SignedManagerBallot, SignedPlacement, SignedPlacementProposal, Standing, get_root_version,
+};
+
+use super::{Answer, Answered};
+use crate::Server;
+use crate::control::Control;
+use crate::error::convert_store_error;
+use crate::hosted_share::{HostedShare, LockedShare};
+
+impl Server {
+    fn check_placement(&self, file_id: FileId, placement: &SignedPlacement) -> Result<(), Refusal> {
+        let roster = self.pool.get_roster();
+        // A connection delivers a newer roster before any request, so such a serial is invented.
+        if placement.roster_serial > roster.serial {
+            return Err(Refusal::Invalid(
+                "the placement names a roster that does not exist".into(),
+            ));
+        }
+        roster
+            .check_placement(&file_id, placement)
+            .map_err(|error| Refusal::Invalid(error.to_string()))
+    }
+
+    fn add_share(
+        &self,
+        replaced: Option<&Arc<HostedShare>>,
+        index: ShareIndex,
+        control: &Control,
+    ) -> Result<Arc<HostedShare>, Refusal> {
+        if !self.has_space() {
+            return Err(Refusal::DiskFull);
+        }
+        self.replace_share(replaced, index, control).map_err(convert_store_error)
+    }
+
+    /// Creates a share that votes at once. Only the live creator can ask, so nothing was missed.
+    pub(super) fn create_share(
+        &self,
+        file_id: FileId,
+        existing: Option<Arc<HostedShare>>,
+        placement: Arc<SignedPlacement>,
+    ) -> Answered {
+        self.check_placement(file_id, &placement)?;
+        let index = placement.find_share_index(&self.id).filter(|index| {
+            placement.epoch == Epoch(0)
+                && placement.get_member(*index).incarnation == Incarnation::CREATED
+        });
+        let (Some(index), None) = (index, existing) else {
+            return Err(Refusal::Invalid(
+                "the share exists, or the placement does not create one here".into(),
+            ));
+        };
+        let mut control = Control::new(placement, Incarnation::CREATED, self.boot_id);
+        control.voted_epoch = Some(Epoch(0));
+        Ok(self.add_share(None, index, &control)?.lock(self).answer_durably(Reply::Done))
+    }
+
+    /// Starts or continues a copy of the share `index` that votes only once a placement names it.
+    pub(super) fn prepare_target(
+        &self,
+        file_id: FileId,
+        existing: Option<Arc<HostedShare>>,
+        placement: Arc<SignedPlacement>,
+        index: ShareIndex,
+    ) -> Answered {
+        self.check_placement(file_id, &placement)?;
+        if index.as_usize() >= placement.members.len() {
+            return Err(Refusal::Invalid(format!("the file has no share {index}")));
+        }
+        let mut is_reusable = false;
+        if let Some(hosted) = &existing {
+            let mut share = hosted.lock(self);
+            share.offer_placement(&placement, None).map_err(convert_store_error)?;
+            if share.get_control().placement.epoch > placement.epoch {
+                return Err(Refusal::Moved(share.get_control().placement.clone()));
+            }
+            match share.get_standing() {
+                // A retired share may still be needed for the handover.
+                Standing::Voting | Standing::Joining | Standing::Retired => {
+                    return Ok(share.answer_with_report());
+                }
+                Standing::Target => is_reusable = hosted.store_share.get_share_index() == index,
+                Standing::Released => {}
+            }
+        }
+        let hosted = match existing {
+            Some(hosted) if is_reusable => hosted,
+            replaced => {
+                let control = Control::new(
+                    placement,
+                    Incarnation(self.entropy.generate_u128().max(1)),
+                    self.boot_id,
+                );
+                self.add_share(replaced.as_ref(), index, &control)?
+            }
+        };
+        let mut share = hosted.lock(self);
+        share.state.last_request = Some(Instant::now());
+        if !share.state.is_repairing {
+            share.state.needs_resync = true;
+            share.start_repair();
+        }
+        Ok(share.answer_with_report())
+    }
+
+    pub(super) fn list_shares(&self, mut after: Option<FileId>) -> Answered {
+        let mut summaries = Vec::new();
+        while summaries.is_empty() {
+            let file_ids = self
+                .store
+                .list_shares(after, MAX_LISTED_SHARES as usize)
+                .map_err(convert_store_error)?;
+            let Some(last) = file_ids.last() else { break };
+            after = Some(*last);
+            for file_id in file_ids {
+                let hosted = self.find_share(file_id).map_err(convert_store_error)?;
+                summaries.extend(hosted.map(|hosted| hosted.lock(self).build_summary()));
+            }
+        }
+        Ok(Reply::Shares(summaries).into())
+    }
+}
+
+impl LockedShare<'_> {
+    fn build_summary(&self) -> ShareSummary {
+        let latest_root = self.store.get_latest_root();
+        ShareSummary {
+            placement: self.get_control().placement.clone(),
+            standing: self.get_standing(),
+            latest_version: get_root_version(latest_root),
+            applied_version: self.store.get_applied_version(),
+            size: latest_root.map_or(0, |root| root.size),
+            deleted: latest_root.is_some_and(|root| root.deleted),
+        }
+    }
+
+    pub(super) fn promise_placement(&mut self, ballot: &SignedManagerBallot) -> Answered {
+        self.check_vote(ballot.epoch)?;
+        if !self
+            .server
+            .pool
+            .get_roster()
+            .is_valid_manager_ballot(&self.get_control().placement, ballot)
+        {
+            return Err(Refusal::Forbidden);
+        }
+        self.update_register(|register| register.promise_ballot(ballot))
+    }
+
+    pub(super) fn accept_placement(&mut self, proposal: &SignedPlacementProposal) -> Answered {
+        self.check_vote(proposal.ballot.epoch)?;
+        if !self
+            .server
+            .pool
+            .get_roster()
+            .is_valid_placement_proposal(&self.get_control().placement, proposal)
+        {
+            return Err(Refusal::Invalid(
+                "the proposed placement breaks the rack rule or is not signed by a manager".into(),
+            ));
+        }
+        self.update_register(|register| register.accept_proposal(proposal))
+    }
+
+    fn update_register(
+        &mut self,
+        update: impl FnOnce(&mut PlacementRegister) -> Result<(), Refusal>,
+    ) -> Result<Answer, Refusal> {
+        let mut register = self.get_control().register.clone();
+        update(&mut register)?;
+        self.update_control(|control| control.register = register.clone())
+            .map_err(convert_store_error)?;
+        Ok(self.answer_durably(Reply::Register(Box::new(register))))
+    }
+}

@@ -1,0 +1,227 @@
+//! Dispatches requests, and delays each reply until the state that it reports is durable.
+
+mod membership;
+mod reads;
+mod votes;
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::time::Instant;
+use truckee_format::{FileId, SignedRoot};
+use truckee_protocol::{FileRequest, Refusal, Reply, Request, Role, StagingStep, Standing};
+use truckee_store::LogPosition;
+use truckee_transport::{Caller, Handler, Outcome};
+
+use crate::Server;
+use crate::error::convert_store_error;
+use crate::hosted_share::LockedShare;
+
+pub(crate) struct RequestHandler(pub(crate) Arc<Server>);
+
+/// A reply, and the log position that must be durable before it is sent.
+struct Answer {
+    reply: Reply,
+    position: Option<LogPosition>,
+}
+
+impl From<Reply> for Answer {
+    fn from(reply: Reply) -> Self {
+        Self { reply, position: None }
+    }
+}
+
+type Answered = Result<Answer, Refusal>;
+
+fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusal> {
+    let is_permitted = match request {
+        FileRequest::Create(_)
+        | FileRequest::Promise { .. }
+        | FileRequest::Propose { .. }
+        | FileRequest::Stage { .. } => caller.is_writer,
+        FileRequest::PrepareTarget { .. }
+        | FileRequest::PromisePlacement(_)
+        | FileRequest::ProposePlacement(_) => caller.role == Role::Manager,
+        FileRequest::Locate
+        | FileRequest::Inspect
+        | FileRequest::Commit { .. }
+        | FileRequest::ReadLatest { .. }
+        | FileRequest::ReadRange { .. }
+        | FileRequest::GetNodes { .. }
+        | FileRequest::GetRoots { .. }
+        | FileRequest::Pin { .. }
+        | FileRequest::Unpin { .. }
+        | FileRequest::Scrub(_)
+        | FileRequest::InstallPlacement { .. } => true,
+    };
+    if is_permitted { Ok(()) } else { Err(Refusal::Forbidden) }
+}
+
+impl Handler for RequestHandler {
+    fn handle_request(&self, caller: &Caller, request: Request) -> Outcome {
+        let server = &self.0;
+        let answered = match request {
+            Request::GetStatus => Ok(Reply::Status(server.get_status()).into()),
+            Request::ListShares { after } if caller.role == Role::Manager => {
+                server.list_shares(after)
+            }
+            Request::ListShares { .. } => Err(Refusal::Forbidden),
+            Request::File(file_id, FileRequest::Stage { staging_id, step: StagingStep::Seal })
+                if caller.is_writer =>
+            {
+                let share = server.find_share(file_id);
+                let seal = async move {
+                    let share = share.map_err(convert_store_error)?.ok_or(Refusal::NoSuchShare)?;
+                    share
+                        .store_share
+                        .seal_staging(staging_id)
+                        .await
+                        .map(|()| Reply::Done)
+                        .map_err(convert_store_error)
+                };
+                return Outcome::Pending(seal.boxed());
+            }
+            Request::File(file_id, request) => server.answer_file_request(caller, file_id, request),
+        };
+        match answered {
+            Ok(Answer { reply, position: Some(position) })
+                if !server.store.is_durable(position) =>
+            {
+                let store = server.store.clone();
+                Outcome::Pending(
+                    async move {
+                        store
+                            .wait_until_durable(position)
+                            .await
+                            .map(|()| reply)
+                            .map_err(convert_store_error)
+                    }
+                    .boxed(),
+                )
+            }
+            answered => Outcome::Ready(answered.map(|answer| answer.reply)),
+        }
+    }
+
+    fn wait_for_capacity(&self) -> Option<BoxFuture<'static, ()>> {
+        if self.0.store.has_log_space() {
+            return None;
+        }
+        let store = self.0.store.clone();
+        // If checkpoints are failing, the request itself reports the error.
+        Some(async move { drop(store.wait_for_log_space().await) }.boxed())
+    }
+}
+
+impl Server {
+    fn answer_file_request(
+        &self,
+        caller: &Caller,
+        file_id: FileId,
+        request: FileRequest,
+    ) -> Answered {
+        check_permission(caller, &request)?;
+        let hosted = self.find_share(file_id).map_err(convert_store_error)?;
+        let (hosted, request) = match (hosted, request) {
+            (hosted, FileRequest::Create(placement)) => {
+                return self.create_share(file_id, hosted, placement);
+            }
+            (hosted, FileRequest::PrepareTarget { placement, share_index }) => {
+                return self.prepare_target(file_id, hosted, placement, share_index);
+            }
+            (hosted, request) => (hosted.ok_or(Refusal::NoSuchShare)?, request),
+        };
+        let mut share = hosted.lock(self);
+        if !matches!(request, FileRequest::Inspect | FileRequest::Locate) {
+            share.state.last_request = Some(Instant::now());
+        }
+        match request {
+            FileRequest::Locate => {
+                Ok(Reply::Placement(share.get_control().placement.clone()).into())
+            }
+            FileRequest::Inspect => Ok(share.answer_with_report()),
+            FileRequest::InstallPlacement { placement, previous } => {
+                share
+                    .offer_placement(&placement, previous.as_ref())
+                    .map_err(convert_store_error)?;
+                Ok(share.answer_with_report())
+            }
+            _ if share.get_standing() == Standing::Released => {
+                Err(Refusal::Moved(share.get_control().placement.clone()))
+            }
+            FileRequest::Promise { epoch, ballot } => share.promise_ballot(epoch, &ballot),
+            FileRequest::Propose { epoch, parent, proposal, payload, include_proof } => {
+                share.receive_root(caller, parent.as_ref())?;
+                share.accept_proposal(epoch, proposal, payload, include_proof)
+            }
+            FileRequest::Commit { epoch, root } => {
+                share.receive_root(caller, Some(&root))?;
+                share.check_vote(epoch)?;
+                Ok(Answer {
+                    reply: Reply::Done,
+                    position: Some(share.store.get_root_log_position()),
+                })
+            }
+            FileRequest::Stage { staging_id, step } => share.update_staging(staging_id, step),
+            FileRequest::ReadLatest { epoch, known_version, range } => {
+                share.read_latest(epoch, known_version, range)
+            }
+            FileRequest::ReadRange { view, root, range } => {
+                share.receive_root(caller, root.as_ref())?;
+                Ok(Reply::Range(share.read_range(view, range)?).into())
+            }
+            FileRequest::GetNodes { view, root, nodes } => {
+                share.receive_root(caller, root.as_ref())?;
+                Ok(Reply::Nodes(share.get_node_hashes(view, &nodes)?).into())
+            }
+            FileRequest::GetRoots { newest, count } => share.list_roots(newest, count),
+            FileRequest::Pin { pin_id, root } => {
+                share.receive_root(caller, Some(&root))?;
+                share.pin_version(pin_id, root.version)
+            }
+            FileRequest::Unpin { pin_id } => {
+                share.store.unpin(pin_id);
+                Ok(Reply::Done.into())
+            }
+            FileRequest::Scrub(range) => share.scrub_range(range),
+            FileRequest::PromisePlacement(ballot) => share.promise_placement(&ballot),
+            FileRequest::ProposePlacement(proposal) => share.accept_placement(&proposal),
+            FileRequest::Create(_) | FileRequest::PrepareTarget { .. } => {
+                unreachable!("answered without a share")
+            }
+        }
+    }
+}
+
+impl LockedShare<'_> {
+    /// Answers once everything that the share has logged is durable.
+    fn answer_durably(&self, reply: Reply) -> Answer {
+        Answer { reply, position: Some(self.store.get_log_position()) }
+    }
+
+    fn answer_with_report(&self) -> Answer {
+        self.answer_durably(Reply::Share(Box::new(self.build_report())))
+    }
+
+    /// Records a root from anyone. A caller that has proved the file's key needs no signature check.
+    fn receive_root(
+        &mut self,
+        caller: &Caller,
+        root: Option<&Arc<SignedRoot>>,
+    ) -> Result<(), Refusal> {
+        let Some(root) = root.filter(|root| root.version > self.store.get_applied_version()) else {
+            return Ok(());
+        };
+        let file_id = self.hosted.get_file_id();
+        let is_authentic = root.file_id == file_id
+            && root.encoding == self.hosted.store_share.get_encoding()
+            && (caller.is_writer
+                || self.store.get_latest_root() == Some(root)
+                || root.is_valid_for(&file_id));
+        if !is_authentic {
+            return Err(Refusal::Invalid("the root is not signed for this file".into()));
+        }
+        self.record_root(root).map_err(|error| self.handle_store_error(error))
+    }
+}

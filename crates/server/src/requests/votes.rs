@@ -1,0 +1,117 @@
+//! The requests of a file's writer. The caller has proved the file's key, so its records are trusted.
+
+use std::sync::Arc;
+
+use truckee_format::{Payload, SignedBallot, SignedProposal, StagingId, View, list_siblings};
+use truckee_protocol::{
+    Epoch, MAX_INLINE_BYTES, MAX_NODE_COUNT, Refusal, Reply, StagingStep, TreeProof,
+};
+use truckee_store::StagingBase;
+
+use super::Answered;
+use crate::error::convert_store_error;
+use crate::hosted_share::LockedShare;
+
+impl LockedShare<'_> {
+    fn raise_promised(&mut self, ballot: &SignedBallot) -> Result<(), Refusal> {
+        self.update_control(|control| control.raise_promised(ballot)).map_err(convert_store_error)
+    }
+
+    pub(super) fn promise_ballot(&mut self, epoch: Epoch, ballot: &SignedBallot) -> Answered {
+        self.check_vote(epoch)?;
+        if self.get_acceptor().check_promise(ballot)? {
+            self.raise_promised(ballot)?;
+        }
+        if self.is_behind() {
+            self.start_repair();
+        }
+        let report = self.get_acceptor().build_report();
+        Ok(self.answer_durably(Reply::Promised { report, has_space: self.server.has_space() }))
+    }
+
+    pub(super) fn accept_proposal(
+        &mut self,
+        epoch: Epoch,
+        proposal: Arc<SignedProposal>,
+        payload: Payload,
+        include_proof: bool,
+    ) -> Answered {
+        proposal.body.validate().map_err(|error| Refusal::Invalid(error.to_string()))?;
+        if payload.runs.iter().map(|run| run.records.len()).sum::<usize>() > MAX_INLINE_BYTES {
+            return Err(Refusal::Invalid(format!(
+                "the inline records are over {MAX_INLINE_BYTES} bytes"
+            )));
+        }
+        let verdict = match self
+            .check_vote(epoch)
+            .and_then(|()| self.get_acceptor().check_proposal(&proposal))
+        {
+            Ok(_) if self.state.is_healing => Err(Refusal::Behind),
+            verdict => verdict,
+        };
+        let raises_promised = match verdict {
+            Ok(raises_promised) => raises_promised,
+            Err(refusal) => {
+                self.defer_proposal(proposal, payload, &refusal);
+                return Err(refusal);
+            }
+        };
+        // The promise is logged first, so no crash leaves an accepted ballot above the promised one.
+        if raises_promised {
+            self.raise_promised(&proposal.ballot)?;
+        }
+        self.store
+            .accept(proposal.clone(), &payload)
+            .map_err(|error| self.handle_store_error(error))?;
+        let proof = if include_proof { self.build_proof(&proposal) } else { None };
+        Ok(self.answer_durably(Reply::Accepted { proof, has_space: self.server.has_space() }))
+    }
+
+    /// Keeps a refused proposal that the other shares may commit. This is no vote.
+    fn defer_proposal(
+        &mut self,
+        proposal: Arc<SignedProposal>,
+        payload: Payload,
+        refusal: &Refusal,
+    ) {
+        let may_be_needed =
+            matches!(refusal, Refusal::Behind | Refusal::Syncing | Refusal::Superseded(_));
+        if may_be_needed && proposal.body.version > self.store.get_applied_version() {
+            self.state.backlog.add_proposal(proposal, payload, &self.server.backlog_budget);
+            if let Some(root) = self.store.get_latest_root() {
+                self.state.backlog.add_root(root);
+            }
+            self.apply_backlog();
+            self.start_repair();
+        }
+    }
+
+    /// Proves the nodes that `proposal` changes in the applied tree.
+    fn build_proof(&mut self, proposal: &SignedProposal) -> Option<TreeProof> {
+        let changed_nodes = proposal.body.changes.iter().map(|change| change.node);
+        let nodes: Vec<_> = changed_nodes.clone().chain(list_siblings(changed_nodes)).collect();
+        if nodes.len() > MAX_NODE_COUNT {
+            return None;
+        }
+        let mut replaced =
+            self.get_node_hashes(View::Version(self.store.get_applied_version()), &nodes).ok()?;
+        let siblings = replaced.split_off(proposal.body.changes.len());
+        Some(TreeProof { replaced, siblings })
+    }
+
+    pub(super) fn update_staging(&mut self, staging_id: StagingId, step: StagingStep) -> Answered {
+        let result = match step {
+            StagingStep::Discard => {
+                self.store.discard_staging(staging_id);
+                Ok(())
+            }
+            _ if !self.server.has_space() => return Err(Refusal::DiskFull),
+            StagingStep::Begin => self.store.create_staging(staging_id, StagingBase::Empty),
+            StagingStep::Append(run) => self.store.stage_records(staging_id, &run),
+            StagingStep::Seal => {
+                unreachable!("sealing waits for the disk, so the dispatcher does it")
+            }
+        };
+        result.map(|()| Reply::Done.into()).map_err(convert_store_error)
+    }
+}

@@ -1,0 +1,190 @@
+//! The state that all of a server's requests and background tasks share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc};
+use truckee_format::{Entropy, FileId, ShareIndex, encode_to_vec};
+use truckee_protocol::{ServerId, ServerStatus};
+use truckee_store::{Disk, Store, StoreError};
+use truckee_transport::{Handler, Pool};
+
+use crate::backlog::BACKLOG_BYTES;
+use crate::control::Control;
+use crate::hosted_share::HostedShare;
+use crate::repair::{self, RepairLimits};
+use crate::requests::RequestHandler;
+use crate::{ServerError, ServerOptions};
+
+/// The idle shares whose control records stay decoded.
+const MAX_IDLE_SHARES: usize = 2048;
+/// The shares that may wait for a repair task.
+const MAX_QUEUED_REPAIRS: usize = 1024;
+/// The space in which the server says that it is full and still accepts proposals, so that one
+/// which has left its writer can finish. It is at most a sixteenth of the capacity.
+const MAX_RESERVE_BYTES: u64 = 256 << 20;
+
+/// One storage server. Run it on a current-thread runtime: a request then crosses no thread, and the
+/// replacement of a share is atomic.
+pub struct Server {
+    pub(crate) id: ServerId,
+    /// Random for each start. A share that has not synced under it may be on an old disk.
+    pub(crate) boot_id: u128,
+    pub(crate) store: Store,
+    pub(crate) pool: Pool,
+    pub(crate) entropy: Entropy,
+    pub(crate) options: ServerOptions,
+    pub(crate) backlog_budget: Arc<Semaphore>,
+    pub(crate) repair_limits: RepairLimits,
+    pub(crate) repair_queue: mpsc::Sender<Arc<HostedShare>>,
+    repair_receiver: Mutex<Option<mpsc::Receiver<Arc<HostedShare>>>>,
+    shares: Mutex<ShareTable>,
+}
+
+#[derive(Default)]
+struct ShareTable {
+    entries: BTreeMap<FileId, Arc<HostedShare>>,
+    /// The entry count at which idle shares are dropped.
+    eviction_threshold: usize,
+}
+
+impl ShareTable {
+    fn insert_share(&mut self, share: Arc<HostedShare>) {
+        if self.entries.len() >= self.eviction_threshold {
+            let idle = self.entries.iter().filter(|(_, share)| Arc::strong_count(share) == 1);
+            let mut idle: Vec<_> =
+                idle.map(|(file_id, share)| (share.get_last_request(), *file_id)).collect();
+            idle.sort_unstable();
+            for (_, file_id) in &idle[..idle.len().saturating_sub(MAX_IDLE_SHARES / 2)] {
+                self.entries.remove(file_id);
+            }
+            self.eviction_threshold = self.entries.len() + MAX_IDLE_SHARES / 2;
+        }
+        self.entries.insert(share.get_file_id(), share);
+    }
+}
+
+impl Server {
+    /// Opens or creates the store on `disk`. `pool` reaches the other servers.
+    pub fn open(
+        id: ServerId,
+        disk: Arc<dyn Disk>,
+        pool: Pool,
+        entropy: Entropy,
+        options: ServerOptions,
+    ) -> Result<Arc<Self>, ServerError> {
+        let (repair_queue, repair_receiver) = mpsc::channel(MAX_QUEUED_REPAIRS);
+        Ok(Arc::new(Self {
+            id,
+            boot_id: entropy.generate_u128(),
+            store: Store::open(disk, options.store.clone())?,
+            pool,
+            entropy,
+            options,
+            backlog_budget: Arc::new(Semaphore::new(BACKLOG_BYTES)),
+            repair_limits: RepairLimits::new(),
+            repair_queue,
+            repair_receiver: Mutex::new(Some(repair_receiver)),
+            shares: Mutex::default(),
+        }))
+    }
+
+    /// Returns the handler that answers this server's connections.
+    pub fn get_handler(self: &Arc<Self>) -> Arc<dyn Handler> {
+        Arc::new(RequestHandler(self.clone()))
+    }
+
+    /// Returns the server's store.
+    pub fn get_store(&self) -> &Store {
+        &self.store
+    }
+
+    /// Runs all background work. Call it once. It returns only if the store has failed, and
+    /// dropping it is as safe as a crash.
+    pub async fn run(&self) -> ServerError {
+        let receiver = self.repair_receiver.lock().take().expect("run is called once");
+        let background = async {
+            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self));
+            std::future::pending().await
+        };
+        // Each half is polled only when it is woken, since group commit wakes the store very often.
+        let mut halves: FuturesUnordered<_> =
+            [self.store.run().boxed(), background.boxed()].into_iter().collect();
+        halves.next().await.expect("there are two futures").into()
+    }
+
+    /// Returns the intact share of `file_id`. A share that has lost its state counts as absent.
+    pub(crate) fn find_share(
+        &self,
+        file_id: FileId,
+    ) -> Result<Option<Arc<HostedShare>>, StoreError> {
+        let mut table = self.shares.lock();
+        let stored = match self.store.get_share(file_id) {
+            Err(StoreError::StateLost { .. }) => None,
+            result => result?,
+        };
+        let Some(stored) = stored else {
+            table.entries.remove(&file_id);
+            return Ok(None);
+        };
+        if let Some(share) =
+            table.entries.get(&file_id).filter(|share| Arc::ptr_eq(&share.store_share, &stored))
+        {
+            return Ok(Some(share.clone()));
+        }
+        let share = HostedShare::decode(stored);
+        share.iter().for_each(|share| table.insert_share(share.clone()));
+        Ok(share)
+    }
+
+    /// Creates an empty share in place of `expected`, which is `None` if no intact share exists.
+    ///
+    /// Fails with `ShareExists` if another share has appeared meanwhile.
+    pub(crate) fn replace_share(
+        &self,
+        expected: Option<&Arc<HostedShare>>,
+        index: ShareIndex,
+        control: &Control,
+    ) -> Result<Arc<HostedShare>, StoreError> {
+        let placement = &control.placement;
+        self.remove_share(placement.file_id, expected)?;
+        self.store.create_share(
+            placement.file_id,
+            placement.encoding,
+            index,
+            encode_to_vec(control).into(),
+        )?;
+        self.find_share(placement.file_id)?.ok_or(StoreError::ShareRemoved)
+    }
+
+    /// Forgets the share of `file_id`, if it is still `expected`.
+    pub(crate) fn remove_share(
+        &self,
+        file_id: FileId,
+        expected: Option<&Arc<HostedShare>>,
+    ) -> Result<(), StoreError> {
+        if self.find_share(file_id)?.as_ref().map(Arc::as_ptr) != expected.map(Arc::as_ptr) {
+            return Err(StoreError::ShareExists);
+        }
+        self.shares.lock().entries.remove(&file_id);
+        self.store.remove_share(file_id).map(drop)
+    }
+
+    /// Returns the server's account of its capacity.
+    pub fn get_status(&self) -> ServerStatus {
+        let usage = self.store.get_usage();
+        ServerStatus {
+            capacity_bytes: usage.capacity_bytes,
+            free_bytes: usage.free_bytes,
+            share_count: usage.share_count,
+            accepts_new_shares: usage.free_bytes > MAX_RESERVE_BYTES.min(usage.capacity_bytes / 16),
+        }
+    }
+
+    pub(crate) fn has_space(&self) -> bool {
+        self.get_status().accepts_new_shares
+    }
+}
