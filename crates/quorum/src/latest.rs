@@ -46,7 +46,7 @@ impl Survey {
 
 impl RemoteFile {
     fn is_confirmed(&self, version: Version) -> bool {
-        get_root_version(self.0.confirmed_root.borrow().as_ref()) >= version
+        self.0.state.lock().confirmed_version >= version
     }
 
     /// Returns the highest root that this handle's readers may return with no write-back.
@@ -69,13 +69,12 @@ impl RemoteFile {
     /// Records that a write quorum has `root`.
     pub fn mark_confirmed(&self, root: &Arc<SignedRoot>) {
         self.mark_readable(root);
-        self.0.confirmed_root.send_if_modified(|confirmed| {
-            let is_newer = root.version > get_root_version(confirmed.as_ref());
-            if is_newer {
-                *confirmed = Some(root.clone());
-            }
-            is_newer
-        });
+        let mut state = self.0.state.lock();
+        if root.version > state.confirmed_version {
+            state.confirmed_version = root.version;
+            drop(state);
+            self.0.confirmation.notify_waiters();
+        }
     }
 
     /// Returns a root at least as new as every one acknowledged or returned before the call, and in
@@ -247,10 +246,18 @@ impl RemoteFile {
             let _guard = timeout_at(deadline, self.0.write_back_lock.lock()).await;
             self.commit_root(root, reader_holders, deadline).await
         };
-        let mut confirmed = self.0.confirmed_root.subscribe();
+        let confirmation = async {
+            loop {
+                let notified = self.0.confirmation.notified();
+                if self.is_confirmed(root.version) {
+                    return;
+                }
+                notified.await;
+            }
+        };
         tokio::select! {
             biased;
-            _ = confirmed.wait_for(|confirmed| get_root_version(confirmed.as_ref()) >= root.version) => Ok(()),
+            () = confirmation => Ok(()),
             result = write_back => result,
         }
     }

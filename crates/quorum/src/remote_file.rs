@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use truckee_format::{
     Encoding, Entropy, FileId, SegmentCodec, ShareIndex, SignedBallot, SignedProposal, SignedRoot,
@@ -35,8 +35,8 @@ pub(crate) struct Shared {
     /// The share that this handle prefers, so that readers spread over all N.
     first_share: usize,
     pub(crate) state: Mutex<State>,
-    /// The highest root that is known to be on a write quorum.
-    pub(crate) confirmed_root: watch::Sender<Option<Arc<SignedRoot>>>,
+    /// Signals that `confirmed_version` has risen.
+    pub(crate) confirmation: Notify,
     /// Lets one task at a time write a root back.
     pub(crate) write_back_lock: tokio::sync::Mutex<()>,
 }
@@ -46,6 +46,8 @@ pub(crate) struct State {
     highest_root: Option<Arc<SignedRoot>>,
     /// The highest root that a read may return without writing it back.
     pub(crate) readable_root: Option<Arc<SignedRoot>>,
+    /// The highest version whose root is known to be on a write quorum.
+    pub(crate) confirmed_version: Version,
     penalized_until: Vec<Option<Instant>>,
     /// The highest version that this process has signed, and is therefore committing.
     pub(crate) own_version: Version,
@@ -76,12 +78,13 @@ impl RemoteFile {
                 placement,
                 highest_root: None,
                 readable_root: None,
+                confirmed_version: Version(0),
                 penalized_until: vec![None; encoding.total_shares()],
                 own_version: Version(0),
                 expects_new_version: true,
                 last_lookup: None,
             }),
-            confirmed_root: watch::Sender::new(None),
+            confirmation: Notify::new(),
             write_back_lock: tokio::sync::Mutex::new(()),
         }))
     }
@@ -158,8 +161,12 @@ impl RemoteFile {
 
     /// Returns whether the file's key signed `root`, and remembers it if so.
     pub fn authenticate_root(&self, root: &Arc<SignedRoot>) -> bool {
-        let is_known = self.0.state.lock().highest_root.as_ref() == Some(root)
-            || self.0.confirmed_root.borrow().as_ref() == Some(root);
+        let is_known = {
+            let state = self.0.state.lock();
+            [&state.highest_root, &state.readable_root]
+                .iter()
+                .any(|known| known.as_ref() == Some(root))
+        };
         if is_known {
             return true;
         }
