@@ -1,0 +1,32 @@
+//! Runs the production client, server, transport and store in a deterministic simulation.
+//!
+//! ```
+//! use truckee_client::Encoding;
+//! use truckee_testkit::{GridOptions, SimulatedGrid, run_simulation};
+//!
+//! run_simulation(async {
+//!     let grid = SimulatedGrid::start(GridOptions::default());
+//!     let file = grid.create_client().create_file(Encoding::default(), 0).await.unwrap();
+//!     file.write(0, "first take").await.unwrap();
+//!     grid.list_holders(&file)[..2].iter().for_each(|server| grid.kill_server(*server));
+//!     assert_eq!(file.read(0, 10).await.unwrap().data, "first take");
+//! });
+//! ```
+//!
+//! No production binary depends on this crate.
+
+mod disk;
+mod grid;
+mod interceptor;
+mod liar;
+mod network;
+mod random;
+mod runtime;
+
+pub use grid::{GridOptions, SimulatedClient, SimulatedGrid};
+pub use interceptor::{Interceptor, InterceptorSlot};
+pub use liar::{Coalition, Liar, Lie, Strategy};
+pub use network::{Latency, Node, NodeTraffic, Process, SimulatedNetwork};
+pub use random::Random;
+pub use runtime::run_simulation;
+pub use truckee_store::{DiskSnapshot, MemoryDisk, PowerLoss};

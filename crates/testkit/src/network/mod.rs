@@ -1,0 +1,162 @@
+//! Simulated machines and the TCP-like connections between them.
+//!
+//! A partition delays bytes and never reorders or drops them, as TCP retransmits. Bytes are lost
+//! only with their connection.
+
+mod process;
+mod state;
+mod stream;
+
+use std::hash::Hasher;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+pub use process::Process;
+use state::{NodeState, State};
+use truckee_format::PublicKey;
+
+use crate::Random;
+
+/// One machine. It runs at most one [`Process`] at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Node(usize);
+
+/// The one-way delay of every write.
+#[derive(Clone, Copy, Debug)]
+pub struct Latency {
+    /// The least delay.
+    pub base: Duration,
+    /// The most that is added at random, in whole milliseconds.
+    pub jitter: Duration,
+}
+
+impl Default for Latency {
+    fn default() -> Self {
+        Self { base: Duration::from_millis(1), jitter: Duration::from_millis(1) }
+    }
+}
+
+/// The frame bytes that one node has moved, over all its processes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NodeTraffic {
+    /// The bytes that it wrote.
+    pub sent_bytes: u64,
+    /// The bytes that it read.
+    pub received_bytes: u64,
+}
+
+/// A seeded network on tokio's clock. Clones are handles to the same network.
+#[derive(Clone)]
+pub struct SimulatedNetwork(Arc<Mutex<State>>);
+
+impl SimulatedNetwork {
+    /// Creates a network without nodes.
+    pub fn new(random: Random, latency: Latency) -> Self {
+        Self(Arc::new(Mutex::new(State::new(random, latency))))
+    }
+
+    /// Adds a machine whose connections prove `key`.
+    pub fn add_node(&self, key: PublicKey) -> Node {
+        let mut state = self.0.lock();
+        let node = Node(state.nodes.len());
+        state.nodes.push(NodeState::new(key));
+        state.nodes_by_key.insert(key, node);
+        node
+    }
+
+    /// Returns every node.
+    pub fn list_nodes(&self) -> Vec<Node> {
+        (0..self.0.lock().nodes.len()).map(Node).collect()
+    }
+
+    /// Kills any process of `node`, restores its power and starts a new process.
+    pub fn start_process(&self, node: Node) -> Process {
+        self.kill_process(node);
+        let mut state = self.0.lock();
+        let node_state = &mut state.nodes[node.0];
+        (node_state.is_running, node_state.has_power) = (true, true);
+        let generation = node_state.generation;
+        state.wake_waiters();
+        Process::new(self.clone(), node, generation)
+    }
+
+    /// Kills the process of `node`. Peers receive a random prefix of its bytes in flight, then the
+    /// end of the stream, and new connections are refused.
+    pub fn kill_process(&self, node: Node) {
+        // The listener owns a server, whose destructor may use the network.
+        let _listener = self.0.lock().kill_process(node);
+    }
+
+    /// Kills the process of `node` inside its next stream write after `write_count` more.
+    pub fn kill_after_writes(&self, node: Node, write_count: u64) {
+        self.0.lock().nodes[node.0].remaining_write_count = Some(write_count);
+    }
+
+    /// Kills the process of `node` silently: peers learn nothing until its next process starts.
+    pub fn cut_power(&self, node: Node) {
+        self.0.lock().nodes[node.0].has_power = false;
+        self.kill_process(node);
+    }
+
+    /// Returns whether `node` has a process, paused or not.
+    pub fn is_running(&self, node: Node) -> bool {
+        self.0.lock().nodes[node.0].is_running
+    }
+
+    /// Suspends or resumes the process of `node`. Its timers expire meanwhile, so to the process
+    /// this is also a clock that jumps forward.
+    pub fn set_paused(&self, node: Node, is_paused: bool) {
+        let mut state = self.0.lock();
+        state.nodes[node.0].is_paused = is_paused;
+        state.wake_waiters();
+    }
+
+    /// Adds `delay` to everything that `node` sends or receives from now on.
+    pub fn set_extra_delay(&self, node: Node, delay: Duration) {
+        self.0.lock().nodes[node.0].extra_delay = delay;
+    }
+
+    /// Holds back everything that `sources` send to `destinations`. The reverse direction works.
+    pub fn block_direction(&self, sources: &[Node], destinations: &[Node]) {
+        let mut state = self.0.lock();
+        for source in sources {
+            state.blocked_routes.extend(destinations.iter().map(|target| (*source, *target)));
+        }
+    }
+
+    /// Cuts `nodes` off from all others, in both directions.
+    pub fn isolate_nodes(&self, nodes: &[Node]) {
+        let mut others = self.list_nodes();
+        others.retain(|node| !nodes.contains(node));
+        self.block_direction(nodes, &others);
+        self.block_direction(&others, nodes);
+    }
+
+    /// Ends every partition.
+    pub fn heal_partitions(&self) {
+        let mut state = self.0.lock();
+        state.blocked_routes.clear();
+        state.wake_waiters();
+    }
+
+    /// Resets each connection of `node` with a probability of `percent` in 100.
+    pub fn reset_connections(&self, node: Node, percent: u64) {
+        self.0.lock().reset_connections(node, percent);
+    }
+
+    /// Returns the totals of `node`.
+    pub fn get_traffic(&self, node: Node) -> NodeTraffic {
+        self.0.lock().nodes[node.0].traffic
+    }
+
+    /// Returns the bytes that all nodes have sent.
+    pub fn count_sent_bytes(&self) -> u64 {
+        self.0.lock().nodes.iter().map(|node| node.traffic.sent_bytes).sum()
+    }
+
+    /// Returns a digest of the time, connection, length and first bytes of every write so far.
+    pub fn get_trace_digest(&self) -> u64 {
+        self.0.lock().trace.finish()
+    }
+}

@@ -1,0 +1,12 @@
+//! Deterministic scenarios on a simulated grid.
+
+mod byte_model;
+mod capabilities;
+mod catch_up;
+mod dead_writer;
+mod edit_cost;
+mod liars;
+mod power_loss;
+mod racing_writers;
+mod streaming_reader;
+mod support;

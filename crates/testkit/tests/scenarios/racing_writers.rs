@@ -1,0 +1,100 @@
+//! Writers that compete for versions, and also die and pause.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use truckee_client::{Edit, Encoding, Error, Version};
+use truckee_testkit::run_simulation;
+
+use crate::support::{RACK_COUNTS, assert_contents, assert_shares_sound, reopen_file, start_grid};
+
+const WRITER_COUNT: u8 = 6;
+
+#[test]
+fn exactly_one_conditional_writer_wins() {
+    for (seed, rack_count) in RACK_COUNTS.into_iter().cycle().take(24).enumerate() {
+        run_simulation(async {
+            let grid = start_grid(rack_count, seed as u64);
+            let file = grid.create_client().create_file(Encoding::default(), 0).await.unwrap();
+            let handles = join_all((0..WRITER_COUNT).map(|_| reopen_file(&grid, &file))).await;
+            for base in 1..=5 {
+                let commit_edit = async |writer: u8| {
+                    let edit = Edit::new().write(0, vec![writer; 5000]).if_version(Version(base));
+                    match handles[usize::from(writer)].commit(edit).await {
+                        Ok(receipt) => Some((writer, receipt.version)),
+                        Err(Error::Conflict { .. }) => None,
+                        Err(error) => panic!("seed {seed}: {error}"),
+                    }
+                };
+                let outcomes = join_all((0..WRITER_COUNT).map(commit_edit)).await;
+                let winners: Vec<_> = outcomes.into_iter().flatten().collect();
+                let [(winner, version)] = winners[..] else { panic!("seed {seed}: {winners:?}") };
+                assert_eq!(version, Version(base + 1));
+                assert_contents(&file, &[winner; 5000]).await;
+            }
+        });
+    }
+}
+
+/// Each writer appends two-byte tags, so the file lists the winner of every version in order.
+async fn race_appenders(rack_count: usize, seed: u64) -> usize {
+    let grid = start_grid(rack_count, seed);
+    let (network, mut random) = (grid.get_network(), grid.fork_generator());
+    let file = grid.create_client().create_file(Encoding::default(), 0).await.unwrap();
+    let outcomes = Arc::new(Mutex::new(BTreeMap::new()));
+    let (mut nodes, mut tasks) = (Vec::new(), Vec::new());
+    for writer in 0..WRITER_COUNT {
+        let (client, outcomes) = (grid.create_client(), outcomes.clone());
+        let handle = client.open_file(file.get_capability()).await.unwrap();
+        nodes.push(client.process.get_node());
+        tasks.push(client.process.spawn_task(async move {
+            for sequence in 0..8 {
+                let outcome = handle.append(vec![writer, sequence]).await;
+                outcomes.lock().insert([writer, sequence], outcome);
+            }
+        }));
+    }
+    for node in &nodes[..2] {
+        network.kill_after_writes(*node, random.generate_in(0..=150));
+    }
+    for _ in 0..6 {
+        let node = random.choose_item(&nodes);
+        sleep(random.generate_delay(60)).await;
+        network.set_paused(node, true);
+        sleep(random.generate_delay(12_000)).await;
+        network.set_paused(node, false);
+    }
+    join_all(tasks).await;
+
+    file.commit(Edit::new().retry_on_conflict()).await.unwrap();
+    let contents = file.read(0, 4096).await.unwrap().data;
+    let tags = contents.as_chunks::<2>().0;
+    let outcomes = std::mem::take(&mut *outcomes.lock());
+    for (tag, outcome) in &outcomes {
+        let positions: Vec<_> = (0..tags.len()).filter(|index| tags[*index] == *tag).collect();
+        match outcome {
+            Ok(receipt) => {
+                assert_eq!(positions, [receipt.size as usize / 2 - 1], "seed {seed}");
+                assert_eq!(receipt.version.0, receipt.size / 2 + 1, "seed {seed}");
+            }
+            Err(Error::Indeterminate { pending, .. }) => {
+                let is_applied = file.resolve_write(*pending).await.unwrap();
+                assert_eq!(positions.len(), usize::from(is_applied), "seed {seed}");
+            }
+            Err(error) => assert!(positions.is_empty(), "seed {seed}: applied after {error}"),
+        }
+    }
+    assert_shares_sound(&file).await;
+    outcomes.values().filter(|outcome| matches!(outcome, Err(Error::Conflict { .. }))).count()
+}
+
+#[test]
+fn failed_writes_never_appear_when_writers_die_and_pause() {
+    for rack_count in RACK_COUNTS {
+        let conflict_counts = (0..16).map(|seed| run_simulation(race_appenders(rack_count, seed)));
+        assert!(conflict_counts.sum::<usize>() > 0, "no race on {rack_count} racks");
+    }
+}

@@ -1,0 +1,76 @@
+//! Helpers that several scenarios share.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::time::{Instant, sleep};
+use truckee_client::{Encoding, File};
+use truckee_testkit::{GridOptions, SimulatedGrid};
+use truckee_transport::Outcome;
+
+pub const KIB: u64 = 1 << 10;
+pub const MIB: u64 = 1 << 20;
+pub const RACK_COUNTS: [usize; 4] = [4, 5, 10, 40];
+
+pub fn start_grid(rack_count: usize, seed: u64) -> SimulatedGrid {
+    SimulatedGrid::start(GridOptions { seed, ..GridOptions::from_rack_count(rack_count) })
+}
+
+/// Creates a file of `size` random bytes through a new client, and returns it with its contents.
+pub async fn create_filled_file(grid: &SimulatedGrid, size: u64) -> (File, Vec<u8>) {
+    let contents = grid.fork_generator().generate_bytes(size as usize);
+    let file = grid.create_client().allocate_file(Encoding::default()).await.unwrap();
+    file.write(0, contents.clone()).await.unwrap();
+    (file, contents)
+}
+
+/// Opens `file` through a new client, which knows nothing of it.
+pub async fn reopen_file(grid: &SimulatedGrid, file: &File) -> File {
+    grid.create_client().open_file(file.get_capability()).await.unwrap()
+}
+
+/// Writes `length` random bytes at `offset` to both `file` and `model`.
+pub async fn write_random_bytes(
+    grid: &SimulatedGrid,
+    file: &File,
+    model: &mut [u8],
+    offset: u64,
+    length: u64,
+) {
+    let data = grid.fork_generator().generate_bytes(length as usize);
+    model[offset as usize..][..data.len()].copy_from_slice(&data);
+    file.write(offset, data).await.unwrap();
+}
+
+/// Asserts that the latest version equals `expected`, without printing megabytes if it does not.
+pub async fn assert_contents(file: &File, expected: &[u8]) {
+    let actual = file.read(0, expected.len() as u64 + 1).await.unwrap().data;
+    assert_eq!(actual.len(), expected.len(), "file size");
+    let difference = || actual.iter().zip(expected).position(|(first, second)| first != second);
+    assert!(actual == expected, "first differing offset: {:?}", difference());
+}
+
+/// Waits until every share has the latest version.
+pub async fn wait_until_current(file: &File) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        let report = file.check().await;
+        if report.as_ref().is_ok_and(|report| report.is_healthy()) {
+            return;
+        }
+        assert!(Instant::now() < deadline, "shares are not current after 60 s: {report:?}");
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Asserts that every block of every share verifies, once all are current.
+pub async fn assert_shares_sound(file: &File) {
+    wait_until_current(file).await;
+    let report = file.verify(|_, _| {}).await.unwrap();
+    assert!(report.is_healthy(), "{report:?}");
+}
+
+/// Returns the outcome of a request that never arrived.
+pub fn drop_request() -> Outcome {
+    Outcome::Pending(std::future::pending().boxed())
+}
