@@ -89,6 +89,19 @@ impl File {
         self.build_status(&*self.fetch_latest_root().await?)
     }
 
+    /// Settles any write that an earlier writer left half finished, and returns the attributes of the
+    /// latest version. It needs a write capability, and makes no version of its own.
+    ///
+    /// Use it to find the base of [`File::to_exclusive`], so that such a write is no conflict.
+    pub async fn settle_writes(&self) -> Result<FileStatus> {
+        // A condition on a future version forces a takeover, and then fails.
+        let edit = Edit::new().if_version(Version(u64::MAX));
+        match self.get_writer()?.commit_edit(edit, None).await {
+            Ok(_) | Err(Error::Conflict { .. }) => self.get_status().await,
+            Err(error) => Err(error),
+        }
+    }
+
     /// Returns a handle whose writes succeed only while it has made every version after `base`.
     ///
     /// Once anyone else commits, all writes of the handle and its clones fail with
@@ -146,7 +159,8 @@ impl File {
             let latest = remote.read_latest(None, self.get_deadline()).await?;
             if get_root_version(latest.root.as_ref()) < pending.version {
                 let edit = Edit::new().if_version(Version(pending.version.0 - 1));
-                match self.get_writer()?.commit_edit(edit, None).await {
+                // An exclusive handle must recognize the empty version as its own.
+                match self.get_writer()?.commit_edit(edit, self.lineage.clone()).await {
                     Ok(_) | Err(Error::Deleted) => {}
                     Err(Error::Conflict { current, .. }) if current >= pending.version => {}
                     Err(error) => return Err(error),
