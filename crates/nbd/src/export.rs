@@ -1,0 +1,241 @@
+//! Carries out block commands on one file of the grid.
+//!
+//! There is no cache: a read returns the latest version, and a write is answered after the grid has
+//! acknowledged it. Flush and FUA therefore have nothing left to do.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use truckee_client::{Edit, Error, File};
+
+use crate::wire::{Command, Errno, ExportInfo, Extent, Failure, Request, Response};
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The shortest time between two log lines about failed requests.
+const LOG_INTERVAL: Duration = Duration::from_secs(1);
+/// The size of each write that fills a range with allocated zeros.
+pub(crate) const ZERO_CHUNK_BYTES: u64 = 1 << 20;
+/// The most bytes that one block status reply describes. Its cost grows with the data among them.
+const MAX_STATUS_BYTES: u64 = 256 << 20;
+/// The most runs of data in one block status reply.
+const MAX_STATUS_RANGES: usize = 4096;
+
+/// Settings of an [`Export`].
+#[derive(Clone, Debug)]
+pub struct ExportOptions {
+    /// Refuses changes even though the capability allows them.
+    pub is_read_only: bool,
+    /// How long a request is retried while too few servers answer, before it fails with `EIO`.
+    pub outage_timeout: Duration,
+}
+
+/// One file as a block device. All connections share it.
+pub struct Export {
+    /// For a writable export, an exclusive handle: it fails for good after another writer's commit.
+    file: File,
+    info: ExportInfo,
+    outage_timeout: Duration,
+    /// When the next failure may be logged, and how many were left out since the last.
+    log_state: Mutex<(Instant, u64)>,
+}
+
+/// Converts the ascending `data_ranges` within `range` to extents that cover all of it.
+fn build_extents(range: Range<u64>, data_ranges: &[Range<u64>]) -> Vec<Extent> {
+    let ends = data_ranges.iter().flat_map(|data| [(data.start, true), (data.end, false)]);
+    let mut start = range.start;
+    let build_extent = |(end, is_hole)| {
+        let length = (end - std::mem::replace(&mut start, end)) as u32;
+        (length > 0).then_some(Extent { length, is_hole })
+    };
+    ends.chain([(range.end, true)]).filter_map(build_extent).collect()
+}
+
+/// Fails if another writer has cut `range` off the file. Zeros in its place would be invented data.
+fn check_file_size(range: &Range<u64>, size: u64) -> Result<(), Failure> {
+    if range.end > size {
+        let message = format!("another writer has truncated the file to {size} bytes");
+        return Err(Failure::new(Errno::InputOutput, message));
+    }
+    Ok(())
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::DiskFull { .. } => Self::new(Errno::NoSpace, error.to_string()),
+            Error::Conflict { .. } => Self::new(
+                Errno::InputOutput,
+                format!(
+                    "another writer has changed the file, so this export refuses all writes until \
+                     it is restarted ({error})"
+                ),
+            ),
+            error => Self::new(Errno::InputOutput, error.to_string()),
+        }
+    }
+}
+
+impl Export {
+    /// Exports the latest version of `file`, read-only unless it has a write capability.
+    pub async fn open(file: File, options: ExportOptions) -> Result<Self, Error> {
+        if file.get_capability().get_read_key().is_none() {
+            return Err(Error::PermissionDenied { required: "read" });
+        }
+        let is_read_only = options.is_read_only || file.get_capability().get_write_key().is_none();
+        // The unfinished write of an export that was killed must not count as a rival's.
+        let status =
+            if is_read_only { file.get_status().await? } else { file.settle_writes().await? };
+        let preferred_block_bytes = file.get_encoding().segment_bytes() as u32;
+        Ok(Self {
+            file: file.to_exclusive(status.version),
+            info: ExportInfo { size: status.size, is_read_only, preferred_block_bytes },
+            outage_timeout: options.outage_timeout,
+            log_state: Mutex::new((Instant::now(), 0)),
+        })
+    }
+
+    /// Returns the export's attributes at the time when it was opened.
+    pub fn get_info(&self) -> ExportInfo {
+        self.info
+    }
+
+    /// Returns the attributes for a new connection. A read-only export follows the file's size.
+    pub(crate) async fn fetch_info(&self) -> Result<ExportInfo, Error> {
+        if !self.info.is_read_only {
+            return Ok(self.info);
+        }
+        let status = self.retry_operation(|| self.file.get_status()).await?;
+        Ok(ExportInfo { size: status.size, ..self.info })
+    }
+
+    /// Carries out a validated request, and logs the cause if it fails.
+    pub(crate) async fn execute_command(
+        &self,
+        command: Command,
+        request: Request,
+        payload: Bytes,
+    ) -> Result<Response, Failure> {
+        let range = request.offset..request.offset + u64::from(request.length);
+        let result = match command {
+            Command::Read => self.read_range(range).await.map(Response::Data),
+            // The rare commands are boxed, to keep this future small.
+            Command::GetBlockStatus { is_single_extent } => {
+                Box::pin(self.list_extents(range, is_single_extent)).await.map(Response::Extents)
+            }
+            Command::Flush => Ok(Response::Empty),
+            _ if range.is_empty() => Ok(Response::Empty),
+            Command::Write => self.commit_edit(Edit::new().write(range.start, payload)).await,
+            Command::PunchHole => {
+                self.commit_edit(Edit::new().zero(range.start, request.length.into())).await
+            }
+            Command::FillWithZeros => Box::pin(self.fill_with_zeros(range)).await,
+        };
+        result.inspect_err(|failure| self.log_failure(command, &request, failure))
+    }
+
+    async fn read_range(&self, range: Range<u64>) -> Result<Bytes, Failure> {
+        let read = || self.file.read(range.start, range.end - range.start);
+        let result = self.retry_operation(read).await?;
+        check_file_size(&range, result.size)?;
+        Ok(result.data)
+    }
+
+    async fn list_extents(
+        &self,
+        range: Range<u64>,
+        is_single_extent: bool,
+    ) -> Result<Vec<Extent>, Failure> {
+        let (start, length) = (range.start, MAX_STATUS_BYTES.min(range.end - range.start));
+        let max_count = if is_single_extent { 1 } else { MAX_STATUS_RANGES };
+        let list_ranges = || async move {
+            let reader = self.file.pin_latest().await?;
+            Ok((reader.get_status().size, reader.list_data_ranges(start, length, max_count).await?))
+        };
+        let (size, data_ranges) = self.retry_operation(list_ranges).await?;
+        check_file_size(&range, size)?;
+        // After a full list, nothing is known about the bytes behind its last range.
+        let end = data_ranges.get(max_count - 1).map_or(start + length, |last| last.end);
+        let mut extents = build_extents(start..end, &data_ranges);
+        if is_single_extent {
+            extents.truncate(1);
+        }
+        Ok(extents)
+    }
+
+    async fn fill_with_zeros(&self, range: Range<u64>) -> Result<Response, Failure> {
+        let zeros = Bytes::from(vec![0; ZERO_CHUNK_BYTES.min(range.end - range.start) as usize]);
+        let mut offset = range.start;
+        while offset < range.end {
+            let end = range.end.min((offset + 1).next_multiple_of(ZERO_CHUNK_BYTES));
+            let data = zeros.slice(..(end - offset) as usize);
+            self.commit_edit(Edit::new().write(offset, data)).await?;
+            offset = end;
+        }
+        Ok(Response::Empty)
+    }
+
+    /// Commits `edit` at most once: an attempt is repeated only when it is known not to be applied.
+    async fn commit_edit(&self, edit: Edit) -> Result<Response, Failure> {
+        let deadline = Instant::now() + self.outage_timeout;
+        loop {
+            let error = match self.file.commit(edit.clone()).await {
+                Ok(_) => return Ok(Response::Empty),
+                Err(Error::Indeterminate { pending, cause }) => {
+                    let resolve = || self.file.resolve_write(pending);
+                    if Box::pin(retry_until(deadline, resolve)).await? {
+                        return Ok(Response::Empty);
+                    }
+                    Error::Unavailable(cause)
+                }
+                Err(error) => error,
+            };
+            wait_before_retry(error, deadline).await?;
+        }
+    }
+
+    fn retry_operation<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        operation: impl Fn() -> F,
+    ) -> impl Future<Output = Result<T, Error>> {
+        retry_until(Instant::now() + self.outage_timeout, operation)
+    }
+
+    fn log_failure(&self, command: Command, request: &Request, failure: &Failure) {
+        let (next_time, omitted_count) = &mut *self.log_state.lock();
+        if Instant::now() < *next_time {
+            *omitted_count += 1;
+            return;
+        }
+        let (offset, length) = (request.offset, request.length);
+        tracing::error!(?command, offset, length, omitted_count, "{}", failure.message);
+        (*next_time, *omitted_count) = (Instant::now() + LOG_INTERVAL, 0);
+    }
+}
+
+/// Sleeps if another attempt may succeed before `deadline`, and returns `error` otherwise.
+async fn wait_before_retry(error: Error, deadline: Instant) -> Result<(), Error> {
+    let is_transient =
+        matches!(error, Error::Unavailable(_) | Error::Indeterminate { .. } | Error::Overloaded);
+    if !is_transient || Instant::now() >= deadline {
+        return Err(error);
+    }
+    tracing::debug!(%error, "retrying a request");
+    sleep(RETRY_DELAY).await;
+    Ok(())
+}
+
+/// Repeats an idempotent `operation` while it fails transiently.
+async fn retry_until<T, F: Future<Output = Result<T, Error>>>(
+    deadline: Instant,
+    operation: impl Fn() -> F,
+) -> Result<T, Error> {
+    loop {
+        match operation().await {
+            Ok(value) => return Ok(value),
+            Err(error) => wait_before_retry(error, deadline).await?,
+        }
+    }
+}

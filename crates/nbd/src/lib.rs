@@ -1,0 +1,13 @@
+//! Serves one file of the grid as the default export of an NBD server.
+//!
+//! An [`Export`] maps block commands to grid operations, a [`Listener`] accepts clients, and
+//! [`wire`] holds the protocol's parsers and encoders, which do no I/O.
+
+mod export;
+mod listener;
+mod negotiation;
+mod transmission;
+pub mod wire;
+
+pub use export::{Export, ExportOptions};
+pub use listener::{ListenAddress, Listener};

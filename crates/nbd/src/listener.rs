@@ -1,0 +1,188 @@
+//! Accepts clients on a TCP or Unix socket.
+
+use std::fs::{self, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, UnixListener, UnixStream};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::Export;
+use crate::negotiation::negotiate_session;
+use crate::transmission::serve_requests;
+
+/// The most open connections. A further one is closed at once.
+const MAX_CONNECTION_COUNT: usize = 128;
+/// How long a shutdown waits for running requests.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Where to listen.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ListenAddress {
+    /// `HOST:PORT`.
+    Tcp(String),
+    /// The path of a Unix socket: any text with a slash, without a colon, or after `unix:`.
+    Unix(PathBuf),
+}
+
+impl FromStr for ListenAddress {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        if let Some(path) = text.strip_prefix("unix:").filter(|path| !path.is_empty()) {
+            return Ok(Self::Unix(path.into()));
+        }
+        let is_host_or_port = text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
+        match text.rsplit_once(':') {
+            _ if text.contains('/') => Ok(Self::Unix(text.into())),
+            Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {
+                Ok(Self::Tcp(text.into()))
+            }
+            None if !is_host_or_port => Ok(Self::Unix(text.into())),
+            _ => Err("expected HOST:PORT, such as 127.0.0.1:10809, or a socket path".into()),
+        }
+    }
+}
+
+impl std::fmt::Display for ListenAddress {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Tcp(address) => address.fmt(formatter),
+            Self::Unix(path) => path.display().fmt(formatter),
+        }
+    }
+}
+
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
+
+enum Socket {
+    Tcp(TcpListener),
+    Unix(UnixListener, PathBuf),
+}
+
+/// A bound socket. Dropping it removes a Unix socket's file.
+pub struct Listener(Socket);
+
+/// Returns whether `path` is a socket that a process left behind when it died.
+async fn is_stale_socket(path: &Path) -> bool {
+    fs::symlink_metadata(path).is_ok_and(|metadata| metadata.file_type().is_socket())
+        && UnixStream::connect(path)
+            .await
+            .is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+}
+
+impl Listener {
+    /// Binds `address`. A Unix socket is accessible only to its owner, and replaces a stale one.
+    pub async fn bind(address: &ListenAddress) -> io::Result<Self> {
+        match address {
+            ListenAddress::Tcp(address) => Ok(Self(Socket::Tcp(TcpListener::bind(address).await?))),
+            ListenAddress::Unix(path) => {
+                if is_stale_socket(path).await {
+                    fs::remove_file(path)?;
+                }
+                let listener = Self(Socket::Unix(UnixListener::bind(path)?, path.clone()));
+                fs::set_permissions(path, Permissions::from_mode(0o600))?;
+                Ok(listener)
+            }
+        }
+    }
+
+    /// Returns the export's NBD URI, with the actual port if port 0 was bound.
+    pub fn get_uri(&self) -> io::Result<String> {
+        Ok(match &self.0 {
+            Socket::Tcp(listener) => format!("nbd://{}", listener.local_addr()?),
+            Socket::Unix(_, path) => format!("nbd+unix:///?socket={}", path.display()),
+        })
+    }
+
+    /// Returns whether only this machine can connect.
+    pub fn is_local(&self) -> io::Result<bool> {
+        Ok(match &self.0 {
+            Socket::Tcp(listener) => listener.local_addr()?.ip().to_canonical().is_loopback(),
+            Socket::Unix(..) => true,
+        })
+    }
+
+    async fn accept_stream(&self) -> io::Result<Box<dyn Stream>> {
+        match &self.0 {
+            Socket::Tcp(listener) => {
+                let (stream, _) = listener.accept().await?;
+                stream.set_nodelay(true)?;
+                Ok(Box::new(stream))
+            }
+            Socket::Unix(listener, _) => Ok(Box::new(listener.accept().await?.0)),
+        }
+    }
+
+    /// Serves `export` until `shutdown` completes, and then finishes the running requests.
+    pub async fn serve_export(self, export: Export, shutdown: impl Future<Output = ()>) {
+        let (export, tasks, token) =
+            (Arc::new(export), TaskTracker::new(), CancellationToken::new());
+        let accept_clients = async {
+            loop {
+                match self.accept_stream().await {
+                    Ok(_) if tasks.len() >= MAX_CONNECTION_COUNT => {
+                        tracing::warn!("refused a client: {MAX_CONNECTION_COUNT} are connected");
+                    }
+                    Ok(stream) => {
+                        tasks.spawn(serve_client(stream, export.clone(), token.child_token()));
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a client");
+                        sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                }
+            }
+        };
+        tokio::select! {
+            () = accept_clients => {}
+            () = shutdown => {}
+        }
+        drop(self);
+        token.cancel();
+        tasks.close();
+        if timeout(DRAIN_TIMEOUT, tasks.wait()).await.is_err() {
+            tracing::warn!("some requests were not answered within {DRAIN_TIMEOUT:?}");
+        }
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        if let Socket::Unix(_, path) = &self.0 {
+            // A file that stays is replaced by the next `bind`.
+            let _ = fs::remove_file(path);
+        }
+    }
+}
+
+async fn serve_client(mut stream: Box<dyn Stream>, export: Arc<Export>, token: CancellationToken) {
+    let serve = async {
+        let negotiate = async {
+            let info = export.fetch_info().await.map_err(io::Error::other)?;
+            negotiate_session(&mut stream, info).await
+        };
+        match token.run_until_cancelled(negotiate).await.transpose()?.flatten() {
+            Some(session) => serve_requests(stream, &export, session, &token).await,
+            None => Ok(()),
+        }
+    };
+    if let Err(error) = serve.await
+        && !matches!(
+            error.kind(),
+            ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe
+        )
+    {
+        tracing::warn!(%error, "closed a client's connection");
+    }
+}

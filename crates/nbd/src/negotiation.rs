@@ -1,0 +1,42 @@
+//! Drives the handshake over a socket.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::timeout;
+
+use crate::wire::{
+    ExportInfo, GREETING, Handshake, HandshakeStep, OPTION_HEADER_BYTES, OptionHeader, Session,
+};
+
+/// The time that a client has to reach the transmission phase.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Returns the negotiated session, or `None` if the client aborts.
+pub(crate) async fn negotiate_session(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    export: ExportInfo,
+) -> io::Result<Option<Session>> {
+    let exchange_options = async {
+        stream.write_all(GREETING).await?;
+        let mut handshake = Handshake::new(export, stream.read_u32().await?)?;
+        loop {
+            let mut header = [0; OPTION_HEADER_BYTES];
+            stream.read_exact(&mut header).await?;
+            let OptionHeader { option, length } = OptionHeader::parse(&header)?;
+            let (mut data, mut replies) = (vec![0; length as usize], Vec::new());
+            stream.read_exact(&mut data).await?;
+            let step = handshake.handle_option(option, &data, &mut replies)?;
+            stream.write_all(&replies).await?;
+            match step {
+                HandshakeStep::Continue => {}
+                HandshakeStep::Transmit(session) => return Ok(Some(session)),
+                HandshakeStep::Close => return Ok(None),
+            }
+        }
+    };
+    let message = || format!("the handshake did not finish within {HANDSHAKE_TIMEOUT:?}");
+    let result = timeout(HANDSHAKE_TIMEOUT, exchange_options).await;
+    result.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, message()))?
+}
