@@ -1,0 +1,26 @@
+//! A load generator that verifies every byte that it reads.
+//!
+//! [`prepare_files`] fills files with known content and returns a [`Manifest`]. [`run_load`] drives
+//! them from many simulated clients and returns a [`Report`], which merges with those of other
+//! machines. All clients of one file live in one process, where they share its exact model.
+
+mod content;
+mod driver;
+mod histogram;
+mod history;
+mod manifest;
+mod model;
+mod prepare;
+mod report;
+mod run;
+mod scan;
+mod summary;
+mod workers;
+mod workload;
+
+pub use manifest::{Manifest, Part};
+pub use prepare::{delete_files, prepare_files};
+pub use report::Report;
+pub use run::{RunOptions, run_load};
+pub use workers::Workers;
+pub use workload::{SizeMix, Workload};

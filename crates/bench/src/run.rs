@@ -1,0 +1,222 @@
+//! The phases of a run: load the models, connect, offer the load, and read everything again.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use serde::Serialize;
+use tokio::time::{Instant, sleep_until};
+use truckee_client::Client;
+
+use crate::driver::{Driver, RunContext, Schedule};
+use crate::history::History;
+use crate::report::{Usage, Verification};
+use crate::scan::{Subject, retry_transient_errors};
+use crate::workload::Role;
+use crate::{Manifest, Part, Report, Workers, Workload};
+
+/// The clients that open their connections at once.
+const MAX_CONCURRENT_CONNECTS: usize = 32;
+
+/// Settings of [`run_load`].
+#[derive(Clone, Debug, Serialize)]
+pub struct RunOptions {
+    /// The load to offer.
+    pub workload: Workload,
+    /// The files of the manifest that this process drives.
+    pub part: Part,
+    /// When the warm-up begins. `None` is as soon as all clients are connected.
+    pub start_time: Option<SystemTime>,
+    /// How long the load is verified but not measured.
+    pub warmup: Duration,
+    /// How long it is measured after that.
+    pub duration: Duration,
+    /// An operation that succeeds later than this is also counted as a `timeout` error.
+    pub request_timeout: Duration,
+    /// Whether every file is read and verified after the load.
+    pub has_final_pass: bool,
+    /// Where to record every operation.
+    #[serde(skip)]
+    pub history_path: Option<PathBuf>,
+}
+
+async fn load_subjects(
+    workers: &Workers,
+    manifest: &Manifest,
+    options: &RunOptions,
+) -> Result<Vec<Arc<Subject>>> {
+    let files = manifest.files.iter().cloned().enumerate();
+    let files = files.filter(|(file_index, _)| options.part.contains_file(*file_index));
+    let start_loading = |(task_index, (file_index, prepared))| {
+        let (create_client, workload) = (workers.create_client.clone(), options.workload.clone());
+        let load_subject = async move {
+            let subject = Subject::load(&create_client()?, file_index, prepared).await?;
+            workload.check_file_size(subject.size)?;
+            anyhow::Ok(Arc::new(subject))
+        };
+        let task = workers.spawn_task(task_index, load_subject);
+        async move { task.await.with_context(|| format!("file {file_index}")) }
+    };
+    let subjects = stream::iter(files.enumerate()).map(start_loading);
+    subjects.buffered(workers.get_transfer_limit()).try_collect().await
+}
+
+/// Opens each client's file and connections on the thread that its index selects.
+async fn connect_clients(
+    workers: &Workers,
+    assignments: Vec<(Arc<Subject>, Role)>,
+) -> Result<Vec<(Client, Driver)>> {
+    let start_connecting = |(client_index, (subject, role)): (usize, (Arc<Subject>, Role))| {
+        let create_client = workers.create_client.clone();
+        workers.spawn_task(client_index, async move {
+            let client = create_client()?;
+            let open_file = || async {
+                let file = client.open_file(&subject.capability).await?;
+                if role.read_share < 1.0 {
+                    file.settle_writes().await
+                } else {
+                    file.get_status().await
+                }
+                .map(|_| file)
+            };
+            let result = retry_transient_errors(open_file).await;
+            let file =
+                result.with_context(|| format!("cannot open file {}", subject.file_index))?;
+            Ok((client, Driver { client_index, subject, file, role }))
+        })
+    };
+    let clients = stream::iter(assignments.into_iter().enumerate()).map(start_connecting);
+    clients.buffered(MAX_CONCURRENT_CONNECTS).try_collect().await
+}
+
+/// A process that is late keeps the common end time, so that it never runs alone.
+fn build_schedule(options: &RunOptions) -> Result<Schedule> {
+    let (now, unix_now) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?);
+    let unix_start = match options.start_time {
+        Some(time) => time.duration_since(SystemTime::UNIX_EPOCH)?,
+        None => unix_now,
+    };
+    let lateness = unix_now.saturating_sub(unix_start);
+    let to_instant = |elapsed: Duration| now + (unix_start + elapsed).saturating_sub(unix_now);
+    let total = options.warmup + options.duration;
+    ensure!(lateness < total, "the start time passed {lateness:.1?} ago, so the run is over");
+    if !lateness.is_zero() {
+        tracing::warn!("the clients were ready {lateness:.1?} after the start time");
+    }
+    Ok(Schedule {
+        origin: (now, unix_now),
+        load_start: to_instant(Duration::ZERO),
+        measurement_start: to_instant(options.warmup),
+        end: to_instant(total),
+    })
+}
+
+/// Returns what the process and `clients` have used beyond `baseline`.
+fn measure_usage(clients: &[Client], baseline: &Usage) -> Usage {
+    let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
+    let traffic: Vec<_> = clients.iter().map(|client| client.get_pool().get_traffic()).collect();
+    let sum_field = |get_field: fn(&_) -> u64| traffic.iter().map(get_field).sum::<u64>();
+    Usage {
+        cpu_seconds: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9 - baseline.cpu_seconds,
+        bytes_sent: sum_field(|traffic| traffic.bytes_sent) - baseline.bytes_sent,
+        bytes_received: sum_field(|traffic| traffic.bytes_received) - baseline.bytes_received,
+        request_count: sum_field(|traffic| traffic.request_count) - baseline.request_count,
+    }
+}
+
+async fn measure_load(
+    workers: &Workers,
+    connections: Vec<(Client, Driver)>,
+    context: &Arc<RunContext>,
+) -> Result<Report> {
+    let (clients, drivers): (Vec<_>, Vec<_>) = connections.into_iter().unzip();
+    let schedule = context.schedule;
+    let [start, end] =
+        [schedule.measurement_start, schedule.end].map(|time| schedule.to_unix_time(time));
+    let mut report = Report::new(start.as_secs_f64(), end.as_secs_f64());
+    // Each thread records into its own report, so these locks are never contended.
+    let thread_reports: Vec<_> =
+        (0..workers.count_threads()).map(|_| Arc::new(Mutex::new(report.clone()))).collect();
+    let start_driver = |driver: Driver| {
+        let (index, context) = (driver.client_index, context.clone());
+        let report = thread_reports[index % thread_reports.len()].clone();
+        workers.spawn_task(index, async move { driver.drive_load(&context, &report).await })
+    };
+    let tasks: Vec<_> = drivers.into_iter().map(start_driver).collect();
+    sleep_until(schedule.measurement_start).await;
+    let baseline = measure_usage(&clients, &Usage::default());
+    sleep_until(schedule.end).await;
+    join_all(tasks).await;
+    (report.usage, report.client_count) =
+        (measure_usage(&clients, &baseline), clients.len() as u64);
+    thread_reports.iter().try_for_each(|other| report.merge_from(&other.lock()))?;
+    Ok(report)
+}
+
+async fn recheck_files(workers: &Workers, subjects: &[Arc<Subject>], totals: &mut Verification) {
+    let start_recheck = |(task_index, subject): (usize, Arc<Subject>)| {
+        let create_client = workers.create_client.clone();
+        workers.spawn_task(task_index, async move {
+            let result = subject.recheck_file(&create_client()?).await;
+            result.with_context(|| format!("cannot read file {} again", subject.file_index))
+        })
+    };
+    let passes = stream::iter(subjects.iter().cloned().enumerate()).map(start_recheck);
+    let mut passes = passes.buffer_unordered(workers.get_transfer_limit());
+    while let Some(result) = passes.next().await {
+        match result {
+            Ok(()) => totals.rechecked_file_count += 1,
+            Err(error) => {
+                tracing::error!("{error:#}");
+                totals.unreadable_file_count += 1;
+            }
+        }
+    }
+}
+
+/// Offers the load of `options` to the files of `manifest`, which nothing else may write meanwhile.
+///
+/// Failed operations and wrong results are part of the report: see [`Report::check_verdict`].
+pub async fn run_load(
+    workers: &Workers,
+    manifest: &Manifest,
+    options: &RunOptions,
+) -> Result<Report> {
+    let history = options.history_path.as_deref().map(|path| {
+        History::create_file(path).with_context(|| format!("cannot create {}", path.display()))
+    });
+    let history = history.transpose()?;
+    let subjects = load_subjects(workers, manifest, options).await?;
+    ensure!(!subjects.is_empty(), "this part of the manifest has no file");
+    let roles = options.workload.assign_roles(manifest.files.len());
+    let assignments = subjects.iter().flat_map(|subject| {
+        roles[subject.file_index].iter().map(move |role| (subject.clone(), *role))
+    });
+    let connections = connect_clients(workers, assignments.collect()).await?;
+
+    let context = Arc::new(RunContext {
+        workload: options.workload.clone(),
+        schedule: build_schedule(options)?,
+        request_timeout: options.request_timeout,
+        history,
+    });
+    let mut report = measure_load(workers, connections, &context).await?;
+    report.runs.insert(format!("{:016x}", rand::random::<u64>()), serde_json::to_value(options)?);
+    report.file_count = subjects.len() as u64;
+
+    if options.has_final_pass {
+        recheck_files(workers, &subjects, &mut report.verification).await;
+    }
+    for subject in &subjects {
+        report.verification.add_verdict(subject.file_index, subject.model.lock().get_verdict());
+    }
+    if let Some(history) = &context.history {
+        history.flush_entries().context("cannot write the history")?;
+    }
+    Ok(report)
+}
