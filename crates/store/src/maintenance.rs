@@ -1,5 +1,6 @@
 //! The store's two background loops: group commit, and rounds of checkpoints.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -26,13 +27,15 @@ pub(crate) struct Maintenance {
     pub round_error: Mutex<Option<StoreError>>,
     /// Wakes all waiters after each round, and when the store fails.
     pub round_finished: Notify,
-    /// The shards that have not been swept since the store was opened.
-    unswept_shards: Mutex<Vec<u8>>,
+    /// The shards that are still to be swept, each once its position is durable.
+    unswept_shards: Mutex<BTreeMap<u8, LogPosition>>,
 }
 
 impl Maintenance {
     pub fn new(registry: Registry) -> Self {
-        let unswept_shards = Mutex::new(registry.context.shards.lock().iter().copied().collect());
+        let shards = registry.context.shards.lock().clone();
+        let unswept_shards =
+            Mutex::new(shards.into_iter().map(|shard| (shard, LogPosition::default())).collect());
         let (flush_count, round_error, round_finished) = Default::default();
         Self { registry, flush_count, round_error, round_finished, unswept_shards }
     }
@@ -95,6 +98,12 @@ impl Maintenance {
             .fold(durable_position, |minimum, (position, _)| minimum.min(position.get_previous()))
     }
 
+    fn find_unswept_shard(&self) -> Option<u8> {
+        let durable_position = self.registry.context.log.get_durable_position();
+        let shards = self.unswept_shards.lock();
+        shards.iter().find(|(_, position)| **position <= durable_position).map(|(shard, _)| *shard)
+    }
+
     pub fn has_pending_work(&self) -> bool {
         let round = Round {
             now: Instant::now(),
@@ -120,12 +129,14 @@ impl Maintenance {
         }
         log.check_health()?;
         log.release_through(self.get_checkpointed_position())?;
-        let shard = self.unswept_shards.lock().last().copied();
-        if let Some(shard) = shard {
-            if let Err(error) = self.registry.sweep_shard(shard) {
+        if let Some(shard) = self.find_unswept_shard() {
+            let retry_position = self.registry.sweep_shard(shard).unwrap_or_else(|error| {
                 tracing::warn!(shard, %error, "cannot remove leftover files");
-            }
-            self.unswept_shards.lock().pop();
+                None
+            });
+            let mut unswept_shards = self.unswept_shards.lock();
+            unswept_shards.remove(&shard);
+            unswept_shards.extend(retry_position.map(|position| (shard, position)));
         }
         Ok(first_error)
     }
@@ -136,7 +147,7 @@ impl Maintenance {
         loop {
             let (round, shares) = self.plan_round();
             let has_work = !shares.is_empty()
-                || !self.unswept_shards.lock().is_empty()
+                || self.find_unswept_shard().is_some()
                 || context.log.can_release(self.get_checkpointed_position());
             let mut error = None;
             if has_work {

@@ -200,7 +200,10 @@ impl Registry {
     }
 
     /// Finds the files that a crash left behind in one shard. Blocks.
-    pub fn sweep_shard(&self, shard: u8) -> Result<()> {
+    ///
+    /// If it returns a position, it must run again once that position is durable.
+    pub fn sweep_shard(&self, shard: u8) -> Result<Option<LogPosition>> {
+        let mut retry_position = None;
         let (context, directory) = (&self.context, build_shard_path(shard));
         let open_position = context.log.get_open_position();
         for entry in context.disk.list_directory(&directory)? {
@@ -210,16 +213,26 @@ impl Registry {
             }
             let parsed = parse_file_name(&entry.name).filter(|parsed| parsed.1 < open_position);
             let Some((file_id, incarnation, layer)) = parsed else { continue };
-            match self.load_share(file_id)? {
-                // The share's own removal deletes these files once that is durable.
-                Some(share) if share.get_status() != Status::Intact => {}
-                Some(share) if share.get_incarnation() > context.log.get_durable_position() => {}
-                Some(share) if share.get_incarnation() == incarnation => {
+            let Some(share) = self.load_share(file_id)? else {
+                FileUpdate::remove_file(context, &path)?;
+                continue;
+            };
+            // The file may belong to a removed share until this position is durable.
+            let replaced_position = match share.get_status() {
+                Status::Lost => continue,
+                Status::Intact if share.get_incarnation() == incarnation => {
                     layer.into_iter().for_each(|layer| share.lock().adopt_layer(layer));
+                    continue;
                 }
-                _ => FileUpdate::remove_file(context, &path)?,
+                Status::Intact => share.get_incarnation(),
+                Status::Removed => share.lock().get_log_position(),
+            };
+            if replaced_position <= context.log.get_durable_position() {
+                FileUpdate::remove_file(context, &path)?;
+            } else {
+                retry_position = retry_position.max(Some(replaced_position));
             }
         }
-        Ok(())
+        Ok(retry_position)
     }
 }

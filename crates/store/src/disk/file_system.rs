@@ -5,8 +5,10 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use truckee_format::Entropy;
 
@@ -14,12 +16,17 @@ use super::{DirectoryEntry, Disk, DiskFile, DiskSpace, PAGE_BYTES};
 
 /// `st_blocks` counts units of this size on every Linux file system.
 const STAT_BLOCK_BYTES: u64 = 512;
+/// Every accepted proposal asks for the free space. A sample of at least [`AMPLE_FREE_BYTES`] is
+/// reused for this long, in which no disk can fill that much.
+const SPACE_SAMPLE_LIFETIME: Duration = Duration::from_millis(50);
+const AMPLE_FREE_BYTES: u64 = 4 << 30;
 
 /// A directory that this process has locked.
 #[derive(Debug)]
 pub struct FileSystemDisk {
     root: PathBuf,
     locked_directory: File,
+    space_sample: Mutex<Option<(Instant, DiskSpace)>>,
 }
 
 impl FileSystemDisk {
@@ -33,7 +40,7 @@ impl FileSystemDisk {
         }
         let locked_directory = File::open(&root)?;
         match locked_directory.try_lock() {
-            Ok(()) => Ok(Self { root, locked_directory }),
+            Ok(()) => Ok(Self { root, locked_directory, space_sample: Mutex::default() }),
             Err(TryLockError::Error(error)) => Err(error),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
                 io::ErrorKind::ResourceBusy,
@@ -95,11 +102,19 @@ impl Disk for FileSystemDisk {
     }
 
     fn get_space(&self) -> io::Result<DiskSpace> {
+        if let Some((time, space)) = *self.space_sample.lock()
+            && time.elapsed() < SPACE_SAMPLE_LIFETIME
+        {
+            return Ok(space);
+        }
         let status = fstatvfs(&self.locked_directory)?;
-        Ok(DiskSpace {
+        let space = DiskSpace {
             capacity_bytes: status.f_blocks * status.f_frsize,
             free_bytes: status.f_bavail * status.f_frsize,
-        })
+        };
+        *self.space_sample.lock() =
+            (space.free_bytes >= AMPLE_FREE_BYTES).then(|| (Instant::now(), space));
+        Ok(space)
     }
 
     fn generate_salt(&self) -> u64 {

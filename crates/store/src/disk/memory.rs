@@ -39,6 +39,11 @@ pub struct DiskCounters {
     pub operation_count: u64,
 }
 
+/// Splits a path into its directory and its name.
+fn split_path(path: &str) -> (&str, &str) {
+    path.rsplit_once('/').unwrap_or(("", path))
+}
+
 /// One atomic change to a directory.
 #[derive(Clone)]
 struct NameChange {
@@ -56,7 +61,7 @@ impl NameChange {
 
     fn is_in_directory(&self, directory: &str) -> bool {
         let path = self.removed.as_ref().or(self.added.as_ref().map(|(path, _)| path));
-        path.is_some_and(|path| path.rsplit_once('/').map_or("", |parts| parts.0) == directory)
+        path.is_some_and(|path| split_path(path).0 == directory)
     }
 }
 
@@ -64,6 +69,8 @@ impl NameChange {
 #[derive(Clone, Default)]
 pub struct DiskSnapshot {
     files: BTreeMap<u64, FileContent>,
+    /// Directories are durable as soon as they are created.
+    directories: BTreeSet<String>,
     names: BTreeMap<String, u64>,
     synced_names: BTreeMap<String, u64>,
     unsynced_changes: Vec<NameChange>,
@@ -305,24 +312,24 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    /// Directories exist implicitly, as prefixes of paths.
-    fn create_directory(&self, _path: &str) -> io::Result<()> {
-        self.begin_operation().map(drop)
+    fn create_directory(&self, path: &str) -> io::Result<()> {
+        self.begin_operation()?.content.directories.insert(path.into());
+        Ok(())
     }
 
-    fn list_directory(&self, path: &str) -> io::Result<Vec<DirectoryEntry>> {
-        let prefix = if path.is_empty() { String::new() } else { format!("{path}/") };
+    fn list_directory(&self, directory: &str) -> io::Result<Vec<DirectoryEntry>> {
         let content = &self.0.lock().content;
-        let mut entries = Vec::new();
-        for (path, inode) in content.names.range(prefix.clone()..) {
-            let Some(suffix) = path.strip_prefix(&prefix) else { break };
-            let (name, allocated_bytes) = match suffix.split_once('/') {
-                Some((directory, _)) => (directory, 0),
-                None => (suffix, content.files[inode].get_allocated_bytes()),
-            };
-            entries.push(DirectoryEntry { name: name.into(), allocated_bytes });
-        }
-        entries.dedup_by(|first, second| first.name == second.name);
+        let get_size = |inode| content.files[inode].get_allocated_bytes();
+        let files = content.names.iter().map(|(path, inode)| (path, get_size(inode)));
+        let mut entries: Vec<_> = (files.chain(content.directories.iter().map(|path| (path, 0))))
+            .map(|(path, allocated_bytes)| (split_path(path), allocated_bytes))
+            .filter(|((parent, _), _)| *parent == directory)
+            .map(|((_, name), allocated_bytes)| DirectoryEntry {
+                name: name.into(),
+                allocated_bytes,
+            })
+            .collect();
+        entries.sort_by(|first, second| first.name.cmp(&second.name));
         Ok(entries)
     }
 

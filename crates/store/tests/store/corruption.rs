@@ -148,7 +148,8 @@ async fn failed_sync_stops_the_store() {
     let (disk, running, share) = start_store();
     running.sync_share(&share).await;
     disk.fail_sync_after(0);
-    let content = apply_candidate(&share, Content::default().build_write(0, 1));
+    // The batch spans several pages, so writing the next end mark does not dirty all of it again.
+    let content = apply_candidate(&share, Content::default().build_write(0, 20));
     let position = share.lock().get_log_position();
     assert!(matches!(running.store.wait_until_durable(position).await, Err(StoreError::Failed(_))));
     assert!(matches!(running.task.await.unwrap(), StoreError::Failed(_)));
@@ -159,4 +160,36 @@ async fn failed_sync_stops_the_store() {
     let running = RunningStore::open_small(&disk);
     content.verify_version(&running.get_share()).unwrap();
     content.verify_version(&running.cycle_power(&disk).await.get_share()).unwrap();
+}
+
+/// A burst overfills the log, so checkpoints run while later mutations are not yet durable.
+#[tokio::test(start_paused = true)]
+async fn crash_at_every_operation_keeps_a_prefix_of_the_log() {
+    const MUTATION_COUNT: u8 = 40;
+    let options = StoreOptions { log_bytes: 64 << 10, ..StoreOptions::build_small() };
+    for operation_count in 0.. {
+        let disk = MemoryDisk::new(operation_count);
+        let open = || RunningStore::open(Arc::new(disk.clone()), options.clone()).unwrap();
+        let running = open();
+        let shares = [FILE_ID, OTHER_FILE_ID].map(|file_id| running.create_share(file_id));
+        running.sync_share(&shares[1]).await;
+        disk.halt_after(operation_count);
+        for number in 1..=MUTATION_COUNT {
+            let control = vec![number; 5000].into();
+            shares[usize::from(number % 2)].lock().set_control(control).unwrap();
+        }
+        let is_complete = running.store.wait_until_checkpointed().await.is_ok();
+        running.kill_process().await;
+        disk.lose_power(PowerLoss::TearUnsynced);
+        let running = open();
+        let [even, odd] = [FILE_ID, OTHER_FILE_ID].map(|file_id| {
+            let share = running.store.get_share(file_id).unwrap().unwrap();
+            share.lock().get_control().first().copied().unwrap_or(0)
+        });
+        assert!(even.abs_diff(odd) <= 1, "mutations {even} and {odd} are not a prefix");
+        if is_complete {
+            assert_eq!(even, MUTATION_COUNT);
+            break;
+        }
+    }
 }

@@ -1,7 +1,7 @@
 //! Random operations against a plain model, with crashes, full disks and failed syncs.
 //!
 //! After each crash the store must equal the model at some log position that is at least the last
-//! one reported durable. `STORE_SEED_COUNT` runs more seeds.
+//! one reported durable. `STORE_SEED_COUNT` and `STORE_SEED_OFFSET` select other seeds.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -405,7 +405,12 @@ impl Simulation {
         self.verify_store();
         let nonempty =
             self.models.iter().flatten().filter(|model| !model.applied.segments.is_empty());
-        assert_eq!(list_layer_paths(&self.disk).len(), nonempty.count());
+        assert_eq!(
+            list_layer_paths(&self.disk).len(),
+            nonempty.count(),
+            "{:?}",
+            self.disk.list_paths()
+        );
         let usage = self.running.store.get_usage();
         assert_eq!(usage.overlay_bytes, 0);
         assert_eq!(usage.used_bytes + 8192, self.disk.get_allocated_bytes());
@@ -435,7 +440,9 @@ async fn run_seed(seed: u64, coverage: &mut Coverage) {
 }
 
 async fn run_seeds(first_seed: u64) {
-    let seed_count = std::env::var("STORE_SEED_COUNT").map_or(16, |text| text.parse().unwrap());
+    let read_variable = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
+    let first_seed = first_seed + read_variable("STORE_SEED_OFFSET").unwrap_or(0);
+    let seed_count = read_variable("STORE_SEED_COUNT").unwrap_or(16);
     let mut coverage = Coverage::new();
     for seed in first_seed..first_seed + seed_count {
         println!("seed {seed}");
