@@ -1,0 +1,30 @@
+//! `truckee get`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+use crate::options::GlobalOptions;
+use crate::session::{Workload, open_target, run_client};
+use crate::target::Target;
+use crate::transfer::Destination;
+
+/// Downloads one version of a file
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A capability, or @FILE
+    target: Target,
+    /// The local file, or - for standard output. A failure leaves a regular file unchanged
+    file: PathBuf,
+}
+
+impl Arguments {
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        run_client(options, Workload::Transfer, async |client| {
+            let destination = Destination::open(&self.file).await?;
+            let reader = open_target(client, &self.target).await?.pin_latest().await?;
+            destination.write_range(&reader, 0, u64::MAX).await?;
+            destination.finish().await
+        })
+    }
+}

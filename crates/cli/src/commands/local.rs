@@ -1,0 +1,138 @@
+//! `truckee local`.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::builder::RangedU64ValueParser;
+use serde_json::json;
+
+use crate::exit::UsageError;
+use crate::local::{LocalGrid, ServerStatus};
+use crate::options::GlobalOptions;
+use crate::output::{print_json, print_message, print_table};
+use crate::runtime::{Threading, run_future};
+use crate::units::parse_size;
+
+const DEFAULT_SERVER_COUNT: usize = 12;
+const DEFAULT_RACK_COUNT: usize = 12;
+/// `local up` connects to every server, within the usual limit of 1,024 descriptors.
+const MAX_SERVER_COUNT: u64 = 800;
+
+/// Runs a grid of processes on this machine
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Creates a grid or restarts its stopped processes, and returns when every server answers
+    Up(UpArguments),
+    /// Lists the processes
+    Status {
+        /// The grid's directory
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+        /// Prints JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Stops the processes and keeps the data
+    Down {
+        /// The grid's directory
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+struct UpArguments {
+    /// The directory for keys, logs and data. Clients use DIR/client.toml
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// The number of servers in a new grid [default: 12]
+    #[arg(long, value_name = "COUNT", value_parser = build_count_parser())]
+    servers: Option<usize>,
+    /// The number of racks in a new grid [default: 12, or one for each server if there are fewer]
+    #[arg(long, value_name = "COUNT", value_parser = build_count_parser())]
+    racks: Option<usize>,
+    /// The most bytes that each server stores. A change restarts the servers
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    capacity: Option<u64>,
+}
+
+fn build_count_parser() -> RangedU64ValueParser<usize> {
+    RangedU64ValueParser::new().range(1..=MAX_SERVER_COUNT)
+}
+
+impl Arguments {
+    pub fn run(self, _options: &GlobalOptions) -> Result<()> {
+        match self.action {
+            Action::Up(arguments) => arguments.start_grid(),
+            Action::Status { directory, json } => print_status(&directory, json),
+            Action::Down { directory } => LocalGrid::open(&directory)?.stop_processes(),
+        }
+    }
+}
+
+impl UpArguments {
+    fn start_grid(&self) -> Result<()> {
+        ensure!(self.capacity != Some(0), UsageError("--capacity must be above 0".into()));
+        fs::create_dir_all(&self.directory)
+            .with_context(|| format!("cannot create {}", self.directory.display()))?;
+        let grid = LocalGrid::lock_directory(&self.directory)?;
+        if grid.is_created() {
+            self.check_counts(&grid)?;
+        } else {
+            let server_count = self.servers.unwrap_or(DEFAULT_SERVER_COUNT);
+            let rack_count = self.racks.unwrap_or(DEFAULT_RACK_COUNT.min(server_count));
+            ensure!(
+                rack_count <= server_count,
+                UsageError(format!("--racks {rack_count} is above --servers {server_count}"))
+            );
+            grid.create_files(server_count, rack_count)?;
+        }
+        if let Some(capacity_bytes) = self.capacity {
+            grid.set_capacity(capacity_bytes)?;
+        }
+        run_future(Threading::Single, grid.start_servers())?;
+        let client_path = grid.layout.get_client_path();
+        print_message(format_args!(
+            "The grid is up. Set TRUCKEE_CONFIG to {}",
+            client_path.display()
+        ));
+        Ok(())
+    }
+
+    /// Fails if `--servers` or `--racks` contradicts the existing `grid`.
+    fn check_counts(&self, grid: &LocalGrid) -> Result<()> {
+        let servers = grid.list_servers()?;
+        let racks: BTreeSet<_> = servers.iter().map(|entry| &entry.rack).collect();
+        for (subject, requested, actual) in
+            [("servers", self.servers, servers.len()), ("racks", self.racks, racks.len())]
+        {
+            ensure!(
+                requested.is_none_or(|count| count == actual),
+                "the grid in {} has {actual} {subject}, and --{subject} cannot change that",
+                self.directory.display()
+            );
+        }
+        Ok(())
+    }
+}
+
+fn print_status(directory: &Path, is_json: bool) -> Result<()> {
+    let grid = LocalGrid::open(directory)?;
+    let statuses = grid.list_servers()?.into_iter().map(|entry| grid.get_server_status(entry));
+    let servers = statuses.collect::<Result<Vec<_>>>()?;
+    if is_json {
+        return print_json(&json!({ "servers": serde_json::to_value(servers)?, "managers": [] }));
+    }
+    let build_row = |ServerStatus { id, rack, address, pid, .. }| {
+        [id, rack, address, pid.map_or("stopped".into(), |pid| pid.to_string())]
+    };
+    print_table(["SERVER", "RACK", "ADDRESS", "PID"], servers.into_iter().map(build_row))
+}

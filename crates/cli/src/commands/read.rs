@@ -1,0 +1,42 @@
+//! `truckee read`.
+
+use anyhow::Result;
+
+use crate::options::GlobalOptions;
+use crate::session::{Workload, open_target, run_client};
+use crate::target::Target;
+use crate::transfer::Destination;
+use crate::units::parse_size;
+
+/// A range up to this length is read without a pin, which saves a round trip.
+const MAX_BUFFERED_BYTES: u64 = 4 << 20;
+
+/// Writes a range of one version to standard output
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A capability, or @FILE
+    target: Target,
+    /// The first byte
+    #[arg(long, value_name = "SIZE", default_value = "0", value_parser = parse_size)]
+    offset: u64,
+    /// The byte count, cut at the end of the file [default: to the end]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    length: Option<u64>,
+}
+
+impl Arguments {
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        let length = self.length.unwrap_or(u64::MAX);
+        let is_small = length <= MAX_BUFFERED_BYTES;
+        let workload = if is_small { Workload::Query } else { Workload::Transfer };
+        run_client(options, workload, async |client| {
+            let file = open_target(client, &self.target).await?;
+            let destination = Destination::open_standard_output()?;
+            if is_small {
+                destination.write_bytes(file.read(self.offset, length).await?.data).await
+            } else {
+                destination.write_range(&file.pin_latest().await?, self.offset, length).await
+            }
+        })
+    }
+}

@@ -1,0 +1,55 @@
+//! `truckee stat`.
+
+use anyhow::Result;
+use serde_json::json;
+use truckee_client::{FileStatus, ShareLocation};
+
+use crate::options::GlobalOptions;
+use crate::output::{print_json, print_line, print_table};
+use crate::session::{Workload, open_target, run_client};
+use crate::target::Target;
+use crate::units::format_size;
+
+/// Prints a file's version, size, encoding and servers
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A capability, or @FILE
+    target: Target,
+    /// Prints JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Arguments {
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        let (status, encoding, shares) = run_client(options, Workload::Query, async |client| {
+            let file = open_target(client, &self.target).await?;
+            Ok((file.get_status().await?, file.get_encoding(), file.list_shares()))
+        })?;
+        let FileStatus { version, size, .. } = status;
+        if self.json {
+            let describe_share = |ShareLocation { index, server, rack }| json!({ "index": index.0, "server": server, "rack": rack });
+            return print_json(&json!({
+                "version": version.0,
+                "size": size,
+                "needed_shares": encoding.needed_shares(),
+                "total_shares": encoding.total_shares(),
+                "tolerated_liars": encoding.tolerated_liars(),
+                "segment_size": encoding.segment_bytes(),
+                "shares": shares.into_iter().map(describe_share).collect::<Vec<_>>(),
+            }));
+        }
+        print_line(format_args!("version:  {version}"))?;
+        print_line(format_args!("size:     {size} ({})", format_size(size)))?;
+        print_line(format_args!(
+            "encoding: {}-of-{}, f = {}, segments of {}\n",
+            encoding.needed_shares(),
+            encoding.total_shares(),
+            encoding.tolerated_liars(),
+            format_size(encoding.segment_bytes() as u64),
+        ))?;
+        let rows =
+            shares.into_iter().map(|share| [share.index.to_string(), share.server, share.rack]);
+        print_table(["SHARE", "SERVER", "RACK"], rows)
+    }
+}

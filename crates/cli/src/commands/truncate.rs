@@ -1,0 +1,31 @@
+//! `truckee truncate`.
+
+use anyhow::Result;
+
+use crate::options::{ConflictOptions, GlobalOptions};
+use crate::output::print_version;
+use crate::session::{Workload, open_target, run_client};
+use crate::target::Target;
+use crate::units::parse_size;
+
+/// Shrinks or extends a file and prints the new version's number
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A write capability, or @FILE
+    target: Target,
+    /// The new size. Added bytes read as zeros and take no space
+    #[arg(long, value_parser = parse_size)]
+    size: u64,
+    #[command(flatten)]
+    conflict: ConflictOptions,
+}
+
+impl Arguments {
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        run_client(options, Workload::Edit, async |client| {
+            let file = open_target(client, &self.target).await?;
+            print_version(file.commit(self.conflict.to_edit().set_size(self.size)).await?.version);
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,113 @@
+//! Turns an error into a message on standard error and an exit code.
+
+use std::io;
+use std::process::ExitCode;
+
+use rustix::process::Signal;
+use truckee_client::{Error, Unavailable};
+
+use crate::output::print_message;
+use crate::signals::Interrupted;
+
+const FAILURE: u8 = 1;
+const USAGE: u8 = 2;
+const CONFLICT: u8 = 3;
+const UNAVAILABLE: u8 = 4;
+const INDETERMINATE: u8 = 5;
+/// Shells report a process that signal N ended as 128 + N.
+const SIGNAL_BASE: u8 = 128;
+
+pub const EXIT_CODE_HELP: &str = "\
+Exit codes:
+  0  Success; for a write, acknowledged
+  1  Any other error
+  2  Usage
+  3  Conflict: not applied
+  4  Unavailable: refused and not applied, or the read failed
+  5  Indeterminate: may or may not be applied; see `truckee resolve`";
+
+/// An invalid combination of arguments that the parser cannot detect.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UsageError(pub String);
+
+/// Prints the parser's help or error text.
+pub fn report_usage(error: &clap::Error) -> ExitCode {
+    if error.use_stderr() {
+        print_message(error.render().to_string().trim_end());
+        return ExitCode::from(USAGE);
+    }
+    error.print().map_or_else(|error| report_error(&error.into()), |()| ExitCode::SUCCESS)
+}
+
+/// Prints `error`, and returns the exit code of the first cause in its chain that has one.
+pub fn report_error(error: &anyhow::Error) -> ExitCode {
+    let is_broken_pipe = |cause: &io::Error| cause.kind() == io::ErrorKind::BrokenPipe;
+    if find_cause(error).is_some_and(is_broken_pipe) {
+        return ExitCode::from(get_signal_code(Signal::PIPE));
+    }
+    print_message(format_args!("error: {}", describe_error(error)));
+    if let Some(Error::Indeterminate { pending, .. }) = find_cause(error) {
+        print_message(format_args!(
+            "Do not repeat the write yet. To learn its outcome, run: truckee resolve TARGET {pending}"
+        ));
+    }
+    ExitCode::from(get_exit_code(error))
+}
+
+fn find_cause<T: std::error::Error + 'static>(error: &anyhow::Error) -> Option<&T> {
+    error.chain().find_map(|cause| cause.downcast_ref())
+}
+
+/// Joins the chain's messages, and omits a cause that its predecessor already includes.
+fn describe_error(error: &anyhow::Error) -> String {
+    let mut messages: Vec<_> = error.chain().map(ToString::to_string).collect();
+    messages.dedup_by(|cause, predecessor| predecessor.contains(cause.as_str()));
+    messages.join(": ")
+}
+
+fn get_signal_code(signal: Signal) -> u8 {
+    SIGNAL_BASE + signal.as_raw() as u8
+}
+
+fn get_exit_code(error: &anyhow::Error) -> u8 {
+    let classify_cause = |cause: &(dyn std::error::Error + 'static)| match cause.downcast_ref() {
+        Some(Error::Conflict { .. }) => Some(CONFLICT),
+        Some(Error::Indeterminate { .. }) => Some(INDETERMINATE),
+        _ if cause.is::<Unavailable>() => Some(UNAVAILABLE),
+        _ if cause.is::<UsageError>() => Some(USAGE),
+        _ => cause.downcast_ref().map(|Interrupted(signal)| get_signal_code(*signal)),
+    };
+    error.chain().find_map(classify_cause).unwrap_or(FAILURE)
+}
+
+#[cfg(test)]
+mod tests {
+    use truckee_client::Version;
+
+    use super::*;
+
+    fn build_cause() -> Unavailable {
+        Unavailable { operation: "reading", needed_count: 6, usable_count: 2, failures: Vec::new() }
+    }
+
+    #[test]
+    fn exit_code_is_found_below_context() {
+        let pending = format!("7-{:032x}", 1).parse().unwrap();
+        for (error, expected) in [
+            (Error::Conflict { base: Version(1), current: Version(2) }, CONFLICT),
+            (Error::Unavailable(build_cause()), UNAVAILABLE),
+            (Error::Indeterminate { pending, cause: build_cause() }, INDETERMINATE),
+            (Error::WrongKey, FAILURE),
+        ] {
+            assert_eq!(get_exit_code(&anyhow::Error::new(error).context("outer")), expected);
+        }
+    }
+
+    #[test]
+    fn message_states_each_cause_once() {
+        let error = anyhow::Error::new(Error::Unavailable(build_cause())).context("outer");
+        let expected = "outer: unavailable: reading needs 6 of the servers and got 2";
+        assert_eq!(describe_error(&error), expected);
+    }
+}

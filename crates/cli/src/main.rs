@@ -1,0 +1,54 @@
+//! The `truckee` command. `docs/cli.md` is its manual.
+
+mod commands;
+mod exit;
+mod local;
+mod logging;
+mod options;
+mod output;
+mod progress;
+mod redact;
+mod runtime;
+mod session;
+mod signals;
+mod target;
+mod transfer;
+mod units;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::options::GlobalOptions;
+
+/// A storage grid for editing very large files on untrusted servers.
+#[derive(Parser)]
+#[command(name = "truckee", version, after_help = exit::EXIT_CODE_HELP)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    options: GlobalOptions,
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, options } = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) => return exit::report_usage(&error),
+    };
+    match logging::install_subscriber(options.log_format).and_then(|()| command.run(&options)) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => exit::report_error(&error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn argument_definitions_are_consistent() {
+        super::Arguments::command().debug_assert();
+    }
+}

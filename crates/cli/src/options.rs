@@ -1,0 +1,101 @@
+//! Options that several commands share.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Args;
+use truckee_client::{ClientOptions, Edit, Encoding, Version};
+
+use crate::exit::UsageError;
+use crate::logging::LogFormat;
+use crate::units::{parse_duration, parse_size};
+
+const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// The options of every command.
+#[derive(Args)]
+#[command(next_help_heading = "Global options")]
+pub struct GlobalOptions {
+    /// The configuration file [default: $TRUCKEE_CONFIG, then truckee/client.toml in the user's
+    /// configuration directory]
+    #[arg(long, global = true, value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// How long one step of an operation waits for servers [default: 7s]
+    #[arg(long, global = true, value_name = "DURATION", value_parser = parse_timeout)]
+    pub timeout: Option<Duration>,
+    /// The format of log lines on standard error. $TRUCKEE_LOG is their filter
+    #[arg(long, global = true, value_name = "FORMAT", env = "TRUCKEE_LOG_FORMAT")]
+    #[arg(default_value = "text")]
+    pub log_format: LogFormat,
+}
+
+impl GlobalOptions {
+    /// Returns the client library's settings.
+    pub fn get_client_options(&self) -> ClientOptions {
+        let mut options = ClientOptions::default();
+        options.timeout = self.timeout.unwrap_or(options.timeout);
+        options
+    }
+}
+
+fn parse_timeout(text: &str) -> Result<Duration, String> {
+    let timeout = parse_duration(text)?;
+    if timeout.is_zero() || timeout > MAX_TIMEOUT {
+        return Err("expected a duration above 0s and up to 24h".into());
+    }
+    Ok(timeout)
+}
+
+/// The coding parameters of a new file.
+#[derive(Args)]
+#[group(id = "encoding")]
+pub struct EncodingOptions {
+    /// k: the number of shares that rebuild the file
+    #[arg(long, short = 'k', value_name = "K")]
+    #[arg(default_value_t = Encoding::default().needed_shares() as u8)]
+    needed_shares: u8,
+    /// N: the number of shares, each on its own server
+    #[arg(long, short = 'n', value_name = "N")]
+    #[arg(default_value_t = Encoding::default().total_shares() as u8)]
+    total_shares: u8,
+    /// f: the number of lying servers under which reads stay fresh and a version has one winner
+    #[arg(long, short = 'f', value_name = "F")]
+    #[arg(default_value_t = Encoding::default().tolerated_liars() as u8)]
+    tolerated_liars: u8,
+    /// The unit of encryption and coding: a power of two from 4KiB to 1MiB
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    #[arg(default_value_t = Encoding::default().segment_bytes() as u64)]
+    segment_size: u64,
+}
+
+impl EncodingOptions {
+    /// Validates the parameters.
+    pub fn to_encoding(&self) -> Result<Encoding, UsageError> {
+        let Self { needed_shares, total_shares, tolerated_liars, segment_size } = *self;
+        Encoding::new(needed_shares, total_shares, tolerated_liars, segment_size)
+            .map_err(|error| UsageError(error.to_string()))
+    }
+}
+
+/// How a write treats other writers.
+#[derive(Args)]
+#[group(id = "conflict", multiple = false, requires = "target")]
+pub struct ConflictOptions {
+    /// Fails with a conflict unless the file has this version
+    #[arg(long, value_name = "VERSION")]
+    if_version: Option<u64>,
+    /// If another writer wins the version, applies the write to that writer's version
+    #[arg(long)]
+    retry: bool,
+}
+
+impl ConflictOptions {
+    /// Returns an edit with these settings and no steps.
+    pub fn to_edit(&self) -> Edit {
+        match self.if_version {
+            Some(version) => Edit::new().if_version(Version(version)),
+            None if self.retry => Edit::new().retry_on_conflict(),
+            None => Edit::new(),
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Results go to standard output and messages to standard error. Unlike `println!`, nothing here
+//! panics on a closed pipe.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use anyhow::{Context, Result, anyhow};
+use serde::Serialize;
+use truckee_client::{Capability, Version};
+
+use crate::redact::redact_capabilities;
+
+/// Prints a result.
+pub fn print_line(line: impl Display) -> Result<()> {
+    writeln!(io::stdout(), "{line}").context("cannot write to standard output")
+}
+
+/// Prints a result as one line of JSON.
+pub fn print_json(value: &impl Serialize) -> Result<()> {
+    print_line(serde_json::to_string(value)?)
+}
+
+/// Prints a message, without any capability that it contains.
+pub fn print_message(message: impl Display) {
+    // No stream is left on which to report this failure.
+    let _ = writeln!(io::stderr(), "{}", redact_capabilities(&message.to_string()));
+}
+
+/// Prints an acknowledged write's version. It cannot fail, because exit code 0 means acknowledged.
+pub fn print_version(version: Version) {
+    if let Err(error) = writeln!(io::stdout(), "{version}")
+        && error.kind() != io::ErrorKind::BrokenPipe
+    {
+        print_message(format_args!("warning: cannot print the new version {version}: {error}"));
+    }
+}
+
+/// Prints the only copy of a new capability. Even a closed pipe is reported.
+pub fn print_new_capability(capability: &Capability) -> Result<()> {
+    writeln!(io::stdout(), "{}", capability.expose_text())
+        .map_err(|error| anyhow!("cannot print the capability, so the file is unusable: {error}"))
+}
+
+/// Prints `rows` in aligned columns below `header`.
+pub fn print_table<const COLUMN_COUNT: usize>(
+    header: [&str; COLUMN_COUNT],
+    rows: impl IntoIterator<Item = [String; COLUMN_COUNT]>,
+) -> Result<()> {
+    let rows: Vec<_> = [header.map(String::from)].into_iter().chain(rows).collect();
+    let widths: [usize; COLUMN_COUNT] = std::array::from_fn(|column| {
+        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
+    });
+    rows.iter().try_for_each(|row| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        print_line(cells.collect::<String>().trim_end())
+    })
+}

@@ -1,0 +1,10 @@
+//! Moves bytes between the grid and local files, in bounded memory and with a progress bar.
+
+mod download;
+mod upload;
+
+pub use download::Destination;
+pub use upload::Source;
+
+/// The path that names standard input or standard output.
+const STANDARD_STREAM_PATH: &str = "-";

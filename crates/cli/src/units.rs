@@ -1,0 +1,50 @@
+//! Parses and formats sizes and durations.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+
+/// Parses a byte count such as `4096`, `4KiB` or `1.5GB`. As in `dd`, `4K` is 4096 and `4KB` 4000.
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    let has_bare_prefix = text.to_ascii_lowercase().ends_with(['k', 'm', 'g', 't']);
+    let size = format!("{text}{}", if has_bare_prefix { "iB" } else { "" }).parse::<ByteSize>();
+    size.map(|size| size.0).map_err(|_| "expected a size such as 4096, 4KiB or 60GiB".into())
+}
+
+/// Parses a duration such as `250ms`, `2s` or `10m`.
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    humantime::parse_duration(text)
+        .map_err(|_| "expected a duration such as 250ms, 2s or 10m".into())
+}
+
+/// Formats `byte_count` with a binary unit and one decimal.
+pub fn format_size(byte_count: u64) -> String {
+    ByteSize(byte_count).display().iec().to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes_take_binary_and_decimal_suffixes() {
+        for (text, expected) in [
+            ("0", 0),
+            ("4398046511105", (4 << 40) + 1),
+            ("4KiB", 4096),
+            ("4k", 4096),
+            ("4KB", 4000),
+            ("60GiB", 60 << 30),
+            ("1.5 MiB", 3 << 19),
+        ] {
+            assert_eq!(parse_size(text), Ok(expected), "{text}");
+        }
+    }
+
+    #[test]
+    fn malformed_sizes_are_rejected() {
+        for text in ["", "k", "-1", "-4KiB", "1.5", "1,024", "0x10", "4XB", "1e3"] {
+            assert!(parse_size(text).is_err(), "{text}");
+        }
+    }
+}
