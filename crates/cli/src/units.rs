@@ -8,7 +8,10 @@ use bytesize::ByteSize;
 pub fn parse_size(text: &str) -> Result<u64, String> {
     let has_bare_prefix = text.to_ascii_lowercase().ends_with(['k', 'm', 'g', 't']);
     let size = format!("{text}{}", if has_bare_prefix { "iB" } else { "" }).parse::<ByteSize>();
-    size.map(|size| size.0).map_err(|_| "expected a size such as 4096, 4KiB or 60GiB".into())
+    // `ByteSize` would round a fraction without a unit, which is more likely a mistake.
+    let is_fractional = text.contains('.') && !text.ends_with(char::is_alphabetic);
+    let size = size.ok().filter(|_| !is_fractional);
+    size.map(|size| size.0).ok_or_else(|| "expected a size such as 4096, 4KiB or 60GiB".into())
 }
 
 /// Parses a duration such as `250ms`, `2s` or `10m`.

@@ -11,6 +11,7 @@ mod local;
 mod put;
 mod read;
 mod resolve;
+mod server;
 mod stat;
 mod truncate;
 mod write;
@@ -50,4 +51,5 @@ register_commands! {
     Stat => stat,
     Check => check,
     Cap => cap,
+    Server => server,
 }
