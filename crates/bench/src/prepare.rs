@@ -49,7 +49,7 @@ pub async fn prepare_files(
     let start_upload = |index| {
         let create_client = workers.create_client.clone();
         workers.spawn_task(index, async move {
-            let client = create_client()?;
+            let client = create_client();
             let result = retry_transient_errors(|| prepare_file(&client, encoding, size)).await;
             result.with_context(|| format!("cannot prepare file {index}"))
         })
@@ -65,7 +65,7 @@ pub async fn prepare_files(
 
 /// Deletes the files of `manifest` that still exist.
 pub async fn delete_files(workers: &Workers, manifest: &Manifest) -> Result<()> {
-    let client = (workers.create_client)()?;
+    let client = (workers.create_client)();
     let delete_file = async |(index, file): (usize, &PreparedFile)| match async {
         client.open_file(&file.capability).await?.delete().await
     }

@@ -55,7 +55,7 @@ async fn load_subjects(
     let start_loading = |(task_index, (file_index, prepared))| {
         let (create_client, workload) = (workers.create_client.clone(), options.workload.clone());
         let load_subject = async move {
-            let subject = Subject::load(&create_client()?, file_index, prepared).await?;
+            let subject = Subject::load(&create_client(), file_index, prepared).await?;
             workload.check_file_size(subject.size)?;
             anyhow::Ok(Arc::new(subject))
         };
@@ -74,7 +74,7 @@ async fn connect_clients(
     let start_connecting = |(client_index, (subject, role)): (usize, (Arc<Subject>, Role))| {
         let create_client = workers.create_client.clone();
         workers.spawn_task(client_index, async move {
-            let client = create_client()?;
+            let client = create_client();
             let open_file = || async {
                 let file = client.open_file(&subject.capability).await?;
                 if role.read_share < 1.0 {
@@ -162,7 +162,7 @@ async fn recheck_files(workers: &Workers, subjects: &[Arc<Subject>], totals: &mu
     let start_recheck = |(task_index, subject): (usize, Arc<Subject>)| {
         let create_client = workers.create_client.clone();
         workers.spawn_task(task_index, async move {
-            let result = subject.recheck_file(&create_client()?).await;
+            let result = subject.recheck_file(&create_client()).await;
             result.with_context(|| format!("cannot read file {} again", subject.file_index))
         })
     };

@@ -8,13 +8,13 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::thread;
 
-use anyhow::Result;
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::AbortOnDropHandle;
 use truckee_client::Client;
 
 /// Builds a client that has its own connections.
-pub(crate) type ClientFactory = Arc<dyn Fn() -> Result<Client> + Send + Sync>;
+pub(crate) type ClientFactory = Arc<dyn Fn() -> Client + Send + Sync>;
 
 /// The threads and the source of clients for a benchmark. Dropping it ends the threads.
 pub struct Workers {
@@ -27,7 +27,7 @@ impl Workers {
     /// Starts `thread_count` threads. Each call of `create_client` must return an independent client.
     pub fn start_threads(
         thread_count: NonZeroUsize,
-        create_client: impl Fn() -> Result<Client> + Send + Sync + 'static,
+        create_client: impl Fn() -> Client + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let token = CancellationToken::new();
         let start_thread = |index| {
@@ -48,13 +48,14 @@ impl Workers {
         self.runtimes.len()
     }
 
-    /// Starts `task` on the thread that `index` selects, modulo the thread count.
+    /// Starts `task` on the thread that `index` selects, modulo the thread count. Dropping the
+    /// result cancels it.
     pub(crate) fn spawn_task<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         &self,
         index: usize,
         task: F,
     ) -> impl Future<Output = T> + use<T, F> {
-        let task = self.runtimes[index % self.runtimes.len()].spawn(task);
+        let task = AbortOnDropHandle::new(self.runtimes[index % self.runtimes.len()].spawn(task));
         async { task.await.expect("a benchmark task does not panic") }
     }
 

@@ -3,11 +3,12 @@
 //! An [`Export`] maps block commands to grid operations, a [`Listener`] accepts clients, and
 //! [`wire`] holds the protocol's parsers and encoders, which do no I/O.
 
+mod connection;
 mod export;
 mod listener;
-mod negotiation;
 mod transmission;
 pub mod wire;
 
+pub use connection::serve_connection;
 pub use export::{Export, ExportOptions};
 pub use listener::{ListenAddress, Listener};

@@ -14,9 +14,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::Export;
-use crate::negotiation::negotiate_session;
-use crate::transmission::serve_requests;
+use crate::{Export, serve_connection};
 
 /// The most open connections. A further one is closed at once.
 const MAX_CONNECTION_COUNT: usize = 128;
@@ -166,18 +164,8 @@ impl Drop for Listener {
     }
 }
 
-async fn serve_client(mut stream: Box<dyn Stream>, export: Arc<Export>, token: CancellationToken) {
-    let serve = async {
-        let negotiate = async {
-            let info = export.fetch_info().await.map_err(io::Error::other)?;
-            negotiate_session(&mut stream, info).await
-        };
-        match token.run_until_cancelled(negotiate).await.transpose()?.flatten() {
-            Some(session) => serve_requests(stream, &export, session, &token).await,
-            None => Ok(()),
-        }
-    };
-    if let Err(error) = serve.await
+async fn serve_client(stream: Box<dyn Stream>, export: Arc<Export>, token: CancellationToken) {
+    if let Err(error) = serve_connection(stream, &export, &token).await
         && !matches!(
             error.kind(),
             ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe

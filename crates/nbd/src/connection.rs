@@ -1,11 +1,14 @@
-//! Drives the handshake over a socket.
+//! Takes one connection through the handshake and into the transmission phase.
 
 use std::io;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
+use crate::Export;
+use crate::transmission::serve_requests;
 use crate::wire::{
     ExportInfo, GREETING, Handshake, HandshakeStep, OPTION_HEADER_BYTES, OptionHeader, Session,
 };
@@ -14,7 +17,7 @@ use crate::wire::{
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the negotiated session, or `None` if the client aborts.
-pub(crate) async fn negotiate_session(
+async fn negotiate_session(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     export: ExportInfo,
 ) -> io::Result<Option<Session>> {
@@ -39,4 +42,21 @@ pub(crate) async fn negotiate_session(
     let message = || format!("the handshake did not finish within {HANDSHAKE_TIMEOUT:?}");
     let result = timeout(HANDSHAKE_TIMEOUT, exchange_options).await;
     result.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, message()))?
+}
+
+/// Serves `export` on `stream` until the client leaves, or until `shutdown` is cancelled and the
+/// running requests are answered.
+pub async fn serve_connection(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    export: &Export,
+    shutdown: &CancellationToken,
+) -> io::Result<()> {
+    let negotiate = async {
+        let info = export.fetch_info().await.map_err(io::Error::other)?;
+        negotiate_session(&mut stream, info).await
+    };
+    match shutdown.run_until_cancelled(negotiate).await.transpose()?.flatten() {
+        Some(session) => serve_requests(stream, export, session, shutdown).await,
+        None => Ok(()),
+    }
 }

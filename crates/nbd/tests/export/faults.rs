@@ -1,0 +1,114 @@
+//! Rival writers, outages and dead exports.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use truckee_testkit::run_simulation;
+
+use crate::fixture::*;
+
+#[test]
+fn rival_write_fails_all_later_writes_but_not_reads() {
+    run_simulation(async {
+        let mut fixture = Fixture::start(8192).await;
+        let mut client = fixture.connect_client(true).await;
+        client.write_range(0, b"export").await.unwrap();
+        let rival = fixture.file.write(6, "rival").await.unwrap();
+        for client in [&mut client, &mut fixture.connect_client(false).await] {
+            assert_eq!(client.write_range(0, &[1; 4096]).await, Err(EIO));
+            assert_eq!(client.run_command(TRIM, 0, 0, 4096).await, Err(EIO));
+            assert_eq!(client.read_range(0, 11).await.unwrap(), b"exportrival");
+            assert_eq!(client.write_range(0, b"again").await, Err(EIO));
+        }
+        assert_eq!(fixture.file.get_status().await.unwrap().version, rival.version);
+
+        fixture.reopen_export(fixture.file.get_capability().clone()).await;
+        assert_eq!(fixture.connect_client(true).await.write_range(0, b"new").await, Ok(()));
+        assert_eq!(client.write_range(0, b"old").await, Err(EIO));
+    });
+}
+
+#[test]
+fn second_export_that_writes_nothing_is_no_rival() {
+    run_simulation(async {
+        let mut fixture = Fixture::start(8192).await;
+        let mut client = fixture.connect_client(true).await;
+        client.write_range(0, b"one").await.unwrap();
+        fixture.reopen_export(fixture.file.get_capability().clone()).await;
+        assert_eq!(client.write_range(0, b"two").await, Ok(()));
+    });
+}
+
+/// The cut moves through the write, so it is refused, lost, half proposed and half committed.
+#[test]
+fn write_outlasts_a_partition_at_any_moment() {
+    run_simulation(async {
+        let fixture = Fixture::start(1 << 20).await;
+        let (mut client, network) =
+            (fixture.connect_client(true).await, fixture.grid.get_network());
+        network.set_extra_delay(fixture.export_node, Duration::from_millis(4));
+        let mut delayed_count = 0;
+        for index in 0..40 {
+            let (start_time, data) = (Instant::now(), [index as u8 + 1; 4096]);
+            client.send_write(index * 4096, &data).await;
+            if index > 0 {
+                sleep(Duration::from_millis(index)).await;
+            }
+            network.isolate_nodes(&[fixture.export_node]);
+            let early_reply = timeout(Duration::from_secs(20), client.receive_reply(0)).await;
+            network.reset_connections(fixture.export_node, 100);
+            network.heal_partitions();
+            let (_, result) = match early_reply {
+                Ok(reply) => reply,
+                Err(_) => client.receive_reply(0).await,
+            };
+            assert_eq!(result, Ok(vec![]), "write {index}");
+            assert!(fixture.file.read(index * 4096, 4096).await.unwrap().data == data[..]);
+            delayed_count += u64::from(start_time.elapsed() > Duration::from_secs(20));
+            sleep(Duration::from_secs(10)).await;
+            client.write_range(255 * 4096, &data).await.unwrap();
+        }
+        assert!((10..40).contains(&delayed_count), "{delayed_count}");
+    });
+}
+
+#[test]
+fn long_outage_fails_requests_and_the_export_recovers() {
+    run_simulation(async {
+        let fixture = Fixture::start(8192).await;
+        let mut client = fixture.connect_client(true).await;
+        client.write_range(0, b"before").await.unwrap();
+        let holders = fixture.grid.list_holders(&fixture.file);
+        holders[..5].iter().for_each(|server| fixture.grid.kill_server(*server));
+        let start_time = Instant::now();
+        assert_eq!(client.write_range(0, b"during").await, Err(EIO));
+        assert!((OUTAGE_TIMEOUT..2 * OUTAGE_TIMEOUT).contains(&start_time.elapsed()));
+        assert_eq!(client.read_range(0, 6).await, Err(EIO));
+
+        fixture.grid.start_stopped_servers();
+        assert_eq!(client.write_range(0, b"after!").await, Ok(()));
+        assert_eq!(fixture.file.read(0, 6).await.unwrap().data, "after!");
+    });
+}
+
+#[test]
+fn unfinished_write_of_a_killed_export_is_no_rival() {
+    run_simulation(async {
+        let mut fixture = Fixture::start(8192).await;
+        let mut outcomes = BTreeSet::new();
+        for write_count in 0..24 {
+            let mut client = fixture.connect_client(true).await;
+            client.write_range(0, &[1; 4096]).await.unwrap();
+            fixture.grid.get_network().kill_after_writes(fixture.export_node, write_count);
+            client.send_write(0, &[2; 4096]).await;
+            sleep(Duration::from_secs(1)).await;
+            drop(client);
+            let before = fixture.file.read(0, 1).await.unwrap().data[0];
+            fixture.reopen_export(fixture.file.get_capability().clone()).await;
+            outcomes.insert((before, fixture.file.read(0, 1).await.unwrap().data[0]));
+        }
+        // (1, 2) is a write that only the next export's start completed.
+        assert_eq!(outcomes, [(1, 1), (1, 2), (2, 2)].into());
+    });
+}

@@ -1,0 +1,7 @@
+//! Tests of an export on a simulated grid, through a client that writes the protocol's raw bytes.
+
+mod commands;
+mod faults;
+mod fixture;
+mod handshake;
+mod parsers;
