@@ -38,7 +38,8 @@ impl GlobalOptions {
     }
 }
 
-fn parse_timeout(text: &str) -> Result<Duration, String> {
+/// Parses a duration that is above zero and at most a day.
+pub fn parse_timeout(text: &str) -> Result<Duration, String> {
     let timeout = parse_duration(text)?;
     if timeout.is_zero() || timeout > MAX_TIMEOUT {
         return Err("expected a duration above 0s and up to 24h".into());

@@ -16,6 +16,8 @@ pub enum Threading {
     Single,
     /// For transfers, which code and hash chunks in parallel.
     Multiple,
+    /// The number of worker threads that the user chose.
+    Exactly(NonZero<usize>),
 }
 
 /// Runs `future` to its end. Blocking tasks that remain, such as a read of standard input, are
@@ -27,6 +29,9 @@ pub fn run_future<T>(threading: Threading, future: impl Future<Output = Result<T
             let thread_count = available_parallelism().map_or(1, NonZero::get);
             let mut builder = Builder::new_multi_thread();
             builder.worker_threads(thread_count.min(MAX_WORKER_THREADS)).enable_all().build()
+        }
+        Threading::Exactly(thread_count) => {
+            Builder::new_multi_thread().worker_threads(thread_count.get()).enable_all().build()
         }
     };
     let runtime = runtime.context("cannot start the runtime")?;

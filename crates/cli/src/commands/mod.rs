@@ -1,6 +1,7 @@
 //! One module for each subcommand. A module has a documented `Arguments` type with a method
 //! `run(self, &GlobalOptions) -> anyhow::Result<()>`, and one line in `register_commands!`.
 
+mod bench;
 mod cap;
 mod check;
 mod create;
@@ -8,6 +9,7 @@ mod delete;
 mod demo;
 mod get;
 mod local;
+mod nbd;
 mod put;
 mod read;
 mod resolve;
@@ -51,5 +53,7 @@ register_commands! {
     Stat => stat,
     Check => check,
     Cap => cap,
+    Nbd => nbd,
+    Bench => bench,
     Server => server,
 }

@@ -1,0 +1,67 @@
+//! `truckee nbd`.
+
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use truckee_nbd::{Export, ExportOptions, ListenAddress, Listener};
+
+use crate::options::{GlobalOptions, parse_timeout};
+use crate::output::print_message;
+use crate::runtime::{Threading, run_future};
+use crate::session::{connect_client, flush_stragglers, open_target};
+use crate::signals::listen_for_shutdown;
+use crate::target::Target;
+use crate::units::format_size;
+
+/// Serves a file as the default NBD export, until SIGINT or SIGTERM
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The file. A read capability makes the export read-only
+    target: Target,
+    /// HOST:PORT, or the path of a Unix socket
+    #[arg(long, value_name = "ADDRESS")]
+    listen: ListenAddress,
+    /// Refuses writes even with a write capability
+    #[arg(long)]
+    read_only: bool,
+    /// How long a request is retried while too few servers answer, before it fails with EIO
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_timeout)]
+    outage_timeout: Duration,
+    /// The number of threads. More than one raises bulk throughput and costs more CPU for each
+    /// small request
+    // One is the default because of that cost: see journal/nbd-threading.md.
+    #[arg(long, value_name = "COUNT", default_value = "1")]
+    threads: NonZeroUsize,
+}
+
+impl Arguments {
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        let threading = match self.threads {
+            NonZeroUsize::MIN => Threading::Single,
+            thread_count => Threading::Exactly(thread_count),
+        };
+        run_future(threading, async {
+            let client = connect_client(options)?;
+            let file = open_target(&client, &self.target).await?;
+            let (is_read_only, outage_timeout) = (self.read_only, self.outage_timeout);
+            let export = Export::open(file, ExportOptions { is_read_only, outage_timeout }).await?;
+            let shutdown = listen_for_shutdown()?;
+            let listener = Listener::bind(&self.listen).await;
+            let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
+            if !listener.is_local()? {
+                print_message(
+                    "warning: NBD has no authentication or encryption; anyone who can reach this \
+                     address has the export's access to the file",
+                );
+            }
+            let info = export.get_info();
+            let access = if info.is_read_only { "read-only" } else { "writable" };
+            let (uri, size) = (listener.get_uri()?, format_size(info.size));
+            print_message(format_args!("listening on {uri} ({size}, {access})"));
+            listener.serve_export(export, async { _ = shutdown.await }).await;
+            flush_stragglers(client.get_pool()).await;
+            Ok(())
+        })
+    }
+}
