@@ -82,6 +82,16 @@ impl TlsListener {
 
     /// Serves connections and never returns. Dropping the future closes all of them.
     pub async fn serve(self, roster: RosterCell, handler: Arc<dyn Handler>) {
+        self.serve_adapted(roster, handler, |link| link).await;
+    }
+
+    /// Like [`Self::serve`], and passes each authenticated link through `adapt_link` first.
+    pub async fn serve_adapted(
+        self,
+        roster: RosterCell,
+        handler: Arc<dyn Handler>,
+        adapt_link: impl Fn(Link) -> Link + Clone + Send + 'static,
+    ) {
         let budget = ServeBudget::default();
         let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
         let mut connections = JoinSet::new();
@@ -103,11 +113,12 @@ impl TlsListener {
             // Boxed, so that the handshake's state is freed when it ends.
             let handshake = Box::pin(accept_link(self.acceptor.clone(), stream));
             let (roster, handler, budget) = (roster.clone(), handler.clone(), budget.clone());
+            let adapt_link = adapt_link.clone();
             connections.spawn(async move {
                 let accepted = handshake.await;
                 drop(permit);
                 match accepted {
-                    Ok(link) => serve_link(link, roster, handler, budget).await,
+                    Ok(link) => serve_link(adapt_link(link), roster, handler, budget).await,
                     Err(error) => tracing::debug!(%address, %error, "TLS handshake failed"),
                 }
             });
