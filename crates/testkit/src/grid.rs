@@ -87,6 +87,7 @@ struct Machine {
     interceptor: InterceptorSlot,
     /// The pool of its last process.
     pool: Option<Pool>,
+    start_count: u64,
 }
 
 struct State {
@@ -138,6 +139,7 @@ impl SimulatedGrid {
             disk,
             interceptor: Default::default(),
             pool: None,
+            start_count: 0,
         });
         let (address, rack) = (format!("{name}.invalid:1"), format!("rack-{rack_index}"));
         ServerEntry { id, name, address, rack, state: ServerState::Active, weight: 1 }
@@ -202,12 +204,17 @@ impl SimulatedGrid {
 
     /// Starts a client whose credential grants `role`.
     pub fn create_client_with_role(&self, role: Role) -> SimulatedClient {
+        self.create_custom_client(role, self.options.client.clone())
+    }
+
+    /// Starts a client with its own `options`.
+    pub fn create_custom_client(&self, role: Role, options: ClientOptions) -> SimulatedClient {
         let key = Arc::new(SigningKey::generate(&self.fork_entropy()));
         let process = self.network.start_process(self.network.add_node(key.get_public_key()));
         let credential = Credential { key: key.get_public_key(), role, name: "simulated".into() };
         let credential = self.authority.sign_record(credential);
         let pool = self.create_pool(&process, Some(credential.clone()));
-        let client = Client::new(pool, self.fork_entropy(), self.options.client.clone());
+        let client = Client::new(pool, self.fork_entropy(), options);
         SimulatedClient { process, key, credential, client }
     }
 
@@ -257,6 +264,11 @@ impl SimulatedGrid {
         self.get_machine(server).pool.filter(|_| self.is_running(server))
     }
 
+    /// Returns how often `server` has been started.
+    pub fn get_start_count(&self, server: usize) -> u64 {
+        self.get_machine(server).start_count
+    }
+
     /// Returns whether `server` has a process.
     pub fn is_running(&self, server: usize) -> bool {
         self.network.is_running(self.get_node(server))
@@ -271,6 +283,7 @@ impl SimulatedGrid {
         let process = self.network.start_process(node);
         let pool = self.create_pool(&process, None);
         self.state.lock().machines[server].pool = Some(pool.clone());
+        self.state.lock().machines[server].start_count += 1;
         let disk = Fenced::<dyn Disk> { process: process.clone(), inner: Arc::new(disk) };
         let (roster, options) = (pool.get_roster_cell(), self.options.server.clone());
         let (state, exiting_process) = (self.state.clone(), process.clone());

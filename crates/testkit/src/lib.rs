@@ -22,6 +22,7 @@ mod liar;
 mod network;
 mod random;
 mod runtime;
+mod simulation;
 
 pub use grid::{GridOptions, SimulatedClient, SimulatedGrid};
 pub use interceptor::{Interceptor, InterceptorSlot};
@@ -29,4 +30,5 @@ pub use liar::{Coalition, Liar, Lie, Strategy};
 pub use network::{Latency, Node, NodeTraffic, Process, SimulatedNetwork};
 pub use random::Random;
 pub use runtime::run_simulation;
+pub use simulation::{Coverage, Event, Report, SeedFailure, Summary, run_seed, run_seeds};
 pub use truckee_store::{DiskSnapshot, MemoryDisk, PowerLoss};

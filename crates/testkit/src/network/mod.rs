@@ -119,9 +119,22 @@ impl SimulatedNetwork {
 
     /// Holds back everything that `sources` send to `destinations`. The reverse direction works.
     pub fn block_direction(&self, sources: &[Node], destinations: &[Node]) {
+        self.add_to_block_counts(sources, destinations, 1);
+    }
+
+    /// Undoes one [`Self::block_direction`]. Other partitions stay.
+    pub fn unblock_direction(&self, sources: &[Node], destinations: &[Node]) {
+        self.add_to_block_counts(sources, destinations, -1);
+        self.0.lock().wake_waiters();
+    }
+
+    fn add_to_block_counts(&self, sources: &[Node], destinations: &[Node], difference: isize) {
         let mut state = self.0.lock();
         for source in sources {
-            state.blocked_routes.extend(destinations.iter().map(|target| (*source, *target)));
+            for destination in destinations {
+                let count = state.blocked_routes.entry((*source, *destination)).or_default();
+                *count = count.saturating_add_signed(difference);
+            }
         }
     }
 

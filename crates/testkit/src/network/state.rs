@@ -1,6 +1,6 @@
 //! The nodes, connections and partitions of one network.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::DefaultHasher;
 use std::sync::Arc;
 use std::task::Waker;
@@ -96,7 +96,8 @@ pub(super) struct State {
     pub(super) nodes_by_key: BTreeMap<PublicKey, Node>,
     pub(super) sockets: BTreeMap<SocketId, Socket>,
     pub(super) next_socket_id: SocketId,
-    pub(super) blocked_routes: BTreeSet<(Node, Node)>,
+    /// The number of partitions that block each source from each destination.
+    pub(super) blocked_routes: BTreeMap<(Node, Node), usize>,
     /// The tasks that a pause, a partition or a power loss holds up.
     pub(super) waiters: Vec<Waker>,
     pub(super) trace: DefaultHasher,
@@ -112,7 +113,7 @@ impl State {
             nodes_by_key: BTreeMap::new(),
             sockets: BTreeMap::new(),
             next_socket_id: 0,
-            blocked_routes: BTreeSet::new(),
+            blocked_routes: BTreeMap::new(),
             waiters: Vec::new(),
             trace: DefaultHasher::new(),
         }
@@ -125,7 +126,7 @@ impl State {
     pub(super) fn is_route_open(&self, source: Node, destination: Node) -> bool {
         self.nodes[source.0].has_power
             && self.nodes[destination.0].has_power
-            && !self.blocked_routes.contains(&(source, destination))
+            && self.blocked_routes.get(&(source, destination)).is_none_or(|count| *count == 0)
     }
 
     pub(super) fn generate_delay(&mut self, source: Node, destination: Node) -> Duration {

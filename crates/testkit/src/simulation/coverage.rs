@@ -1,0 +1,86 @@
+//! Counts how often a simulation reaches the branches that it exists for.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use clap::ValueEnum;
+
+/// Something that a client saw, or that a server was asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Event {
+    /// A write was acknowledged.
+    WriteAcknowledged,
+    /// A write lost its version.
+    WriteConflict,
+    /// A write was refused for lack of a quorum.
+    WriteUnavailable,
+    /// A write was refused for lack of space.
+    WriteDiskFull,
+    /// A write's outcome was unknown.
+    WriteIndeterminate,
+    /// An indeterminate write turned out to be applied.
+    ResolvedApplied,
+    /// An indeterminate write turned out not to be applied.
+    ResolvedNotApplied,
+    /// An operation met a deleted file.
+    FileDeleted,
+    /// A read returned bytes.
+    ReadReturned,
+    /// A read failed.
+    ReadUnavailable,
+    /// A pinned read returned a version that had been replaced.
+    ReplacedVersionRead,
+    /// A client was killed during its operations.
+    ClientKilled,
+    /// A writer proposed another writer's candidate again.
+    ProposalRecovered,
+    /// That other writer was dead.
+    DeadWriterRecovered,
+    /// A share was asked for the blocks of an uncommitted proposal.
+    CandidateFetched,
+    /// A share was asked to accept staged blocks.
+    StagedProposal,
+    /// A share was asked for blocks by a server that was catching up.
+    CatchUpFetch,
+    /// A share refused to vote after a restart.
+    RefusedSyncing,
+    /// A share refused a proposal because it was behind.
+    RefusedBehind,
+    /// A share refused a lower ballot.
+    RefusedPreempted,
+    /// A share found that its data had rotted.
+    RefusedDamaged,
+    /// A server stopped after a disk error.
+    ServerStopped,
+    /// A fault was injected.
+    FaultInjected,
+    /// A liar changed a reply or a connection.
+    LieTold,
+}
+
+/// The number of times that each [`Event`] happened.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Coverage(BTreeMap<Event, u64>);
+
+impl Coverage {
+    pub(super) fn add_events(&mut self, event: Event, count: u64) {
+        *self.0.entry(event).or_default() += count;
+    }
+
+    pub(super) fn add_coverage(&mut self, other: &Self) {
+        other.0.iter().for_each(|(event, count)| self.add_events(*event, *count));
+    }
+
+    /// Iterates over every event and its count.
+    pub fn list_counts(&self) -> impl Iterator<Item = (Event, u64)> {
+        let get_count = |event| self.0.get(event).copied().unwrap_or(0);
+        Event::value_variants().iter().map(move |event| (*event, get_count(event)))
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.list_counts()
+            .try_for_each(|(event, count)| writeln!(formatter, "{count:>12} {event:?}"))
+    }
+}

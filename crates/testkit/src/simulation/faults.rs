@@ -1,0 +1,284 @@
+//! Faults, each a task that starts shortly after some operation and later undoes itself.
+//!
+//! Any number of servers may crash, pause, lose power or be cut off. Only the plan's unreliable
+//! servers lie or lose synced data, since the promises count both against f.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::{Event, World};
+use crate::{Coalition, DiskSnapshot, Liar, Lie, Node, PowerLoss, Random, Strategy};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub(super) enum Fault {
+    KillServers,
+    CutPower,
+    HaltDisk,
+    FailSync,
+    FillDisks,
+    PauseServers,
+    SlowServers,
+    ResetConnections,
+    Partition,
+    DenyQuorum,
+    KillClient,
+    PauseClient,
+    Lie,
+    RollBackDisk,
+    RotData,
+    RotState,
+    WipeDisk,
+}
+
+/// Starts a random fault of the plan, with the plan's probability.
+pub(super) fn trigger_fault(world: &Arc<World>, client: (u64, Node), random: &mut Random) {
+    if !random.generate_bool(world.plan.fault_percent) {
+        return;
+    }
+    let (fault, random) = (random.choose_item(&world.plan.faults), random.fork_generator());
+    let mut injection = Injection { world: world.clone(), client, random };
+    let task = tokio::spawn(async move {
+        let latency = injection.world.plan.grid.latency;
+        let delay =
+            injection.random.generate_delay(8 * (latency.base + latency.jitter).as_millis() as u64);
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        injection.inject_fault(fault).await;
+    });
+    world.state.lock().fault_tasks.push(task.abort_handle());
+}
+
+struct Injection {
+    world: Arc<World>,
+    /// The number and node of the client whose operation triggered the fault.
+    client: (u64, Node),
+    random: Random,
+}
+
+impl Injection {
+    /// Returns one server, a few, two racks or all holders of a file.
+    fn choose_servers(&mut self) -> Vec<usize> {
+        let grid = &self.world.grid;
+        let holders = &self.world.files[self.random.generate_index(self.world.files.len())].holders;
+        let count = match self.random.generate_index(10) {
+            0..4 => 1,
+            4..8 => self.random.generate_in(2..=5) as usize,
+            8 => holders.len(),
+            _ => {
+                let list_rack = |server| grid.list_rack_servers(&grid.get_rack(server));
+                return self
+                    .random
+                    .choose_subset(holders, 2)
+                    .into_iter()
+                    .flat_map(list_rack)
+                    .collect();
+            }
+        };
+        self.random.choose_subset(holders, count)
+    }
+
+    fn list_nodes(&self, servers: &[usize]) -> Vec<Node> {
+        servers.iter().map(|server| self.world.grid.get_node(*server)).collect()
+    }
+
+    fn choose_power_loss(&mut self) -> PowerLoss {
+        use PowerLoss::{DropUnsynced, KeepUnsynced, TearUnsynced};
+        self.random.choose_item(&[DropUnsynced, KeepUnsynced, TearUnsynced, TearUnsynced])
+    }
+
+    fn start_servers(&self, servers: &[usize]) {
+        let grid = &self.world.grid;
+        for server in servers.iter().filter(|server| !grid.is_running(**server)) {
+            tracing::info!(server, "starting");
+            grid.start_server(*server);
+        }
+    }
+
+    async fn inject_fault(mut self, fault: Fault) {
+        let world = self.world.clone();
+        let (grid, network) = (&world.grid, world.grid.get_network());
+        let limit_ms = world.plan.max_fault_ms;
+        let duration = match self.random.generate_bool(30) {
+            true => Duration::from_millis(self.random.generate_in(0..=limit_ms)),
+            false => self.random.generate_delay(limit_ms),
+        };
+        let servers = match fault {
+            Fault::Lie => world.unreliable_servers.clone(),
+            Fault::RollBackDisk => self.random.choose_subset(&world.unreliable_servers, 1),
+            // Without a manager a lost share never returns, so a write quorum must remain.
+            Fault::RotData | Fault::RotState | Fault::WipeDisk => {
+                let count = world.count_spare_servers().min(world.unreliable_servers.len());
+                self.random.choose_subset(&world.unreliable_servers[..count], 1)
+            }
+            _ => self.choose_servers(),
+        };
+        let nodes = self.list_nodes(&servers);
+        tracing::info!(?fault, ?servers, client = self.client.0, ?duration);
+        world.count_event(Event::FaultInjected);
+        match fault {
+            Fault::KillServers | Fault::CutPower | Fault::HaltDisk | Fault::FailSync => {
+                self.crash_servers(fault, &servers, duration).await;
+            }
+            Fault::FillDisks => {
+                for disk in servers.iter().map(|server| grid.get_disk(*server)) {
+                    disk.set_capacity(
+                        disk.get_allocated_bytes() + self.random.generate_skewed(1 << 20),
+                    );
+                }
+                sleep(duration).await;
+                servers.iter().for_each(|server| grid.get_disk(*server).set_capacity(1 << 40));
+            }
+            Fault::PauseServers | Fault::PauseClient => {
+                let nodes = if fault == Fault::PauseClient { vec![self.client.1] } else { nodes };
+                nodes.iter().for_each(|node| network.set_paused(*node, true));
+                sleep(duration * self.random.choose_item(&[1, 1, 1, 5])).await;
+                nodes.iter().for_each(|node| network.set_paused(*node, false));
+            }
+            Fault::SlowServers => {
+                nodes.iter().for_each(|node| {
+                    network.set_extra_delay(*node, self.random.generate_delay(800))
+                });
+                sleep(duration).await;
+                nodes.iter().for_each(|node| network.set_extra_delay(*node, Duration::ZERO));
+            }
+            Fault::ResetConnections => {
+                let nodes = if self.random.generate_bool(50) { vec![self.client.1] } else { nodes };
+                nodes.iter().for_each(|node| network.reset_connections(*node, 60));
+            }
+            Fault::Partition => self.partition_nodes(nodes, duration).await,
+            Fault::DenyQuorum => self.deny_quorum(duration).await,
+            Fault::KillClient => {
+                network.kill_after_writes(self.client.1, self.random.generate_in(0..=30))
+            }
+            Fault::Lie => self.install_liars(&servers),
+            Fault::RollBackDisk => self.roll_back_disk(servers[0], duration).await,
+            Fault::RotData | Fault::RotState => {
+                rot_disk(&world, servers[0], fault == Fault::RotState, &mut self.random);
+                if self.random.generate_bool(15) {
+                    grid.start_server(servers[0]);
+                }
+            }
+            Fault::WipeDisk => {
+                world.state.lock().lossy_servers.insert(servers[0]);
+                self.restore_disk(servers[0], &DiskSnapshot::default());
+            }
+        }
+    }
+
+    async fn crash_servers(&mut self, fault: Fault, servers: &[usize], duration: Duration) {
+        let world = self.world.clone();
+        if let Fault::HaltDisk | Fault::FailSync = fault {
+            world.state.lock().failing_servers.extend(servers);
+            for disk in servers.iter().map(|server| world.grid.get_disk(*server)) {
+                match fault {
+                    Fault::HaltDisk => disk.halt_after(self.random.generate_skewed(40)),
+                    _ => disk.fail_sync_after(self.random.generate_skewed(8)),
+                }
+            }
+            sleep(self.random.generate_delay(3000)).await;
+        }
+        for server in servers {
+            match fault {
+                Fault::CutPower | Fault::HaltDisk => {
+                    world.grid.cut_power(*server, self.choose_power_loss())
+                }
+                Fault::KillServers => world.grid.kill_server(*server),
+                _ => {}
+            }
+        }
+        sleep(duration).await;
+        self.start_servers(servers);
+    }
+
+    /// Cuts `side` and some clients off from the rest, in one direction or both.
+    async fn partition_nodes(&mut self, mut side: Vec<Node>, duration: Duration) {
+        let network = self.world.grid.get_network();
+        let clients = self.world.state.lock().clients.clone();
+        side.extend(
+            clients.iter().map(|client| client.1).filter(|_| self.random.generate_bool(30)),
+        );
+        let mut others = network.list_nodes();
+        others.retain(|node| !side.contains(node));
+        if self.random.generate_bool(30) {
+            others = vec![self.client.1];
+        }
+        let count = self.random.generate_in(1..=2) as usize;
+        let directions = self.random.choose_subset(&[(&side, &others), (&others, &side)], count);
+        directions.iter().for_each(|(from, to)| network.block_direction(from, to));
+        sleep(duration).await;
+        directions.iter().for_each(|(from, to)| network.unblock_direction(from, to));
+    }
+
+    /// Leaves the client one server short of a quorum, and tells the checker so.
+    async fn deny_quorum(&mut self, duration: Duration) {
+        let (world, prevents_reads) = (self.world.clone(), self.random.generate_bool(40));
+        let (network, file) = (world.grid.get_network(), &world.files[0]);
+        let quorum = if prevents_reads { file.quorums.read } else { file.quorums.write };
+        let blocked_count = file.holders.len() + 1 - usize::from(quorum);
+        let blocked = self.random.choose_subset(&file.holders, blocked_count);
+        let blocked = self.list_nodes(&blocked);
+        let start_time = world.advance_clock();
+        network.block_direction(&blocked, &[self.client.1]);
+        sleep(duration).await;
+        network.unblock_direction(&blocked, &[self.client.1]);
+        world.recorder.record_outage(
+            self.client.0,
+            0,
+            start_time,
+            world.advance_clock(),
+            prevents_reads,
+        );
+    }
+
+    fn install_liars(&mut self, servers: &[usize]) {
+        let lie_count = self.random.choose_item(&[1, 1, 2, 3, 6, usize::MAX]);
+        let mut lies = self.random.choose_subset(Lie::list_all(), lie_count);
+        if self.random.generate_bool(30) {
+            lies.push(Lie::PromiseEveryWriter);
+        }
+        let percent = self.random.choose_item(&[30, 70, 100, 100]);
+        let strategy = Strategy { lies, percent, is_per_caller: self.random.generate_bool(30) };
+        let (world, colludes) = (&self.world, self.random.generate_bool(70));
+        tracing::info!(?strategy, colludes);
+        for server in servers {
+            let coalition = if colludes { world.coalition.clone() } else { Coalition::default() };
+            let liar = Liar::new(strategy.clone(), &coalition, self.random.fork_generator());
+            world.grid.set_interceptor(*server, Some(world.observer.wrap_interceptor(Some(liar))));
+            world.grid.get_network().reset_connections(world.grid.get_node(*server), 30);
+        }
+    }
+
+    fn restore_disk(&self, server: usize, snapshot: &DiskSnapshot) {
+        tracing::info!(server, "restoring a disk");
+        self.world.grid.kill_server(server);
+        self.world.grid.get_disk(server).restore_snapshot(snapshot);
+        self.world.grid.start_server(server);
+    }
+
+    async fn roll_back_disk(&mut self, server: usize, duration: Duration) {
+        let snapshot = self.world.grid.get_disk(server).take_snapshot();
+        self.world.state.lock().snapshots.push((server, snapshot));
+        sleep(duration).await;
+        let mut snapshots = self.world.state.lock().snapshots.clone();
+        snapshots.retain(|(owner, _)| *owner == server);
+        let (_, snapshot) = self.random.choose_item(&snapshots);
+        self.restore_disk(server, &snapshot);
+    }
+}
+
+/// Flips a few bits in the records and hash tiles of `server`, or anywhere on its disk.
+pub(super) fn rot_disk(world: &World, server: usize, includes_state: bool, random: &mut Random) {
+    let mut state = world.state.lock();
+    if includes_state {
+        state.lossy_servers.insert(server);
+    }
+    state.rotted_servers.entry(server).or_insert(world.grid.get_start_count(server));
+    for _ in 0..random.generate_in(1..=6) {
+        let selects_path = |path: &str| includes_state || path.ends_with(".layer");
+        let location = world.grid.get_disk(server).corrupt_random_byte(selects_path);
+        tracing::info!(server, ?location, "flipping a bit");
+    }
+}

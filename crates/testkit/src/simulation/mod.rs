@@ -1,0 +1,60 @@
+//! The randomized simulation: one seed decides a grid, a workload and its faults.
+//!
+//! `plan` draws the parameters, `workload` runs the clients and records their history, `faults`
+//! disturbs them, and `recovery` heals the grid and demands that it works again.
+
+mod coverage;
+mod faults;
+mod observer;
+mod plan;
+mod recovery;
+mod runner;
+mod workload;
+mod world;
+
+use std::sync::Arc;
+
+use anyhow::Context;
+pub use coverage::{Coverage, Event};
+use futures::future::try_join_all;
+use plan::Plan;
+pub use runner::{SeedFailure, Summary, run_seeds};
+use truckee_checker::check_history;
+use world::World;
+
+use crate::run_simulation;
+
+/// What one passing seed did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The digest of all network writes. Equal seeds give equal digests.
+    pub trace_digest: u64,
+    /// The events that it reached.
+    pub coverage: Coverage,
+}
+
+async fn run_plan(plan: Plan) -> anyhow::Result<Report> {
+    tracing::info!(?plan);
+    let world = World::create(plan).await.context("creating the files")?;
+    let workload =
+        try_join_all((0..world.plan.client_count).map(|_| workload::run_clients(&world)));
+    let liveness = match workload.await {
+        Ok(_) => recovery::check_recovery(&world).await,
+        Err(error) => Err(error),
+    };
+    // A safety violation is reported first, because it can explain a loss of liveness.
+    check_history(&world.recorder.take_history(), world.get_level())?;
+    world.observer.check_roots(world.get_level())?;
+    liveness?;
+    let coverage = Arc::as_ref(&world.coverage).lock().clone();
+    Ok(Report { trace_digest: world.grid.get_network().get_trace_digest(), coverage })
+}
+
+/// Simulates `seed`, and fails if a promise is broken or the healed grid makes no progress.
+///
+/// # Panics
+///
+/// If the production code panics.
+pub fn run_seed(seed: u64) -> anyhow::Result<Report> {
+    run_simulation(run_plan(Plan::generate(seed)))
+}

@@ -1,0 +1,144 @@
+//! Watches the requests that reach the servers, to count rare branches and to detect forks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use parking_lot::Mutex;
+use truckee_checker::Level;
+use truckee_format::{FileId, PublicKey, SignedRoot, Version, View, WriteId};
+use truckee_protocol::{FileRequest, Refusal, Request, Role};
+use truckee_transport::{Caller, Handler, Link, Outcome};
+
+use super::{Coverage, Event};
+use crate::{Interceptor, Process};
+
+#[derive(Default)]
+struct Observations {
+    processes: BTreeMap<PublicKey, Process>,
+    /// Everyone who has proposed each candidate, its author first.
+    proposers: BTreeMap<WriteId, Vec<PublicKey>>,
+    roots: BTreeMap<(FileId, Version), Arc<SignedRoot>>,
+    forked_version: Option<Version>,
+}
+
+#[derive(Clone)]
+pub(super) struct Observer {
+    coverage: Arc<Mutex<Coverage>>,
+    observations: Arc<Mutex<Observations>>,
+}
+
+impl Observer {
+    pub(super) fn new(coverage: Arc<Mutex<Coverage>>) -> Self {
+        Self { coverage, observations: Arc::default() }
+    }
+
+    pub(super) fn add_client(&self, key: PublicKey, process: Process) {
+        self.observations.lock().processes.insert(key, process);
+    }
+
+    pub(super) fn wrap_interceptor(
+        &self,
+        inner: Option<Arc<dyn Interceptor>>,
+    ) -> Arc<dyn Interceptor> {
+        Arc::new(ObservedServer { observer: self.clone(), inner })
+    }
+
+    /// Fails if two roots were signed for one version, even if no client saw both.
+    pub(super) fn check_roots(&self, level: Level) -> anyhow::Result<()> {
+        let version = self.observations.lock().forked_version.filter(|_| level != Level::Integrity);
+        ensure!(version.is_none(), "two roots were signed for {version:?}");
+        Ok(())
+    }
+
+    fn count_event(&self, event: Event) {
+        self.coverage.lock().add_events(event, 1);
+    }
+
+    fn observe_root(&self, root: &Arc<SignedRoot>) {
+        let mut observations = self.observations.lock();
+        if observations.roots.entry((root.file_id, root.version)).or_insert(root.clone()) != root {
+            observations.forked_version = Some(root.version);
+        }
+    }
+
+    fn observe_proposer(&self, write_id: WriteId, key: PublicKey) {
+        let observations = &mut *self.observations.lock();
+        let proposers = observations.proposers.entry(write_id).or_default();
+        if proposers.contains(&key) {
+            return;
+        }
+        if let Some(author) = proposers.first() {
+            self.count_event(Event::ProposalRecovered);
+            if observations.processes.get(author).is_some_and(|process| !process.is_alive()) {
+                self.count_event(Event::DeadWriterRecovered);
+            }
+        }
+        proposers.push(key);
+    }
+
+    fn observe_request(&self, caller: &Caller, request: &FileRequest) {
+        match request {
+            FileRequest::Propose { parent, proposal, payload, .. } => {
+                parent.iter().for_each(|root| self.observe_root(root));
+                self.observe_proposer(proposal.body.write_id, caller.key);
+                if payload.staging.is_some() {
+                    self.count_event(Event::StagedProposal);
+                }
+            }
+            FileRequest::Commit { root, .. } => self.observe_root(root),
+            FileRequest::ReadRange { view: View::Accepted(_), .. } => {
+                self.count_event(Event::CandidateFetched);
+            }
+            FileRequest::ReadRange { .. } if caller.role == Role::Server => {
+                self.count_event(Event::CatchUpFetch);
+            }
+            _ => {}
+        }
+    }
+
+    fn observe_refusal(&self, refusal: &Refusal) {
+        self.count_event(match refusal {
+            Refusal::Syncing => Event::RefusedSyncing,
+            Refusal::Behind => Event::RefusedBehind,
+            Refusal::Preempted(_) => Event::RefusedPreempted,
+            Refusal::Damaged => Event::RefusedDamaged,
+            _ => return,
+        });
+    }
+}
+
+struct ObservedServer {
+    observer: Observer,
+    inner: Option<Arc<dyn Interceptor>>,
+}
+
+impl Interceptor for ObservedServer {
+    fn intercept_request(
+        &self,
+        handler: &dyn Handler,
+        caller: &Caller,
+        request: Request,
+    ) -> Outcome {
+        if let Request::File(_, request) = &request {
+            self.observer.observe_request(caller, request);
+        }
+        tracing::trace!(caller = ?caller.key, is_liar = self.inner.is_some(), ?request);
+        if let Some(inner) = &self.inner {
+            return inner.intercept_request(handler, caller, request);
+        }
+        let outcome = handler.handle_request(caller, request);
+        if let Outcome::Ready(Err(refusal)) = &outcome {
+            tracing::trace!(%refusal);
+            self.observer.observe_refusal(refusal);
+        }
+        outcome
+    }
+
+    fn intercept_link(&self, link: Link) -> Link {
+        match &self.inner {
+            Some(inner) => inner.intercept_link(link),
+            None => link,
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! The parameters of one seed.
+//!
+//! Each seed enables only some kinds of fault, since a run with all of them rarely stays healthy
+//! long enough to get deep into any.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use truckee_format::Encoding;
+use truckee_server::ServerOptions;
+use truckee_store::StoreOptions;
+
+use super::faults::Fault;
+use crate::{GridOptions, Latency, Random};
+
+#[derive(Debug)]
+pub(super) struct Plan {
+    pub(super) grid: GridOptions,
+    pub(super) encoding: Encoding,
+    pub(super) file_count: usize,
+    /// The bytes within which most operations fall.
+    pub(super) hot_bytes: u64,
+    pub(super) client_count: usize,
+    pub(super) operation_count: u64,
+    pub(super) max_think_ms: u64,
+    pub(super) write_percent: u64,
+    /// The number of writes that are large enough to be staged.
+    pub(super) staged_write_count: u64,
+    pub(super) allows_deletion: bool,
+    pub(super) faults: Vec<Fault>,
+    /// The percentage of operations whose start triggers a fault.
+    pub(super) fault_percent: u64,
+    pub(super) max_fault_ms: u64,
+    /// The servers that may lie, roll back, rot or be wiped. Above f, only integrity is promised.
+    pub(super) unreliable_count: usize,
+}
+
+/// Draws the lifetimes over a wide range, which is all that a server's clock rate can affect.
+fn generate_server_options(random: &mut Random, has_staged_writes: bool) -> ServerOptions {
+    let mut choose_duration = |choices: &[u64]| Duration::from_millis(random.choose_item(choices));
+    let store = StoreOptions {
+        retention: choose_duration(&[0, 20, 2000, 2000]),
+        checkpoint_interval: choose_duration(&[50, 1000, 30_000]),
+        staging_timeout: choose_duration(&[200, 600_000, 600_000]),
+        ..StoreOptions::build_small()
+    };
+    let (sweep_interval, scrub_interval) =
+        (choose_duration(&[10_000, 300_000, 300_000]), choose_duration(&[15_000, 3_600_000]));
+    let store = StoreOptions {
+        log_bytes: if has_staged_writes {
+            store.log_bytes
+        } else {
+            1 << random.generate_in(19..=20)
+        },
+        overlay_bytes: random.choose_item(&[64 << 10, store.overlay_bytes, 8 << 20]),
+        pin_quota_bytes: random.choose_item(&[
+            32 << 10,
+            store.pin_quota_bytes,
+            store.pin_quota_bytes,
+        ]),
+        ..store
+    };
+    ServerOptions { store, sweep_interval, scrub_interval, ..ServerOptions::default() }
+}
+
+impl Plan {
+    pub(super) fn generate(seed: u64) -> Self {
+        let mut random = Random::from_seed(seed);
+        let rack_count = random.choose_item(&[4, 4, 5, 5, 10, 10, 10, 10, 40]);
+        let encoding = match random.generate_index(10) {
+            0 if rack_count >= 10 => Encoding::new(2, 7, 1, 8192),
+            1 if rack_count >= 10 => Encoding::new(1, 6, 1, 4096),
+            _ => Ok(Encoding::default()),
+        };
+        let encoding = encoding.expect("the parameters are in range");
+        let staged_write_count = u64::from(encoding.needed_shares() > 1 && random.generate_bool(1));
+        let grid = GridOptions {
+            seed: random.generate_seed(),
+            latency: Latency {
+                base: Duration::from_millis(random.choose_item(&[0, 1, 1, 5])),
+                jitter: Duration::from_millis(random.choose_item(&[1, 4, 30])),
+            },
+            max_disk_delay: Duration::from_millis(random.choose_item(&[0, 1, 5, 20])),
+            server: generate_server_options(&mut random, staged_write_count > 0),
+            ..GridOptions::from_rack_count(rack_count)
+        };
+        let fault_count = random.generate_in(1..=8) as usize;
+        let mut faults = random.choose_subset(Fault::value_variants(), fault_count);
+        let mut unreliable_count = encoding.tolerated_liars();
+        if random.generate_bool(30) {
+            faults.push(Fault::Lie);
+            if random.generate_bool(15) {
+                unreliable_count +=
+                    1 + random.generate_index(encoding.total_shares() - unreliable_count);
+            }
+        }
+        Self {
+            grid,
+            encoding,
+            file_count: random.choose_item(&[1, 1, 1, 1, 1, 2]),
+            hot_bytes: random.choose_item(&[8 << 10, 40 << 10, 40 << 10, 600 << 10]),
+            client_count: random.generate_in(1..=4) as usize,
+            operation_count: 6 + random.generate_skewed(64),
+            max_think_ms: random.choose_item(&[0, 10, 100, 3000]),
+            write_percent: random.choose_item(&[30, 60, 85]),
+            staged_write_count,
+            allows_deletion: random.generate_bool(5),
+            faults,
+            fault_percent: random.choose_item(&[15, 40, 80]),
+            max_fault_ms: random.choose_item(&[50, 2000, 20_000, 20_000]),
+            unreliable_count,
+        }
+    }
+}

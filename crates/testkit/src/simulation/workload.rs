@@ -1,0 +1,352 @@
+//! Clients that issue random operations, and record each for the checker.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::{try_join, try_join_all};
+use tokio::time::{sleep, timeout};
+use truckee_checker::{ReadOutcome, Resolution, Step, WriteOutcome, generate_bytes};
+use truckee_client::{
+    ClientOptions, Edit, Error, File, ReadResult, StreamPosition, Version, WriteReceipt,
+};
+use truckee_protocol::Role;
+
+use super::faults::{Fault, trigger_fault};
+use super::world::{OpenWrite, build_acknowledgement};
+use super::{Event, World};
+use crate::{Random, SimulatedClient};
+
+/// Every operation must return within this time, whatever the faults.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(900);
+/// The least stream length that a client stages.
+const STAGED_BYTES: u64 = 4 << 20;
+
+/// Runs one client after another, each until it is killed or exits, while operations remain.
+pub(super) async fn run_clients(world: &Arc<World>) -> Result<()> {
+    let mut random = world.grid.fork_generator();
+    while world.state.lock().started_operation_count < world.plan.operation_count {
+        let actor =
+            Actor::create(world, ClientOptions { timeout: World::generate_timeout(&mut random) });
+        let process = actor.client.process.clone();
+        let loops: Vec<_> = (0..random.choose_item(&[1, 1, 2, 3]))
+            .map(|_| actor.clone().run_operations(random.fork_generator()))
+            .collect();
+        match process.spawn_task(try_join_all(loops)).await {
+            Ok(result) => drop(result?),
+            Err(error) if error.is_cancelled() => world.count_event(Event::ClientKilled),
+            Err(error) => return Err(error.into()),
+        }
+        process.kill_process();
+    }
+    Ok(())
+}
+
+fn build_edit(steps: &[Step]) -> Edit {
+    steps.iter().fold(Edit::new(), |edit, step| match *step {
+        Step::Write { offset, length, seed } => edit.write(offset, generate_bytes(seed, length)),
+        Step::Append { length, seed } => edit.append(generate_bytes(seed, length)),
+        Step::Zero { offset, length } => edit.zero(offset, length),
+        Step::SetSize { size } => edit.set_size(size),
+        Step::Delete => edit.delete_file(),
+    })
+}
+
+/// One client and its number in the history.
+#[derive(Clone)]
+pub(super) struct Actor {
+    world: Arc<World>,
+    number: u64,
+    pub(super) client: SimulatedClient,
+}
+
+/// One file as an [`Actor`] has opened it.
+pub(super) struct RecordedFile<'a> {
+    actor: &'a Actor,
+    index: usize,
+    pub(super) file: File,
+}
+
+impl Actor {
+    pub(super) fn create(world: &Arc<World>, options: ClientOptions) -> Self {
+        let client = world.grid.create_custom_client(Role::Client, options);
+        world.observer.add_client(client.key.get_public_key(), client.process.clone());
+        let mut state = world.state.lock();
+        let number = state.clients.len() as u64 + 1;
+        state.clients.push((number, client.process.get_node()));
+        tracing::info!(client = number, key = ?client.key, "starting");
+        Self { world: world.clone(), number, client }
+    }
+
+    pub(super) async fn open_file(&self, index: usize) -> Result<RecordedFile<'_>, Error> {
+        let file = self.client.open_file(&self.world.files[index].capability).await?;
+        Ok(RecordedFile { actor: self, index, file })
+    }
+
+    async fn run_operations(self, mut random: Random) -> Result<()> {
+        let (world, plan) = (&self.world, &self.world.plan);
+        for _ in 0..=random.generate_index(30) {
+            if plan.max_think_ms > 0 {
+                sleep(random.generate_delay(plan.max_think_ms)).await;
+            }
+            {
+                let mut state = world.state.lock();
+                if state.started_operation_count >= plan.operation_count {
+                    break;
+                }
+                state.started_operation_count += 1;
+            }
+            trigger_fault(world, (self.number, self.client.process.get_node()), &mut random);
+            if let Ok(file) = self.open_file(random.generate_index(plan.file_count)).await {
+                let operation =
+                    timeout(OPERATION_TIMEOUT, Box::pin(file.run_operation(&mut random)));
+                operation.await.context("an operation never returned")??;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl RecordedFile<'_> {
+    fn generate_offset(&self, random: &mut Random) -> u64 {
+        let offset = random.generate_skewed(self.actor.world.plan.hot_bytes);
+        match random.generate_index(20) {
+            0 => offset + (50 << 30),
+            1..10 => offset.next_multiple_of(4096),
+            _ => offset,
+        }
+    }
+
+    fn generate_step(&self, random: &mut Random) -> Step {
+        let (offset, seed) = (self.generate_offset(random), random.generate_seed());
+        let unaligned_length = random.generate_skewed(12_000);
+        let length = random.choose_item(&[4096, 8192, unaligned_length, unaligned_length]);
+        match random.generate_index(20) {
+            0..11 => Step::Write { offset, length, seed },
+            11..15 => Step::Append { length, seed },
+            15..17 => Step::Zero { offset, length: length * random.choose_item(&[1, 100]) },
+            19 if self.actor.world.plan.allows_deletion => Step::Delete,
+            _ => Step::SetSize { size: offset },
+        }
+    }
+
+    fn generate_steps(&self, random: &mut Random) -> Vec<Step> {
+        let mut steps: Vec<_> =
+            (0..random.choose_item(&[1, 1, 1, 2, 3])).map(|_| self.generate_step(random)).collect();
+        if steps.contains(&Step::Delete) {
+            steps = vec![Step::Delete];
+        }
+        steps
+    }
+
+    async fn run_operation(&self, random: &mut Random) -> Result<()> {
+        let world = &self.actor.world;
+        let open_write = random.find_item(&world.state.lock().open_writes);
+        if let Some(write) = open_write.filter(|write| write.file_index == self.index)
+            && random.generate_bool(30)
+        {
+            return self.resolve_write(write).await.map(drop);
+        }
+        if !random.generate_bool(world.plan.write_percent) {
+            return match random.generate_index(10) {
+                0..2 => self.read_pinned(random).await,
+                2 => self.read_version().await.map(drop),
+                3..7 => self.read_range(0, world.plan.hot_bytes.min(48 << 10)).await.map(drop),
+                _ => self
+                    .read_range(self.generate_offset(random), random.generate_skewed(20_000))
+                    .await
+                    .map(drop),
+            };
+        }
+        let steps = self.generate_steps(random);
+        let edit = build_edit(&steps);
+        match random.generate_index(10) {
+            0..3 => self.record_write(steps, None, self.file.commit(edit)).await.map(drop),
+            3..5 => self
+                .record_write(steps, None, self.file.commit(edit.retry_on_conflict()))
+                .await
+                .map(drop),
+            5..7 => {
+                let Ok(base) = self.read_version().await? else { return Ok(()) };
+                self.record_write(steps, Some(base), self.file.commit(edit.if_version(base)))
+                    .await
+                    .map(drop)
+            }
+            7 => self.write_exclusively(random).await,
+            _ => self.write_stream(random).await,
+        }
+    }
+
+    async fn write_exclusively(&self, random: &mut Random) -> Result<()> {
+        let Ok(mut base) = self.read_version().await? else { return Ok(()) };
+        let exclusive = self.file.to_exclusive(base);
+        // When disks fill, the handle itself may commit an empty version in between.
+        let is_gapless = !self.actor.world.plan.faults.contains(&Fault::FillDisks);
+        for _ in 0..2 {
+            let steps = self.generate_steps(random);
+            let commit = exclusive.commit(build_edit(&steps));
+            match self.record_write(steps, is_gapless.then_some(base), commit).await? {
+                Ok(receipt) => base = receipt.version,
+                Err(_) => break,
+            }
+        }
+        let [first, second] = [(); 2].map(|()| {
+            let steps = self.generate_steps(random);
+            self.record_write(steps.clone(), None, exclusive.commit(build_edit(&steps)))
+        });
+        try_join(first, second).await.map(drop)
+    }
+
+    async fn write_stream(&self, random: &mut Random) -> Result<()> {
+        let (world, seed) = (&self.actor.world, random.generate_seed());
+        let mut length = random.generate_skewed(30_000);
+        if world.state.lock().staged_write_count < world.plan.staged_write_count {
+            world.state.lock().staged_write_count += 1;
+            length += STAGED_BYTES;
+        }
+        let (position, steps) = if random.generate_bool(30) {
+            let steps = vec![Step::SetSize { size: 0 }, Step::Write { offset: 0, length, seed }];
+            (StreamPosition::Replace, steps)
+        } else {
+            let offset = self.generate_offset(random);
+            (StreamPosition::Offset(offset), vec![Step::Write { offset, length, seed }])
+        };
+        let data = generate_bytes(seed, length);
+        let settings = random.choose_item(&[Edit::new(), Edit::new().retry_on_conflict()]);
+        self.record_write(steps, None, self.file.write_stream(position, &data[..], settings))
+            .await
+            .map(drop)
+    }
+
+    /// Runs and records `commit`. The outer error is one that no fault should cause.
+    pub(super) async fn record_write(
+        &self,
+        steps: Vec<Step>,
+        base: Option<Version>,
+        commit: impl Future<Output = Result<WriteReceipt, Error>>,
+    ) -> Result<Result<WriteReceipt, Error>> {
+        let (world, client, file) = (&self.actor.world, self.actor.number, self.index as u64);
+        let start_time = world.advance_clock();
+        tracing::info!(client, file, start_time, ?steps, ?base, "writing");
+        let handle =
+            world.recorder.begin_write(client, file, start_time, steps, base.map(|base| base.0));
+        let result = commit.await;
+        let end_time = world.advance_clock();
+        tracing::info!(client, start_time, result = ?result.as_ref().map_err(Error::to_string));
+        let (event, outcome) = match &result {
+            Ok(receipt) => (Event::WriteAcknowledged, build_acknowledgement(*receipt)),
+            Err(Error::Conflict { .. }) => (Event::WriteConflict, WriteOutcome::Conflict),
+            Err(Error::Unavailable(_)) => (Event::WriteUnavailable, WriteOutcome::Refused),
+            Err(Error::DiskFull { .. }) => (Event::WriteDiskFull, WriteOutcome::Refused),
+            Err(Error::Deleted) => (Event::FileDeleted, WriteOutcome::Deleted),
+            Err(Error::Indeterminate { pending, .. }) => {
+                let open_write =
+                    OpenWrite { file_index: self.index, handle, end_time, pending: *pending };
+                world.state.lock().open_writes.push(open_write);
+                let version = Some(pending.version.0);
+                (
+                    Event::WriteIndeterminate,
+                    WriteOutcome::Indeterminate { version, resolution: None },
+                )
+            }
+            Err(error) => bail!("unexpected write error: {error}"),
+        };
+        world.count_event(event);
+        world.recorder.finish_write(handle, end_time, outcome);
+        Ok(result)
+    }
+
+    pub(super) async fn resolve_write(&self, write: OpenWrite) -> Result<Result<(), Error>> {
+        let world = &self.actor.world;
+        let result = self.file.resolve_write(write.pending).await;
+        tracing::info!(client = self.actor.number, pending = %write.pending, ?result, "resolved");
+        let (event, resolution) = match result {
+            Ok(true) => {
+                (Event::ResolvedApplied, Resolution::Applied { time_ns: world.advance_clock() })
+            }
+            Ok(false) => (Event::ResolvedNotApplied, Resolution::NotApplied),
+            Err(error @ Error::Indeterminate { .. }) => return Ok(Err(error)),
+            Err(_) if world.get_level() == truckee_checker::Level::Integrity => return Ok(Ok(())),
+            Err(error) => bail!("unexpected error resolving {}: {error}", write.pending),
+        };
+        let open_writes = &mut world.state.lock().open_writes;
+        if let Some(position) = open_writes.iter().position(|open| open.handle == write.handle) {
+            open_writes.remove(position);
+            world.count_event(event);
+            let (version, resolution) = (Some(write.pending.version.0), Some(resolution));
+            let outcome = WriteOutcome::Indeterminate { version, resolution };
+            world.recorder.finish_write(write.handle, write.end_time, outcome);
+        }
+        Ok(Ok(()))
+    }
+
+    /// Runs and records `read`. The outer error is one that no fault should cause.
+    async fn record_read(
+        &self,
+        offset: u64,
+        length: u64,
+        pinned: Option<Version>,
+        read: impl Future<Output = Result<ReadResult, Error>>,
+    ) -> Result<Result<ReadResult, Error>> {
+        let (world, client, file) = (&self.actor.world, self.actor.number, self.index as u64);
+        let (start_time, pinned) = (world.advance_clock(), pinned.map(|version| version.0));
+        tracing::info!(client, file, start_time, offset, length, ?pinned, "reading");
+        let handle = world.recorder.begin_read(client, file, start_time, offset, length, pinned);
+        let result = read.await;
+        tracing::info!(client, start_time, result = ?result.as_ref().map(|read| read.version).map_err(Error::to_string));
+        let (event, outcome) = match &result {
+            Ok(read) => (
+                Event::ReadReturned,
+                ReadOutcome::from_bytes(read.version.0, read.size, &read.data),
+            ),
+            Err(Error::Deleted) => (Event::FileDeleted, ReadOutcome::Deleted),
+            Err(Error::Unavailable(_)) => (Event::ReadUnavailable, ReadOutcome::Failed),
+            Err(Error::NoVersion) if world.get_level() == truckee_checker::Level::Integrity => {
+                (Event::ReadUnavailable, ReadOutcome::Failed)
+            }
+            Err(error) => bail!("unexpected read error: {error}"),
+        };
+        world.count_event(event);
+        world.recorder.finish_read(handle, world.advance_clock(), outcome);
+        Ok(result)
+    }
+
+    pub(super) async fn read_range(
+        &self,
+        offset: u64,
+        length: u64,
+    ) -> Result<Result<ReadResult, Error>> {
+        self.record_read(offset, length, None, self.file.read(offset, length)).await
+    }
+
+    async fn read_version(&self) -> Result<Result<Version, Error>> {
+        let read = async {
+            let status = self.file.get_status().await?;
+            Ok(ReadResult { version: status.version, size: status.size, data: Default::default() })
+        };
+        Ok(self.record_read(0, 0, None, read).await?.map(|read| read.version))
+    }
+
+    async fn read_pinned(&self, random: &mut Random) -> Result<()> {
+        let mut pinned = None;
+        let pin = async {
+            let status = pinned.insert(self.file.pin_latest().await?).get_status();
+            Ok(ReadResult { version: status.version, size: status.size, data: Default::default() })
+        };
+        let status = self.record_read(0, 0, None, pin).await?;
+        let (Ok(status), Some(reader)) = (status, pinned) else { return Ok(()) };
+        for _ in 0..2 {
+            sleep(random.generate_delay(4000)).await;
+            let (offset, length) = (self.generate_offset(random), random.generate_skewed(60_000));
+            let read = async {
+                Ok(ReadResult { data: reader.read(offset, length).await?, ..status.clone() })
+            };
+            if self.record_read(offset, length, Some(status.version), read).await?.is_ok()
+                && self.read_version().await?.is_ok_and(|version| version > status.version)
+            {
+                self.actor.world.count_event(Event::ReplacedVersionRead);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,152 @@
+//! The state that the workload, the faults and the checks of one seed share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::task::AbortHandle;
+use truckee_checker::{Level, Recorder, Step, WriteHandle, WriteOutcome};
+use truckee_client::{Capability, PendingWrite, WriteReceipt};
+use truckee_protocol::Quorums;
+
+use super::observer::Observer;
+use super::{Coverage, Event, Plan};
+use crate::{Coalition, DiskSnapshot, Node, Random, SimulatedGrid};
+
+pub(super) struct SimulatedFile {
+    pub(super) capability: Capability,
+    pub(super) holders: Vec<usize>,
+    pub(super) quorums: Quorums,
+}
+
+/// An indeterminate write.
+#[derive(Clone, Copy)]
+pub(super) struct OpenWrite {
+    pub(super) file_index: usize,
+    pub(super) handle: WriteHandle,
+    pub(super) end_time: u64,
+    pub(super) pending: PendingWrite,
+}
+
+#[derive(Default)]
+pub(super) struct State {
+    pub(super) started_operation_count: u64,
+    pub(super) staged_write_count: u64,
+    /// The number and node of every client so far.
+    pub(super) clients: Vec<(u64, Node)>,
+    pub(super) open_writes: Vec<OpenWrite>,
+    pub(super) fault_tasks: Vec<AbortHandle>,
+    pub(super) snapshots: Vec<(usize, DiskSnapshot)>,
+    /// The servers whose disks were told to return errors.
+    pub(super) failing_servers: BTreeSet<usize>,
+    /// The servers that may have lost a share for good, through a wipe or rot in its state.
+    pub(super) lossy_servers: BTreeSet<usize>,
+    /// The servers with rot, each with its start count at the first bit flip.
+    pub(super) rotted_servers: BTreeMap<usize, u64>,
+}
+
+pub(super) struct World {
+    pub(super) plan: Plan,
+    pub(super) grid: SimulatedGrid,
+    pub(super) files: Vec<SimulatedFile>,
+    pub(super) unreliable_servers: Vec<usize>,
+    pub(super) recorder: Recorder,
+    pub(super) observer: Observer,
+    pub(super) coalition: Coalition,
+    pub(super) coverage: Arc<Mutex<Coverage>>,
+    pub(super) state: Mutex<State>,
+    clock: AtomicU64,
+}
+
+pub(super) fn build_acknowledgement(receipt: WriteReceipt) -> WriteOutcome {
+    WriteOutcome::Acknowledged { version: receipt.version.0, size: receipt.size }
+}
+
+impl World {
+    /// Starts the grid and creates the files, with no fault yet.
+    pub(super) async fn create(plan: Plan) -> anyhow::Result<Arc<Self>> {
+        let grid = SimulatedGrid::start(plan.grid.clone());
+        let (coverage, recorder) = (Arc::<Mutex<Coverage>>::default(), Recorder::default());
+        let observer = Observer::new(coverage.clone());
+        for server in grid.list_servers() {
+            grid.set_interceptor(server, Some(observer.wrap_interceptor(None)));
+        }
+        let (creator, mut random, mut files) =
+            (grid.create_client(), grid.fork_generator(), Vec::new());
+        for file_index in 0..plan.file_count as u64 {
+            let size = random.choose_item(&[0, plan.hot_bytes, 60 << 30]);
+            let handle = recorder.begin_write(0, file_index, 0, vec![Step::SetSize { size }], None);
+            let file = creator.create_file(plan.encoding, size).await?;
+            recorder.finish_write(handle, 0, WriteOutcome::Acknowledged { version: 1, size });
+            let shares = file.list_shares();
+            files.push(SimulatedFile {
+                capability: file.get_capability().clone(),
+                holders: grid.list_holders(&file),
+                quorums: Quorums::compute(&plan.encoding, shares.iter().map(|share| &*share.rack))?,
+            });
+        }
+        Ok(Arc::new(Self {
+            unreliable_servers: random.choose_subset(&files[0].holders, plan.unreliable_count),
+            plan,
+            grid,
+            files,
+            recorder,
+            observer,
+            coalition: Coalition::default(),
+            coverage,
+            state: Mutex::default(),
+            clock: AtomicU64::new(1),
+        }))
+    }
+
+    /// Returns the next time of the history. A counter orders even simultaneous events.
+    pub(super) fn advance_clock(&self) -> u64 {
+        self.clock.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub(super) fn count_event(&self, event: Event) {
+        self.coverage.lock().add_events(event, 1);
+    }
+
+    /// Returns the fewest servers that a write to any of the files can do without.
+    pub(super) fn count_spare_servers(&self) -> usize {
+        let counts =
+            self.files.iter().map(|file| file.holders.len() - usize::from(file.quorums.write));
+        counts.min().expect("there is a file")
+    }
+
+    /// Returns whether `server` may have lost a share for good.
+    ///
+    /// Rot in data must heal in place, unless a restart replays the log over a rotten tile.
+    pub(super) fn may_lack_share(&self, server: usize) -> bool {
+        let state = self.state.lock();
+        state.lossy_servers.contains(&server)
+            || state
+                .rotted_servers
+                .get(&server)
+                .is_some_and(|count| *count < self.grid.get_start_count(server))
+    }
+
+    /// Returns what the design promises for this plan.
+    pub(super) fn get_level(&self) -> Level {
+        let spare_count = self.count_spare_servers();
+        if self.plan.unreliable_count > self.plan.encoding.tolerated_liars() {
+            Level::Integrity
+        } else if self
+            .files
+            .iter()
+            .all(|file| usize::from(file.quorums.two_rack_shares) <= spare_count)
+        {
+            Level::Linearizable
+        } else {
+            Level::Promises
+        }
+    }
+
+    /// Returns a client's timeout. Its range stands for client clocks that run fast or slow.
+    pub(super) fn generate_timeout(random: &mut Random) -> Duration {
+        Duration::from_millis(random.choose_item(&[60, 700, 7000, 7000, 7000, 20_000]))
+    }
+}
