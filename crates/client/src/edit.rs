@@ -28,6 +28,27 @@ pub(crate) enum Step {
     },
 }
 
+type UpdateFunction = dyn Fn(&[u8]) -> Result<Vec<u8>> + Send + Sync;
+
+/// Computes a version's metadata from that of its parent.
+#[derive(Clone)]
+pub(crate) struct MetadataUpdate(std::sync::Arc<UpdateFunction>);
+
+impl std::fmt::Debug for MetadataUpdate {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("MetadataUpdate")
+    }
+}
+
+impl MetadataUpdate {
+    pub(crate) fn compute_metadata(&self, previous: &[u8]) -> Result<Vec<u8>> {
+        let metadata = self.0(previous)?;
+        let byte_count = metadata.len() as u64;
+        Error::check_limit("the metadata's byte count", byte_count, MAX_METADATA_BYTES as u64)?;
+        Ok(metadata)
+    }
+}
+
 /// Changes that [`crate::File::commit`] applies in order, all in one version or not at all.
 ///
 /// An edit holds up to [`MAX_EDIT_BYTES`], in up to 2,048 aligned power-of-two runs of segments.
@@ -36,7 +57,7 @@ pub(crate) enum Step {
 #[must_use]
 pub struct Edit {
     pub(crate) steps: Vec<Step>,
-    pub(crate) metadata: Option<Vec<u8>>,
+    pub(crate) metadata: Option<MetadataUpdate>,
     pub(crate) base_version: Option<Version>,
     pub(crate) retries_conflicts: bool,
     pub(crate) deletes_file: bool,
@@ -84,8 +105,19 @@ impl Edit {
     }
 
     /// Replaces the file's encrypted metadata, which holds up to [`MAX_METADATA_BYTES`].
-    pub fn set_metadata(mut self, metadata: impl Into<Vec<u8>>) -> Self {
-        self.metadata = Some(metadata.into());
+    pub fn set_metadata(self, metadata: impl Into<Vec<u8>>) -> Self {
+        let metadata = metadata.into();
+        self.update_metadata(move |_| Ok(metadata.clone()))
+    }
+
+    /// Replaces the metadata with the result of `update`, which receives the metadata that precedes
+    /// the edit. It costs no round trip. `update` may run more than once, and its error, normally
+    /// [`Error::Rejected`], fails the edit.
+    pub fn update_metadata(
+        mut self,
+        update: impl Fn(&[u8]) -> Result<Vec<u8>> + Send + Sync + 'static,
+    ) -> Self {
+        self.metadata = Some(MetadataUpdate(std::sync::Arc::new(update)));
         self
     }
 
@@ -126,12 +158,6 @@ impl Edit {
             "the edit's byte count",
             self.count_data_bytes() as u64,
             MAX_EDIT_BYTES as u64,
-        )?;
-        let metadata_bytes = self.metadata.as_ref().map_or(0, Vec::len);
-        Error::check_limit(
-            "the metadata's byte count",
-            metadata_bytes as u64,
-            MAX_METADATA_BYTES as u64,
         )?;
         self.compute_size(0).map(drop)
     }

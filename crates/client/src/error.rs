@@ -105,6 +105,12 @@ pub enum Error {
     /// Too many writes to this file are queued. Wait for some, and try again.
     #[error("overloaded: the file's write queue is full; nothing was written")]
     Overloaded,
+    /// The function given to [`crate::Edit::update_metadata`] refused the edit.
+    #[error("{reason}; nothing was written")]
+    Rejected {
+        /// The function's reason.
+        reason: &'static str,
+    },
     /// A text is not a [`PendingWrite`].
     #[error("malformed pending write: expected a version, a hyphen and 32 hexadecimal digits")]
     MalformedPendingWrite,

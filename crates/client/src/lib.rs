@@ -46,7 +46,7 @@ pub use client::{Client, ClientOptions};
 pub use edit::{Edit, MAX_EDIT_BYTES, WriteReceipt};
 pub use error::{Error, PendingWrite, Result};
 pub use file::{File, FileStatus, ShareLocation};
-pub use read::{MAX_READ_BYTES, PinnedReader, ReadResult};
+pub use read::{MAX_READ_BYTES, PinnedReader, ReadResult, VersionView};
 pub use stream::StreamPosition;
 pub use truckee_format::{
     Capability, Encoding, FileId, MAX_FILE_BYTES, MAX_METADATA_BYTES, ShareIndex, Version,

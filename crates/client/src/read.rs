@@ -84,10 +84,13 @@ impl File {
         if length <= MAX_UNPINNED_BYTES {
             let version_before = self.shared.remote.get_highest_version();
             match self.read_unpinned(offset, length).await {
+                Ok((root, data)) => {
+                    return Ok(ReadResult { version: root.version, size: root.size, data });
+                }
                 // A writer may have replaced the version before all of it was read.
                 Err((Error::Unavailable(_), Some(version)))
                     if self.shared.remote.get_highest_version() > version.max(version_before) => {}
-                result => return result.map_err(|(error, _)| error),
+                Err((error, _)) => return Err(error),
             }
         }
         let reader = self.pin_latest().await?;
@@ -100,7 +103,7 @@ impl File {
         &self,
         offset: u64,
         length: u64,
-    ) -> Result<ReadResult, (Error, Option<Version>)> {
+    ) -> Result<(Arc<SignedRoot>, Bytes), (Error, Option<Version>)> {
         let (remote, encoding) = (&self.shared.remote, self.get_encoding());
         let requested = clip_range(offset, length, MAX_FILE_BYTES);
         let segments = encoding.locate_bytes(requested.start, requested.end);
@@ -131,7 +134,21 @@ impl File {
             concatenate_chunks(first, self.stream_chunks(source, bytes)).await
         };
         let data = read_data.await.map_err(|error| (error, Some(root.version)))?;
-        Ok(ReadResult { version: root.version, size: root.size, data })
+        Ok((root, data))
+    }
+
+    /// Reads up to `length` bytes at `offset` from the latest version, and in the same round trip
+    /// returns a reader of that version.
+    pub async fn read_with_view(&self, offset: u64, length: u64) -> Result<(VersionView, Bytes)> {
+        Error::check_limit("the read's byte count", length, MAX_UNPINNED_BYTES)?;
+        let (root, data) = self.read_unpinned(offset, length).await.map_err(|(error, _)| error)?;
+        Ok((VersionView { file: self.clone(), status: self.build_status(&root)?, root }, data))
+    }
+
+    /// Returns a reader of the newest version that this client has seen, with no round trip.
+    pub fn get_newest_view(&self) -> Option<VersionView> {
+        let root = require_version(self.shared.remote.get_highest_root()).ok()?;
+        Some(VersionView { file: self.clone(), status: self.build_status(&root).ok()?, root })
     }
 
     /// Pins the latest version, so that it stays readable however the file changes.
@@ -192,6 +209,31 @@ impl File {
             async { task.await.expect("the read task does not panic") }
         };
         stream::iter(chunks).map(fetch_chunk).buffered(READ_WINDOW).boxed()
+    }
+}
+
+/// Reads one version without a pin, for a few dependent reads in quick succession.
+///
+/// Servers retain a replaced version only briefly. After that, reads fail as unavailable.
+#[derive(Clone)]
+pub struct VersionView {
+    file: File,
+    root: Arc<SignedRoot>,
+    status: FileStatus,
+}
+
+impl VersionView {
+    /// Returns the version's attributes.
+    pub fn get_status(&self) -> &FileStatus {
+        &self.status
+    }
+
+    /// Reads up to `length` bytes at `offset`.
+    pub async fn read(&self, offset: u64, length: u64) -> Result<Bytes> {
+        let bytes = clip_range(offset, length, self.status.size);
+        Error::check_limit("the read's byte count", bytes.end - bytes.start, MAX_UNPINNED_BYTES)?;
+        let source = self.file.build_source(&self.root, Lane::Interactive);
+        concatenate_chunks(Bytes::new(), self.file.stream_chunks(source, bytes)).await
     }
 }
 

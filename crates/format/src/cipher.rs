@@ -52,6 +52,16 @@ impl BorshDeserialize for EncryptedMetadata {
 }
 
 impl ReadKey {
+    /// Wraps the bytes of a key.
+    pub fn from_secret(secret: [u8; 32]) -> Self {
+        Self(Zeroizing::new(secret))
+    }
+
+    /// Returns the bytes that [`ReadKey::from_secret`] takes.
+    pub fn expose_secret(&self) -> &[u8; 32] {
+        &self.0
+    }
+
     fn derive_cipher(&self, salt: &[u8], position: u64) -> LessSafeKey {
         let mut input = [0; SALT_BYTES + 8];
         input[..SALT_BYTES].copy_from_slice(salt);

@@ -156,8 +156,8 @@ impl<'a> Batch<'a> {
             return self.refuse_after_confirming(head, Error::Conflict { base, current }).await;
         }
 
-        let (plan, sizes) = self.plan_edits(head);
-        let candidate = match self.build_candidate(&session, &plan).await {
+        let (plan, sizes, metadata) = self.plan_edits(head);
+        let candidate = match self.build_candidate(&session, &plan, metadata).await {
             Ok(Some(candidate)) => candidate,
             Ok(None) => return Ok(()),
             // The head was replaced while its old bytes were being read.
@@ -224,13 +224,25 @@ impl<'a> Batch<'a> {
         Ok(())
     }
 
-    /// Combines the edits, and returns the size after each. An edit that is too large fails alone.
-    fn plan_edits(&mut self, head: Option<&Arc<SignedRoot>>) -> (Plan, Vec<u64>) {
+    /// Combines the edits, and returns the size after each and the new metadata, if any. An edit
+    /// that is too large or is rejected fails alone.
+    fn plan_edits(&mut self, head: Option<&Arc<SignedRoot>>) -> (Plan, Vec<u64>, Option<Vec<u8>>) {
         let mut plan =
             Plan::new(self.proposer.remote.get_encoding(), head.map_or(0, |root| root.size));
         let mut sizes = Vec::with_capacity(self.edits.len());
+        let (key, mut metadata) = (self.proposer.key.get_read_key(), None);
         for queued in std::mem::take(&mut self.edits) {
-            match queued.edit.compute_size(plan.get_size()) {
+            let update_metadata = |size| {
+                if let Some(update) = &queued.edit.metadata {
+                    let previous = match (&metadata, head) {
+                        (None, Some(root)) => key.decrypt_metadata(&root.metadata)?,
+                        _ => metadata.clone().unwrap_or_default(),
+                    };
+                    metadata = Some(update.compute_metadata(&previous)?);
+                }
+                Ok(size)
+            };
+            match queued.edit.compute_size(plan.get_size()).and_then(update_metadata) {
                 Ok(size) => {
                     plan.apply_edit(&queued.edit);
                     sizes.push(size);
@@ -239,7 +251,7 @@ impl<'a> Batch<'a> {
                 Err(error) => queued.fail(error),
             }
         }
-        (plan, sizes)
+        (plan, sizes, metadata)
     }
 
     /// Encrypts and codes `plan`. Returns `None` if no edit is left in the batch.
@@ -247,6 +259,7 @@ impl<'a> Batch<'a> {
         &mut self,
         session: &Session,
         plan: &Plan,
+        metadata: Option<Vec<u8>>,
     ) -> Result<Option<Candidate>> {
         let Layout { data_runs, partial_segments, ready_changes: mut changes } =
             plan.compute_layout();
@@ -304,9 +317,7 @@ impl<'a> Batch<'a> {
         let mut body = self.proposer.build_empty_body(session.head.as_ref());
         (body.size, body.changes, body.deleted) =
             (plan.get_size(), changes, self.edits[0].edit.deletes_file);
-        if let Some(metadata) =
-            self.edits.iter().rev().find_map(|queued| queued.edit.metadata.as_ref())
-        {
+        if let Some(metadata) = &metadata {
             body.metadata = self.proposer.encrypt_metadata(metadata);
         }
         Ok(Some(Candidate { body, records: upload.finish().await? }))
