@@ -1,0 +1,151 @@
+//! The type, mode, owner and times that a file keeps in its encrypted root metadata.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use truckee_client::{Edit, Error};
+use truckee_format::encode_to_vec;
+
+/// Opens the metadata: a tag and the format version.
+const MAGIC: [u8; 4] = *b"tka\x01";
+
+/// What a file's bytes mean. It never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FileKind {
+    /// A regular file.
+    File,
+    /// The bytes are a directory's pages.
+    Directory,
+    /// The bytes are a symbolic link's target.
+    Symlink,
+}
+
+/// The POSIX attributes of a file, apart from its size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Attributes {
+    /// The file's type.
+    pub kind: FileKind,
+    /// The permission bits, up to `0o7777`. The grid does not enforce them.
+    pub mode: u16,
+    /// The owner, or `None` for whoever looks at the file.
+    pub user_id: Option<u32>,
+    /// The group, or `None` for that of whoever looks at the file.
+    pub group_id: Option<u32>,
+    /// `atime`. Reads do not update it.
+    pub access_time: SystemTime,
+    /// `mtime`.
+    pub modification_time: SystemTime,
+    /// `ctime`.
+    pub change_time: SystemTime,
+}
+
+/// Each time is signed nanoseconds since 1970.
+type StoredAttributes = ([u8; 4], FileKind, u16, Option<u32>, Option<u32>, [i128; 3]);
+
+fn encode_time(time: SystemTime) -> i128 {
+    match time.duration_since(UNIX_EPOCH) {
+        Ok(elapsed) => elapsed.as_nanos() as i128,
+        Err(error) => -(error.duration().as_nanos() as i128),
+    }
+}
+
+fn decode_time(nanoseconds: i128) -> SystemTime {
+    let distance =
+        Duration::from_nanos_u128(nanoseconds.unsigned_abs().min(Duration::MAX.as_nanos()));
+    let apply = if nanoseconds < 0 { SystemTime::checked_sub } else { SystemTime::checked_add };
+    apply(&UNIX_EPOCH, distance).unwrap_or(UNIX_EPOCH)
+}
+
+impl Default for Attributes {
+    /// The attributes of a file without any: a regular file of mode 0644, dated 1970.
+    fn default() -> Self {
+        Self::with_time(FileKind::File, UNIX_EPOCH)
+    }
+}
+
+impl Attributes {
+    /// Returns the attributes of a new file: the usual mode, no owner, and the current time.
+    pub fn new(kind: FileKind) -> Self {
+        Self::with_time(kind, SystemTime::now())
+    }
+
+    fn with_time(kind: FileKind, time: SystemTime) -> Self {
+        let mode = match kind {
+            FileKind::File => 0o644,
+            FileKind::Directory => 0o755,
+            FileKind::Symlink => 0o777,
+        };
+        Self {
+            kind,
+            mode,
+            user_id: None,
+            group_id: None,
+            access_time: time,
+            modification_time: time,
+            change_time: time,
+        }
+    }
+
+    /// Decodes root metadata. Empty metadata, or that of another application, gives the default.
+    pub fn from_metadata(metadata: &[u8]) -> Self {
+        Self::parse_metadata(metadata).unwrap_or_default()
+    }
+
+    fn parse_metadata(mut metadata: &[u8]) -> Option<Self> {
+        let (magic, kind, mode, user_id, group_id, times) =
+            StoredAttributes::deserialize(&mut metadata).ok()?;
+        let [access_time, modification_time, change_time] = times.map(decode_time);
+        let mode = mode & 0o7777;
+        (magic == MAGIC).then_some(Self {
+            kind,
+            mode,
+            user_id,
+            group_id,
+            access_time,
+            modification_time,
+            change_time,
+        })
+    }
+
+    /// Encodes the attributes for [`Edit::set_metadata`].
+    pub fn to_metadata(&self) -> Vec<u8> {
+        let times = [self.access_time, self.modification_time, self.change_time].map(encode_time);
+        let stored: StoredAttributes =
+            (MAGIC, self.kind, self.mode, self.user_id, self.group_id, times);
+        encode_to_vec(&stored)
+    }
+
+    /// Makes `edit` apply `update` to the attributes that precede it, with no extra round trip.
+    pub fn update_in_edit(edit: Edit, update: impl Fn(&mut Self) + Send + Sync + 'static) -> Edit {
+        edit.update_metadata(move |metadata| {
+            let mut attributes = Self::from_metadata(metadata);
+            update(&mut attributes);
+            Ok(attributes.to_metadata())
+        })
+    }
+
+    /// Sets the modification and change times to the current time.
+    pub fn touch_times(&mut self) {
+        self.modification_time = SystemTime::now();
+        self.change_time = self.modification_time;
+    }
+}
+
+/// Makes `edit` set the modification time, and fail with [`Error::Rejected`] unless the file is a
+/// regular one. It costs no round trip, and keeps the metadata of another application.
+pub fn mark_modified(edit: Edit) -> Edit {
+    edit.update_metadata(|metadata| {
+        let mut attributes = match Attributes::parse_metadata(metadata) {
+            Some(attributes) => attributes,
+            None if metadata.is_empty() => Attributes::new(FileKind::File),
+            None => return Ok(metadata.to_vec()),
+        };
+        attributes.touch_times();
+        match attributes.kind {
+            FileKind::File => Ok(attributes.to_metadata()),
+            FileKind::Directory => Err(Error::Rejected { reason: "the target is a directory" }),
+            FileKind::Symlink => Err(Error::Rejected { reason: "the target is a symbolic link" }),
+        }
+    })
+}

@@ -1,0 +1,365 @@
+//! Creates and removes entries.
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use truckee_client::{Edit, Error as ClientError, File, FileId, FileStatus, Version};
+
+use crate::entry::{Sealer, StoredEntry};
+use crate::page::DirectoryState;
+use crate::trash::{TrashId, TrashedEntry};
+use crate::tree::{Tree, TreeResult};
+use crate::{Attributes, Directory, Entry, Error, FileKind, NewEntry, Result, validate_name};
+
+/// How often a change starts again because an entry that it needs is being renamed.
+pub(crate) const MAX_ATTEMPTS: u32 = 16;
+
+/// What a name must refer to, for a change to replace or remove it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Precondition {
+    /// Nothing, or the change fails with [`Error::AlreadyExists`].
+    Absent,
+    /// Anything or nothing.
+    Any,
+    /// This file, or the change fails with [`Error::EntryChanged`].
+    File(FileId),
+    /// This file at this version, or the change fails with [`Error::EntryChanged`].
+    ///
+    /// The displaced file then gets one more version, so that a writer who still has it open gets a
+    /// conflict instead of writing to the trash. That includes exclusive handles in this process.
+    Version(FileId, Version),
+}
+
+/// The result of one attempt at a change.
+pub(crate) enum Attempt<T> {
+    Applied(T),
+    /// The entry with this name is the source of a rename, which must be settled first.
+    Blocked(Vec<u8>),
+}
+
+/// Frees a name inside a change: checks its entry, and moves an owning one to the trash.
+#[derive(Clone)]
+pub(crate) struct Displacement {
+    pub(crate) name: Vec<u8>,
+    precondition: Precondition,
+    /// Whether the entry must be a directory, or must not be. `None` accepts both.
+    expects_directory: Option<bool>,
+    sealer: Sealer,
+    trash_id: TrashId,
+}
+
+/// What a [`Displacement`] found.
+pub(crate) enum Displaced {
+    Nothing,
+    Link,
+    Owner(Box<TrashedEntry>),
+}
+
+impl Displacement {
+    /// Removes the entry. If the result is `Blocked`, `tree` is unchanged.
+    pub(crate) fn remove_entry(&self, tree: &mut Tree) -> TreeResult<Attempt<Displaced>> {
+        let (name, stored) = (self.name.clone(), tree.get_entry(&self.name)?);
+        let file_id = stored.as_ref().map(|stored| stored.file_id);
+        match self.precondition {
+            Precondition::Absent if file_id.is_some() => Err(Error::AlreadyExists(name.clone()))?,
+            Precondition::File(expected) | Precondition::Version(expected, _)
+                if file_id != Some(expected) =>
+            {
+                Err(Error::EntryChanged(name.clone()))?
+            }
+            _ => {}
+        }
+        let Some(stored) = stored else { return Ok(Attempt::Applied(Displaced::Nothing)) };
+        match (self.expects_directory, stored.kind == FileKind::Directory) {
+            (Some(true), false) => return Err(Error::NotDirectory.into()),
+            (Some(false), true) => return Err(Error::IsDirectory(name).into()),
+            _ if stored.marker.is_some() => return Ok(Attempt::Blocked(name)),
+            _ => tree.remove_entry(&name)?,
+        }
+        if !stored.is_owner {
+            return Ok(Attempt::Applied(Displaced::Link));
+        }
+        let entry = Entry::new(&name, stored, Some(self.sealer.clone()))?;
+        let trashed = TrashedEntry::new(self.trash_id, entry);
+        tree.put_trashed_entry(&trashed, &self.sealer)?;
+        Ok(Attempt::Applied(Displaced::Owner(Box::new(trashed))))
+    }
+
+    /// Stores `entry` under the name. If the result is `Blocked`, `tree` is unchanged.
+    pub(crate) fn replace_entry(
+        &self,
+        tree: &mut Tree,
+        entry: &StoredEntry,
+    ) -> TreeResult<Attempt<Displaced>> {
+        if tree.get_state()? != DirectoryState::Active {
+            return Err(Error::Removed.into());
+        }
+        let attempt = self.remove_entry(tree)?;
+        if matches!(attempt, Attempt::Applied(_)) {
+            tree.has_changed_names = true;
+            tree.put_entry(&self.name, entry)?;
+        }
+        Ok(attempt)
+    }
+}
+
+impl Directory {
+    /// Creates a file, or a symbolic link whose target is `data`, unless `name` exists. It takes
+    /// five round trips. For a larger file, allocate and write it, then call `insert_entry`.
+    pub async fn create_file(
+        &self,
+        name: &[u8],
+        attributes: Attributes,
+        data: impl Into<Bytes>,
+    ) -> Result<(Entry, File, FileStatus)> {
+        validate_name(name)?;
+        self.get_sealer()?;
+        if attributes.kind == FileKind::Directory {
+            return Err(Error::IsDirectory(name.to_vec()));
+        }
+        let encoding = self.directories.get_options().encoding;
+        let (file, status) =
+            self.directories.create_unlinked_file(encoding, attributes, data.into()).await?;
+        let entry = self.adopt_file(name, attributes.kind, &file, Precondition::Absent).await?;
+        Ok((entry, file, status))
+    }
+
+    /// Creates an empty subdirectory, unless `name` exists.
+    pub async fn create_directory(
+        &self,
+        name: &[u8],
+        attributes: Attributes,
+    ) -> Result<(Entry, Self)> {
+        validate_name(name)?;
+        self.get_sealer()?;
+        let child =
+            self.directories.create_unlinked_directory(attributes, Some(&self.root)).await?;
+        let (kind, file) = (FileKind::Directory, child.get_file());
+        Ok((self.adopt_file(name, kind, file, Precondition::Absent).await?, child))
+    }
+
+    /// Makes `name` the owning entry of `file`, which was just created and has no entry. If that
+    /// definitely fails, it deletes `file`.
+    pub async fn adopt_file(
+        &self,
+        name: &[u8],
+        kind: FileKind,
+        file: &File,
+        precondition: Precondition,
+    ) -> Result<Entry> {
+        let entry = NewEntry { kind, capability: file.get_capability().clone(), is_owner: true };
+        let result = self.insert_entry(name, &entry, precondition).await;
+        if let Err(error) = &result
+            && !error.is_indeterminate()
+            // During an outage the deletion would only add a second timeout.
+            && !matches!(error, Error::Client(ClientError::Unavailable(_)))
+        {
+            let _ = file.delete().await;
+        }
+        result
+    }
+
+    /// Stores `entry` under `name`. A replaced owning entry goes to the trash.
+    ///
+    /// An entry that is not the owner is no POSIX hard link: it does not keep the file alive.
+    pub async fn insert_entry(
+        &self,
+        name: &[u8],
+        entry: &NewEntry,
+        precondition: Precondition,
+    ) -> Result<Entry> {
+        let stored = entry.to_stored(self.get_sealer()?)?;
+        let inserted = Entry::new(name, stored.clone(), Some(self.get_sealer()?.clone()));
+        let is_directory = entry.kind == FileKind::Directory;
+        let displacement =
+            self.prepare_displacement(name, precondition, Some(is_directory)).await?;
+        let change = move |tree: &mut Tree| {
+            let current = tree.get_entry(&displacement.name)?;
+            // Replacing the owner with a link to the same file would put a linked file in the trash.
+            if current.is_some_and(|current| current.file_id == stored.file_id) {
+                return Err(Error::AlreadyExists(displacement.name.clone()).into());
+            }
+            displacement.replace_entry(tree, &stored)
+        };
+        let displaced = self.apply_change(change).await?;
+        if let Err((error, trash_id)) = self.confirm_displacement(displaced, precondition).await {
+            let inserted_file = Precondition::File(entry.capability.get_file_id());
+            self.undo_displacement(trash_id, name, inserted_file).await?;
+            return Err(error);
+        }
+        inserted.inspect(|entry| self.record_location(entry))
+    }
+
+    /// Removes a file or a symbolic link. An owning entry goes to the trash.
+    pub async fn remove_file(&self, name: &[u8], precondition: Precondition) -> Result<()> {
+        self.remove_checked_entry(name, precondition, false).await
+    }
+
+    /// Removes a subdirectory if it is empty.
+    pub async fn remove_directory(&self, name: &[u8]) -> Result<()> {
+        self.remove_checked_entry(name, Precondition::Any, true).await
+    }
+
+    /// Removes an entry of any type. An owned subdirectory goes to the trash with all its contents.
+    pub async fn remove_tree(&self, name: &[u8], precondition: Precondition) -> Result<()> {
+        let displacement = self.prepare_displacement(name, precondition, None).await?;
+        match self.apply_change(move |tree| displacement.remove_entry(tree)).await? {
+            Displaced::Nothing => return Err(Error::NotFound(name.to_vec())),
+            Displaced::Link => {}
+            Displaced::Owner(trashed) => {
+                self.schedule_purge(trashed.id).await;
+                // The removal is complete. This only stops open handles from adding to the trash.
+                if let Err(error) =
+                    self.set_subtree_state(&trashed.entry, DirectoryState::Removed).await
+                {
+                    tracing::warn!("cannot mark a removed directory: {error}");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn remove_checked_entry(
+        &self,
+        name: &[u8],
+        precondition: Precondition,
+        is_directory: bool,
+    ) -> Result<()> {
+        let displacement =
+            self.prepare_displacement(name, precondition, Some(is_directory)).await?;
+        let displaced = self.apply_change(move |tree| displacement.remove_entry(tree)).await?;
+        if matches!(displaced, Displaced::Nothing) {
+            return Err(Error::NotFound(name.to_vec()));
+        }
+        if let Err((error, trash_id)) = self.confirm_displacement(displaced, precondition).await {
+            self.undo_displacement(trash_id, name, Precondition::Absent).await?;
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    /// Checks the conditions that depend on the displaced file: its version, or that it is empty.
+    pub(crate) async fn prepare_displacement(
+        &self,
+        name: &[u8],
+        mut precondition: Precondition,
+        expects_directory: Option<bool>,
+    ) -> Result<Displacement> {
+        validate_name(name)?;
+        let sealer = self.get_sealer()?.clone();
+        if let Precondition::Version(file_id, version) = precondition {
+            let entry = self.find_entry(name).await?.filter(|entry| entry.file_id == file_id);
+            let Some(entry) = entry else { return Err(Error::EntryChanged(name.to_vec())) };
+            if self.open_file(&entry).await?.get_status().await?.version != version {
+                return Err(Error::EntryChanged(name.to_vec()));
+            }
+        }
+        if expects_directory == Some(true)
+            && precondition != Precondition::Absent
+            && let Some(entry) = self.find_entry(name).await?
+        {
+            let child = self.open_directory(&entry).await?;
+            match child.shared.store.read_tree(|tree| tree.has_entries()).await {
+                Ok(true) => return Err(Error::NotEmpty(name.to_vec())),
+                Err(error) if !error.is_deleted() => return Err(error),
+                _ if precondition == Precondition::Any => {
+                    precondition = Precondition::File(entry.file_id);
+                }
+                _ => {}
+            }
+        }
+        Ok(self.build_displacement(name, precondition, expects_directory, sealer))
+    }
+
+    pub(crate) fn build_displacement(
+        &self,
+        name: &[u8],
+        precondition: Precondition,
+        expects_directory: Option<bool>,
+        sealer: Sealer,
+    ) -> Displacement {
+        let retention = self.directories.get_options().trash_retention;
+        let trash_id = TrashId::generate(retention, self.get_entropy());
+        Displacement { name: name.to_vec(), precondition, expects_directory, sealer, trash_id }
+    }
+
+    /// Fences the displaced file, because another client may have written to it since it was checked.
+    ///
+    /// On an error the caller must undo its change. If the grid cannot answer, the change stands,
+    /// and any such write is in the trash.
+    pub(crate) async fn confirm_displacement(
+        &self,
+        displaced: Displaced,
+        precondition: Precondition,
+    ) -> Result<(), (Error, TrashId)> {
+        let Displaced::Owner(trashed) = displaced else { return Ok(()) };
+        let name = trashed.entry.name.clone();
+        let fence_file = async {
+            if trashed.entry.kind == FileKind::Directory {
+                let child = self.open_directory(&trashed.entry).await?;
+                let close_directory = move |tree: &mut Tree| match tree.has_entries()? {
+                    true => Err(Error::NotEmpty(name.clone()).into()),
+                    false => tree.set_state(DirectoryState::Removed),
+                };
+                child.shared.store.change_tree(close_directory).await?;
+            } else if let Precondition::Version(_, version) = precondition {
+                let file = self.open_file(&trashed.entry).await?;
+                match file.commit(Edit::new().if_version(version)).await {
+                    Err(ClientError::Conflict { .. }) => return Err(Error::EntryChanged(name)),
+                    result => result?,
+                };
+            }
+            Ok(())
+        };
+        match tokio::join!(biased; fence_file, self.schedule_purge(trashed.id)).0 {
+            Err(error @ (Error::NotEmpty(_) | Error::EntryChanged(_))) => Err((error, trashed.id)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Puts a displaced entry back. If that fails, the change may stand, so the error says that.
+    pub(crate) async fn undo_displacement(
+        &self,
+        trash_id: TrashId,
+        name: &[u8],
+        precondition: Precondition,
+    ) -> Result<()> {
+        let result = self.restore_record(trash_id, name, precondition).await;
+        result.map(drop).map_err(|error| Error::Incomplete(Box::new(error)))
+    }
+
+    /// Applies `change`, settling each rename that blocks it.
+    pub(crate) async fn apply_change<T: Send + Sync + 'static>(
+        &self,
+        change: impl Fn(&mut Tree) -> TreeResult<Attempt<T>> + Clone + Send + Sync + 'static,
+    ) -> Result<T> {
+        for _ in 0..MAX_ATTEMPTS {
+            match self.shared.store.change_tree(change.clone()).await {
+                Ok(Attempt::Applied(output)) => return Ok(output),
+                Ok(Attempt::Blocked(name)) => self.settle_move(&name, &self.get_root()).await?,
+                Err(Error::Removed) => self.reactivate_directory().await?,
+                Err(error) => return Err(error),
+            }
+        }
+        Err(Error::Contended { attempt_count: MAX_ATTEMPTS })
+    }
+
+    /// Clears the removed state of a directory that an active directory owns. An interrupted restore
+    /// leaves one, and so does a rename out of a subtree that is being removed.
+    fn reactivate_directory(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let location = self.shared.location.lock().clone().ok_or(Error::Removed)?;
+            let parent = self.with_shared(location.parent);
+            let entry = parent.find_entry(&location.name).await?;
+            if !entry.is_some_and(|entry| entry.is_owner && entry.file_id == self.get_file_id()) {
+                return Err(Error::Removed);
+            }
+            if parent.shared.store.read_tree(|tree| tree.get_state()).await?
+                != DirectoryState::Active
+            {
+                parent.reactivate_directory().await?;
+            }
+            let activate = |tree: &mut Tree| tree.set_state(DirectoryState::Active);
+            self.shared.store.change_tree(activate).await.map_err(Error::into_definite)
+        })
+    }
+}

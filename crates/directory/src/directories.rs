@@ -1,0 +1,184 @@
+//! The entry point: creates and opens directories, and keeps what their handles share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use truckee_client::{Capability, Client, Edit, Encoding, File, FileId, FileStatus};
+
+use crate::directory::SharedDirectory;
+use crate::page::{PAGE_BYTES, Page};
+use crate::tree::Pages;
+use crate::{Attributes, Directory, Error, FileKind, Result};
+
+/// The directories without a handle whose pages stay cached.
+const MAX_CLOSED_DIRECTORIES: usize = 256;
+
+/// Settings of [`Directories`].
+#[derive(Clone, Debug)]
+pub struct DirectoryOptions {
+    /// The encoding of new files. New directories use its share counts, with 4 KiB segments.
+    pub encoding: Encoding,
+    /// How long a file that this client removes or replaces stays in the trash.
+    pub trash_retention: Duration,
+}
+
+impl Default for DirectoryOptions {
+    fn default() -> Self {
+        Self { encoding: Encoding::default(), trash_retention: Duration::from_secs(7 * 24 * 3600) }
+    }
+}
+
+/// Handles share state only if they have the same root and authority.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct CacheKey {
+    root_id: FileId,
+    file_id: FileId,
+    is_writable: bool,
+}
+
+#[derive(Default)]
+struct DirectoryCache {
+    entries: BTreeMap<CacheKey, Arc<SharedDirectory>>,
+    /// The entry count at which closed directories are dropped.
+    eviction_threshold: usize,
+}
+
+struct State {
+    client: Client,
+    options: DirectoryOptions,
+    cache: Mutex<DirectoryCache>,
+    hold_counts: Mutex<BTreeMap<FileId, usize>>,
+}
+
+/// A client's access to directories. Clones share page caches and batch their changes.
+#[derive(Clone)]
+pub struct Directories(Arc<State>);
+
+/// Keeps this process from purging a file, such as one that is unlinked but still open.
+pub struct FileHold {
+    directories: Directories,
+    file_id: FileId,
+}
+
+impl Drop for FileHold {
+    fn drop(&mut self) {
+        let mut hold_counts = self.directories.0.hold_counts.lock();
+        if let Some(count @ 2..) = hold_counts.remove(&self.file_id) {
+            hold_counts.insert(self.file_id, count - 1);
+        }
+    }
+}
+
+impl Directories {
+    /// Builds the directory layer on `client`.
+    pub fn new(client: Client, options: DirectoryOptions) -> Self {
+        let (cache, hold_counts) = Default::default();
+        Self(Arc::new(State { client, options, cache, hold_counts }))
+    }
+
+    /// Returns the client, which opens the capabilities of entries.
+    pub fn get_client(&self) -> &Client {
+        &self.0.client
+    }
+
+    /// Returns the settings.
+    pub fn get_options(&self) -> &DirectoryOptions {
+        &self.0.options
+    }
+
+    /// Creates an empty directory that has no parent.
+    pub async fn create_root(&self, attributes: Attributes) -> Result<Directory> {
+        self.create_unlinked_directory(attributes, None).await
+    }
+
+    /// Opens the directory that `capability` names. If the file is not a directory, operations on
+    /// the handle fail with [`Error::NotDirectory`].
+    pub async fn open_root(&self, capability: &Capability) -> Result<Directory> {
+        self.open_below_root(capability, None).await
+    }
+
+    /// Protects `file_id` from purges by this process until the result is dropped.
+    pub fn hold_file(&self, file_id: FileId) -> FileHold {
+        *self.0.hold_counts.lock().entry(file_id).or_default() += 1;
+        FileHold { directories: self.clone(), file_id }
+    }
+
+    pub(crate) fn is_held(&self, file_id: &FileId) -> bool {
+        self.0.hold_counts.lock().contains_key(file_id)
+    }
+
+    /// Creates a file whose version 1 has `attributes` and `data`, in three round trips.
+    pub(crate) async fn create_unlinked_file(
+        &self,
+        encoding: Encoding,
+        attributes: Attributes,
+        data: Bytes,
+    ) -> Result<(File, FileStatus)> {
+        let file = self.0.client.allocate_file(encoding).await?;
+        let metadata = attributes.to_metadata();
+        let result = file.commit(Edit::new().write(0, data).set_metadata(metadata.clone())).await;
+        let receipt = result.map_err(|error| Error::from(error).into_definite())?;
+        Ok((file, FileStatus { version: receipt.version, size: receipt.size, metadata }))
+    }
+
+    pub(crate) async fn create_unlinked_directory(
+        &self,
+        attributes: Attributes,
+        root: Option<&Arc<SharedDirectory>>,
+    ) -> Result<Directory> {
+        let base = self.0.options.encoding;
+        let [needed, total, liars] =
+            [base.needed_shares(), base.total_shares(), base.tolerated_liars()].map(|n| n as u8);
+        let encoding = Encoding::new(needed, total, liars, PAGE_BYTES as u64)
+            .expect("the share counts come from a valid encoding");
+        let (page, attributes) =
+            (Page::default(), Attributes { kind: FileKind::Directory, ..attributes });
+        let (file, status) = self.create_unlinked_file(encoding, attributes, page.encode()).await?;
+        let directory = self.register_directory(file, root);
+        directory.shared.store.cache_own_version(status.version, Pages::from([(0, page.into())]));
+        Ok(directory)
+    }
+
+    pub(crate) async fn open_below_root(
+        &self,
+        capability: &Capability,
+        root: Option<&Arc<SharedDirectory>>,
+    ) -> Result<Directory> {
+        if capability.get_read_key().is_none() {
+            return Err(truckee_client::Error::PermissionDenied { required: "read" }.into());
+        }
+        Ok(self.register_directory(self.0.client.open_file(capability).await?, root))
+    }
+
+    pub(crate) fn find_cached_directory(
+        &self,
+        root_id: FileId,
+        file_id: FileId,
+        is_writable: bool,
+    ) -> Option<Arc<SharedDirectory>> {
+        self.0.cache.lock().entries.get(&CacheKey { root_id, file_id, is_writable }).cloned()
+    }
+
+    fn register_directory(&self, file: File, root: Option<&Arc<SharedDirectory>>) -> Directory {
+        let capability = file.get_capability();
+        let (file_id, is_writable) =
+            (capability.get_file_id(), capability.get_write_key().is_some());
+        let root_id = root.map_or(file_id, |root| root.get_file_id());
+        let mut cache = self.0.cache.lock();
+        if cache.entries.len() >= cache.eviction_threshold {
+            cache.entries.retain(|_, shared| Arc::strong_count(shared) > 1);
+            cache.eviction_threshold = cache.entries.len() + MAX_CLOSED_DIRECTORIES;
+        }
+        let key = CacheKey { root_id, file_id, is_writable };
+        // A read capability with the right identifier and a wrong key must not get the cached key.
+        let shared = match cache.entries.get(&key) {
+            Some(shared) if shared.store.file.get_capability() == capability => shared.clone(),
+            _ => SharedDirectory::new(file, self.0.client.get_entropy()),
+        };
+        cache.entries.insert(key, shared.clone());
+        Directory { directories: self.clone(), root: root.unwrap_or(&shared).clone(), shared }
+    }
+}

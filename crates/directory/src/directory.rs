@@ -1,0 +1,189 @@
+//! A handle to one directory, and the operations that only read it.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use truckee_client::{Capability, File, FileId};
+use truckee_format::Entropy;
+
+use crate::entry::{KeySpace, Sealer, decode_value};
+use crate::store::PageStore;
+use crate::{Directories, Entry, Error, FileKind, Result, validate_name};
+
+/// The most entries that one call of [`Directory::list_entries`] returns.
+pub const MAX_LIST_ENTRIES: usize = 2048;
+
+/// The entry under which this process last saw a directory. It may be out of date.
+#[derive(Clone)]
+pub(crate) struct Location {
+    pub(crate) parent: Arc<SharedDirectory>,
+    pub(crate) name: Vec<u8>,
+    is_owner: bool,
+}
+
+/// What all handles to one directory below one root have in common.
+pub(crate) struct SharedDirectory {
+    pub(crate) store: Arc<PageStore>,
+    sealer: Option<Sealer>,
+    pub(crate) location: Mutex<Option<Location>>,
+    /// The time of the last purge that this process scheduled, in milliseconds since 1970.
+    pub(crate) scheduled_purge_ms: AtomicU64,
+}
+
+impl SharedDirectory {
+    pub(crate) fn new(file: File, entropy: &Entropy) -> Arc<Self> {
+        let write_key = file.get_capability().get_write_key();
+        let sealer = write_key.map(|key| Sealer::new(key, entropy.clone()));
+        let (location, scheduled_purge_ms) = Default::default();
+        let store = PageStore::new(file, entropy.clone());
+        Arc::new(Self { store, sealer, location, scheduled_purge_ms })
+    }
+
+    pub(crate) fn get_file_id(&self) -> FileId {
+        self.store.file.get_capability().get_file_id()
+    }
+
+    fn is_located_below(self: &Arc<Self>, ancestor: &Arc<Self>) -> bool {
+        let get_parent = |shared: &Arc<Self>| Some(shared.location.lock().as_ref()?.parent.clone());
+        std::iter::successors(Some(self.clone()), get_parent)
+            .take(crate::rename::MAX_PATH_DEPTH)
+            .any(|shared| Arc::ptr_eq(&shared, ancestor))
+    }
+}
+
+/// An open directory. Clones are cheap, and the handle stays valid when the directory is renamed.
+#[derive(Clone)]
+pub struct Directory {
+    pub(crate) directories: Directories,
+    pub(crate) shared: Arc<SharedDirectory>,
+    /// The directory whose capability led to this one.
+    pub(crate) root: Arc<SharedDirectory>,
+}
+
+impl Directory {
+    /// Returns the directory's file, for its status and attributes. Do not write its bytes.
+    pub fn get_file(&self) -> &File {
+        &self.shared.store.file
+    }
+
+    /// Returns the capability with which the directory was opened.
+    pub fn get_capability(&self) -> &Capability {
+        self.get_file().get_capability()
+    }
+
+    /// Returns the directory's identifier.
+    pub fn get_file_id(&self) -> FileId {
+        self.shared.get_file_id()
+    }
+
+    /// Returns the directory layer that opened this handle.
+    pub fn get_directories(&self) -> &Directories {
+        &self.directories
+    }
+
+    /// Returns the directory whose capability led to this one.
+    pub fn get_root(&self) -> Self {
+        self.with_shared(self.root.clone())
+    }
+
+    /// Returns whether the handle has a write capability.
+    pub fn is_writable(&self) -> bool {
+        self.shared.sealer.is_some()
+    }
+
+    pub(crate) fn with_shared(&self, shared: Arc<SharedDirectory>) -> Self {
+        Self { directories: self.directories.clone(), shared, root: self.root.clone() }
+    }
+
+    pub(crate) fn get_entropy(&self) -> &Entropy {
+        self.directories.get_client().get_entropy()
+    }
+
+    pub(crate) fn get_sealer(&self) -> Result<&Sealer> {
+        let error = truckee_client::Error::PermissionDenied { required: "write" };
+        self.shared.sealer.as_ref().ok_or(error.into())
+    }
+
+    /// Returns the entry with `name`. It takes one round trip if the directory has not changed, and
+    /// one for each level of its tree otherwise.
+    pub async fn find_entry(&self, name: &[u8]) -> Result<Option<Entry>> {
+        validate_name(name)?;
+        let stored = self.shared.store.read_tree(|tree| tree.get_entry(name)).await?;
+        let Some(stored) = stored else { return Ok(None) };
+        let entry = Entry::new(name, stored, self.shared.sealer.clone())?;
+        self.record_location(&entry);
+        Ok(Some(entry))
+    }
+
+    /// Like [`Directory::find_entry`], but a missing entry is [`Error::NotFound`].
+    pub async fn get_entry(&self, name: &[u8]) -> Result<Entry> {
+        self.find_entry(name).await?.ok_or_else(|| Error::NotFound(name.to_vec()))
+    }
+
+    /// Returns the first `limit` entries whose names follow `after` in byte order, from one version.
+    ///
+    /// Pass an empty `after` to start. `limit` is cut to [`MAX_LIST_ENTRIES`], and a result shorter
+    /// than that ends the listing.
+    pub async fn list_entries(&self, after: &[u8], limit: usize) -> Result<Vec<Entry>> {
+        let (after, limit) = (KeySpace::Name.build_key(after), limit.min(MAX_LIST_ENTRIES));
+        let records = self.shared.store.read_tree(|tree| tree.scan_records(&after, limit)).await?;
+        let decode_entry = |record: &crate::page::Record| {
+            Entry::new(&record.key[1..], decode_value(&record.value)?, self.shared.sealer.clone())
+        };
+        records.iter().map(decode_entry).collect()
+    }
+
+    /// Streams all entries in byte order. One that exists throughout appears exactly once.
+    pub fn stream_entries(&self) -> BoxStream<'static, Result<Entry>> {
+        let fetch_page = |(directory, after): (Self, Option<Vec<u8>>)| async move {
+            let Some(after) = after else { return Ok::<_, Error>(None) };
+            let entries = directory.list_entries(&after, MAX_LIST_ENTRIES).await?;
+            let next = entries.get(MAX_LIST_ENTRIES - 1).map(|entry| entry.name.clone());
+            Ok(Some((stream::iter(entries).map(Ok), (directory, next))))
+        };
+        stream::try_unfold((self.clone(), Some(Vec::new())), fetch_page).try_flatten().boxed()
+    }
+
+    /// Opens the file of `entry`.
+    pub async fn open_file(&self, entry: &Entry) -> Result<File> {
+        Ok(self.directories.get_client().open_file(&entry.get_capability()?).await?)
+    }
+
+    /// Opens the subdirectory of `entry`, which came from this directory.
+    pub async fn open_directory(&self, entry: &Entry) -> Result<Self> {
+        if entry.kind != FileKind::Directory {
+            return Err(Error::NotDirectory);
+        }
+        let capability = entry.get_capability()?;
+        let child = self.directories.open_below_root(&capability, Some(&self.root)).await?;
+        self.record_location(entry);
+        Ok(child)
+    }
+
+    /// Opens the directory that `names` lead to. Symbolic links are not followed.
+    pub async fn open_path(&self, names: &[Vec<u8>]) -> Result<Self> {
+        let mut directory = self.clone();
+        for name in names {
+            directory = directory.open_directory(&directory.get_entry(name).await?).await?;
+        }
+        Ok(directory)
+    }
+
+    /// Remembers that `entry` is in this directory, if it is an open subdirectory.
+    pub(crate) fn record_location(&self, entry: &Entry) {
+        let root_id = self.root.get_file_id();
+        if entry.kind == FileKind::Directory
+            && let Some(child) =
+                self.directories.find_cached_directory(root_id, entry.file_id, entry.is_writable())
+            && !self.shared.is_located_below(&child)
+        {
+            let mut location = child.location.lock();
+            if entry.is_owner || location.as_ref().is_none_or(|location| !location.is_owner) {
+                let (parent, name) = (self.shared.clone(), entry.name.clone());
+                *location = Some(Location { parent, name, is_owner: entry.is_owner });
+            }
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Directory entries, their stored form, and the sealing that hides write secrets from readers.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use truckee_format::{
+    Capability, EncryptedMetadata, Entropy, FileId, ReadKey, WriteKey, encode_to_vec,
+};
+
+use crate::tree::{Tree, TreeResult};
+use crate::{Error, FileKind, Result, encode_name, validate_name};
+
+/// The first byte of a key, which says what its record is.
+#[derive(Clone, Copy)]
+pub(crate) enum KeySpace {
+    Name = 0,
+    Trash = 1,
+    PurgeSchedule = 2,
+    MoveOutcome = 3,
+}
+
+impl KeySpace {
+    pub(crate) fn build_key(self, suffix: &[u8]) -> Vec<u8> {
+        [&[self as u8], suffix].concat()
+    }
+}
+
+pub(crate) fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
+    borsh::from_slice(bytes).map_err(|_| Error::Malformed("a record has an invalid value"))
+}
+
+/// Encrypts values that only holders of a directory's write capability may see.
+#[derive(Clone)]
+pub(crate) struct Sealer {
+    key: ReadKey,
+    entropy: Entropy,
+}
+
+impl Sealer {
+    pub(crate) fn new(key: &WriteKey, entropy: Entropy) -> Self {
+        Self { key: ReadKey::from_secret(key.derive_key("truckee/1/directory-seal")), entropy }
+    }
+
+    /// Encrypts `value` with AES-256-GCM, under a key derived from a fresh salt.
+    pub(crate) fn seal_value(&self, value: &impl BorshSerialize) -> Vec<u8> {
+        self.key.encrypt_metadata(&encode_to_vec(value), &self.entropy).0
+    }
+
+    pub(crate) fn unseal_value<T: BorshDeserialize>(&self, sealed: &[u8]) -> Result<T> {
+        let plaintext = self.key.decrypt_metadata(&EncryptedMetadata(sealed.to_vec()));
+        decode_value(&plaintext.map_err(|_| Error::Malformed("a sealed value does not decrypt"))?)
+    }
+
+    pub(crate) fn unseal_capability(&self, sealed: &[u8]) -> Result<Capability> {
+        Ok(Capability::Write(WriteKey::from_secret(self.unseal_value(sealed)?)))
+    }
+}
+
+/// Marks the source entry of a rename across directories.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct MoveMarker {
+    pub(crate) move_id: u128,
+    /// The destination's write secret, sealed for the root through which it was opened.
+    pub(crate) sealed_destination: Vec<u8>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredEntry {
+    pub(crate) kind: FileKind,
+    pub(crate) is_owner: bool,
+    pub(crate) file_id: FileId,
+    read_secret: [u8; 32],
+    sealed_write_secret: Option<Vec<u8>>,
+    /// While it is set, the destination may own the file, whatever `is_owner` says.
+    pub(crate) marker: Option<MoveMarker>,
+}
+
+impl Tree<'_> {
+    pub(crate) fn get_entry(&self, name: &[u8]) -> TreeResult<Option<StoredEntry>> {
+        let value = self.get_value(&KeySpace::Name.build_key(name))?;
+        Ok(value.map(|value| decode_value(&value)).transpose()?)
+    }
+
+    pub(crate) fn put_entry(&mut self, name: &[u8], entry: &StoredEntry) -> TreeResult<()> {
+        self.put_value(&KeySpace::Name.build_key(name), encode_to_vec(entry))
+    }
+
+    pub(crate) fn remove_entry(&mut self, name: &[u8]) -> TreeResult<()> {
+        self.has_changed_names = true;
+        self.remove_value(&KeySpace::Name.build_key(name))
+    }
+
+    pub(crate) fn has_entries(&self) -> TreeResult<bool> {
+        Ok(!self.scan_records(&KeySpace::Name.build_key(&[]), 1)?.is_empty())
+    }
+}
+
+/// What [`crate::Directory::insert_entry`] stores under a name.
+#[derive(Clone, Debug)]
+pub struct NewEntry {
+    /// The type in the file's attributes.
+    pub kind: FileKind,
+    /// A write or read capability.
+    pub capability: Capability,
+    /// Whether removing the entry deletes the file. Set it only for a file that was just created.
+    pub is_owner: bool,
+}
+
+impl NewEntry {
+    pub(crate) fn to_stored(&self, sealer: &Sealer) -> Result<StoredEntry> {
+        let build_error = |required| truckee_client::Error::PermissionDenied { required };
+        let read_key = self.capability.get_read_key().ok_or(build_error("read"))?;
+        let write_key = self.capability.get_write_key();
+        if self.is_owner && write_key.is_none() {
+            return Err(build_error("write").into());
+        }
+        Ok(StoredEntry {
+            kind: self.kind,
+            is_owner: self.is_owner,
+            file_id: self.capability.get_file_id(),
+            read_secret: *read_key.expose_secret(),
+            sealed_write_secret: write_key.map(|key| sealer.seal_value(key.expose_secret())),
+            marker: None,
+        })
+    }
+}
+
+/// One name in a directory.
+#[derive(Clone)]
+pub struct Entry {
+    /// The name.
+    pub name: Vec<u8>,
+    /// The file's type.
+    pub kind: FileKind,
+    /// The file's identifier, which no rename changes.
+    pub file_id: FileId,
+    /// Whether removing the entry deletes the file. It is false during a rename across directories.
+    pub is_owner: bool,
+    pub(crate) stored: StoredEntry,
+    sealer: Option<Sealer>,
+}
+
+impl Entry {
+    pub(crate) fn new(name: &[u8], stored: StoredEntry, sealer: Option<Sealer>) -> Result<Self> {
+        // A copy to a local directory relies on this, since another user may have written the name.
+        validate_name(name).map_err(|_| Error::Malformed("an entry has an invalid name"))?;
+        let is_owner = stored.is_owner && stored.marker.is_none();
+        let (kind, file_id) = (stored.kind, stored.file_id);
+        Ok(Self { name: name.to_vec(), kind, file_id, is_owner, stored, sealer })
+    }
+
+    /// Returns whether [`Entry::get_capability`] gives a write capability.
+    pub fn is_writable(&self) -> bool {
+        self.sealer.is_some() && self.stored.sealed_write_secret.is_some()
+    }
+
+    /// Returns the file's capability: a read capability if the entry or its directory has no more.
+    pub fn get_capability(&self) -> Result<Capability> {
+        let (Some(sealer), Some(sealed)) = (&self.sealer, &self.stored.sealed_write_secret) else {
+            let read_key = ReadKey::from_secret(self.stored.read_secret);
+            return Ok(Capability::Read(self.file_id, read_key));
+        };
+        let capability = sealer.unseal_capability(sealed)?;
+        if capability.get_file_id() != self.file_id {
+            return Err(Error::Malformed("an entry's write secret belongs to another file"));
+        }
+        Ok(capability)
+    }
+
+    /// Returns the entry's form in a JSON listing.
+    pub fn to_summary(&self) -> EntrySummary {
+        EntrySummary {
+            name: String::from_utf8_lossy(&self.name).into_owned(),
+            encoded_name: encode_name(&self.name),
+            kind: self.kind,
+            is_owner: self.is_owner,
+            is_writable: self.is_writable(),
+        }
+    }
+}
+
+impl fmt::Debug for Entry {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.to_summary().fmt(formatter)
+    }
+}
+
+/// An [`Entry`] in a JSON listing. It holds no capability.
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct EntrySummary {
+    name: String,
+    encoded_name: String,
+    #[serde(rename = "type")]
+    kind: FileKind,
+    is_owner: bool,
+    is_writable: bool,
+}

@@ -1,0 +1,95 @@
+//! The failures of directory operations.
+
+use crate::escape_name;
+
+/// The result of a directory operation.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// The failure of a directory operation. Each variant names the POSIX error that matches it.
+///
+/// A failed change is not applied, unless [`Error::is_indeterminate`].
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// `ENOENT`: the directory has no entry with this name.
+    #[error("no such file or directory: '{}'", escape_name(.0))]
+    NotFound(Vec<u8>),
+    /// `EEXIST`: the directory has an entry with this name.
+    #[error("'{}' already exists", escape_name(.0))]
+    AlreadyExists(Vec<u8>),
+    /// `ENOTDIR`: the operation needs a directory.
+    #[error("not a directory")]
+    NotDirectory,
+    /// `EISDIR`: the operation needs a file or a symbolic link.
+    #[error("'{}' is a directory", escape_name(.0))]
+    IsDirectory(Vec<u8>),
+    /// `ENOTEMPTY`: the directory to remove or replace has entries.
+    #[error("the directory '{}' is not empty", escape_name(.0))]
+    NotEmpty(Vec<u8>),
+    /// `EINVAL`: the name is empty, `.` or `..`, or contains `/` or NUL.
+    #[error("invalid name '{}': it is empty, '.' or '..', or contains '/' or NUL", escape_name(.0))]
+    InvalidName(Vec<u8>),
+    /// `ENAMETOOLONG`: the name has this many bytes.
+    #[error("the name has {0} bytes, over the limit of {limit}", limit = crate::MAX_NAME_BYTES)]
+    NameTooLong(usize),
+    /// `EINVAL`: the destination of a rename is inside the renamed directory.
+    #[error("cannot move a directory into its own subtree")]
+    IntoOwnSubtree,
+    /// `ESTALE`: the entry or its file does not satisfy the [`crate::Precondition`].
+    #[error("conflict: another client has changed or replaced '{}'", escape_name(.0))]
+    EntryChanged(Vec<u8>),
+    /// `ESTALE`: another client has renamed an ancestor. Look the path up again.
+    #[error("conflict: another client has moved the destination directory")]
+    StalePath,
+    /// `ENOENT`: the directory is in the trash, so it takes no new entries.
+    #[error("the directory has been removed")]
+    Removed,
+    /// `EBUSY`: other clients won every attempt. It is safe to try again.
+    #[error(
+        "conflict: other clients changed the directory during each of {attempt_count} attempts"
+    )]
+    Contended {
+        /// The number of attempts.
+        attempt_count: u32,
+    },
+    /// `EBUSY`: a file to purge has a [`crate::FileHold`].
+    #[error("a file to purge is still open")]
+    InUse,
+    /// `EIO`: a change of several steps stopped after a visible one. No file is lost.
+    #[error(
+        "the change is partly applied and no file is lost; list the directory and its trash: {0}"
+    )]
+    Incomplete(Box<Error>),
+    /// `EIO`: a holder of the write capability stored bytes that are not a valid directory.
+    #[error("the directory is malformed: {0}")]
+    Malformed(&'static str),
+    /// `EIO`: a newer release wrote the directory.
+    #[error("the directory has format version {0}, expected {expected}", expected = crate::page::FORMAT_VERSION)]
+    UnsupportedFormat(u8),
+    /// The grid failed, or the capability is too weak.
+    #[error(transparent)]
+    Client(#[from] truckee_client::Error),
+}
+
+impl Error {
+    /// Returns whether the change may have been applied. A lookup then tells.
+    pub fn is_indeterminate(&self) -> bool {
+        matches!(
+            self,
+            Self::Incomplete(_) | Self::Client(truckee_client::Error::Indeterminate { .. })
+        )
+    }
+
+    pub(crate) fn is_deleted(&self) -> bool {
+        matches!(self, Self::Client(truckee_client::Error::Deleted))
+    }
+
+    /// Converts the failure of a preparatory write, whose outcome no caller can observe.
+    pub(crate) fn into_definite(self) -> Self {
+        match self {
+            Self::Client(truckee_client::Error::Indeterminate { cause, .. }) => {
+                Self::Client(cause.into())
+            }
+            error => error,
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Directories: mutable files that map names to capabilities. `docs/directories.md` specifies the
+//! stored format and the rename protocol.
+//!
+//! ```no_run
+//! use truckee_directory::{Attributes, Directories, DirectoryOptions, FileKind, Precondition};
+//!
+//! # async fn run(client: truckee_client::Client) -> truckee_directory::Result<()> {
+//! let directories = Directories::new(client, DirectoryOptions::default());
+//! let root = directories.create_root(Attributes::new(FileKind::Directory)).await?;
+//! let (_, shots) = root.create_directory(b"shots", Attributes::new(FileKind::Directory)).await?;
+//! root.create_file(b"notes.txt", Attributes::new(FileKind::File), "first take").await?;
+//! root.rename_entry(b"notes.txt", &shots, b"notes.txt", Precondition::Absent).await?;
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! Every lookup and listing sees all changes that were acknowledged before it began. A change
+//! retries its conflicts, and shares a version with concurrent changes through the same
+//! [`Directories`]. A long-running program should spawn [`Directory::run_trash_collector`].
+
+mod attributes;
+mod change;
+mod directories;
+mod directory;
+mod entry;
+mod error;
+mod name;
+mod page;
+mod purge;
+mod rename;
+mod store;
+mod trash;
+mod tree;
+
+pub use attributes::{Attributes, FileKind, mark_modified};
+pub use change::Precondition;
+pub use directories::{Directories, DirectoryOptions, FileHold};
+pub use directory::{Directory, MAX_LIST_ENTRIES};
+pub use entry::{Entry, EntrySummary, NewEntry};
+pub use error::{Error, Result};
+pub use name::{MAX_NAME_BYTES, encode_name, escape_name, split_path, validate_name};
+pub use purge::PurgeReport;
+pub use trash::{TrashId, TrashedEntry};

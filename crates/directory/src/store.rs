@@ -1,0 +1,301 @@
+//! Runs tree operations against a directory's file: loads pages, caches them, batches changes and
+//! commits each batch as one conditional edit.
+
+use std::any::Any;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+use truckee_client::{Edit, Error as ClientError, File, Version, VersionView};
+use truckee_format::Entropy;
+
+use crate::page::{DirectoryState, PAGE_BYTES, Page, PageIndex};
+use crate::tree::{Interruption, Pages, Tree, TreeResult};
+use crate::{Attributes, Error, FileKind, Result};
+
+/// The cached pages of one directory, above which the next operation starts from an empty cache.
+const MAX_CACHED_PAGES: usize = 1024;
+const MAX_CONCURRENT_READS: usize = 64;
+/// A change touches a few pages, so a batch stays far below the limits of an edit.
+const MAX_BATCH_CHANGES: usize = 128;
+const MAX_QUEUED_CHANGES: usize = 65536;
+/// How long a batch retries while other clients win its version.
+const CONTENTION_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_BACKOFF: Duration = Duration::from_millis(200);
+
+/// The pages that have been loaded from one version.
+struct Snapshot {
+    view: VersionView,
+    pages: Mutex<Pages>,
+}
+
+impl Snapshot {
+    fn get_version(&self) -> Version {
+        self.view.get_status().version
+    }
+
+    /// Runs `operation` until it has all the pages that it needs.
+    async fn run_operation<T>(&self, operation: impl Fn(Tree) -> TreeResult<T>) -> Result<T> {
+        let page_count = (self.view.get_status().size / PAGE_BYTES as u64) as PageIndex;
+        loop {
+            let missing_pages = match operation(Tree::new(&self.pages.lock(), page_count)) {
+                Ok(output) => return Ok(output),
+                Err(Interruption::Failed(error)) => return Err(error),
+                Err(Interruption::MissingPages(indexes)) => indexes,
+            };
+            let load_page = |index| async move {
+                let bytes = self.view.read(get_page_offset(index), PAGE_BYTES as u64).await?;
+                Ok::<_, Error>((index, Arc::new(Page::decode(bytes)?)))
+            };
+            let loads = stream::iter(missing_pages).map(load_page).buffered(MAX_CONCURRENT_READS);
+            let pages: Vec<_> = loads.try_collect().await?;
+            self.pages.lock().extend(pages);
+        }
+    }
+}
+
+type Output = Box<dyn Any + Send + Sync>;
+type ChangeFunction = dyn Fn(&mut Tree) -> TreeResult<Output> + Send + Sync;
+
+struct QueuedChange {
+    function: Box<ChangeFunction>,
+    sender: oneshot::Sender<Result<Output>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    changes: VecDeque<QueuedChange>,
+    has_driver: bool,
+}
+
+/// What a batch of changes does to one version.
+struct BatchPlan {
+    outputs: Vec<Result<Output>>,
+    changed_pages: Pages,
+    page_count: PageIndex,
+    has_changed_names: bool,
+}
+
+fn get_page_offset(index: PageIndex) -> u64 {
+    u64::from(index) * PAGE_BYTES as u64
+}
+
+/// Applies each change atomically: one that fails leaves no trace.
+fn plan_batch(mut tree: Tree, changes: &[QueuedChange]) -> TreeResult<BatchPlan> {
+    let (mut outputs, mut missing_pages) = (Vec::new(), BTreeSet::new());
+    let is_purging = tree.get_state()? == DirectoryState::Purging;
+    for change in changes {
+        let mut attempt = tree.clone();
+        match (change.function)(&mut attempt) {
+            Ok(_) if is_purging && !attempt.changed_pages.is_empty() => {
+                outputs.push(Err(Error::Removed));
+            }
+            Ok(output) => {
+                tree = attempt;
+                outputs.push(Ok(output));
+            }
+            Err(Interruption::Failed(error)) => outputs.push(Err(error)),
+            Err(Interruption::MissingPages(indexes)) => missing_pages.extend(indexes),
+        }
+    }
+    if !missing_pages.is_empty() {
+        return Err(Interruption::MissingPages(missing_pages.into_iter().collect()));
+    }
+    let Tree { changed_pages, page_count, has_changed_names, .. } = tree;
+    Ok(BatchPlan { outputs, changed_pages, page_count, has_changed_names })
+}
+
+/// Sleeps for a random time that grows with `attempt_count`.
+pub(crate) async fn back_off(entropy: &Entropy, attempt_count: u32) {
+    let limit = MAX_BACKOFF.min(Duration::from_millis(1 << attempt_count.min(10)));
+    sleep(Duration::from_micros(entropy.generate_below(limit.as_micros() as u64))).await;
+}
+
+/// One directory's file, with its page cache and its queue of changes.
+pub(crate) struct PageStore {
+    pub(crate) file: File,
+    entropy: Entropy,
+    snapshot: Mutex<Option<Arc<Snapshot>>>,
+    queue: Mutex<Queue>,
+}
+
+impl PageStore {
+    pub(crate) fn new(file: File, entropy: Entropy) -> Arc<Self> {
+        Arc::new(Self { file, entropy, snapshot: Mutex::default(), queue: Mutex::default() })
+    }
+
+    /// Caches `pages` of the version of `view`, and returns the snapshot of that version.
+    fn cache_snapshot(&self, view: VersionView, pages: Pages) -> Arc<Snapshot> {
+        let (version, mut cached) = (view.get_status().version, self.snapshot.lock());
+        if let Some(cached) = cached.as_ref().filter(|cached| {
+            cached.get_version() == version && cached.pages.lock().len() <= MAX_CACHED_PAGES
+        }) {
+            return cached.clone();
+        }
+        let snapshot = Arc::new(Snapshot { view, pages: Mutex::new(pages) });
+        if cached.as_ref().is_none_or(|cached| cached.get_version() <= version) {
+            *cached = Some(snapshot.clone());
+        }
+        snapshot
+    }
+
+    /// Caches `pages` as those of `version`, which this store has just committed.
+    pub(crate) fn cache_own_version(&self, version: Version, pages: Pages) {
+        match self.file.get_newest_view() {
+            Some(view) if view.get_status().version == version => {
+                self.cache_snapshot(view, pages);
+            }
+            _ => *self.snapshot.lock() = None,
+        }
+    }
+
+    async fn fetch_latest_snapshot(&self) -> Result<Arc<Snapshot>> {
+        let (view, bytes) = self.file.read_with_view(0, PAGE_BYTES as u64).await?;
+        if Attributes::from_metadata(&view.get_status().metadata).kind != FileKind::Directory {
+            return Err(Error::NotDirectory);
+        }
+        Ok(self.cache_snapshot(view, Pages::from([(0, Arc::new(Page::decode(bytes)?))])))
+    }
+
+    /// Returns whether `error` may only mean that servers no longer retain the version that was read.
+    fn is_superseded(&self, error: &Error, version: Version) -> bool {
+        matches!(error, Error::Client(ClientError::Unavailable(_)))
+            && self.file.get_newest_view().is_some_and(|view| view.get_status().version > version)
+    }
+
+    /// Runs `operation` on the latest version.
+    pub(crate) async fn read_tree<T>(
+        &self,
+        operation: impl Fn(&Tree) -> TreeResult<T>,
+    ) -> Result<T> {
+        let mut may_retry = true;
+        loop {
+            let snapshot = self.fetch_latest_snapshot().await?;
+            match snapshot.run_operation(|tree| operation(&tree)).await {
+                Err(error) if may_retry && self.is_superseded(&error, snapshot.get_version()) => {}
+                result => return result,
+            }
+            may_retry = false;
+        }
+    }
+
+    /// Applies `change` atomically to the latest version. It may run many times.
+    pub(crate) async fn change_tree<T: Send + Sync + 'static>(
+        self: &Arc<Self>,
+        change: impl Fn(&mut Tree) -> TreeResult<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        let function = Box::new(move |tree: &mut Tree| Ok(Box::new(change(tree)?) as Output));
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut queue = self.queue.lock();
+            if queue.changes.len() >= MAX_QUEUED_CHANGES {
+                return Err(ClientError::Overloaded.into());
+            }
+            queue.changes.push_back(QueuedChange { function, sender });
+            if !std::mem::replace(&mut queue.has_driver, true) {
+                tokio::spawn(self.clone().drive_queue());
+            }
+        }
+        // The sender is dropped only when the runtime shuts down.
+        let Ok(result) = receiver.await else { return std::future::pending().await };
+        Ok(*result?.downcast().expect("the output has the type that `change` returns"))
+    }
+
+    async fn drive_queue(self: Arc<Self>) {
+        loop {
+            let mut batch = Vec::new();
+            match self.commit_batch(&mut batch).await {
+                Ok(outputs) => {
+                    for (change, output) in batch.into_iter().zip(outputs) {
+                        let _ = change.sender.send(output);
+                    }
+                }
+                Err(error) => {
+                    batch.into_iter().for_each(|change| _ = change.sender.send(Err(error.clone())));
+                    // Changes that waited behind an outage do not each wait for another timeout.
+                    let error = error.into_definite();
+                    if matches!(error, Error::Client(ClientError::Unavailable(_))) {
+                        for change in self.queue.lock().changes.drain(..) {
+                            let _ = change.sender.send(Err(error.clone()));
+                        }
+                    }
+                }
+            }
+            let mut queue = self.queue.lock();
+            if queue.changes.is_empty() {
+                queue.has_driver = false;
+                return;
+            }
+        }
+    }
+
+    /// Moves queued changes into `batch` and commits them, retrying conflicts.
+    async fn commit_batch(&self, batch: &mut Vec<QueuedChange>) -> Result<Vec<Result<Output>>> {
+        let deadline = Instant::now() + CONTENTION_TIMEOUT;
+        // The conditional edit validates the cached version, so the first attempt reads nothing.
+        let mut cached = self.snapshot.lock().clone().filter(|snapshot| {
+            let newest_version = self.file.get_newest_view().map(|view| view.get_status().version);
+            newest_version == Some(snapshot.get_version())
+        });
+        let mut attempt_count = 0;
+        loop {
+            {
+                let changes = &mut self.queue.lock().changes;
+                batch.extend(changes.drain(..changes.len().min(MAX_BATCH_CHANGES - batch.len())));
+            }
+            let (snapshot, is_fresh) = match cached.take() {
+                Some(snapshot) => (snapshot, false),
+                None => (self.fetch_latest_snapshot().await?, true),
+            };
+            match snapshot.run_operation(|tree| plan_batch(tree, batch)).await {
+                Ok(plan) if plan.changed_pages.is_empty() && is_fresh => return Ok(plan.outputs),
+                Ok(plan) if plan.changed_pages.is_empty() => continue,
+                Ok(plan) if self.commit_plan(&snapshot, &plan).await? => return Ok(plan.outputs),
+                Ok(_) => {}
+                Err(error) if self.is_superseded(&error, snapshot.get_version()) => {}
+                Err(error) => return Err(error),
+            }
+            attempt_count += 1;
+            if Instant::now() >= deadline {
+                return Err(Error::Contended { attempt_count });
+            }
+            // A lost attempt has just preempted the winner, so an immediate retry tends to win.
+            if attempt_count % 2 == 0 {
+                back_off(&self.entropy, attempt_count).await;
+            }
+        }
+    }
+
+    /// Returns whether `plan` became the successor of `snapshot`.
+    async fn commit_plan(&self, snapshot: &Snapshot, plan: &BatchPlan) -> Result<bool> {
+        let mut edit = Edit::new().if_version(snapshot.get_version());
+        for (index, page) in &plan.changed_pages {
+            edit = edit.write(get_page_offset(*index), page.encode());
+        }
+        edit = edit.set_size(get_page_offset(plan.page_count));
+        if plan.has_changed_names {
+            edit = Attributes::update_in_edit(edit, Attributes::touch_times);
+        }
+        let is_applied = match self.file.commit(edit).await {
+            Ok(_) => true,
+            Err(ClientError::Conflict { .. }) => false,
+            Err(error @ ClientError::Indeterminate { pending, .. }) => {
+                self.file.resolve_write(pending).await.map_err(|_| error)?
+            }
+            Err(error) => return Err(error.into()),
+        };
+        if is_applied {
+            let mut pages = snapshot.pages.lock().clone();
+            if pages.len() > MAX_CACHED_PAGES {
+                pages.split_off(&1);
+            }
+            pages.extend(plan.changed_pages.clone());
+            self.cache_own_version(snapshot.get_version().get_next(), pages);
+        }
+        Ok(is_applied)
+    }
+}

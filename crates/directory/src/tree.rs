@@ -1,0 +1,272 @@
+//! A B+tree over one version's pages. It does no I/O: an operation that needs a page that is not
+//! loaded stops with its index, and the caller loads it and runs the operation again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::Error;
+use crate::page::{DirectoryState, MAX_RECORD_BYTES, PAGE_BYTES, Page, PageIndex, Record};
+
+/// The records that a scan expects in a leaf, when it estimates how many leaves to load at once.
+const RECORDS_PER_LEAF: usize = 12;
+
+pub(crate) type Pages = BTreeMap<PageIndex, Arc<Page>>;
+
+/// Why an operation on a [`Tree`] stopped.
+#[derive(Debug)]
+pub(crate) enum Interruption {
+    MissingPages(Vec<PageIndex>),
+    Failed(Error),
+}
+
+impl From<Error> for Interruption {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+pub(crate) type TreeResult<T> = Result<T, Interruption>;
+
+/// Uncommitted changes on top of the loaded pages. An interrupted change leaves it inconsistent, so
+/// each runs on a clone.
+#[derive(Clone)]
+pub(crate) struct Tree<'a> {
+    loaded_pages: &'a Pages,
+    pub(crate) changed_pages: Pages,
+    pub(crate) page_count: PageIndex,
+    /// Whether a change affects the listing, and so the modification time.
+    pub(crate) has_changed_names: bool,
+}
+
+fn find_child_position(page: &Page, key: &[u8]) -> usize {
+    page.records.partition_point(|record| record.key <= key) - 1
+}
+
+fn search_leaf(page: &Page, key: &[u8]) -> Result<usize, usize> {
+    page.records.binary_search_by(|record| record.key.as_ref().cmp(key))
+}
+
+/// Moves the upper half of `page` to a new page, and returns the shortest key that separates them.
+fn split_page(page: &mut Page) -> (Bytes, Page) {
+    let (half_bytes, mut byte_count) = (page.count_bytes() / 2, 0);
+    let is_in_left_half = |record: &&Record| {
+        byte_count += record.count_bytes();
+        byte_count <= half_bytes
+    };
+    let position = page.records.iter().take_while(is_in_left_half).count();
+    let mut records = page.records.split_off(position);
+    let separator = if page.level > 0 {
+        std::mem::take(&mut records[0].key)
+    } else {
+        let (left, right) = (&page.records[position - 1].key, &records[0].key);
+        right.slice(..=left.iter().zip(right).take_while(|(left, right)| left == right).count())
+    };
+    (separator, Page { level: page.level, records, ..Page::default() })
+}
+
+impl<'a> Tree<'a> {
+    pub(crate) fn new(loaded_pages: &'a Pages, page_count: PageIndex) -> Self {
+        Self { loaded_pages, changed_pages: Pages::new(), page_count, has_changed_names: false }
+    }
+
+    fn get_page(&self, index: PageIndex) -> TreeResult<&Arc<Page>> {
+        if index >= self.page_count {
+            return Err(Error::Malformed("a page index is past the end of the file").into());
+        }
+        let page = self.changed_pages.get(&index).or_else(|| self.loaded_pages.get(&index));
+        page.ok_or_else(|| Interruption::MissingPages(vec![index]))
+    }
+
+    fn get_page_mut(&mut self, index: PageIndex) -> TreeResult<&mut Page> {
+        let page = self.get_page(index)?.clone();
+        Ok(Arc::make_mut(self.changed_pages.entry(index).or_insert(page)))
+    }
+
+    fn get_child_page(&self, parent: &Page, position: usize) -> TreeResult<&Arc<Page>> {
+        let child = self.get_page(parent.records[position].get_child())?;
+        if child.level + 1 != parent.level || child.records.is_empty() {
+            return Err(Error::Malformed("a child page is empty or has the wrong level").into());
+        }
+        Ok(child)
+    }
+
+    /// Returns the branches above the leaf for `key`, each with its child's position, and the leaf.
+    fn find_leaf(&self, key: &[u8]) -> TreeResult<(Vec<(PageIndex, usize)>, PageIndex)> {
+        let (mut path, mut index, mut page) = (Vec::new(), 0, self.get_page(0)?);
+        while page.level > 0 {
+            let position = find_child_position(page, key);
+            path.push((index, position));
+            index = page.records[position].get_child();
+            page = self.get_child_page(page, position)?;
+        }
+        Ok((path, index))
+    }
+
+    pub(crate) fn get_state(&self) -> TreeResult<DirectoryState> {
+        Ok(self.get_page(0)?.state)
+    }
+
+    pub(crate) fn set_state(&mut self, state: DirectoryState) -> TreeResult<()> {
+        if self.get_state()? != state {
+            self.get_page_mut(0)?.state = state;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_value(&self, key: &[u8]) -> TreeResult<Option<Bytes>> {
+        let leaf = self.get_page(self.find_leaf(key)?.1)?;
+        Ok(search_leaf(leaf, key).ok().map(|position| leaf.records[position].value.clone()))
+    }
+
+    /// Returns the first `limit` records after the key `after` that share its first byte.
+    pub(crate) fn scan_records(&self, after: &[u8], limit: usize) -> TreeResult<Vec<Record>> {
+        let mut records = Vec::new();
+        self.scan_page(self.get_page(0)?, after, limit, true, &mut records)?;
+        Ok(records)
+    }
+
+    /// Returns whether the scan continues after this subtree.
+    fn scan_page(
+        &self,
+        page: &Page,
+        after: &[u8],
+        limit: usize,
+        is_leftmost: bool,
+        output: &mut Vec<Record>,
+    ) -> TreeResult<bool> {
+        let is_in_range = |record: &Record| record.key.first() <= after.first();
+        if page.level == 0 {
+            for record in
+                page.records.iter().skip_while(|record| is_leftmost && record.key <= after)
+            {
+                // Ascending keys bound the scan even if several branches share a child.
+                if record.key <= output.last().map_or(after, |last| &last.key) {
+                    return Err(Error::Malformed("the keys are not ascending").into());
+                }
+                if output.len() == limit || !is_in_range(record) {
+                    return Ok(false);
+                }
+                output.push(record.clone());
+            }
+            return Ok(output.len() < limit);
+        }
+        let first_position = find_child_position(page, after);
+        for position in first_position..page.records.len() {
+            if !is_in_range(&page.records[position]) {
+                return Ok(false);
+            }
+            let child = match self.get_child_page(page, position) {
+                Err(Interruption::MissingPages(_)) if page.level == 1 => {
+                    let siblings = page.records[position..].iter();
+                    let missing = siblings
+                        .take_while(|record| is_in_range(record))
+                        .take((limit - output.len()) / RECORDS_PER_LEAF + 1)
+                        .map(Record::get_child)
+                        .filter(|index| self.get_page(*index).is_err());
+                    return Err(Interruption::MissingPages(missing.collect()));
+                }
+                result => result?,
+            };
+            let is_leftmost = is_leftmost && position == first_position;
+            if !self.scan_page(child, after, limit, is_leftmost, output)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    pub(crate) fn put_value(&mut self, key: &[u8], value: Vec<u8>) -> TreeResult<()> {
+        if key.len() + value.len() > MAX_RECORD_BYTES {
+            return Err(Error::Malformed("a record is over the size limit").into());
+        }
+        let (mut path, mut index) = self.find_leaf(key)?;
+        let leaf = self.get_page_mut(index)?;
+        let record = Record { key: Bytes::copy_from_slice(key), value: value.into() };
+        match search_leaf(leaf, key) {
+            Ok(position) => leaf.records[position] = record,
+            Err(position) => leaf.records.insert(position, record),
+        }
+        while self.get_page(index)?.count_bytes() > PAGE_BYTES {
+            let (separator, right) = split_page(self.get_page_mut(index)?);
+            let right = Record::for_child(separator, self.allocate_page(right)?);
+            if let Some((parent, position)) = path.pop() {
+                self.get_page_mut(parent)?.records.insert(position + 1, right);
+                index = parent;
+            } else {
+                let root = self.get_page_mut(0)?;
+                let records = std::mem::take(&mut root.records);
+                let left = Page { level: root.level, records, ..Page::default() };
+                let left = Record::for_child(Bytes::new(), self.allocate_page(left)?);
+                let root = self.get_page_mut(0)?;
+                (root.level, root.records) = (root.level + 1, vec![left, right]);
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes `key` if it exists. Empty pages are freed; pages that are not empty are not merged.
+    pub(crate) fn remove_value(&mut self, key: &[u8]) -> TreeResult<()> {
+        let (mut path, mut index) = self.find_leaf(key)?;
+        let Ok(position) = search_leaf(self.get_page(index)?, key) else { return Ok(()) };
+        self.get_page_mut(index)?.records.remove(position);
+        while self.get_page(index)?.records.is_empty() {
+            let Some((parent, position)) = path.pop() else {
+                self.get_page_mut(0)?.level = 0;
+                break;
+            };
+            self.free_page(index)?;
+            let records = &mut self.get_page_mut(parent)?.records;
+            records.remove(position);
+            if let Some(first) = records.first_mut() {
+                first.key.clear();
+            }
+            index = parent;
+        }
+        self.collapse_root()
+    }
+
+    /// Replaces a root that has one child with that child. A lone leaf truncates the file.
+    fn collapse_root(&mut self) -> TreeResult<()> {
+        loop {
+            let root = self.get_page(0)?;
+            if root.level == 0 && self.page_count > 1 {
+                self.get_page_mut(0)?.next_free = 0;
+                self.changed_pages.split_off(&1);
+                self.page_count = 1;
+                return Ok(());
+            }
+            if root.level == 0 || root.records.len() > 1 {
+                return Ok(());
+            }
+            let (index, child) =
+                (root.records[0].get_child(), self.get_child_page(root, 0)?.clone());
+            self.free_page(index)?;
+            let root = self.get_page_mut(0)?;
+            (root.level, root.records) = (child.level, child.records.clone());
+        }
+    }
+
+    fn allocate_page(&mut self, page: Page) -> TreeResult<PageIndex> {
+        let mut index = self.get_page(0)?.next_free;
+        if index == 0 {
+            index = self.page_count;
+            self.page_count += 1;
+        } else {
+            let free_page = self.get_page(index)?.clone();
+            if !free_page.records.is_empty() {
+                return Err(Error::Malformed("a page on the free list is in use").into());
+            }
+            self.get_page_mut(0)?.next_free = free_page.next_free;
+        }
+        self.changed_pages.insert(index, Arc::new(page));
+        Ok(index)
+    }
+
+    fn free_page(&mut self, index: PageIndex) -> TreeResult<()> {
+        let next_free = std::mem::replace(&mut self.get_page_mut(0)?.next_free, index);
+        self.changed_pages.insert(index, Arc::new(Page { next_free, ..Page::default() }));
+        Ok(())
+    }
+}
