@@ -38,7 +38,7 @@ struct CredentialTable {
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Role", rename_all = "lowercase")]
-enum RoleName {
+pub(crate) enum RoleName {
     Client,
     Manager,
     Server,

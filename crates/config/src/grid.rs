@@ -8,7 +8,9 @@ use std::sync::Arc;
 use truckee_format::{Entropy, SigningKey};
 use truckee_protocol::{Role, Roster, ServerEntry, ServerId, ServerState, SignedRoster};
 
-use crate::{Authority, ConfigError, ServerConfig, save_roster};
+use crate::{
+    Authority, ConfigError, MaintenanceConfig, ServerConfig, save_credentials, save_roster,
+};
 
 const ROSTER_FILE_NAME: &str = "roster.toml";
 
@@ -35,7 +37,18 @@ impl ServerSpec {
     }
 }
 
-/// The layout of the directory that [`create_grid`] fills.
+/// The settings that new servers have in common.
+#[derive(Clone, Debug, Default)]
+pub struct ServerTemplate {
+    /// The directory of the shares. The default is `data` beside the configuration.
+    pub data_directory: Option<PathBuf>,
+    /// The most bytes to store.
+    pub capacity_bytes: Option<u64>,
+    /// The address at which to serve metrics.
+    pub metrics_address: Option<SocketAddr>,
+}
+
+/// The layout of a grid's directory.
 #[derive(Clone, Debug)]
 pub struct GridDirectory(PathBuf);
 
@@ -55,6 +68,11 @@ impl GridDirectory {
         self.0.join(ROSTER_FILE_NAME)
     }
 
+    /// Returns the path of the list of issued credentials.
+    pub fn get_credentials_path(&self) -> PathBuf {
+        self.0.join("credentials.toml")
+    }
+
     /// Returns the path of the client's configuration.
     pub fn get_client_path(&self) -> PathBuf {
         self.0.join("client.toml")
@@ -70,6 +88,11 @@ impl GridDirectory {
         self.0.join("servers").join(name).join("server.toml")
     }
 
+    /// Returns the path of the copy of the roster for the server called `name`.
+    pub fn get_server_roster_path(&self, name: &str) -> PathBuf {
+        self.get_server_path(name).with_file_name(ROSTER_FILE_NAME)
+    }
+
     /// Checks that `name` can be a directory of its own below `servers`.
     pub fn check_server_name(&self, name: &str) -> Result<(), ConfigError> {
         if name.is_empty() || name.starts_with('.') || name.contains('/') {
@@ -79,31 +102,96 @@ impl GridDirectory {
         Ok(())
     }
 
-    /// Writes a directory that can be copied to the host of `entry`: its configuration and a copy
-    /// of `roster`. A server with a loopback address listens on that address only.
+    /// Writes or replaces a directory that can be copied to the host of `entry`: its configuration
+    /// and a copy of `roster`.
     pub fn save_server(
         &self,
         authority: &Authority,
         roster: &SignedRoster,
         entry: &ServerEntry,
         private_key: Arc<SigningKey>,
+        template: &ServerTemplate,
     ) -> Result<(), ConfigError> {
         self.check_server_name(&entry.name)?;
-        let path = self.get_server_path(&entry.name);
-        refuse_existing_file(&path)?;
-        save_roster(&path.with_file_name(ROSTER_FILE_NAME), roster)?;
-        let address = entry.address.parse::<SocketAddr>().ok();
+        save_roster(&self.get_server_roster_path(&entry.name), roster)?;
         let config = ServerConfig {
             authority: authority.get_public_key(),
             private_key,
             roster_path: ROSTER_FILE_NAME.into(),
-            data_directory: "data".into(),
-            listen_address: address.filter(|address| address.ip().is_loopback()),
-            capacity_bytes: None,
-            metrics_address: None,
+            data_directory: template.data_directory.clone().unwrap_or_else(|| "data".into()),
+            listen_address: parse_loopback_address(&entry.address),
+            capacity_bytes: template.capacity_bytes,
+            metrics_address: template.metrics_address,
+            maintenance: MaintenanceConfig::default(),
         };
-        config.save(&path)
+        config.save(&self.get_server_path(&entry.name))
     }
+
+    /// Updates the configuration of the server called `name`, if this directory has it and its
+    /// `listen_address` was derived from `old_address`.
+    pub fn update_listen_address(
+        &self,
+        name: &str,
+        old_address: &str,
+        new_address: &str,
+    ) -> Result<(), ConfigError> {
+        let path = self.get_server_path(name);
+        let [old, new] = [old_address, new_address].map(parse_loopback_address);
+        if old == new || !path.exists() {
+            return Ok(());
+        }
+        let config = ServerConfig::load(&path)?;
+        if config.listen_address != old {
+            return Ok(());
+        }
+        ServerConfig { listen_address: new, ..config }.save(&path)
+    }
+
+    /// Creates a grid of `servers`, with `client.toml` last. It writes nothing if a server is
+    /// invalid or one of the grid's files exists.
+    pub fn create_files(
+        &self,
+        servers: &[ServerSpec],
+        template: &ServerTemplate,
+        entropy: &Entropy,
+    ) -> Result<(), ConfigError> {
+        let authority = Authority::generate(entropy);
+        let (keys, entries): (Vec<_>, _) =
+            servers.iter().map(|server| server.generate_entry(entropy)).unzip();
+        let roster = authority
+            .sign_roster(Roster { serial: 1, servers: entries, revoked_keys: Vec::new() })
+            .map_err(|error| ConfigError::from_invalid(&self.0, error))?;
+        servers.iter().try_for_each(|server| self.check_server_name(&server.name))?;
+        [
+            self.get_authority_path(),
+            self.get_roster_path(),
+            self.get_credentials_path(),
+            self.get_manager_path(),
+            self.get_client_path(),
+        ]
+        .into_iter()
+        .chain(servers.iter().map(|server| self.get_server_path(&server.name)))
+        .try_for_each(|path| refuse_existing_file(&path))?;
+
+        authority.save(&self.get_authority_path())?;
+        save_roster(&self.get_roster_path(), &roster)?;
+        for (entry, key) in roster.servers.iter().zip(keys) {
+            self.save_server(&authority, &roster, entry, key, template)?;
+        }
+        let [manager, client] =
+            [(Role::Manager, "manager"), (Role::Client, "client")].map(|(role, name)| {
+                authority.issue_client_config(role, name, ROSTER_FILE_NAME.into(), entropy)
+            });
+        let credentials = [&manager, &client].map(|config| config.credential.content.clone());
+        save_credentials(&self.get_credentials_path(), &credentials)?;
+        manager.save(&self.get_manager_path())?;
+        client.save(&self.get_client_path())
+    }
+}
+
+/// A server with a loopback address listens on that address only.
+fn parse_loopback_address(address: &str) -> Option<SocketAddr> {
+    address.parse().ok().filter(|address: &SocketAddr| address.ip().is_loopback())
 }
 
 fn refuse_existing_file(path: &Path) -> Result<(), ConfigError> {
@@ -113,40 +201,12 @@ fn refuse_existing_file(path: &Path) -> Result<(), ConfigError> {
     }
 }
 
-/// Creates a grid of `servers` in `directory`, with `client.toml` last. It writes nothing if a
-/// server is invalid or one of the grid's files exists.
+/// Creates a grid of `servers` with default settings in `directory`.
 pub fn create_grid(
     directory: &Path,
     servers: &[ServerSpec],
     entropy: &Entropy,
 ) -> Result<GridDirectory, ConfigError> {
-    let (grid, authority) = (GridDirectory::new(directory), Authority::generate(entropy));
-    let (keys, entries): (Vec<_>, _) =
-        servers.iter().map(|server| server.generate_entry(entropy)).unzip();
-    let roster = authority
-        .sign_roster(Roster { serial: 1, servers: entries, revoked_keys: Vec::new() })
-        .map_err(|error| ConfigError::from_invalid(directory, error))?;
-    servers.iter().try_for_each(|server| grid.check_server_name(&server.name))?;
-    [
-        grid.get_authority_path(),
-        grid.get_roster_path(),
-        grid.get_manager_path(),
-        grid.get_client_path(),
-    ]
-    .into_iter()
-    .chain(servers.iter().map(|server| grid.get_server_path(&server.name)))
-    .try_for_each(|path| refuse_existing_file(&path))?;
-
-    authority.save(&grid.get_authority_path())?;
-    save_roster(&grid.get_roster_path(), &roster)?;
-    for (entry, key) in roster.servers.iter().zip(keys) {
-        grid.save_server(&authority, &roster, entry, key)?;
-    }
-    for (role, name, path) in [
-        (Role::Manager, "manager", grid.get_manager_path()),
-        (Role::Client, "client", grid.get_client_path()),
-    ] {
-        authority.issue_client_config(role, name, ROSTER_FILE_NAME.into(), entropy).save(&path)?;
-    }
-    Ok(grid)
+    let grid = GridDirectory::new(directory);
+    grid.create_files(servers, &ServerTemplate::default(), entropy).map(|()| grid)
 }

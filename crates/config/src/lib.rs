@@ -4,6 +4,7 @@
 
 mod authority;
 mod client;
+mod credentials;
 mod error;
 mod file;
 mod grid;
@@ -12,7 +13,8 @@ mod server;
 
 pub use authority::Authority;
 pub use client::ClientConfig;
+pub use credentials::{load_credentials, save_credentials};
 pub use error::ConfigError;
-pub use grid::{GridDirectory, ServerSpec, create_grid};
+pub use grid::{GridDirectory, ServerSpec, ServerTemplate, create_grid};
 pub use roster::{load_roster, open_roster, save_roster, save_roster_if_newer};
-pub use server::ServerConfig;
+pub use server::{MaintenanceConfig, ServerConfig};

@@ -1,8 +1,10 @@
 //! The settings of a storage server.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize, Serializer};
@@ -15,6 +17,9 @@ use crate::file::{
 };
 use crate::{ConfigError, load_roster, open_roster};
 
+const INTERVAL_RANGE: RangeInclusive<Duration> =
+    Duration::from_millis(100)..=Duration::from_secs(365 * 24 * 60 * 60);
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ServerFile {
@@ -26,6 +31,36 @@ struct ServerFile {
     #[serde(serialize_with = "serialize_exact_size")]
     capacity: Option<ByteSize>,
     metrics_address: Option<SocketAddr>,
+    #[serde(default, with = "humantime_serde")]
+    sweep_interval: Option<Duration>,
+    #[serde(default, with = "humantime_serde")]
+    scrub_interval: Option<Duration>,
+    #[serde(serialize_with = "serialize_exact_size")]
+    scrub_rate: Option<ByteSize>,
+    #[serde(serialize_with = "serialize_exact_size")]
+    move_rate: Option<ByteSize>,
+}
+
+impl ServerFile {
+    fn check_ranges(&self) -> Result<(), String> {
+        for (key, size) in [
+            ("capacity", self.capacity),
+            ("scrub_rate", self.scrub_rate),
+            ("move_rate", self.move_rate),
+        ] {
+            if size == Some(ByteSize(0)) {
+                return Err(format!("{key} must be above 0"));
+            }
+        }
+        for (key, interval) in
+            [("sweep_interval", self.sweep_interval), ("scrub_interval", self.scrub_interval)]
+        {
+            if interval.is_some_and(|interval| !INTERVAL_RANGE.contains(&interval)) {
+                return Err(format!("{key} must be from 100ms to 365days"));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// `ByteSize` itself serializes to rounded text.
@@ -34,6 +69,19 @@ fn serialize_exact_size<S: Serializer>(
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
     size.map(|size| size.0).serialize(serializer)
+}
+
+/// The pace of a server's background work. `None` selects the server's default.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MaintenanceConfig {
+    /// The pause between two passes that compare every share with its peers.
+    pub sweep_interval: Option<Duration>,
+    /// The pause before each pass that rehashes every stored block.
+    pub scrub_interval: Option<Duration>,
+    /// The most bytes that scrubbing reads in a second.
+    pub scrub_bytes_per_second: Option<u64>,
+    /// The most bytes that the server rebuilds in a second as the target of moves.
+    pub move_bytes_per_second: Option<u64>,
 }
 
 /// What a storage server needs to run. `load` resolves relative paths against the file's directory.
@@ -53,15 +101,15 @@ pub struct ServerConfig {
     pub capacity_bytes: Option<u64>,
     /// The address at which to serve metrics.
     pub metrics_address: Option<SocketAddr>,
+    /// The pace of background work.
+    pub maintenance: MaintenanceConfig,
 }
 
 impl ServerConfig {
     /// Reads the file at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let file: ServerFile = read_toml(path)?;
-        if file.capacity == Some(ByteSize(0)) {
-            return Err(ConfigError::from_invalid(path, "capacity must be above 0"));
-        }
+        file.check_ranges().map_err(|cause| ConfigError::from_invalid(path, cause))?;
         Ok(Self {
             authority: file.authority.0,
             private_key: file.private_key.0,
@@ -70,6 +118,12 @@ impl ServerConfig {
             listen_address: file.listen_address,
             capacity_bytes: file.capacity.map(|size| size.0),
             metrics_address: file.metrics_address,
+            maintenance: MaintenanceConfig {
+                sweep_interval: file.sweep_interval,
+                scrub_interval: file.scrub_interval,
+                scrub_bytes_per_second: file.scrub_rate.map(|size| size.0),
+                move_bytes_per_second: file.move_rate.map(|size| size.0),
+            },
         })
     }
 
@@ -83,6 +137,10 @@ impl ServerConfig {
             listen_address: self.listen_address,
             capacity: self.capacity_bytes.map(ByteSize),
             metrics_address: self.metrics_address,
+            sweep_interval: self.maintenance.sweep_interval,
+            scrub_interval: self.maintenance.scrub_interval,
+            scrub_rate: self.maintenance.scrub_bytes_per_second.map(ByteSize),
+            move_rate: self.maintenance.move_bytes_per_second.map(ByteSize),
         };
         write_toml(path, "Truckee server. Keep this file secret.", &file, FileKind::Secret)
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use truckee_config::ServerConfig;
 use truckee_store::StoreOptions;
 
 /// Settings of a [`crate::Server`].
@@ -20,6 +21,25 @@ pub struct ServerOptions {
     pub move_bytes_per_second: u64,
     /// How long an idle share is kept whose creation or move was never finished.
     pub abandonment_timeout: Duration,
+}
+
+impl ServerOptions {
+    /// Returns the defaults, overridden by the keys that `config` sets.
+    pub fn from_config(config: &ServerConfig) -> Self {
+        let (defaults, overrides) = (Self::default(), config.maintenance);
+        Self {
+            store: StoreOptions { capacity_bytes: config.capacity_bytes, ..defaults.store },
+            sweep_interval: overrides.sweep_interval.unwrap_or(defaults.sweep_interval),
+            scrub_interval: overrides.scrub_interval.unwrap_or(defaults.scrub_interval),
+            scrub_bytes_per_second: overrides
+                .scrub_bytes_per_second
+                .unwrap_or(defaults.scrub_bytes_per_second),
+            move_bytes_per_second: overrides
+                .move_bytes_per_second
+                .unwrap_or(defaults.move_bytes_per_second),
+            ..defaults
+        }
+    }
 }
 
 impl Default for ServerOptions {

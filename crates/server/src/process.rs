@@ -21,14 +21,12 @@ pub async fn run_server(
     let path = &config.data_directory;
     let disk = FileSystemDisk::open(path)
         .map_err(|cause| ServerError::DataDirectory { path: path.clone(), cause })?;
-    let mut options = ServerOptions::default();
-    options.store.capacity_bytes = config.capacity_bytes;
     let server = Server::open(
         config.get_server_id(),
         Arc::new(disk),
         pool.clone(),
         Entropy::from_system(),
-        options,
+        ServerOptions::from_config(&config),
     )?;
     let listener = TlsListener::bind(address, config.private_key.clone())
         .await

@@ -1,6 +1,7 @@
 //! One module for each subcommand. A module has a documented `Arguments` type with a method
 //! `run(self, &GlobalOptions) -> anyhow::Result<()>`, and one line in `register_commands!`.
 
+mod admin;
 mod bench;
 mod cap;
 mod check;
@@ -56,4 +57,5 @@ register_commands! {
     Nbd => nbd,
     Bench => bench,
     Server => server,
+    Admin => admin,
 }

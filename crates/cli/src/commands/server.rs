@@ -1,12 +1,11 @@
 //! `truckee server`.
 
-use anyhow::{Context, Result};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use anyhow::Result;
 use truckee_config::ServerConfig;
 
 use crate::exit::UsageError;
 use crate::options::GlobalOptions;
-use crate::runtime::{Threading, run_future};
+use crate::runtime::{Threading, raise_open_file_limit, run_future};
 use crate::signals::listen_for_shutdown;
 
 /// Runs the storage server that --config describes, in the foreground
@@ -19,9 +18,7 @@ impl Arguments {
         let path = path.ok_or_else(|| UsageError("a server needs --config FILE".into()))?;
         let config = ServerConfig::load(path)?;
         // Each client holds up to two connections, and the usual soft limit is 1,024 descriptors.
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-            .context("cannot raise the limit of open files")?;
+        raise_open_file_limit()?;
         run_future(Threading::Single, async {
             let signal = listen_for_shutdown()?;
             Ok(truckee_server::run_server(config, async { _ = signal.await }).await?)

@@ -7,4 +7,4 @@ pub use download::Destination;
 pub use upload::Source;
 
 /// The path that names standard input or standard output.
-const STANDARD_STREAM_PATH: &str = "-";
+pub const STANDARD_STREAM_PATH: &str = "-";

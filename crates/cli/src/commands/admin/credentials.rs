@@ -1,0 +1,143 @@
+//! `admin credential`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use truckee_config::{GridDirectory, load_credentials, save_credentials, save_roster};
+use truckee_format::PublicKey;
+use truckee_protocol::{Credential, Role, Roster};
+
+use super::session::AdminSession;
+use crate::output::{print_json, print_line, print_message, print_table};
+
+const MAX_NAME_BYTES: usize = 64;
+
+#[derive(clap::Subcommand)]
+pub enum Action {
+    /// Writes a directory with a new credential and the roster, and prints the configuration's path
+    Issue {
+        /// A name for logs and revocation, such as the user's
+        #[arg(value_parser = parse_name)]
+        name: String,
+        /// Issues a manager's credential, which can also list and move every share
+        #[arg(long)]
+        manager: bool,
+        /// The directory to write [default: credentials/NAME in the grid's directory]
+        #[arg(long, value_name = "DIR")]
+        output: Option<PathBuf>,
+    },
+    /// Lists the issued credentials
+    List {
+        /// Prints JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Revokes a credential. A manager's placements are re-signed first
+    Revoke {
+        /// The credential's name or key
+        name: String,
+    },
+}
+
+fn parse_name(text: &str) -> Result<String> {
+    let is_valid_character =
+        |character: char| character.is_alphanumeric() || " .-_@'".contains(character);
+    ensure!(
+        text.len() <= MAX_NAME_BYTES
+            && text.starts_with(char::is_alphanumeric)
+            && text.trim() == text
+            && text.chars().all(is_valid_character),
+        "expected a letter or digit, then letters, digits, spaces or .-_@', in at most \
+         {MAX_NAME_BYTES} bytes"
+    );
+    Ok(text.into())
+}
+
+fn get_role_name(role: Role) -> &'static str {
+    if role == Role::Manager { "manager" } else { "client" }
+}
+
+impl Action {
+    pub async fn run(self, session: &AdminSession) -> Result<()> {
+        let issued = load_credentials(&session.layout.get_credentials_path())?;
+        match self {
+            Self::Issue { name, manager, output } => {
+                let role = if manager { Role::Manager } else { Role::Client };
+                issue_credential(session, issued, &name, role, output)
+            }
+            Self::List { json } => print_credentials(session, &issued, json),
+            Self::Revoke { name } => revoke_credential(session, &issued, &name).await,
+        }
+    }
+}
+
+fn issue_credential(
+    session: &AdminSession,
+    mut issued: Vec<Credential>,
+    name: &str,
+    role: Role,
+    output_directory: Option<PathBuf>,
+) -> Result<()> {
+    let roster = session.pool.get_roster();
+    ensure!(
+        !issued.iter().any(|other| other.name == name && !roster.is_revoked(&other.key)),
+        "a valid credential is already called {name:?}; revoke it or choose another name"
+    );
+    let is_explicit = output_directory.is_some();
+    let layout = GridDirectory::new(
+        output_directory.unwrap_or_else(|| session.directory.join("credentials").join(name)),
+    );
+    let path =
+        if role == Role::Manager { layout.get_manager_path() } else { layout.get_client_path() };
+    // The default directory can only hold a revoked credential of the same name.
+    for existing in [&path, &layout.get_roster_path()] {
+        ensure!(!is_explicit || !existing.exists(), "{} already exists", existing.display());
+    }
+    let roster_path = std::path::absolute(layout.get_roster_path())?;
+    let config = session.authority.issue_client_config(role, name, roster_path, &session.entropy);
+    save_roster(&config.roster_path, roster.get_signed())?;
+    // The list is saved before the key, so that no usable credential is unlisted.
+    issued.push(config.credential.content.clone());
+    save_credentials(&session.layout.get_credentials_path(), &issued)?;
+    config.save(&path)?;
+    print_line(path.display())
+}
+
+fn print_credentials(session: &AdminSession, issued: &[Credential], is_json: bool) -> Result<()> {
+    let roster = session.pool.get_roster();
+    let rows = issued.iter().map(|Credential { key, role, name }| {
+        let state = if roster.is_revoked(key) { "revoked" } else { "valid" };
+        [name.clone(), get_role_name(*role).into(), state.into(), key.to_string()]
+    });
+    if is_json {
+        let build_object = |[name, role, state, key]: [String; 4]| json!({ "name": name, "role": role, "state": state, "key": key });
+        return print_json(&json!({ "credentials": rows.map(build_object).collect::<Vec<_>>() }));
+    }
+    print_table(["NAME", "ROLE", "STATE", "KEY"], rows)
+}
+
+async fn revoke_credential(
+    session: &AdminSession,
+    issued: &[Credential],
+    name: &str,
+) -> Result<()> {
+    // Only the last credential of a name can be valid. A key may be one that a restored list lacks.
+    let named = issued.iter().rfind(|credential| credential.name == name);
+    let key: PublicKey =
+        named.map(|credential| credential.key).or(name.parse().ok()).with_context(|| {
+            format!("no credential is called {name:?}; see `truckee admin credential list`")
+        })?;
+    let base = session.fetch_roster().await?;
+    let mut changed = Roster::clone(&base);
+    if !base.is_revoked(&key) {
+        changed.revoked_keys.push(key);
+    }
+    ensure!(
+        issued.iter().any(|credential| credential.key == key && credential.role == Role::Client),
+        "only a client's credential can be revoked"
+    );
+    session.commit_roster(&base, changed)?;
+    print_message(format_args!("The credential {name:?} is revoked."));
+    session.publish_roster().await
+}

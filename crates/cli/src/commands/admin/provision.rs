@@ -1,0 +1,181 @@
+//! `admin init` and `admin add`, and the checks of a roster's racks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail, ensure};
+use truckee_config::{Authority, GridDirectory, ServerSpec, ServerTemplate, load_roster};
+use truckee_format::{Encoding, Entropy};
+use truckee_protocol::{PlacementError, Quorums, Roster, ServerEntry, ServerState, select_servers};
+
+use super::inventory::load_inventory;
+use super::session::AdminSession;
+use crate::exit::UsageError;
+use crate::output::print_message;
+use crate::units::parse_size;
+
+#[derive(clap::Args)]
+pub struct InventoryArguments {
+    /// A CSV file with the columns name, address (host:port), rack and optionally weight, or - for
+    /// standard input
+    inventory: PathBuf,
+    /// Where each new server keeps its shares [default: data, beside its server.toml]
+    #[arg(long, value_name = "DIR")]
+    data_directory: Option<PathBuf>,
+    /// The most bytes that each new server stores [default: its file system's size]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    capacity: Option<u64>,
+    /// The address at which each new server serves Prometheus metrics, such as 0.0.0.0:9740
+    #[arg(long, value_name = "ADDRESS")]
+    metrics_listen: Option<SocketAddr>,
+}
+
+impl InventoryArguments {
+    fn build_template(&self) -> Result<ServerTemplate> {
+        ensure!(self.capacity != Some(0), UsageError("--capacity must be above 0".into()));
+        Ok(ServerTemplate {
+            data_directory: self.data_directory.clone(),
+            capacity_bytes: self.capacity,
+            metrics_address: self.metrics_listen,
+        })
+    }
+
+    pub fn create_grid(&self, directory: &Path) -> Result<()> {
+        let (template, layout) = (self.build_template()?, GridDirectory::new(directory));
+        let authority_path = layout.get_authority_path();
+        ensure!(
+            !authority_path.exists(),
+            "{} already holds a grid; add servers with `truckee admin add`",
+            directory.display()
+        );
+        let servers = load_inventory(&self.inventory)?;
+        check_rack_spelling(servers.iter().map(|server| &server.rack))?;
+        layout.create_files(&servers, &template, &Entropy::from_system())?;
+        print_message(format_args!(
+            "Created a grid of {} servers. Back up {}, which cannot be replaced.",
+            servers.len(),
+            authority_path.display()
+        ));
+        print_next_step(directory);
+        let authority = Authority::load(&authority_path)?.get_public_key();
+        print_rack_report(&*load_roster(&layout.get_roster_path(), authority)?);
+        Ok(())
+    }
+
+    pub async fn add_servers(&self, session: &AdminSession) -> Result<()> {
+        let (template, servers) = (self.build_template()?, load_inventory(&self.inventory)?);
+        let base = session.fetch_roster().await?;
+        let (mut changed, mut new_keys) = (Roster::clone(&base), Vec::new());
+        for server in &servers {
+            session.layout.check_server_name(&server.name)?;
+            match base.servers.iter().find(|entry| entry.name.eq_ignore_ascii_case(&server.name)) {
+                Some(entry) => check_unchanged(entry, server)?,
+                None => {
+                    let (key, entry) = server.generate_entry(&session.entropy);
+                    changed.servers.push(entry);
+                    new_keys.push(key);
+                }
+            }
+        }
+        changed.validate()?;
+        check_rack_spelling(changed.servers.iter().map(|entry| &entry.rack))?;
+        // The keys are durable before the roster names them, and no uncommitted roster is on disk.
+        let added_count = new_keys.len();
+        for (entry, key) in changed.servers[base.servers.len()..].iter().zip(new_keys) {
+            session.layout.save_server(
+                &session.authority,
+                base.get_signed(),
+                entry,
+                key,
+                &template,
+            )?;
+        }
+        let roster = session.commit_roster(&base, changed)?;
+        // This includes skipped rows, so that repeating an interrupted command completes it.
+        servers.iter().try_for_each(|server| session.update_server_roster(&server.name))?;
+        if added_count > 0 {
+            print_message(format_args!("Added {added_count} servers."));
+            print_next_step(&session.directory);
+            print_rack_report(&roster);
+        }
+        session.publish_roster().await
+    }
+}
+
+fn check_unchanged(entry: &ServerEntry, server: &ServerSpec) -> Result<()> {
+    let ServerEntry { name, address, rack, weight, state, .. } = entry;
+    ensure!(
+        *state != ServerState::Lost,
+        "server {name:?} is marked lost; delete its row, or run `truckee admin remove` first to \
+         reuse its name"
+    );
+    ensure!(
+        (name, address, rack, weight)
+            == (&server.name, &server.address, &server.rack, &server.weight),
+        "the roster has server {name:?} with address {address}, rack {rack:?} and weight {weight}, \
+         and the inventory differs; change a server with `truckee admin set`"
+    );
+    Ok(())
+}
+
+fn print_next_step(directory: &Path) {
+    print_message(format_args!(
+        "Copy {} to each new server, and run `truckee server --config server.toml` in it.",
+        directory.join("servers/NAME").display()
+    ));
+}
+
+/// Fails if two labels differ only in case, spaces or separators. One rack under two labels would
+/// hold more shares than the quorums allow for.
+pub fn check_rack_spelling<'a>(racks: impl IntoIterator<Item = &'a String>) -> Result<()> {
+    let mut spellings = BTreeMap::new();
+    for rack in racks {
+        // Splitting between digits and letters keeps "1-11" apart from "11-1".
+        let characters: Vec<_> = rack.to_lowercase().chars().collect();
+        let words: Vec<String> = characters
+            .split(|character| character.is_whitespace() || "-_".contains(*character))
+            .flat_map(|word| {
+                word.chunk_by(|first, second| first.is_numeric() == second.is_numeric())
+            })
+            .map(String::from_iter)
+            .collect();
+        if let Some(other) = spellings.insert(words, rack).filter(|other| *other != rack) {
+            bail!(
+                "racks {other:?} and {rack:?} differ only in case or separators; use one spelling"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Prints what the active servers of `roster` offer a file with the default encoding.
+pub fn print_rack_report(roster: &Roster) {
+    let encoding = Encoding::default();
+    let (needed, total) = (encoding.needed_shares(), encoding.total_shares());
+    let active: Vec<_> =
+        roster.servers.iter().filter(|entry| entry.state == ServerState::Active).collect();
+    let rack_count = active.iter().map(|entry| &entry.rack).collect::<BTreeSet<_>>().len();
+    let subject = format!("{} active servers in {rack_count} racks", active.len());
+    let racks = select_servers(&active, &[], total).into_iter().map(|entry| entry.rack.as_str());
+    let quorums = match active.len() {
+        available if available < total => Err(PlacementError::TooFewServers { total, available }),
+        _ => Quorums::compute(&encoding, racks).map_err(PlacementError::from),
+    };
+    print_message(match quorums {
+        Err(error) => format!(
+            "warning: {subject} cannot place a file with the default {needed}-of-{total} \
+             encoding: {error}"
+        ),
+        Ok(quorums) if usize::from(quorums.write + quorums.two_rack_shares) > total => format!(
+            "warning: with {subject}, {needed}-of-{total} files stay readable when two racks \
+             fail, but writes may be refused; {total} racks avoid that"
+        ),
+        Ok(_) if active.len() == total => {
+            format!("warning: {subject} leave no spare server to which a share could move")
+        }
+        Ok(_) => format!(
+            "With {subject}, {needed}-of-{total} files stay readable and writable when two racks fail."
+        ),
+    });
+}

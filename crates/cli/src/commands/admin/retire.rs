@@ -1,0 +1,145 @@
+//! `admin mark-lost` and `admin remove`. Both revoke servers' keys, so both first check what needs them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use truckee_protocol::{Roster, ServerId, ServerState, ShareSet, Standing, VerifiedRoster};
+
+use super::census::{Census, FileRecord};
+use super::provision::print_rack_report;
+use super::servers::Selection;
+use super::session::AdminSession;
+use crate::output::print_message;
+
+#[derive(clap::Args)]
+pub struct RetireArguments {
+    #[command(flatten)]
+    selection: Selection,
+    /// Proceeds although files still need these servers
+    #[arg(long)]
+    force: bool,
+}
+
+/// What revoking servers does to one file, from the mildest to the worst.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Risk {
+    Degraded,
+    NeedsRecovery,
+    NeedsSalvage,
+    Unreadable,
+}
+
+impl Risk {
+    /// Returns `None` if `file` needs none of `servers`.
+    fn assess_file(file: &FileRecord, servers: &BTreeSet<ServerId>) -> Option<Self> {
+        let placement = &file.placement;
+        let revoked: ShareSet =
+            servers.iter().filter_map(|id| placement.find_share_index(id)).collect();
+        // A former member keeps its data until the new placement no longer needs it.
+        let is_handing_over = (file.holders.iter())
+            .any(|holder| holder.standing == Standing::Retired && servers.contains(&holder.server));
+        let remaining = file.get_voting_shares().difference(revoked);
+        if !file.is_in_use() || (revoked.is_empty() && !is_handing_over) {
+            None
+        } else if placement.quorums.is_write_quorum(remaining) {
+            Some(Self::Degraded)
+        } else if placement.quorums.is_read_quorum(remaining) {
+            Some(Self::NeedsRecovery)
+        } else if remaining.count_shares() >= placement.encoding.needed_shares() {
+            Some(Self::NeedsSalvage)
+        } else {
+            Some(Self::Unreadable)
+        }
+    }
+
+    fn describe(&self) -> &'static str {
+        match self {
+            Self::Degraded => {
+                "would survive fewer failures until a manager has rebuilt their shares"
+            }
+            Self::NeedsRecovery => {
+                "would lack a write quorum until `truckee admin recover` has run"
+            }
+            Self::NeedsSalvage => {
+                "would lack a read quorum; only `truckee salvage` could copy them out, and it may \
+                 miss acknowledged writes"
+            }
+            Self::Unreadable => {
+                "would have fewer than k reachable shares, and could not be read at all"
+            }
+        }
+    }
+}
+
+/// Returns one line for each risk of revoking `servers`.
+fn list_risks(census: &Census, servers: &BTreeSet<ServerId>) -> Vec<String> {
+    let mut file_counts = BTreeMap::<Risk, usize>::new();
+    for risk in census.files.values().filter_map(|file| Risk::assess_file(file, servers)) {
+        *file_counts.entry(risk).or_default() += 1;
+    }
+    let mut lines: Vec<_> = file_counts
+        .iter()
+        .map(|(risk, count)| format!("{count} files {}", risk.describe()))
+        .collect();
+    if !census.is_complete() {
+        lines.push(format!(
+            "{} servers in over two racks did not answer, so files that only they hold are not counted",
+            census.unlisted_servers.len()
+        ));
+    }
+    lines
+}
+
+impl RetireArguments {
+    pub async fn mark_servers_lost(&self, session: &AdminSession) -> Result<()> {
+        self.retire_servers(session, |roster, ids| {
+            let selected = roster.servers.iter_mut().filter(|entry| ids.contains(&entry.id));
+            selected.for_each(|entry| entry.state = ServerState::Lost);
+        })
+        .await
+    }
+
+    pub async fn remove_servers(&self, session: &AdminSession) -> Result<()> {
+        self.retire_servers(session, |roster, ids| {
+            roster.servers.retain(|entry| !ids.contains(&entry.id))
+        })
+        .await
+    }
+
+    async fn retire_servers(
+        &self,
+        session: &AdminSession,
+        change_roster: impl FnOnce(&mut Roster, &BTreeSet<ServerId>),
+    ) -> Result<()> {
+        let base = session.fetch_roster().await?;
+        let (ids, mut changed) = (self.selection.resolve_servers(&base)?, Roster::clone(&base));
+        self.check_risks(session, &base, &ids).await?;
+        change_roster(&mut changed, &ids);
+        print_rack_report(&*session.commit_roster(&base, changed)?);
+        session.publish_roster().await
+    }
+
+    async fn check_risks(
+        &self,
+        session: &AdminSession,
+        roster: &VerifiedRoster,
+        ids: &BTreeSet<ServerId>,
+    ) -> Result<()> {
+        let live_ids: BTreeSet<_> =
+            ids.iter().copied().filter(|id| roster.get_live_server(id).is_some()).collect();
+        if live_ids.is_empty() {
+            return Ok(());
+        }
+        let risks = list_risks(&Census::collect(session).await, &live_ids);
+        if !risks.is_empty() {
+            let summary = format!("these servers are still needed:\n  {}", risks.join("\n  "));
+            ensure!(
+                self.force,
+                "{summary}\nNothing was changed. Drain the servers and wait for a manager to move \
+                 their shares, or pass --force if they will never return."
+            );
+            print_message(format_args!("warning: {summary}"));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,168 @@
+//! Lists servers, and makes the roster changes that can be undone.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use truckee_protocol::{Roster, ServerEntry, ServerId, ServerState};
+
+use super::inventory::parse_address;
+use super::provision::{check_rack_spelling, print_rack_report};
+use super::session::AdminSession;
+use crate::output::{print_json, print_message, print_table};
+use crate::units::format_size;
+
+/// Names servers.
+#[derive(clap::Args)]
+#[group(required = true)]
+pub struct Selection {
+    /// The names of servers
+    #[arg(value_name = "SERVER")]
+    names: Vec<String>,
+    /// Every server in this rack
+    #[arg(long = "rack", value_name = "RACK")]
+    racks: Vec<String>,
+}
+
+fn find_server_index(roster: &Roster, name: &str) -> Result<usize> {
+    let index = roster.servers.iter().position(|entry| entry.name == name);
+    index.with_context(|| format!("the roster has no server {name:?}; see `truckee admin list`"))
+}
+
+fn require_live_server(entry: &ServerEntry) -> Result<()> {
+    ensure!(
+        entry.state != ServerState::Lost,
+        "server {:?} is marked lost, which is permanent; remove it and add it again",
+        entry.name
+    );
+    Ok(())
+}
+
+impl Selection {
+    /// Returns the selected servers, or an error if a name or rack matches none.
+    pub fn resolve_servers(&self, roster: &Roster) -> Result<BTreeSet<ServerId>> {
+        let mut ids = BTreeSet::new();
+        for name in &self.names {
+            ids.insert(roster.servers[find_server_index(roster, name)?].id);
+        }
+        for rack in &self.racks {
+            let mut members = roster.servers.iter().filter(|entry| entry.rack == *rack).peekable();
+            ensure!(members.peek().is_some(), "the roster has no rack {rack:?}");
+            ids.extend(members.map(|entry| entry.id));
+        }
+        Ok(ids)
+    }
+
+    /// Sets `state` on the selected servers. Lost servers in a selected rack stay lost.
+    pub async fn set_state(&self, session: &AdminSession, state: ServerState) -> Result<()> {
+        let base = session.fetch_roster().await?;
+        let (ids, mut changed) = (self.resolve_servers(&base)?, Roster::clone(&base));
+        for entry in changed.servers.iter_mut().filter(|entry| ids.contains(&entry.id)) {
+            if entry.state != ServerState::Lost || self.names.contains(&entry.name) {
+                require_live_server(entry)?;
+                entry.state = state;
+            }
+        }
+        print_rack_report(&*session.commit_roster(&base, changed)?);
+        session.publish_roster().await
+    }
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("changes").required(true).multiple(true))]
+pub struct SetArguments {
+    /// The server's name
+    #[arg(value_name = "SERVER")]
+    name: String,
+    /// The new rack. Managers then re-place the server's files
+    #[arg(long, group = "changes")]
+    rack: Option<String>,
+    /// The new host:port. A new port needs a restart of that server
+    #[arg(long, group = "changes", value_parser = parse_address)]
+    address: Option<String>,
+    /// The new capacity, relative to the other servers
+    #[arg(long, group = "changes", value_parser = clap::value_parser!(u32).range(1..))]
+    weight: Option<u32>,
+}
+
+impl SetArguments {
+    pub async fn update_server(self, session: &AdminSession) -> Result<()> {
+        let base = session.fetch_roster().await?;
+        let (index, mut changed) = (find_server_index(&base, &self.name)?, Roster::clone(&base));
+        let old = &base.servers[index];
+        require_live_server(old)?;
+        changed.servers[index] = ServerEntry {
+            rack: self.rack.unwrap_or_else(|| old.rack.clone()),
+            address: self.address.unwrap_or_else(|| old.address.clone()),
+            weight: self.weight.unwrap_or(old.weight),
+            ..old.clone()
+        };
+        check_rack_spelling(changed.servers.iter().map(|entry| &entry.rack))?;
+        let roster = session.commit_roster(&base, changed)?;
+        let new = &roster.servers[index];
+        session.update_server_roster(&self.name)?;
+        session.layout.update_listen_address(&self.name, &old.address, &new.address)?;
+        if new.rack != old.rack {
+            print_rack_report(&roster);
+        }
+        if new.address != old.address {
+            print_message(format_args!(
+                "If the port changed, copy {} to the server and restart it.",
+                session.layout.get_server_roster_path(&self.name).display()
+            ));
+        }
+        session.publish_roster().await
+    }
+}
+
+fn get_state_name(state: ServerState) -> &'static str {
+    match state {
+        ServerState::Active => "active",
+        ServerState::Draining => "draining",
+        ServerState::Lost => "lost",
+    }
+}
+
+/// Prints the roster with each server's own account of its fill.
+pub async fn print_servers(session: &AdminSession, is_json: bool) -> Result<()> {
+    let report = session.probe_servers().await;
+    let roster = session.pool.get_roster();
+    let get_status = |entry: &ServerEntry| report.results.get(&entry.id)?.as_ref().ok().copied();
+    if is_json {
+        let build_object = |entry: &ServerEntry| {
+            let status = get_status(entry);
+            json!({
+                "name": entry.name,
+                "key": entry.id.to_string(),
+                "address": entry.address,
+                "rack": entry.rack,
+                "weight": entry.weight,
+                "state": get_state_name(entry.state),
+                "reachable": status.is_some(),
+                "share_count": status.map(|status| status.share_count),
+                "capacity_bytes": status.map(|status| status.capacity_bytes),
+                "free_bytes": status.map(|status| status.free_bytes),
+            })
+        };
+        let servers: Vec<_> = roster.servers.iter().map(build_object).collect();
+        return print_json(&json!({ "serial": roster.serial, "servers": servers }));
+    }
+    let build_row = |entry: &ServerEntry| {
+        let [reachable, shares, free, capacity] = match get_status(entry) {
+            Some(status) => [
+                "yes".into(),
+                status.share_count.to_string(),
+                format_size(status.free_bytes),
+                format_size(status.capacity_bytes),
+            ],
+            None => ["no", "-", "-", "-"].map(String::from),
+        };
+        let ServerEntry { name, address, rack, weight, state, .. } = entry.clone();
+        let state = get_state_name(state).into();
+        [name, address, rack, weight.to_string(), state, reachable, shares, free, capacity]
+    };
+    print_table(
+        ["SERVER", "ADDRESS", "RACK", "WEIGHT", "STATE", "REACHABLE", "SHARES", "FREE", "CAPACITY"],
+        roster.servers.iter().map(build_row),
+    )
+}

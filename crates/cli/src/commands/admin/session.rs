@@ -1,0 +1,180 @@
+//! Exclusive access to a grid's directory, and the steps of a roster change.
+
+use std::collections::BTreeMap;
+use std::fs::{File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use tokio::time::timeout;
+use truckee_config::{Authority, GridDirectory, load_roster, save_roster_if_newer};
+use truckee_format::Entropy;
+use truckee_protocol::{
+    Reply, Role, Roster, ServerEntry, ServerId, ServerState, ServerStatus, VerifiedRoster,
+};
+use truckee_quorum::{Failure, Unavailable};
+use truckee_transport::Pool;
+
+use crate::options::GlobalOptions;
+use crate::output::print_message;
+use crate::runtime::raise_open_file_limit;
+
+/// A grid's directory, locked against other `admin` commands, and connections to its servers.
+pub struct AdminSession {
+    pub directory: PathBuf,
+    pub layout: GridDirectory,
+    pub authority: Authority,
+    pub pool: Pool,
+    pub entropy: Entropy,
+    pub timeout: Duration,
+    _lock: File,
+}
+
+/// Each live server's answer to one probe.
+pub struct ProbeReport {
+    roster: Arc<VerifiedRoster>,
+    pub results: BTreeMap<ServerId, Result<ServerStatus, Failure>>,
+}
+
+impl ProbeReport {
+    /// Fails with each reason unless every server answered, and so has the roster.
+    pub fn require_all_servers(&self) -> Result<(), Unavailable> {
+        let mut failures: Vec<_> = (self.results.iter())
+            .filter_map(|(id, result)| {
+                Some((self.roster.get_server_name(id), result.clone().err()?))
+            })
+            .collect();
+        if failures.is_empty() {
+            return Ok(());
+        }
+        failures.sort_by(|first, second| first.0.cmp(&second.0));
+        let needed_count = self.results.len();
+        let usable_count = needed_count - failures.len();
+        Err(Unavailable { operation: "pushing the roster", needed_count, usable_count, failures })
+    }
+}
+
+fn lock_authority(path: &Path) -> Result<File> {
+    let file = File::open(path).with_context(|| {
+        format!("cannot open {}; pass the grid's directory with --grid DIR", path.display())
+    })?;
+    let result = match file.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            print_message("Waiting for another admin command to finish");
+            file.lock()
+        }
+        result => result.map_err(Into::into),
+    };
+    result.map(|()| file).with_context(|| format!("cannot lock {}", path.display()))
+}
+
+impl AdminSession {
+    /// Locks the grid in `directory`. It needs a runtime.
+    pub fn open(directory: &Path, options: &GlobalOptions) -> Result<Self> {
+        // Every command connects to every server.
+        raise_open_file_limit()?;
+        let (layout, entropy) = (GridDirectory::new(directory), Entropy::from_system());
+        let _lock = lock_authority(&layout.get_authority_path())?;
+        let authority = Authority::load(&layout.get_authority_path())?;
+        let identity = authority.issue_client_config(
+            Role::Manager,
+            "admin",
+            layout.get_roster_path(),
+            &entropy,
+        );
+        Ok(Self {
+            directory: directory.into(),
+            pool: identity.connect_pool()?,
+            timeout: options.get_client_options().timeout,
+            layout,
+            authority,
+            entropy,
+            _lock,
+        })
+    }
+
+    /// Asks every live server for its status. Each exchange leaves both sides with the newer roster.
+    pub async fn probe_servers(&self) -> ProbeReport {
+        let roster = self.pool.get_roster();
+        let probe_server = async |entry: &ServerEntry| {
+            let result = match timeout(self.timeout, self.pool.probe(entry.id)).await {
+                Ok(Ok(Ok(Reply::Status(status)))) => Ok(status),
+                Ok(Ok(Ok(_))) => Err(Failure::InvalidReply),
+                Ok(Ok(Err(refusal))) => Err(Failure::Refused(refusal)),
+                Ok(Err(error)) => Err(Failure::Call(error)),
+                Err(_) => Err(Failure::Silent),
+            };
+            (entry.id, result)
+        };
+        let live_servers = roster.servers.iter().filter(|entry| entry.state != ServerState::Lost);
+        let results = join_all(live_servers.map(probe_server)).await.into_iter().collect();
+        ProbeReport { roster, results }
+    }
+
+    /// Returns the newest roster that the directory or any reachable server has, and saves it.
+    ///
+    /// A directory from a backup may be stale, and a change based on it would reuse a serial.
+    pub async fn fetch_roster(&self) -> Result<Arc<VerifiedRoster>> {
+        self.probe_servers().await;
+        let roster = self.pool.get_roster();
+        save_roster_if_newer(&self.layout.get_roster_path(), &roster)?;
+        Ok(roster)
+    }
+
+    /// Signs `changed` as the successor of `base`, and saves it. The save is the commit point.
+    pub fn commit_roster(&self, base: &Roster, changed: Roster) -> Result<Arc<VerifiedRoster>> {
+        if changed == *base {
+            print_message(format_args!("Roster {} needs no change", base.serial));
+            return Ok(self.pool.get_roster());
+        }
+        let (path, authority) = (self.layout.get_roster_path(), self.authority.get_public_key());
+        let signed = self.authority.sign_roster(Roster { serial: base.serial + 1, ..changed })?;
+        let is_current = self.pool.get_roster().serial == base.serial
+            && load_roster(&path, authority)?.serial == base.serial;
+        ensure!(
+            is_current
+                && save_roster_if_newer(&path, &VerifiedRoster::new(authority, signed.clone())?)?,
+            "a roster newer than {} has appeared; nothing was changed, so run the command again",
+            base.serial
+        );
+        self.pool.get_roster_cell().offer(signed)?;
+        Ok(self.pool.get_roster())
+    }
+
+    /// Sends the roster to every live server, and prints how many have it.
+    pub async fn push_roster(&self) -> Result<ProbeReport> {
+        let report = self.probe_servers().await;
+        let roster = self.pool.get_roster();
+        save_roster_if_newer(&self.layout.get_roster_path(), &roster)?;
+        print_message(format_args!(
+            "Roster {} is on {} of {} servers",
+            report.roster.serial,
+            report.results.values().filter(|result| result.is_ok()).count(),
+            report.results.len()
+        ));
+        Ok(report)
+    }
+
+    /// Pushes a committed roster, and names the servers that lack it. They are no error, because
+    /// every later connection delivers it.
+    pub async fn publish_roster(&self) -> Result<()> {
+        if let Err(error) = self.push_roster().await?.require_all_servers() {
+            print_message(format_args!(
+                "warning: {error}\nThose servers receive it from the next peer or client that \
+                 reaches them. Check with `truckee admin push`."
+            ));
+        }
+        Ok(())
+    }
+
+    /// Brings the roster copy in the directory of the server called `name` up to date, if it exists.
+    pub fn update_server_roster(&self, name: &str) -> Result<()> {
+        let path = self.layout.get_server_roster_path(name);
+        if path.exists() {
+            save_roster_if_newer(&path, &self.pool.get_roster())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,174 @@
+//! Tests `truckee admin` on grids of processes.
+
+mod common;
+
+use std::fs;
+use std::net::TcpListener;
+
+use common::{Grid, Outcome, build_command, generate_data, run_command};
+use serde_json::Value;
+use tempfile::TempDir;
+
+fn run_admin(grid: &Grid, arguments: &[&str]) -> Outcome {
+    grid.run(&[&["admin"], arguments].concat())
+}
+
+fn get_listing(grid: &Grid) -> Value {
+    run_admin(grid, &["list", "--json"]).expect_json()
+}
+
+fn find_server(grid: &Grid, name: &str) -> Option<Value> {
+    get_listing(grid)["servers"].as_array()?.iter().find(|server| server["name"] == name).cloned()
+}
+
+fn find_free_address() -> String {
+    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+}
+
+/// Runs `admin init`, which contacts no server.
+fn run_init(directory: &TempDir, inventory: &str) -> Outcome {
+    let mut command = build_command(&["admin", "init", "-", "--capacity", "1GiB"]);
+    run_command(command.current_dir(directory), inventory.as_bytes())
+}
+
+fn build_inventory(server_count: usize, rack_count: usize) -> String {
+    (1..=server_count)
+        .map(|index| format!("s{index},127.0.0.1:{index},r{}\n", index % rack_count))
+        .collect()
+}
+
+#[test]
+fn init_reports_what_the_racks_allow() {
+    for (server_count, rack_count, expected) in [
+        (12, 12, "stay readable and writable when two racks fail"),
+        (12, 6, "writes may be refused"),
+        (12, 3, "cannot place a file with the default 3-of-10 encoding: too few racks"),
+        (9, 9, "too few servers"),
+    ] {
+        let directory = TempDir::new().unwrap();
+        run_init(&directory, &build_inventory(server_count, rack_count))
+            .expect_failure(0, expected);
+        let config = fs::read_to_string(directory.path().join("servers/s9/server.toml")).unwrap();
+        assert!(config.contains("capacity = 1073741824"));
+        run_init(&directory, &build_inventory(12, 12)).expect_failure(1, "already holds a grid");
+    }
+}
+
+#[test]
+fn invalid_inventory_creates_no_file() {
+    let directory = TempDir::new().unwrap();
+    for (row, expected) in [
+        ("x,127.0.0.1,r1", "line 13: address"),
+        ("x,127.0.0.1:99,R-1", "differ only in case or separators"),
+        ("../x,127.0.0.1:99,r1", "contains '/'"),
+    ] {
+        run_init(&directory, &(build_inventory(12, 12) + row)).expect_failure(1, expected);
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn added_server_joins_and_changes_its_address() {
+    let grid = Grid::start();
+    fs::write(grid.get_path("new.csv"), format!("new,{},rack-13,2", find_free_address())).unwrap();
+    run_admin(&grid, &["add", "new.csv"]).expect_failure(0, "(new): is unreachable");
+    run_admin(&grid, &["push"]).expect_failure(4, "Roster 2 is on 12 of 13 servers");
+    grid.restart_servers();
+    run_admin(&grid, &["add", "new.csv"]).expect_failure(0, "Roster 2 needs no change");
+    run_admin(&grid, &["push"]).expect_failure(0, "Roster 2 is on 13 of 13 servers");
+
+    grid.stop_servers();
+    let address = find_free_address();
+    run_admin(&grid, &["set", "new", "--address", &address, "--rack", "rack-14"]).expect_text();
+    grid.restart_servers();
+    let server = find_server(&grid, "new").unwrap();
+    assert_eq!((&server["address"], &server["rack"]), (&address.into(), &"rack-14".into()));
+    assert_eq!(server["reachable"], true);
+    run_admin(&grid, &["add", "new.csv"]).expect_failure(1, "the inventory differs");
+}
+
+#[test]
+fn concurrent_commands_all_take_effect() {
+    let grid = Grid::start();
+    let names: Vec<_> = grid.list_servers().into_iter().map(|server| server.id).collect();
+    let spawn_command = |name: &String| {
+        grid.build_command(&["admin", "set", name, "--weight", "7"]).spawn().unwrap()
+    };
+    for child in names.iter().map(spawn_command).collect::<Vec<_>>() {
+        Outcome::wait_for_child(child).expect_text();
+    }
+    let listing = get_listing(&grid);
+    assert_eq!(listing["serial"], 13);
+    assert!(listing["servers"].as_array().unwrap().iter().all(|server| server["weight"] == 7));
+}
+
+#[test]
+fn stale_directory_adopts_the_newest_roster_before_a_change() {
+    let grid = Grid::start();
+    fs::create_dir(grid.get_path("backup")).unwrap();
+    for name in ["authority.toml", "roster.toml"] {
+        fs::copy(grid.get_path(name), grid.get_path("backup").join(name)).unwrap();
+    }
+    run_admin(&grid, &["drain", "server-01"]).expect_text();
+    run_admin(&grid, &["--grid", "backup", "drain", "server-02"])
+        .expect_failure(0, "Roster 3 is on 12");
+    for name in ["server-01", "server-02"] {
+        assert_eq!(find_server(&grid, name).unwrap()["state"], "draining");
+    }
+}
+
+#[test]
+fn needed_server_is_only_revoked_with_force() {
+    let grid = Grid::start();
+    run_admin(&grid, &["drain", "--rack", "rack-01"]).expect_text();
+    let data = generate_data(50_000);
+    let target = grid.put_data(&data);
+    let names: Vec<_> =
+        grid.list_share_servers(&target).into_iter().map(|server| server.id).collect();
+    assert!(!names.contains(&"server-01".into()));
+    run_admin(&grid, &["undrain", "server-01"]).expect_text();
+    run_admin(&grid, &["remove", "server-01"]).expect_text();
+    assert_eq!(find_server(&grid, "server-01"), None);
+
+    for (server_count, expected) in [
+        (1, "1 files would survive fewer failures"),
+        (4, "`truckee admin recover`"),
+        (7, "`truckee salvage`"),
+        (8, "could not be read at all"),
+    ] {
+        let selected = names[..server_count].iter().map(String::as_str);
+        for action in ["remove", "mark-lost"] {
+            let arguments: Vec<_> = [action].into_iter().chain(selected.clone()).collect();
+            run_admin(&grid, &arguments).expect_failure(1, expected);
+        }
+    }
+    assert_eq!(get_listing(&grid)["serial"], 4);
+    run_admin(&grid, &["mark-lost", &names[0], "--force"]).expect_failure(0, "still needed");
+    run_admin(&grid, &["undrain", &names[0]]).expect_failure(1, "is marked lost");
+    run_admin(&grid, &["remove", &names[0]]).expect_text();
+    run_admin(&grid, &["drain", "absent"]).expect_failure(1, "no server \"absent\"");
+    grid.assert_contents(&target, &data);
+}
+
+#[test]
+fn revoked_client_is_rejected_without_a_restart() {
+    let grid = Grid::start();
+    let target = grid.put_data(b"data");
+    let config = run_admin(&grid, &["credential", "issue", "ana"]).expect_text();
+    assert_eq!(grid.run(&["--config", &config, "get", &target, "-"]).expect_text(), "data");
+    run_admin(&grid, &["credential", "issue", "ana"]).expect_failure(1, "already called");
+    run_admin(&grid, &["credential", "issue", "../ana"]).expect_failure(2, "expected a letter");
+    run_admin(&grid, &["credential", "issue", "bo", "--output", "."])
+        .expect_failure(1, "already exists");
+
+    run_admin(&grid, &["credential", "revoke", "ana"]).expect_failure(0, "on 12 of 12 servers");
+    grid.run(&["--config", &config, "get", &target, "-"]).expect_failure(4, "revoked");
+    grid.assert_contents(&target, b"data");
+
+    let config = run_admin(&grid, &["credential", "issue", "ana"]).expect_text();
+    assert_eq!(grid.run(&["--config", &config, "get", &target, "-"]).expect_text(), "data");
+    let listing: Value = run_admin(&grid, &["credential", "list", "--json"]).expect_json();
+    let states: Vec<_> =
+        listing["credentials"].as_array().unwrap().iter().map(|row| &row["state"]).collect();
+    assert_eq!(states, ["valid", "valid", "revoked", "valid"]);
+}
