@@ -2,7 +2,7 @@
 
 const CAPABILITY_PREFIXES: [&str; 3] = ["tk1w-", "tk1r-", "tk1v-"];
 /// A word of this length that is not hexadecimal may be a capability with a damaged prefix.
-const MIN_SECRET_LENGTH: usize = 24;
+const MIN_SECRET_LENGTH: usize = 40;
 
 /// Replaces the word after a capability's prefix, and any long word that is not a public key.
 pub fn redact_capabilities(message: &str) -> String {

@@ -1,0 +1,176 @@
+//! The file commands on a healthy grid.
+
+mod common;
+
+use std::fs::{self, Permissions};
+use std::io::{Read, Write};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, symlink};
+
+use common::{Grid, Outcome, generate_data, send_signal, wait_until};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+/// Above the size at which transfers are staged and pinned.
+const STREAMED_BYTES: usize = (9 << 20) + 123;
+
+fn count_temporary_files(grid: &Grid) -> usize {
+    let names = fs::read_dir(grid.get_directory()).unwrap().map(|entry| entry.unwrap().file_name());
+    names.filter(|name| name.to_string_lossy().starts_with(".truckee-")).count()
+}
+
+#[test]
+fn sparse_file_is_written_read_truncated_and_deleted() {
+    let grid = Grid::start();
+    let capability = &grid.run(&["create", "--size", "60GiB"]).expect_text();
+    let write = grid.run_with_input(&["write", capability, "--offset", "59GiB"], b"take");
+    assert_eq!(write.expect_text(), "2");
+    grid.run(&["check", capability]).expect_text();
+    let read_range = |offset: u64, length| {
+        let arguments = ["read", capability, "--offset", &offset.to_string(), "--length", length];
+        grid.run(&arguments).expect_bytes()
+    };
+    assert_eq!(read_range((59 << 30) - 1, "6"), b"\0take\0");
+    assert_eq!(read_range((60 << 30) - 2, "1GiB"), [0; 2]);
+    assert_eq!(read_range(u64::MAX, "1KiB"), b"");
+
+    let size = (59_u64 << 30) + 2;
+    assert_eq!(grid.run(&["truncate", capability, "--size", &size.to_string()]).expect_text(), "3");
+    assert_eq!(read_range(59 << 30, "1KiB"), b"ta");
+    let status: Value = grid.run(&["stat", capability, "--json"]).expect_json();
+    assert_eq!((&status["version"], &status["size"]), (&json!(3), &json!(size)));
+    assert_eq!(grid.list_share_servers(capability).len(), 10);
+    assert!(grid.run(&["stat", capability]).expect_text().contains("3-of-10"));
+    grid.run(&["truncate", capability, "--size", "5TiB"]).expect_failure(1, "over the limit");
+
+    grid.run(&["delete", capability]).expect_text();
+    grid.run(&["stat", capability]).expect_failure(1, "deleted");
+}
+
+#[test]
+fn put_creates_and_replaces_files_of_any_size() {
+    let grid = Grid::start();
+    let capability = &grid.put_data(&[]);
+    grid.assert_contents(capability, &[]);
+    for (size, version) in [(STREAMED_BYTES, "2"), (1, "3"), (0, "4"), (4 << 20, "5")] {
+        let data = generate_data(size);
+        fs::write(grid.get_path("input"), &data).unwrap();
+        assert_eq!(grid.run(&["put", "input", capability]).expect_text(), version);
+        grid.run(&["check", capability, "--verify"]).expect_text();
+        grid.assert_contents(capability, &data);
+    }
+    grid.run(&["put", "input", capability, "--if-version", "4"]).expect_failure(3, "version 5");
+    grid.run(&["put", "absent", capability]).expect_failure(1, "cannot read absent");
+    grid.run(&["put", "servers", capability]).expect_failure(1, "directory");
+}
+
+#[test]
+fn encoding_options_apply_to_a_new_file() {
+    let grid = Grid::start();
+    let data = generate_data(STREAMED_BYTES);
+    let arguments = ["put", "-", "-k", "4", "-n", "12", "-f", "1", "--segment-size", "1MiB"];
+    let capability = &grid.run_with_input(&arguments, &data).expect_text();
+    let status: Value = grid.run(&["stat", capability, "--json"]).expect_json();
+    let fields = ["version", "needed_shares", "total_shares", "tolerated_liars", "segment_size"];
+    assert_eq!(fields.map(|field| status[field].as_u64().unwrap()), [1, 4, 12, 1, 1 << 20]);
+    let range = grid.run(&["read", capability, "--offset", "7", "--length", "8MiB"]).expect_bytes();
+    assert!(range == data[7..][..8 << 20]);
+}
+
+#[test]
+fn weaker_capabilities_allow_less() {
+    let grid = Grid::start();
+    let capability = &grid.put_data(b"rushes");
+    fs::write(grid.get_path("write.cap"), format!("\u{feff}\r\n{capability}\r\n\r\n")).unwrap();
+    let reader = &grid.run(&["cap", "@write.cap", "--read"]).expect_text();
+    let verifier = &grid.run(&["cap", reader, "--verify"]).expect_text();
+    grid.assert_contents(reader, b"rushes");
+    grid.run(&["write", reader, "--offset", "0"]).expect_failure(1, "needs a write capability");
+    grid.run(&["delete", reader]).expect_failure(1, "needs a write capability");
+    grid.run(&["get", verifier, "-"]).expect_failure(1, "needs a read capability");
+    grid.run(&["cap", verifier, "--read"]).expect_failure(1, "cannot derive");
+    let report: Value = grid.run(&["check", verifier, "--verify", "--json"]).expect_json();
+    assert_eq!((&report["healthy"], &report["version"]), (&json!(true), &json!(1)));
+
+    let empty_verifier = grid.run(&["cap", &grid.put_data(&[]), "--verify"]).expect_text();
+    grid.run(&["get", &empty_verifier, "-"]).expect_failure(1, "needs a read capability");
+}
+
+#[test]
+fn get_keeps_the_kind_and_mode_of_its_destination() {
+    let grid = Grid::start();
+    let mut data = generate_data(STREAMED_BYTES);
+    let capability = &grid.put_data(&data);
+    grid.run(&["truncate", capability, "--size", "32MiB"]).expect_text();
+    data.resize(32 << 20, 0);
+
+    let (output_path, link_path) = (grid.get_path("output"), grid.get_path("link"));
+    fs::write(&output_path, "old").unwrap();
+    fs::set_permissions(&output_path, Permissions::from_mode(0o660)).unwrap();
+    symlink("output", &link_path).unwrap();
+    grid.run(&["get", capability, "link"]).expect_text();
+    assert!(link_path.is_symlink() && fs::read(&output_path).unwrap() == data);
+    assert_eq!(fs::metadata(&output_path).unwrap().mode() & 0o777, 0o660);
+
+    let fifo_path = grid.get_path("fifo");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &fifo_path, rustix::fs::Mode::RWXU).unwrap();
+    let child = grid.build_command(&["get", capability, "fifo"]).spawn().unwrap();
+    assert!(fs::read(&fifo_path).unwrap() == data);
+    Outcome::wait_for_child(child).expect_text();
+    assert!(fs::metadata(&fifo_path).unwrap().file_type().is_fifo());
+
+    grid.run(&["get", capability, "servers"]).expect_failure(1, "Is a directory");
+    grid.run(&["get", capability, "absent/output"]).expect_failure(1, "No such file");
+    assert_eq!(count_temporary_files(&grid), 0);
+}
+
+#[test]
+fn interrupted_transfers_change_nothing() {
+    let grid = Grid::start();
+    let capability = &grid.run(&["create", "--size", "4TiB"]).expect_text();
+    fs::write(grid.get_path("output"), "old").unwrap();
+    for (signal, exit_code) in [(Signal::INT, 130), (Signal::TERM, 143)] {
+        let child = grid.build_command(&["get", capability, "output"]).spawn().unwrap();
+        wait_until("the download has begun", || count_temporary_files(&grid) == 1);
+        send_signal(child.id(), signal);
+        Outcome::wait_for_child(child).expect_failure(exit_code, "interrupted");
+        assert_eq!(count_temporary_files(&grid), 0);
+        assert_eq!(fs::read(grid.get_path("output")).unwrap(), b"old");
+    }
+
+    let mut child = grid.build_command(&["put", "-", capability]).spawn().unwrap();
+    let mut stdin = child.stdin.take().unwrap();
+    stdin.write_all(&generate_data(32 << 20)).unwrap();
+    send_signal(child.id(), Signal::TERM);
+    Outcome::wait_for_child(child).expect_failure(143, "interrupted");
+    assert_eq!(grid.run(&["stat", capability, "--json"]).expect_json::<Value>()["version"], 1);
+}
+
+#[test]
+fn get_returns_one_version_while_the_file_is_replaced() {
+    let grid = Grid::start();
+    let data = generate_data(48 << 20);
+    let capability = &grid.put_data(&data);
+    let mut child = grid.build_command(&["get", capability, "-"]).spawn().unwrap();
+    // The pipe is full from here on, so most of the file is fetched after its replacement.
+    let mut first_byte = [0];
+    child.stdout.as_mut().unwrap().read_exact(&mut first_byte).unwrap();
+    grid.run_with_input(&["put", "-", capability], &generate_data(STREAMED_BYTES)).expect_text();
+    assert!([&first_byte[..], &Outcome::wait_for_child(child).expect_bytes()].concat() == data);
+}
+
+#[test]
+fn closed_pipe_is_quiet_and_does_not_fail_an_acknowledged_write() {
+    let grid = Grid::start();
+    let capability = &grid.put_data(&generate_data(STREAMED_BYTES));
+    for (arguments, exit_code) in [
+        (["get", capability, "-"].as_slice(), 141),
+        (&["stat", capability], 141),
+        (&["truncate", capability, "--size", "0"], 0),
+    ] {
+        let (_, writer) = std::io::pipe().unwrap();
+        let child = grid.build_command(arguments).stdout(writer).spawn().unwrap();
+        let outcome = Outcome::wait_for_child(child);
+        assert_eq!((outcome.exit_code, &*outcome.stderr), (Some(exit_code), ""));
+    }
+    grid.assert_contents(capability, &[]);
+}
