@@ -93,11 +93,14 @@ impl File {
             offset.saturating_add(buffer.len() as u64),
             MAX_FILE_BYTES,
         )?;
-        if let Some(base) = edit.base_version
-            && let Ok(root) = self.fetch_latest_root().await
-            && root.version > base
-        {
-            return Err(Error::Conflict { base, current: root.version });
+        if let Some(base) = edit.base_version {
+            match self.fetch_latest_root().await {
+                Ok(root) if root.version > base => {
+                    return Err(Error::Conflict { base, current: root.version });
+                }
+                Ok(_) | Err(Error::NoVersion) => {}
+                Err(error) => return Err(error),
+            }
         }
         // Partial segments at either end depend on the version, so they stay out of the staging.
         let staged_start = offset.next_multiple_of(self.get_encoding().segment_bytes() as u64);
