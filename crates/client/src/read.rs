@@ -267,6 +267,9 @@ impl PinnedReader {
 
     /// Streams up to `length` bytes from `offset`, in order and in bounded memory.
     pub fn stream_range(&self, offset: u64, length: u64) -> BoxStream<'static, Result<Bytes>> {
+        if let Err(error) = self.file.get_read_key() {
+            return stream::iter([Err(error)]).boxed();
+        }
         let bytes = clip_range(offset, length, self.status.size);
         let lane = if bytes.end - bytes.start > MAX_UNPINNED_BYTES {
             Lane::Bulk
