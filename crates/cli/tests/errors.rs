@@ -136,7 +136,8 @@ fn too_few_racks_or_servers_refuse_creation() {
 
 #[test]
 fn full_disks_refuse_writes_until_a_deletion_frees_space() {
-    let grid = Grid::start_with_options(&["--servers", "10", "--capacity", "32MiB"]);
+    // The log takes 64 MiB of each quota, which leaves room for about 85 MiB of file data.
+    let grid = Grid::start_with_options(&["--servers", "10", "--capacity", "96MiB"]);
     let mut data = generate_data(1 << 20);
     let (capability, filler) = (&grid.put_data(&data), &grid.put_data(&generate_data(24 << 20)));
     let oversized = generate_data(100 << 20);

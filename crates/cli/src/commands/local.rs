@@ -7,13 +7,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use serde_json::json;
+use truckee_server::ServerOptions;
 
 use crate::exit::UsageError;
 use crate::local::{LocalGrid, ServerStatus};
 use crate::options::GlobalOptions;
 use crate::output::{print_json, print_message, print_table};
 use crate::runtime::{Threading, run_future};
-use crate::units::parse_size;
+use crate::units::{format_size, parse_size};
 
 const DEFAULT_SERVER_COUNT: usize = 12;
 const DEFAULT_RACK_COUNT: usize = 12;
@@ -60,12 +61,20 @@ struct UpArguments {
     #[arg(long, value_name = "COUNT", value_parser = build_count_parser())]
     racks: Option<usize>,
     /// The most bytes that each server stores. A change restarts the servers
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_capacity)]
     capacity: Option<u64>,
 }
 
 fn build_count_parser() -> RangedU64ValueParser<usize> {
     RangedU64ValueParser::new().range(1..=MAX_SERVER_COUNT)
+}
+
+fn parse_capacity(text: &str) -> Result<u64, String> {
+    let (capacity_bytes, log_bytes) = (parse_size(text)?, ServerOptions::default().store.log_bytes);
+    if capacity_bytes <= log_bytes {
+        return Err(format!("expected more than the {} of a server's log", format_size(log_bytes)));
+    }
+    Ok(capacity_bytes)
 }
 
 impl Arguments {
@@ -80,7 +89,6 @@ impl Arguments {
 
 impl UpArguments {
     fn start_grid(&self) -> Result<()> {
-        ensure!(self.capacity != Some(0), UsageError("--capacity must be above 0".into()));
         fs::create_dir_all(&self.directory)
             .with_context(|| format!("cannot create {}", self.directory.display()))?;
         let grid = LocalGrid::lock_directory(&self.directory)?;
