@@ -40,7 +40,7 @@ fn second_export_that_writes_nothing_is_no_rival() {
     });
 }
 
-/// The cut moves through the write, so it is refused, lost, half proposed and half committed.
+/// The partition starts at each stage of the write. The messages in flight are lost or arrive late.
 #[test]
 fn write_outlasts_a_partition_at_any_moment() {
     run_simulation(async {
@@ -49,15 +49,15 @@ fn write_outlasts_a_partition_at_any_moment() {
             (fixture.connect_client(true).await, fixture.grid.get_network());
         network.set_extra_delay(fixture.export_node, Duration::from_millis(4));
         let mut delayed_count = 0;
-        for index in 0..40 {
+        for index in 0..60 {
             let (start_time, data) = (Instant::now(), [index as u8 + 1; 4096]);
             client.send_write(index * 4096, &data).await;
-            if index > 0 {
-                sleep(Duration::from_millis(index)).await;
-            }
+            sleep(Duration::from_millis(index / 2)).await;
             network.isolate_nodes(&[fixture.export_node]);
+            if index % 2 == 0 {
+                network.reset_connections(fixture.export_node, 100);
+            }
             let early_reply = timeout(Duration::from_secs(20), client.receive_reply(0)).await;
-            network.reset_connections(fixture.export_node, 100);
             network.heal_partitions();
             let (_, result) = match early_reply {
                 Ok(reply) => reply,
@@ -69,7 +69,7 @@ fn write_outlasts_a_partition_at_any_moment() {
             sleep(Duration::from_secs(10)).await;
             client.write_range(255 * 4096, &data).await.unwrap();
         }
-        assert!((10..40).contains(&delayed_count), "{delayed_count}");
+        assert!((10..60).contains(&delayed_count), "{delayed_count}");
     });
 }
 

@@ -1,0 +1,185 @@
+//! `truckee nbd` with real clients: fio, nbdcopy, nbdinfo and qemu-img.
+
+mod common;
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read};
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Child, ChildStderr, Command, Stdio};
+
+use common::{Grid, Outcome, generate_data, send_signal, wait_until};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+/// A running `truckee nbd`. Dropping it kills the process.
+struct Export {
+    process: Child,
+    log: BufReader<ChildStderr>,
+    uri: String,
+}
+
+impl Export {
+    fn start(grid: &Grid, target: &str, address: &str) -> Self {
+        let mut process =
+            grid.build_command(&["nbd", target, "--listen", address]).spawn().unwrap();
+        let (mut log, mut line) = (BufReader::new(process.stderr.take().unwrap()), String::new());
+        log.read_line(&mut line).unwrap();
+        let mut export = Self { process, log, uri: String::new() };
+        export.uri =
+            line.strip_prefix("listening on ").expect(&line).split(' ').next().unwrap().into();
+        export
+    }
+
+    /// Sends SIGTERM, asserts exit code 0, and returns the rest of standard error.
+    fn stop_process(mut self) -> String {
+        send_signal(self.process.id(), Signal::TERM);
+        let mut log = String::new();
+        self.log.read_to_string(&mut log).unwrap();
+        assert_eq!(self.process.wait().unwrap().code(), Some(0), "{log}");
+        log
+    }
+}
+
+impl Drop for Export {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+/// Starts `command_line`, which is split at spaces, in the grid's directory.
+fn start_tool(grid: &Grid, command_line: &str) -> Child {
+    let mut words = command_line.split_whitespace();
+    let mut command = Command::new(words.next().unwrap());
+    command.args(words).current_dir(grid.get_directory());
+    command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().expect(command_line)
+}
+
+fn run_tool(grid: &Grid, command_line: &str) -> Outcome {
+    Outcome::wait_for_child(start_tool(grid, command_line))
+}
+
+/// Four connections write their own 4 MiB at depth 16, with unaligned sizes, and verify it.
+fn build_fio_command(export: &Export, options: &str) -> String {
+    format!(
+        "fio --name=verify --ioengine=nbd --uri={} --rw=randwrite --bsrange=512-64k --iodepth=16 \
+         --numjobs=4 --size=4m --offset_increment=4m --verify=crc32c --verify_fatal=1 \
+         --verify_state_save=0 --fsync=32 {options}",
+        export.uri
+    )
+}
+
+fn create_file(grid: &Grid, size: &str) -> String {
+    grid.run(&["create", "--size", size]).expect_text()
+}
+
+fn get_version(grid: &Grid, target: &str) -> u64 {
+    grid.run(&["stat", target, "--json"]).expect_json::<Value>()["version"].as_u64().unwrap()
+}
+
+#[test]
+fn fio_verifies_its_writes_while_two_racks_are_killed() {
+    let grid = Grid::start();
+    let capability = create_file(&grid, "16MiB");
+    let servers = grid.list_share_servers(&capability);
+    let export = Export::start(&grid, &capability, "127.0.0.1:0");
+    let fio = start_tool(&grid, &build_fio_command(&export, "--rate=,1m"));
+    wait_until("fio has written", || get_version(&grid, &capability) > 5);
+    grid.signal_servers(&servers[..2], Signal::KILL);
+    let version_at_kill = get_version(&grid, &capability);
+    Outcome::wait_for_child(fio).expect_text();
+    assert!(get_version(&grid, &capability) > version_at_kill, "fio ended before the kill");
+
+    // Acknowledged writes outlive the export.
+    drop(export);
+    let export = Export::start(&grid, &capability, "127.0.0.1:0");
+    run_tool(&grid, &build_fio_command(&export, "--verify_only=1")).expect_text();
+    assert_eq!(export.stop_process(), "");
+}
+
+#[test]
+fn nbdcopy_and_qemu_img_copy_a_sparse_image_both_ways() {
+    let grid = Grid::start();
+    let mut image = generate_data(24 << 20);
+    image[1 << 20..17 << 20].fill(0);
+    fs::write(grid.get_path("image"), &image).unwrap();
+    let capability = grid.put_data(&generate_data(image.len()));
+    let export = Export::start(&grid, &capability, "export.sock");
+    let uri = &export.uri;
+    assert_eq!(
+        fs::metadata(grid.get_path("export.sock")).unwrap().permissions().mode() & 0o777,
+        0o600
+    );
+
+    run_tool(&grid, &format!("nbdcopy --connections=4 --threads=4 --flush image {uri}"))
+        .expect_text();
+    grid.assert_contents(&capability, &image);
+    let extents: Vec<Value> = run_tool(&grid, &format!("nbdinfo --map --json {uri}")).expect_json();
+    let extents: Vec<_> =
+        extents.iter().map(|extent| [&extent["length"], &extent["type"]]).collect();
+    assert_eq!(json!(extents), json!([[1 << 20, 0], [16 << 20, 3], [7 << 20, 0]]));
+    run_tool(&grid, &format!("qemu-img convert -f raw -O qcow2 {uri} copy.qcow2")).expect_text();
+    run_tool(&grid, "qemu-img compare -f raw -F qcow2 image copy.qcow2").expect_text();
+
+    image.rotate_left((5 << 20) + 123);
+    fs::write(grid.get_path("image"), &image).unwrap();
+    run_tool(&grid, &format!("qemu-img convert -n -W -f raw -O raw image {uri}")).expect_text();
+    run_tool(&grid, &format!("nbdcopy {uri} copy")).expect_text();
+    assert!(fs::read(grid.get_path("copy")).unwrap() == image);
+
+    assert_eq!(export.stop_process(), "");
+    assert!(!grid.get_path("export.sock").exists());
+}
+
+#[test]
+fn capability_decides_what_the_export_offers() {
+    let grid = Grid::start();
+    let data = generate_data(10_001);
+    let capability = grid.put_data(&data);
+    let read_capability = grid.run(&["cap", &capability, "--read"]).expect_text();
+    for (target, is_writable) in [(&capability, true), (&read_capability, false)] {
+        // The second export replaces the socket file that the first leaves when it is killed.
+        let export = Export::start(&grid, target, "export.sock");
+        let info: Value =
+            run_tool(&grid, &format!("nbdinfo --list --json {}", export.uri)).expect_json();
+        let expected = json!({
+            "export-name": "", "export-size": 10_001, "contexts": ["base:allocation"],
+            "is_read_only": !is_writable, "can_trim": is_writable, "can_zero": is_writable,
+            "can_flush": true, "can_multi_conn": true, "block_size_preferred": 4096,
+        });
+        for (name, value) in expected.as_object().unwrap() {
+            assert_eq!(&info["exports"][0][name], value, "{name}");
+        }
+        assert!(run_tool(&grid, &format!("nbdcopy {} -", export.uri)).expect_bytes() == data);
+        grid.run(&["nbd", &read_capability, "--listen", "export.sock"]).expect_failure(1, "in use");
+    }
+    let verify_capability = grid.run(&["cap", &capability, "--verify"]).expect_text();
+    grid.run(&["nbd", &verify_capability, "--listen", "x.sock"])
+        .expect_failure(1, "read capability");
+    grid.run(&["nbd", &capability, "--listen", "10809"]).expect_failure(2, "HOST:PORT");
+
+    fs::write(grid.get_path("notes"), "kept").unwrap();
+    grid.run(&["nbd", &capability, "--listen", "notes"])
+        .expect_failure(1, "cannot listen on notes");
+    assert_eq!(fs::read(grid.get_path("notes")).unwrap(), b"kept");
+}
+
+#[test]
+fn rival_writer_makes_fio_fail_and_keeps_the_last_version() {
+    let grid = Grid::start();
+    let capability = create_file(&grid, "16MiB");
+    let export = Export::start(&grid, &capability, "127.0.0.1:0");
+    let fio = start_tool(&grid, &build_fio_command(&export, "--time_based --runtime=120"));
+    wait_until("fio has written", || get_version(&grid, &capability) > 5);
+    let arguments = ["write", &capability, "--offset", "0", "--retry", "--timeout", "60s"];
+    let rival_version = grid.run_with_input(&arguments, b"rival").expect_text();
+    assert_ne!(Outcome::wait_for_child(fio).exit_code, Some(0));
+
+    assert_ne!(run_tool(&grid, &build_fio_command(&export, "")).exit_code, Some(0));
+    assert_eq!(get_version(&grid, &capability).to_string(), rival_version);
+    assert_eq!(
+        &run_tool(&grid, &format!("nbdcopy {} -", export.uri)).expect_bytes()[..5],
+        b"rival"
+    );
+    let log = export.stop_process();
+    assert!(log.contains("another writer has changed the file"), "{log}");
+}
