@@ -1,0 +1,67 @@
+//! Unsafe variants of the protocol. They exist only in the model.
+
+/// A change to the protocol that some property must catch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Mutation {
+    /// Every write quorum has W - 1 members.
+    SmallerWriteQuorum,
+    /// Every read quorum has R - 1 members.
+    SmallerReadQuorum,
+    /// A write is acknowledged after W - 1 commits.
+    EarlyAcknowledgement,
+    /// A reader returns the highest root without writing it back.
+    NoWriteBack,
+    /// Ballots have no writer id, so two writers can use the same one.
+    EqualBallots,
+    /// After a timeout, a writer proposes another write under the same ballot and version.
+    SecondProposalInBallot,
+    /// Accepting a proposal does not raise `promised`.
+    AcceptWithoutPromise,
+    /// A share accepts a proposal whose parent it has not applied.
+    AcceptWithoutParent,
+    /// A takeover picks the proposal with the lowest ballot.
+    TakeoverPicksLowestBallot,
+    /// A takeover discards a proposal that R - 1 shares do not hold.
+    TakeoverDiscardsEarly,
+    /// A takeover discards a proposal when fewer than k of the first W reports hold it.
+    TakeoverDiscardsMissingBlocks,
+    /// A holder that does not answer the fetch counts as a non-holder.
+    SilentHolderDenies,
+    /// A holder that has since applied the proposal counts as a non-holder.
+    AppliedHolderDenies,
+    /// A holder that has since lost its disk counts as a non-holder.
+    WipedHolderDenies,
+    /// A denial by the next epoch's holder of a share index counts against the previous holder.
+    SuccessorDenies,
+    /// A preempted writer reports a conflict.
+    ConflictOnPreemption,
+    /// A writer reports a refusal after its proposal was sent.
+    RefusalAfterProposal,
+    /// A wiped share copies the highest ballot and root of all peers, and votes in the same epoch.
+    WipedShareVotes,
+    /// A move's target counts its own report in the handover.
+    TargetCountsItself,
+    /// A handover counts the report of another target.
+    TargetCountsOtherTarget,
+    /// A handover waits for only R installations.
+    HandoverAtReadQuorum,
+    /// A handover does not adopt the accepted proposal.
+    HandoverSkipsProposal,
+    /// A handover does not adopt the highest ballot.
+    HandoverSkipsBallot,
+    /// A handover counts members that have not installed the new placement.
+    HandoverBeforeInstallation,
+    /// A member of both placements votes in the new one without a handover.
+    ContinuingMemberSkipsHandover,
+    /// A writer adds replies from the new epoch to those from the old one.
+    QuorumMixesEpochs,
+    /// A writer other than the creator skips the promise.
+    SecondWriterSkipsPromise,
+    /// A manager proposes its own placement although the register holds another.
+    ManagerIgnoresRegister,
+    /// A former member frees its data once its successors have its applied version, although it
+    /// holds the blocks of a later one.
+    ReleaseAtAppliedVersion,
+    /// A writer and the shares continue after a deletion.
+    WriteAfterDeletion,
+}
