@@ -58,7 +58,7 @@ pub enum Error {
     },
     /// Too few servers answered. It is safe to try again.
     #[error("unavailable: {0}")]
-    Unavailable(#[from] Unavailable),
+    Unavailable(#[source] Unavailable),
     /// The proposal left the client and its fate is unknown. Do not repeat the write blindly: call
     /// [`crate::File::resolve_write`].
     #[error("indeterminate: write {pending} may or may not be applied: {cause}")]
@@ -74,8 +74,8 @@ pub enum Error {
         /// The number of servers that have no room.
         full_count: usize,
     },
-    /// The file's writer has deleted it.
-    #[error("the file is deleted")]
+    /// The file's writer has deleted it, or the grid authority has signed a tombstone for it.
+    #[error("the file is deleted, by its writer or by the grid's administrator")]
     Deleted,
     /// The file's creator has not committed a first version.
     #[error("the file has no version: its creation has not finished")]
@@ -128,9 +128,15 @@ impl Error {
     }
 }
 
+impl From<Unavailable> for Error {
+    fn from(cause: Unavailable) -> Self {
+        if cause.has_tombstone() { Self::Deleted } else { Self::Unavailable(cause) }
+    }
+}
+
 impl From<FetchError> for Error {
     fn from(error: FetchError) -> Self {
-        Self::Unavailable(error.cause)
+        error.cause.into()
     }
 }
 

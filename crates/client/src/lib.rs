@@ -38,6 +38,7 @@ mod edit;
 mod error;
 mod file;
 mod read;
+mod salvage;
 mod stream;
 mod write;
 
@@ -47,6 +48,7 @@ pub use edit::{Edit, MAX_EDIT_BYTES, WriteReceipt};
 pub use error::{Error, PendingWrite, Result};
 pub use file::{File, FileStatus, ShareLocation};
 pub use read::{MAX_READ_BYTES, PinnedReader, ReadResult, VersionView};
+pub use salvage::SalvagedVersion;
 pub use stream::StreamPosition;
 pub use truckee_format::{
     Capability, Encoding, FileId, MAX_FILE_BYTES, MAX_METADATA_BYTES, ShareIndex, Version,

@@ -7,10 +7,10 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tokio::time::Instant;
 use truckee_format::{
-    Change, DecodeError, MAX_FILE_BYTES, ReadKey, SegmentRange, SignedRoot, Version,
+    Change, DecodeError, MAX_FILE_BYTES, ReadKey, SegmentCodec, SegmentRange, SignedRoot, Version,
 };
 use truckee_protocol::get_max_range_segments;
-use truckee_quorum::{RemoteFile, TreeSource, TreeWalk, VerifiedRange, VersionPin};
+use truckee_quorum::{TreeSource, TreeWalk, VerifiedRange, VersionPin};
 use truckee_transport::Lane;
 
 use crate::file::require_version;
@@ -36,21 +36,16 @@ pub struct ReadResult {
 
 /// Decrypts `runs` into whole segments, with zeros for the holes in `range`.
 pub(crate) fn decode_range(
-    remote: &RemoteFile,
+    codec: &SegmentCodec,
     key: &ReadKey,
     range: SegmentRange,
     runs: &VerifiedRange,
 ) -> Result<Vec<u8>> {
-    let segment_bytes = remote.get_encoding().segment_bytes();
+    let segment_bytes = codec.get_encoding().segment_bytes();
     let mut plaintext = Vec::with_capacity(range.count_segments() as usize * segment_bytes);
     for run in runs {
         plaintext.resize((run.segments.start - range.start) as usize * segment_bytes, 0);
-        match remote.get_codec().decode_segments(
-            key,
-            run.segments.start,
-            &run.get_sources(),
-            &mut plaintext,
-        ) {
+        match codec.decode_segments(key, run.segments.start, &run.get_sources(), &mut plaintext) {
             Err(DecodeError::InvalidSources) => unreachable!("a verified run has k equal sources"),
             result => result.map_err(|_| Error::WrongKey)?,
         }
@@ -180,8 +175,12 @@ impl File {
         runs: &VerifiedRange,
         bytes: &Range<u64>,
     ) -> Result<Bytes> {
-        let plaintext =
-            Bytes::from(decode_range(&self.shared.remote, self.get_read_key()?, chunk, runs)?);
+        let plaintext = Bytes::from(decode_range(
+            self.shared.remote.get_codec(),
+            self.get_read_key()?,
+            chunk,
+            runs,
+        )?);
         let chunk_start = chunk.start * self.get_encoding().segment_bytes() as u64;
         let end = plaintext.len().min((bytes.end - chunk_start) as usize);
         Ok(plaintext.slice(bytes.start.saturating_sub(chunk_start) as usize..end))

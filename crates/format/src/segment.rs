@@ -47,6 +47,11 @@ impl SegmentCodec {
         Self { encoding, generator: Interpolator::new(&sources, encoding.total_shares()) }
     }
 
+    /// Returns the coding parameters.
+    pub fn get_encoding(&self) -> Encoding {
+        self.encoding
+    }
+
     /// Encrypts and codes `plaintext` from `first_segment` on. Zeros pad the last segment.
     pub fn encode_segments(
         &self,

@@ -13,6 +13,7 @@ mod register;
 mod roster;
 mod selection;
 mod takeover;
+mod tombstone;
 
 pub use acceptor::{Acceptor, AcceptorReport, get_root_version};
 pub use credential::{Credential, CredentialError, Role, SignedCredential};
@@ -32,3 +33,4 @@ pub use roster::{
 };
 pub use selection::{rank_servers, select_servers};
 pub use takeover::{Takeover, TakeoverStep};
+pub use tombstone::{SignedTombstone, Tombstone};

@@ -11,7 +11,7 @@ use truckee_format::{
 
 use crate::{
     AcceptorReport, Epoch, Incarnation, Placement, PlacementRegister, Refusal, SignedManagerBallot,
-    SignedPlacement, SignedPlacementProposal,
+    SignedPlacement, SignedPlacementProposal, SignedTombstone,
 };
 
 /// The largest encoded request or reply.
@@ -161,6 +161,8 @@ pub enum FileRequest {
         /// The placement of the epoch before it.
         previous: Option<Arc<SignedPlacement>>,
     },
+    /// Replaces the share with the grid authority's tombstone. Anyone may forward one.
+    InstallTombstone(Arc<SignedTombstone>),
 }
 
 /// One step in the life of a staging.

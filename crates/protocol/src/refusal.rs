@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{SignedBallot, SignedRoot};
 
-use crate::{SignedManagerBallot, SignedPlacement};
+use crate::{SignedManagerBallot, SignedPlacement, SignedTombstone};
 
 /// The most characters of a server's text that a message repeats.
 const MAX_SHOWN_CHARACTERS: usize = 200;
@@ -58,6 +58,9 @@ pub enum Refusal {
     /// The server's disk returned an error.
     #[error("has a storage error: {}", escape_text(.0))]
     StorageFailed(String),
+    /// The grid authority has deleted the file.
+    #[error("has the administrator's tombstone for the file")]
+    Tombstoned(Arc<SignedTombstone>),
 }
 
 fn escape_text(text: &str) -> String {

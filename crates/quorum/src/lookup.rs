@@ -57,9 +57,12 @@ async fn search_servers(
                     return Ok(placement);
                 }
                 Ok(Ok(_)) => Failure::InvalidReply,
-                Ok(Err(refusal)) => Failure::Refused(refusal),
+                Ok(Err(refusal)) => Failure::from_refusal(refusal, &roster, &file_id),
                 Err(error) => Failure::Call(error),
             };
+            if failure.get_tombstone().is_some() {
+                return Err(BTreeMap::from([(server, failure)]));
+            }
             failures.insert(server, failure);
         }
     }

@@ -233,9 +233,16 @@ impl Round {
                 self.failures.remove(&index);
                 return Event::Reply(index, reply);
             }
-            Ok(Err(refusal)) => Failure::Refused(refusal),
+            Ok(Err(refusal)) => {
+                let roster = self.file.get_pool().get_roster();
+                Failure::from_refusal(refusal, &roster, &self.placement.file_id)
+            }
             Err(error) => Failure::Call(error),
         };
+        if failure.get_tombstone().is_some() {
+            // No other reply can change the outcome.
+            self.deadline = Instant::now();
+        }
         if let Failure::Refused(Refusal::Moved(placement)) = &failure
             && self.file.adopt_placement(placement)
             && self.retries_enabled

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 
-use truckee_protocol::Refusal;
+use truckee_format::FileId;
+use truckee_protocol::{Refusal, SignedTombstone, VerifiedRoster};
 use truckee_transport::CallError;
 
 /// The most server names that a message lists for one reason.
@@ -27,6 +29,24 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// Classifies a refusal about `file_id`. A tombstone that `roster` rejects is an invalid reply.
+    pub fn from_refusal(refusal: Refusal, roster: &VerifiedRoster, file_id: &FileId) -> Self {
+        match refusal {
+            Refusal::Tombstoned(tombstone) if !roster.is_valid_tombstone(file_id, &tombstone) => {
+                Self::InvalidReply
+            }
+            refusal => Self::Refused(refusal),
+        }
+    }
+
+    /// Returns the tombstone that [`Failure::from_refusal`] has verified.
+    pub fn get_tombstone(&self) -> Option<&Arc<SignedTombstone>> {
+        match self {
+            Self::Refused(Refusal::Tombstoned(tombstone)) => Some(tombstone),
+            _ => None,
+        }
+    }
+
     pub(crate) fn is_transient(&self) -> bool {
         match self {
             Self::Call(error) => matches!(
@@ -59,7 +79,12 @@ pub struct Unavailable {
 impl Unavailable {
     /// Returns whether some server failed in a way that a later attempt may not meet.
     pub fn may_be_transient(&self) -> bool {
-        self.failures.iter().any(|(_, failure)| failure.is_transient())
+        !self.has_tombstone() && self.failures.iter().any(|(_, failure)| failure.is_transient())
+    }
+
+    /// Returns whether some server has proved that the grid authority deleted the file.
+    pub fn has_tombstone(&self) -> bool {
+        self.failures.iter().any(|(_, failure)| failure.get_tombstone().is_some())
     }
 
     /// Returns the number of servers that refused because their disks are full.

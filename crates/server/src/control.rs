@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{FormatVersion, ShareIndex, SignedBallot};
 use truckee_protocol::{
-    Epoch, Incarnation, PlacementRegister, ServerId, SignedPlacement, Standing,
+    Epoch, Incarnation, PlacementRegister, ServerId, SignedPlacement, SignedTombstone, Standing,
 };
 
 /// The store keeps this record for the server and does not interpret it.
@@ -25,6 +25,8 @@ pub(crate) struct Control {
     pub(crate) register: PlacementRegister,
     /// The start of the server in which the share last compared itself with its peers.
     pub(crate) synced_boot_id: u128,
+    /// The authority's deletion of the file. A share that has one is released.
+    pub(crate) tombstone: Option<Arc<SignedTombstone>>,
 }
 
 impl Control {
@@ -44,6 +46,7 @@ impl Control {
             promised: None,
             register: PlacementRegister::default(),
             synced_boot_id: boot_id,
+            tombstone: None,
         }
     }
 

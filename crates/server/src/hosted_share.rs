@@ -6,7 +6,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 use truckee_format::{FileId, NodeId, SignedRoot, encode_to_vec};
 use truckee_protocol::{
-    Acceptor, Epoch, Refusal, ShareReport, SignedPlacement, Standing, get_root_version,
+    Acceptor, Epoch, Refusal, ShareReport, SignedPlacement, SignedTombstone, Standing,
+    get_root_version,
 };
 use truckee_store::{Share, ShareGuard, StoreError};
 
@@ -68,6 +69,10 @@ impl HostedShare {
 
     pub(crate) fn get_file_id(&self) -> FileId {
         self.store_share.get_file_id()
+    }
+
+    pub(crate) fn get_tombstone(&self) -> Option<Arc<SignedTombstone>> {
+        self.state.lock().control.tombstone.clone()
     }
 
     pub(crate) fn get_last_request(&self) -> Option<Instant> {

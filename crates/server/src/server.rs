@@ -8,7 +8,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use truckee_format::{Entropy, FileId, ShareIndex, encode_to_vec};
-use truckee_protocol::{ServerId, ServerStatus};
+use truckee_protocol::{ServerId, ServerStatus, SignedTombstone};
 use truckee_store::{Disk, Store, StoreError};
 use truckee_transport::{Handler, Pool};
 
@@ -158,6 +158,21 @@ impl Server {
             encode_to_vec(control).into(),
         )?;
         self.find_share(placement.file_id)?.ok_or(StoreError::ShareRemoved)
+    }
+
+    /// Frees the data and votes of `hosted`, and keeps only the verified `tombstone`.
+    pub(crate) fn install_tombstone(
+        &self,
+        hosted: &Arc<HostedShare>,
+        tombstone: &Arc<SignedTombstone>,
+    ) -> Result<Arc<HostedShare>, StoreError> {
+        let mut control = hosted.lock(self).get_control().clone();
+        if control.tombstone.replace(tombstone.clone()).is_some() {
+            return Ok(hosted.clone());
+        }
+        (control.is_released, control.voted_epoch) = (true, None);
+        tracing::info!(file = %tombstone.file_id, "installing the administrator's tombstone");
+        self.replace_share(Some(hosted), hosted.store_share.get_share_index(), &control)
     }
 
     /// Forgets the share of `file_id`, if it is still `expected`.

@@ -14,6 +14,7 @@ mod nbd;
 mod put;
 mod read;
 mod resolve;
+mod salvage;
 mod server;
 mod stat;
 mod truncate;
@@ -53,6 +54,7 @@ register_commands! {
     Resolve => resolve,
     Stat => stat,
     Check => check,
+    Salvage => salvage,
     Cap => cap,
     Nbd => nbd,
     Bench => bench,

@@ -22,14 +22,17 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
-        let (status, encoding, shares) = run_client(options, Workload::Query, async |client| {
-            let file = open_target(client, &self.target).await?;
-            Ok((file.get_status().await?, file.get_encoding(), file.list_shares()))
-        })?;
+        let (file_id, status, encoding, shares) =
+            run_client(options, Workload::Query, async |client| {
+                let file = open_target(client, &self.target).await?;
+                let file_id = file.get_capability().get_file_id();
+                Ok((file_id, file.get_status().await?, file.get_encoding(), file.list_shares()))
+            })?;
         let FileStatus { version, size, .. } = status;
         if self.json {
             let describe_share = |ShareLocation { index, server, rack }| json!({ "index": index.0, "server": server, "rack": rack });
             return print_json(&json!({
+                "file_id": file_id.to_string(),
                 "version": version.0,
                 "size": size,
                 "needed_shares": encoding.needed_shares(),
@@ -39,6 +42,7 @@ impl Arguments {
                 "shares": shares.into_iter().map(describe_share).collect::<Vec<_>>(),
             }));
         }
+        print_line(format_args!("file id:  {file_id}"))?;
         print_line(format_args!("version:  {version}"))?;
         print_line(format_args!("size:     {size} ({})", format_size(size)))?;
         print_line(format_args!(

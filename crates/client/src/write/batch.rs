@@ -289,7 +289,10 @@ impl<'a> Batch<'a> {
             let read_segment = |segment: u64| async move {
                 let range = SegmentRange::new(segment, segment + 1);
                 let runs = remote.fetch_range(source, range).await?;
-                Ok::<_, Error>((segment, decode_range(remote, key.get_read_key(), range, &runs)?))
+                Ok::<_, Error>((
+                    segment,
+                    decode_range(remote.get_codec(), key.get_read_key(), range, &runs)?,
+                ))
             };
             old_segments = stream::iter(partial_segments)
                 .map(read_segment)

@@ -200,7 +200,7 @@ impl Stager {
         }
         let cause = round.build_error("uploading the blocks", quorums.write.into(), done);
         Err(match cause.count_full_disks() {
-            0 => Error::Unavailable(cause),
+            0 => cause.into(),
             full_count => Error::DiskFull { full_count },
         })
     }

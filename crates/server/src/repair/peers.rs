@@ -66,6 +66,10 @@ impl Repair<'_> {
                 Event::Failed(index, Failure::Refused(Refusal::NoSuchShare)) => {
                     peers.absent_shares.insert(index)
                 }
+                Event::Failed(_, Failure::Refused(Refusal::Tombstoned(tombstone))) => {
+                    self.server.install_tombstone(self.hosted, &tombstone)?;
+                    return Err(RepairError::Outdated);
+                }
                 Event::Ended => return Ok(peers),
                 _ => {}
             }

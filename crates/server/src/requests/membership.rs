@@ -6,7 +6,8 @@ use tokio::time::Instant;
 use truckee_format::{FileId, ShareIndex};
 use truckee_protocol::{
     Epoch, Incarnation, MAX_LISTED_SHARES, PlacementRegister, Refusal, Reply, ShareSummary,
-    SignedManagerBallot, SignedPlacement, SignedPlacementProposal, Standing, get_root_version,
+    SignedManagerBallot, SignedPlacement, SignedPlacementProposal, SignedTombstone, Standing,
+    get_root_version,
 };
 
 use super::{Answer, Answered};
@@ -111,6 +112,19 @@ impl Server {
         Ok(share.answer_with_report())
     }
 
+    pub(super) fn accept_tombstone(
+        &self,
+        hosted: Arc<HostedShare>,
+        tombstone: &Arc<SignedTombstone>,
+    ) -> Answered {
+        if !self.pool.get_roster().is_valid_tombstone(&hosted.get_file_id(), tombstone) {
+            return Err(Refusal::Forbidden);
+        }
+        let replacement =
+            self.install_tombstone(&hosted, tombstone).map_err(convert_store_error)?;
+        Ok(replacement.lock(self).answer_durably(Reply::Done))
+    }
+
     pub(super) fn list_shares(&self, mut after: Option<FileId>) -> Answered {
         let mut summaries = Vec::new();
         while summaries.is_empty() {
@@ -138,7 +152,8 @@ impl LockedShare<'_> {
             latest_version: get_root_version(latest_root),
             applied_version: self.store.get_applied_version(),
             size: latest_root.map_or(0, |root| root.size),
-            deleted: latest_root.is_some_and(|root| root.deleted),
+            deleted: latest_root.is_some_and(|root| root.deleted)
+                || self.get_control().tombstone.is_some(),
         }
     }
 

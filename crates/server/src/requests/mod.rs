@@ -53,7 +53,8 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         | FileRequest::Pin { .. }
         | FileRequest::Unpin { .. }
         | FileRequest::Scrub(_)
-        | FileRequest::InstallPlacement { .. } => true,
+        | FileRequest::InstallPlacement { .. }
+        | FileRequest::InstallTombstone(_) => true,
     };
     if is_permitted { Ok(()) } else { Err(Refusal::Forbidden) }
 }
@@ -123,7 +124,12 @@ impl Server {
     ) -> Answered {
         check_permission(caller, &request)?;
         let hosted = self.find_share(file_id).map_err(convert_store_error)?;
+        let installed = hosted.as_ref().and_then(|hosted| hosted.get_tombstone());
         let (hosted, request) = match (hosted, request) {
+            (hosted, FileRequest::InstallTombstone(tombstone)) => {
+                return self.accept_tombstone(hosted.ok_or(Refusal::NoSuchShare)?, &tombstone);
+            }
+            _ if let Some(tombstone) = installed => return Err(Refusal::Tombstoned(tombstone)),
             (hosted, FileRequest::Create(placement)) => {
                 return self.create_share(file_id, hosted, placement);
             }
@@ -187,8 +193,10 @@ impl Server {
             FileRequest::Scrub(range) => share.scrub_range(range),
             FileRequest::PromisePlacement(ballot) => share.promise_placement(&ballot),
             FileRequest::ProposePlacement(proposal) => share.accept_placement(&proposal),
-            FileRequest::Create(_) | FileRequest::PrepareTarget { .. } => {
-                unreachable!("answered without a share")
+            FileRequest::Create(_)
+            | FileRequest::PrepareTarget { .. }
+            | FileRequest::InstallTombstone(_) => {
+                unreachable!("answered before the share is locked")
             }
         }
     }

@@ -26,6 +26,7 @@ pub struct Holder {
     pub epoch: Epoch,
     pub standing: Standing,
     pub latest_version: Version,
+    pub size: u64,
     pub deleted: bool,
 }
 
@@ -42,6 +43,15 @@ impl FileRecord {
         let deleted_count = self.holders.iter().filter(|holder| holder.deleted).count();
         deleted_count <= self.placement.encoding.tolerated_liars()
             && self.holders.iter().any(|holder| holder.latest_version > Version(0))
+    }
+
+    /// Returns the highest claimed version and its size. Neither is verified.
+    pub fn get_version_and_size(&self) -> (Version, u64) {
+        self.holders
+            .iter()
+            .map(|holder| (holder.latest_version, holder.size))
+            .max()
+            .unwrap_or_default()
     }
 
     /// Returns the shares whose servers answered and vote in the highest placement.
@@ -80,7 +90,7 @@ impl Census {
     }
 
     fn add_summary(&mut self, roster: &VerifiedRoster, server: ServerId, summary: ShareSummary) {
-        let ShareSummary { placement, standing, latest_version, deleted, .. } = summary;
+        let ShareSummary { placement, standing, latest_version, size, deleted, .. } = summary;
         let (file_id, epoch) = (placement.file_id, placement.epoch);
         let is_newer = self.files.get(&file_id).is_none_or(|file| epoch > file.placement.epoch);
         if is_newer && roster.check_placement(&file_id, &placement).is_ok() {
@@ -88,7 +98,7 @@ impl Census {
             self.files.insert(file_id, FileRecord { placement, holders });
         }
         if let Some(file) = self.files.get_mut(&file_id) {
-            file.holders.push(Holder { server, epoch, standing, latest_version, deleted });
+            file.holders.push(Holder { server, epoch, standing, latest_version, size, deleted });
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod census;
 mod credentials;
+mod files;
 mod inventory;
 mod provision;
 mod retire;
@@ -59,6 +60,14 @@ enum SessionAction {
     Remove(retire::RetireArguments),
     /// Sends the roster to every server, and exits with 4 unless all have it
     Push,
+    /// Lists the grid's files by identifier, with their sizes and voting shares
+    Files {
+        /// Prints JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Deletes a file whose key is lost, and frees its space. This cannot be undone
+    Tombstone(files::TombstoneArguments),
     /// Issues, lists and revokes client and manager credentials
     #[command(subcommand)]
     Credential(credentials::Action),
@@ -90,6 +99,8 @@ impl SessionAction {
             Self::MarkLost(arguments) => arguments.mark_servers_lost(session).await,
             Self::Remove(arguments) => arguments.remove_servers(session).await,
             Self::Push => Ok(session.push_roster().await?.require_all_servers()?),
+            Self::Files { json } => files::print_files(session, json).await,
+            Self::Tombstone(arguments) => arguments.install_tombstone(session).await,
             Self::Credential(action) => action.run(session).await,
         }
     }

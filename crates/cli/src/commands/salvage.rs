@@ -1,0 +1,55 @@
+//! `truckee salvage`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use futures::TryStreamExt;
+
+use crate::options::GlobalOptions;
+use crate::output::print_message;
+use crate::progress::Progress;
+use crate::runtime::raise_open_file_limit;
+use crate::session::{Workload, run_client};
+use crate::target::Target;
+use crate::transfer::Destination;
+
+/// Copies out the newest version that any k shares can rebuild. It may not be the latest
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A read or write capability, or @FILE
+    target: Target,
+    /// The local file, or - for standard output. A failure leaves a regular file unchanged
+    file: PathBuf,
+}
+
+impl Arguments {
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        // The search connects to every server.
+        raise_open_file_limit()?;
+        run_client(options, Workload::Transfer, async |client| {
+            let destination = Destination::open(&self.file).await?;
+            let salvaged = client.salvage_file(&self.target.load_capability()?).await?;
+            let (version, size) = (salvaged.get_version(), salvaged.get_size());
+            let progress = Progress::start("Salvaging", Some(size));
+            let mut chunks = salvaged.stream_contents();
+            while let Some(chunk) = chunks.try_next().await? {
+                progress.add_bytes(chunk.len());
+                destination.write_bytes(chunk).await?;
+            }
+            drop(progress);
+            destination.finish().await?;
+            print_message(format_args!(
+                "Salvaged version {version} ({size} bytes, verified); {} servers hold shares. It may \
+                 not be the latest version, because no quorum confirmed it.",
+                salvaged.holder_count
+            ));
+            if salvaged.highest_known_version > version {
+                print_message(format_args!(
+                    "warning: version {} exists, but too few of its blocks are reachable",
+                    salvaged.highest_known_version
+                ));
+            }
+            Ok(())
+        })
+    }
+}

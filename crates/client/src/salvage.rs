@@ -1,0 +1,286 @@
+//! Reads the newest version that any k shares can supply, with no quorum and no placement.
+//!
+//! It sends servers no root. A share that applied one would drop its older version, which may be the
+//! only one that k shares still have.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use tokio::time::timeout;
+use truckee_format::{
+    Capability, FileId, Hash, RangeData, ReadKey, SegmentCodec, SegmentRange, ShareIndex,
+    SignedRoot, Version, View,
+};
+use truckee_protocol::{
+    FileRequest, Refusal, Reply, Request, ServerId, ServerState, Standing, get_max_range_segments,
+};
+use truckee_quorum::{Failure, RangeCollector, Unavailable, VerifiedRange};
+use truckee_transport::{Lane, Pool};
+
+use crate::read::decode_range;
+use crate::{Client, Error, Result};
+
+/// The chunks of about 1 MiB that are being fetched at once.
+const FETCH_WINDOW: usize = 16;
+
+/// A server that claims a share. Only the records that it returns are verified.
+struct Holder {
+    server: ServerId,
+    share_index: ShareIndex,
+    applied_version: Version,
+    accepted_digest: Option<Hash>,
+    /// Whether a request to it has had no response, so that it is asked last.
+    is_unresponsive: AtomicBool,
+}
+
+/// The holders of one file.
+struct Survivors {
+    pool: Pool,
+    file_id: FileId,
+    timeout: Duration,
+    holders: Vec<Holder>,
+}
+
+/// A version of which every segment can be rebuilt. It may not be the latest.
+pub struct SalvagedVersion {
+    /// The highest version that any reachable server has a root for.
+    pub highest_known_version: Version,
+    /// The number of servers that claim a share.
+    pub holder_count: usize,
+    survivors: Survivors,
+    root: Arc<SignedRoot>,
+    read_key: ReadKey,
+}
+
+impl Client {
+    /// Asks every server of the roster for its share of the file, and returns the newest version
+    /// that they can supply. Shares may be unsynced, retired or at different versions.
+    ///
+    /// It reads a candidate in full before it chooses that one. A busy writer makes it fail.
+    pub async fn salvage_file(&self, capability: &Capability) -> Result<SalvagedVersion> {
+        let read_key =
+            capability.get_read_key().ok_or(Error::PermissionDenied { required: "read" })?.clone();
+        let mut survivors = Survivors {
+            pool: self.0.pool.clone(),
+            file_id: capability.get_file_id(),
+            timeout: self.0.options.timeout,
+            holders: Vec::new(),
+        };
+        let roots = survivors.find_holders().await?;
+        let highest = roots.last_key_value().ok_or(Error::NoVersion)?.1;
+        if highest.deleted {
+            return Err(Error::Deleted);
+        }
+        read_key.decrypt_metadata(&highest.metadata)?;
+        let (highest_known_version, mut first_error) = (highest.version, None);
+        for root in roots.into_values().rev() {
+            match survivors.stream_ranges(&root).try_for_each(async |_| Ok(())).await {
+                Ok(()) => {
+                    let holder_count = survivors.holders.len();
+                    return Ok(SalvagedVersion {
+                        highest_known_version,
+                        holder_count,
+                        survivors,
+                        root,
+                        read_key,
+                    });
+                }
+                Err(error) => first_error = first_error.or(Some(error)),
+            }
+        }
+        Err(first_error.expect("there is a root"))
+    }
+}
+
+impl SalvagedVersion {
+    /// Returns the version.
+    pub fn get_version(&self) -> Version {
+        self.root.version
+    }
+
+    /// Returns the version's size in bytes.
+    pub fn get_size(&self) -> u64 {
+        self.root.size
+    }
+
+    /// Streams the verified contents, in order and in bounded memory.
+    pub fn stream_contents(&self) -> BoxStream<'_, Result<Bytes>> {
+        let (encoding, codec) = (self.root.encoding, SegmentCodec::new(self.root.encoding));
+        let decode_chunk = move |fetched: Result<(SegmentRange, VerifiedRange)>| {
+            let (range, runs) = fetched?;
+            let mut plaintext = decode_range(&codec, &self.read_key, range, &runs)?;
+            let remaining_bytes = self.root.size - range.start * encoding.segment_bytes() as u64;
+            plaintext.truncate(remaining_bytes.try_into().unwrap_or(usize::MAX));
+            Ok(plaintext.into())
+        };
+        self.survivors.stream_ranges(&self.root).map(decode_chunk).boxed()
+    }
+}
+
+impl Survivors {
+    async fn call_server(&self, server: ServerId, request: FileRequest) -> Result<Reply, Failure> {
+        let response =
+            self.pool.send(server, Lane::Bulk, Request::File(self.file_id, request), None);
+        let response = timeout(self.timeout, response).await.map_err(|_| Failure::Silent)?;
+        response.map_err(Failure::Call)?.map_err(|refusal| {
+            Failure::from_refusal(refusal, &self.pool.get_roster(), &self.file_id)
+        })
+    }
+
+    fn build_error(
+        &self,
+        operation: &'static str,
+        needed_count: usize,
+        usable_count: usize,
+        failures: Vec<(ServerId, Failure)>,
+    ) -> Error {
+        let roster = self.pool.get_roster();
+        let name_server = |(server, failure)| (roster.get_server_name(&server), failure);
+        let failures = failures.into_iter().map(name_server).collect();
+        Unavailable { operation, needed_count, usable_count, failures }.into()
+    }
+
+    /// Fills `holders`, and returns the authentic roots of their latest and applied versions.
+    async fn find_holders(&mut self) -> Result<BTreeMap<Version, Arc<SignedRoot>>> {
+        let (mut results, mut serial) = (BTreeMap::new(), None);
+        // The first replies may bring a newer roster, with more servers.
+        while serial.replace(self.pool.get_roster().serial) != Some(self.pool.get_roster().serial) {
+            let roster = self.pool.get_roster();
+            let unasked = roster.servers.iter().filter(|entry| {
+                entry.state != ServerState::Lost && !results.contains_key(&entry.id)
+            });
+            let servers: Vec<_> = unasked.map(|entry| entry.id).collect();
+            let inspections =
+                join_all(servers.iter().map(|server| self.inspect_server(*server))).await;
+            results.extend(servers.into_iter().zip(inspections));
+        }
+        let (mut roots, mut failures) = (BTreeMap::new(), Vec::new());
+        for (server, result) in results {
+            match result {
+                Ok((holder, holder_roots)) => {
+                    self.holders.push(holder);
+                    roots.extend(holder_roots.into_iter().map(|root| (root.version, root)));
+                }
+                Err(failure) => failures.push((server, failure)),
+            }
+        }
+        match self.build_error("locating the file", 1, 0, failures) {
+            error if self.holders.is_empty() || matches!(error, Error::Deleted) => Err(error),
+            _ => Ok(roots),
+        }
+    }
+
+    async fn inspect_server(
+        &self,
+        server: ServerId,
+    ) -> Result<(Holder, Vec<Arc<SignedRoot>>), Failure> {
+        let Reply::Share(report) = self.call_server(server, FileRequest::Inspect).await? else {
+            return Err(Failure::InvalidReply);
+        };
+        if report.standing == Standing::Released {
+            return Err(Failure::Refused(Refusal::Moved(report.placement)));
+        }
+        let applied_version = report.acceptor.applied_version;
+        let mut roots = Vec::from_iter(report.acceptor.latest_root);
+        if roots.first().is_some_and(|latest| latest.version != applied_version) {
+            let request = FileRequest::GetRoots { newest: applied_version, count: 1 };
+            if let Ok(Reply::Roots(history)) = self.call_server(server, request).await {
+                roots.extend(history.into_iter().take(1));
+            }
+        }
+        roots.retain(|root| root.is_valid_for(&self.file_id));
+        let holder = Holder {
+            server,
+            share_index: report.share_index,
+            applied_version,
+            accepted_digest: report
+                .acceptor
+                .accepted
+                .map(|proposal| proposal.body.compute_digest()),
+            is_unresponsive: AtomicBool::new(false),
+        };
+        Ok((holder, roots))
+    }
+
+    fn stream_ranges<'a>(
+        &'a self,
+        root: &'a SignedRoot,
+    ) -> BoxStream<'a, Result<(SegmentRange, VerifiedRange)>> {
+        let segments = root.encoding.locate_bytes(0, root.size);
+        let chunks = segments.split_into_chunks(get_max_range_segments(&root.encoding));
+        let fetch_chunk =
+            move |range| async move { Ok((range, self.fetch_range(root, range).await?)) };
+        stream::iter(chunks).map(fetch_chunk).buffered(FETCH_WINDOW).boxed()
+    }
+
+    /// Asks the holders nearest to the version of `root` first, until each segment has k records.
+    async fn fetch_range(&self, root: &SignedRoot, range: SegmentRange) -> Result<VerifiedRange> {
+        let is_in_range =
+            |holder: &&Holder| holder.share_index.as_usize() < root.encoding.total_shares();
+        let mut unasked: Vec<_> = self.holders.iter().filter(is_in_range).collect();
+        unasked.sort_by_cached_key(|holder| {
+            let distance = holder.applied_version.0.abs_diff(root.version.0);
+            (holder.is_unresponsive.load(Ordering::Relaxed), distance)
+        });
+        let mut collector = RangeCollector::new(root.encoding, range, root.tree_root);
+        let mut failures = Vec::new();
+        while !unasked.is_empty() {
+            let wave: Vec<_> =
+                unasked.drain(..collector.count_missing_shares().min(unasked.len())).collect();
+            let answers =
+                join_all(wave.iter().map(|holder| self.read_holder(holder, root, range))).await;
+            for (holder, answer) in wave.into_iter().zip(answers) {
+                let failure =
+                    answer.map(|data| collector.add_answer(holder.share_index, data)).err();
+                if !collector.get_complete_shares().contains(holder.share_index) {
+                    failures.push((holder.server, failure.unwrap_or(Failure::InvalidReply)));
+                }
+            }
+            if let Some(runs) = collector.build_result() {
+                return Ok(runs);
+            }
+        }
+        let usable_count = collector.get_complete_shares().count_shares();
+        Err(self.build_error(
+            "salvaging a version",
+            root.encoding.needed_shares(),
+            usable_count,
+            failures,
+        ))
+    }
+
+    /// Returns `range` of the version of `root`, or else of the holder's own version, which supplies
+    /// the segments that the two have in common.
+    async fn read_holder(
+        &self,
+        holder: &Holder,
+        root: &SignedRoot,
+        range: SegmentRange,
+    ) -> Result<RangeData, Failure> {
+        let accepted_digest =
+            holder.accepted_digest.filter(|digest| *digest == root.proposal_digest);
+        let mut views = vec![View::Version(root.version)];
+        views.extend(accepted_digest.map(View::Accepted));
+        views.push(View::Version(holder.applied_version));
+        views.dedup();
+        let mut result = Err(Failure::Silent);
+        for view in views {
+            let request = FileRequest::ReadRange { view, root: None, range };
+            result = match self.call_server(holder.server, request).await {
+                Ok(Reply::Range(data)) => return Ok(data),
+                Ok(_) => Err(Failure::InvalidReply),
+                Err(failure @ Failure::Refused(_)) => Err(failure),
+                Err(failure) => {
+                    holder.is_unresponsive.store(true, Ordering::Relaxed);
+                    return Err(failure);
+                }
+            };
+        }
+        result
+    }
+}
