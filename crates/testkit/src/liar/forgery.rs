@@ -79,7 +79,7 @@ impl Forgery {
 
     /// Returns the answer to a request that must not reach the production handler.
     pub(super) fn answer_without_storing(&self) -> Option<Response> {
-        self.lie.filter(|lie| *lie == Lie::AcknowledgeWithoutStoring)?;
+        self.lie.filter(|lie| matches!(lie, Lie::AcknowledgeWithoutStoring | Lie::DenyHistory))?;
         self.build_acknowledgement().inspect(|_| self.coalition.count_lie()).map(Ok)
     }
 
@@ -164,6 +164,13 @@ impl Forgery {
             }
             Lie::LeakRoots => replace_root(response, records.get_newest_root()),
             Lie::PromiseEveryWriter => self.promise_ballot(records, response),
+            Lie::DenyHistory => {
+                self.promise_ballot(records, response);
+                replace_root(response, None);
+                if let Ok(Reply::Promised { report, .. }) = response {
+                    report.applied_version = Version(u64::MAX);
+                }
+            }
             Lie::InventBallots => self.invent_ballot(records, response),
             Lie::ClaimProposals => self.claim_proposal(records, response),
             Lie::RefuseArbitrarily => *response = self.invent_refusal(records),

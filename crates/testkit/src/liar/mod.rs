@@ -42,6 +42,9 @@ pub enum Lie {
     AcknowledgeWithoutStoring,
     /// Promises and accepts every ballot, and hides the proposal that it holds.
     PromiseEveryWriter,
+    /// Acknowledges everything, stores nothing, and reports no root and no proposal. This
+    /// is the lie that leaves two quorums with the least in common.
+    DenyHistory,
     /// Reports ballots that it forged or took from elsewhere.
     InventBallots,
     /// Claims to hold a proposal that its coalition has seen, or an altered one.

@@ -6,8 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use super::observer::Phase;
 use super::{Event, World};
 use crate::{Coalition, DiskSnapshot, Liar, Lie, Node, PowerLoss, Random, Strategy};
 
@@ -23,6 +25,7 @@ pub(super) enum Fault {
     ResetConnections,
     Partition,
     DenyQuorum,
+    InterruptPhase,
     KillClient,
     PauseClient,
     Lie,
@@ -43,7 +46,7 @@ pub(super) fn trigger_fault(world: &Arc<World>, client: (u64, Node), random: &mu
         let latency = injection.world.plan.grid.latency;
         let delay =
             injection.random.generate_delay(8 * (latency.base + latency.jitter).as_millis() as u64);
-        if !delay.is_zero() {
+        if !delay.is_zero() && fault != Fault::InterruptPhase {
             sleep(delay).await;
         }
         injection.inject_fault(fault).await;
@@ -106,7 +109,6 @@ impl Injection {
             false => self.random.generate_delay(limit_ms),
         };
         let servers = match fault {
-            Fault::Lie => world.unreliable_servers.clone(),
             Fault::RollBackDisk => self.random.choose_subset(&world.unreliable_servers, 1),
             // Without a manager a lost share never returns, so a write quorum must remain.
             Fault::RotData | Fault::RotState | Fault::WipeDisk => {
@@ -149,11 +151,12 @@ impl Injection {
                 nodes.iter().for_each(|node| network.reset_connections(*node, 60));
             }
             Fault::Partition => self.partition_nodes(nodes, duration).await,
+            Fault::InterruptPhase => self.interrupt_phase(duration).await,
             Fault::DenyQuorum => self.deny_quorum(duration).await,
             Fault::KillClient => {
                 network.kill_after_writes(self.client.1, self.random.generate_in(0..=30))
             }
-            Fault::Lie => self.install_liars(&servers),
+            Fault::Lie => install_liars(&world, &mut self.random),
             Fault::RollBackDisk => self.roll_back_disk(servers[0], duration).await,
             Fault::RotData | Fault::RotState => {
                 rot_disk(&world, servers[0], fault == Fault::RotState, &mut self.random);
@@ -233,22 +236,37 @@ impl Injection {
         );
     }
 
-    fn install_liars(&mut self, servers: &[usize]) {
-        let lie_count = self.random.choose_item(&[1, 1, 2, 3, 6, usize::MAX]);
-        let mut lies = self.random.choose_subset(Lie::list_all(), lie_count);
-        if self.random.generate_bool(30) {
-            lies.push(Lie::PromiseEveryWriter);
+    /// Holds back the client's next phase from some servers, until it arrives late or never.
+    async fn interrupt_phase(&mut self, duration: Duration) {
+        let (network, node) = (self.world.grid.get_network().clone(), self.client.1);
+        let holders = &self.world.files[0].holders;
+        let random_count = self.random.generate_index(holders.len());
+        let blocked_count = self.random.choose_item(&[random_count, holders.len()]);
+        let blocked = self.random.choose_subset(holders, blocked_count);
+        let blocked_nodes = self.list_nodes(&blocked);
+        let phase = self.random.choose_item(&[
+            Phase::Promise,
+            Phase::Propose,
+            Phase::Propose,
+            Phase::Commit,
+            Phase::Commit,
+        ]);
+        let (sender, receiver) = oneshot::channel();
+        let trigger_network = network.clone();
+        self.world.observer.add_trigger(node, phase, move || {
+            trigger_network.block_direction(&[node], &blocked_nodes);
+            let _ = sender.send(blocked_nodes);
+        });
+        let Ok(blocked_nodes) = receiver.await else { return };
+        let is_fatal = self.random.generate_bool(50);
+        tracing::info!(?phase, ?blocked, client = self.client.0, is_fatal, "interrupted");
+        if is_fatal {
+            let latency = self.world.plan.grid.latency;
+            sleep(latency.base + latency.jitter).await;
+            network.kill_process(node);
         }
-        let percent = self.random.choose_item(&[30, 70, 100, 100]);
-        let strategy = Strategy { lies, percent, is_per_caller: self.random.generate_bool(30) };
-        let (world, colludes) = (&self.world, self.random.generate_bool(70));
-        tracing::info!(?strategy, colludes);
-        for server in servers {
-            let coalition = if colludes { world.coalition.clone() } else { Coalition::default() };
-            let liar = Liar::new(strategy.clone(), &coalition, self.random.fork_generator());
-            world.grid.set_interceptor(*server, Some(world.observer.wrap_interceptor(Some(liar))));
-            world.grid.get_network().reset_connections(world.grid.get_node(*server), 30);
-        }
+        sleep(duration).await;
+        network.unblock_direction(&[node], &blocked_nodes);
     }
 
     fn restore_disk(&self, server: usize, snapshot: &DiskSnapshot) {
@@ -281,4 +299,35 @@ pub(super) fn rot_disk(world: &World, server: usize, includes_state: bool, rando
         let location = world.grid.get_disk(server).corrupt_random_byte(selects_path);
         tracing::info!(server, ?location, "flipping a bit");
     }
+}
+
+/// Makes the unreliable servers lie from now on.
+pub(super) fn install_liars(world: &World, random: &mut Random) {
+    let lie_count = random.choose_item(&[1, 1, 2, 3, 6, usize::MAX]);
+    let mut strategy = Strategy {
+        lies: random.choose_subset(Lie::list_all(), lie_count),
+        percent: random.choose_item(&[30, 70, 100, 100]),
+        is_per_caller: random.generate_bool(30),
+    };
+    if world.plan.has_minimal_quorums && random.generate_bool(70) {
+        strategy = Strategy::from_lie(Lie::DenyHistory);
+    }
+    let colludes = random.generate_bool(70);
+    tracing::info!(servers = ?world.unreliable_servers, ?strategy, colludes);
+    for server in &world.unreliable_servers {
+        let coalition = if colludes { world.coalition.clone() } else { Coalition::default() };
+        let liar = Liar::new(strategy.clone(), &coalition, random.fork_generator());
+        world.grid.set_interceptor(*server, Some(world.observer.wrap_interceptor(Some(liar))));
+        world.grid.get_network().reset_connections(world.grid.get_node(*server), 30);
+    }
+}
+
+/// Lets `node` reach only a write quorum, which includes the unreliable servers, until the healing.
+pub(super) fn restrict_client(world: &World, node: Node, random: &mut Random) {
+    let mut candidates = world.files[0].holders.clone();
+    candidates.retain(|server| !world.unreliable_servers.contains(server));
+    let blocked = random.choose_subset(&candidates, world.count_spare_servers());
+    tracing::info!(?blocked, "restricting the client");
+    let nodes: Vec<_> = blocked.iter().map(|server| world.grid.get_node(*server)).collect();
+    world.grid.get_network().block_direction(&[node], &nodes);
 }

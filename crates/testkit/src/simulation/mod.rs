@@ -36,6 +36,9 @@ pub struct Report {
 async fn run_plan(plan: Plan) -> anyhow::Result<Report> {
     tracing::info!(?plan);
     let world = World::create(plan).await.context("creating the files")?;
+    if world.plan.has_minimal_quorums {
+        faults::install_liars(&world, &mut world.grid.fork_generator());
+    }
     let workload =
         try_join_all((0..world.plan.client_count).map(|_| workload::run_clients(&world)));
     let liveness = match workload.await {

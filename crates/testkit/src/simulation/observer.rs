@@ -11,10 +11,26 @@ use truckee_protocol::{FileRequest, Refusal, Request, Role};
 use truckee_transport::{Caller, Handler, Link, Outcome};
 
 use super::{Coverage, Event};
-use crate::{Interceptor, Process};
+use crate::{Interceptor, Node, Process};
+
+/// A step of the write protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    Promise,
+    Propose,
+    Commit,
+}
+
+/// Runs when the first request of `phase` from `node` reaches any server.
+struct Trigger {
+    node: Node,
+    phase: Phase,
+    action: Box<dyn FnOnce() + Send>,
+}
 
 #[derive(Default)]
 struct Observations {
+    triggers: Vec<Trigger>,
     processes: BTreeMap<PublicKey, Process>,
     /// Everyone who has proposed each candidate, its author first.
     proposers: BTreeMap<WriteId, Vec<PublicKey>>,
@@ -35,6 +51,27 @@ impl Observer {
 
     pub(super) fn add_client(&self, key: PublicKey, process: Process) {
         self.observations.lock().processes.insert(key, process);
+    }
+
+    /// Runs `action` while the rest of the next `phase` of `node` is still in flight.
+    pub(super) fn add_trigger(
+        &self,
+        node: Node,
+        phase: Phase,
+        action: impl FnOnce() + Send + 'static,
+    ) {
+        self.observations.lock().triggers.push(Trigger { node, phase, action: Box::new(action) });
+    }
+
+    pub(super) fn cancel_triggers(&self) {
+        self.observations.lock().triggers.clear();
+    }
+
+    fn fire_triggers(&self, caller: &Caller, phase: Phase) {
+        let observations = &mut *self.observations.lock();
+        let node = observations.processes.get(&caller.key).map(Process::get_node);
+        let is_due = |trigger: &mut Trigger| Some(trigger.node) == node && trigger.phase == phase;
+        observations.triggers.extract_if(.., is_due).for_each(|trigger| (trigger.action)());
     }
 
     pub(super) fn wrap_interceptor(
@@ -79,14 +116,19 @@ impl Observer {
 
     fn observe_request(&self, caller: &Caller, request: &FileRequest) {
         match request {
+            FileRequest::Promise { .. } => self.fire_triggers(caller, Phase::Promise),
             FileRequest::Propose { parent, proposal, payload, .. } => {
+                self.fire_triggers(caller, Phase::Propose);
                 parent.iter().for_each(|root| self.observe_root(root));
                 self.observe_proposer(proposal.body.write_id, caller.key);
                 if payload.staging.is_some() {
                     self.count_event(Event::StagedProposal);
                 }
             }
-            FileRequest::Commit { root, .. } => self.observe_root(root),
+            FileRequest::Commit { root, .. } => {
+                self.fire_triggers(caller, Phase::Commit);
+                self.observe_root(root);
+            }
             FileRequest::ReadRange { view: View::Accepted(_), .. } => {
                 self.count_event(Event::CandidateFetched);
             }

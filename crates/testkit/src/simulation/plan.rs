@@ -27,6 +27,9 @@ pub(super) struct Plan {
     /// The number of writes that are large enough to be staged.
     pub(super) staged_write_count: u64,
     pub(super) allows_deletion: bool,
+    /// Whether clients are short-lived and each reaches a different bare write quorum with the
+    /// liars in it. Independent faults almost never make two quorums overlap that little.
+    pub(super) has_minimal_quorums: bool,
     pub(super) faults: Vec<Fault>,
     /// The percentage of operations whose start triggers a fault.
     pub(super) fault_percent: u64,
@@ -86,8 +89,13 @@ impl Plan {
         };
         let fault_count = random.generate_in(1..=8) as usize;
         let mut faults = random.choose_subset(Fault::value_variants(), fault_count);
+        let has_minimal_quorums = random.generate_bool(30);
+        if has_minimal_quorums {
+            faults.truncate(1);
+            faults.extend([Fault::InterruptPhase; 4]);
+        }
         let mut unreliable_count = encoding.tolerated_liars();
-        if random.generate_bool(30) {
+        if !has_minimal_quorums && random.generate_bool(35) {
             faults.push(Fault::Lie);
             if random.generate_bool(15) {
                 unreliable_count +=
@@ -105,8 +113,9 @@ impl Plan {
             write_percent: random.choose_item(&[30, 60, 85]),
             staged_write_count,
             allows_deletion: random.generate_bool(5),
+            has_minimal_quorums,
             faults,
-            fault_percent: random.choose_item(&[15, 40, 80]),
+            fault_percent: if has_minimal_quorums { 70 } else { random.choose_item(&[15, 40, 80]) },
             max_fault_ms: random.choose_item(&[50, 2000, 20_000, 20_000]),
             unreliable_count,
         }

@@ -24,6 +24,7 @@ fn heal_grid(world: &World) -> Result<()> {
     tracing::info!("healing");
     let (grid, network, mut state) = (&world.grid, world.grid.get_network(), world.state.lock());
     state.fault_tasks.drain(..).for_each(|task| task.abort());
+    world.observer.cancel_triggers();
     network.heal_partitions();
     for server in grid.list_servers() {
         network.set_paused(grid.get_node(server), false);

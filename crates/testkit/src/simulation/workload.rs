@@ -12,7 +12,7 @@ use truckee_client::{
 };
 use truckee_protocol::Role;
 
-use super::faults::{Fault, trigger_fault};
+use super::faults::{Fault, restrict_client, trigger_fault};
 use super::world::{OpenWrite, build_acknowledgement};
 use super::{Event, World};
 use crate::{Random, SimulatedClient};
@@ -29,6 +29,9 @@ pub(super) async fn run_clients(world: &Arc<World>) -> Result<()> {
         let actor =
             Actor::create(world, ClientOptions { timeout: World::generate_timeout(&mut random) });
         let process = actor.client.process.clone();
+        if world.plan.has_minimal_quorums && random.generate_bool(80) {
+            restrict_client(world, process.get_node(), &mut random);
+        }
         let loops: Vec<_> = (0..random.choose_item(&[1, 1, 2, 3]))
             .map(|_| actor.clone().run_operations(random.fork_generator()))
             .collect();
@@ -85,7 +88,7 @@ impl Actor {
 
     async fn run_operations(self, mut random: Random) -> Result<()> {
         let (world, plan) = (&self.world, &self.world.plan);
-        for _ in 0..=random.generate_index(30) {
+        for _ in 0..=random.generate_index(if plan.has_minimal_quorums { 3 } else { 30 }) {
             if plan.max_think_ms > 0 {
                 sleep(random.generate_delay(plan.max_think_ms)).await;
             }
