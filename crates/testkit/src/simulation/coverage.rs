@@ -22,6 +22,8 @@ pub enum Event {
     ResolvedApplied,
     /// An indeterminate write turned out not to be applied.
     ResolvedNotApplied,
+    /// A file was created amid the faults.
+    FileCreated,
     /// An operation met a deleted file.
     FileDeleted,
     /// A read returned bytes.

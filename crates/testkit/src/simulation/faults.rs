@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::observer::Phase;
-use super::{Event, World};
+use super::{Event, Profile, World};
 use crate::{Coalition, DiskSnapshot, Liar, Lie, Node, PowerLoss, Random, Strategy};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -64,6 +64,10 @@ struct Injection {
 impl Injection {
     /// Returns one server, a few, two racks or all holders of a file.
     fn choose_servers(&mut self) -> Vec<usize> {
+        if self.world.plan.profile == Profile::Tolerable {
+            let count = self.random.generate_in(1..=2) as usize;
+            return self.random.choose_subset(&self.world.unreliable_servers, count);
+        }
         let grid = &self.world.grid;
         let holders = &self.world.files[self.random.generate_index(self.world.files.len())].holders;
         let count = match self.random.generate_index(10) {
@@ -199,7 +203,8 @@ impl Injection {
     /// Cuts `side` and some clients off from the rest, in one direction or both.
     async fn partition_nodes(&mut self, mut side: Vec<Node>, duration: Duration) {
         let network = self.world.grid.get_network();
-        let clients = self.world.state.lock().clients.clone();
+        let mut clients = self.world.state.lock().clients.clone();
+        clients.retain(|_| self.world.plan.profile != Profile::Tolerable);
         side.extend(
             clients.iter().map(|client| client.1).filter(|_| self.random.generate_bool(30)),
         );
@@ -309,7 +314,7 @@ pub(super) fn install_liars(world: &World, random: &mut Random) {
         percent: random.choose_item(&[30, 70, 100, 100]),
         is_per_caller: random.generate_bool(30),
     };
-    if world.plan.has_minimal_quorums && random.generate_bool(70) {
+    if world.plan.profile == Profile::MinimalQuorums && random.generate_bool(70) {
         strategy = Strategy::from_lie(Lie::DenyHistory);
     }
     let colludes = random.generate_bool(70);

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use anyhow::Context;
 pub use coverage::{Coverage, Event};
 use futures::future::try_join_all;
-use plan::Plan;
+use plan::{Plan, Profile};
 pub use runner::{SeedFailure, Summary, run_seeds};
 use truckee_checker::check_history;
 use world::World;
@@ -36,7 +36,7 @@ pub struct Report {
 async fn run_plan(plan: Plan) -> anyhow::Result<Report> {
     tracing::info!(?plan);
     let world = World::create(plan).await.context("creating the files")?;
-    if world.plan.has_minimal_quorums {
+    if world.plan.profile != Profile::Unrestricted {
         faults::install_liars(&world, &mut world.grid.fork_generator());
     }
     let workload =

@@ -13,8 +13,25 @@ use truckee_store::StoreOptions;
 use super::faults::Fault;
 use crate::{GridOptions, Latency, Random};
 
+/// The kind of run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Profile {
+    /// Any number of servers fail at once, so operations may fail.
+    Unrestricted,
+    /// Clients are short-lived, and each reaches a different bare write quorum with the liars in
+    /// it. Independent faults almost never make two quorums overlap that little.
+    MinimalQuorums,
+    /// Only servers that the quorums can spare fail, so no operation may be unavailable.
+    Tolerable,
+}
+
+/// The faults that need a server outside the unreliable ones, or that stall a live client.
+const INTOLERABLE_FAULTS: [Fault; 3] =
+    [Fault::DenyQuorum, Fault::PauseClient, Fault::InterruptPhase];
+
 #[derive(Debug)]
 pub(super) struct Plan {
+    pub(super) profile: Profile,
     pub(super) grid: GridOptions,
     pub(super) encoding: Encoding,
     pub(super) file_count: usize,
@@ -27,9 +44,6 @@ pub(super) struct Plan {
     /// The number of writes that are large enough to be staged.
     pub(super) staged_write_count: u64,
     pub(super) allows_deletion: bool,
-    /// Whether clients are short-lived and each reaches a different bare write quorum with the
-    /// liars in it. Independent faults almost never make two quorums overlap that little.
-    pub(super) has_minimal_quorums: bool,
     pub(super) faults: Vec<Fault>,
     /// The percentage of operations whose start triggers a fault.
     pub(super) fault_percent: u64,
@@ -77,7 +91,7 @@ impl Plan {
         };
         let encoding = encoding.expect("the parameters are in range");
         let staged_write_count = u64::from(encoding.needed_shares() > 1 && random.generate_bool(1));
-        let grid = GridOptions {
+        let mut grid = GridOptions {
             seed: random.generate_seed(),
             latency: Latency {
                 base: Duration::from_millis(random.choose_item(&[0, 1, 1, 5])),
@@ -89,20 +103,39 @@ impl Plan {
         };
         let fault_count = random.generate_in(1..=8) as usize;
         let mut faults = random.choose_subset(Fault::value_variants(), fault_count);
-        let has_minimal_quorums = random.generate_bool(30);
-        if has_minimal_quorums {
-            faults.truncate(1);
-            faults.extend([Fault::InterruptPhase; 4]);
-        }
         let mut unreliable_count = encoding.tolerated_liars();
-        if !has_minimal_quorums && random.generate_bool(35) {
-            faults.push(Fault::Lie);
-            if random.generate_bool(15) {
-                unreliable_count +=
-                    1 + random.generate_index(encoding.total_shares() - unreliable_count);
+        let mut fault_percent = random.choose_item(&[15, 40, 80]);
+        let profile = random.choose_item(&[
+            Profile::Unrestricted,
+            Profile::Unrestricted,
+            Profile::MinimalQuorums,
+            Profile::Tolerable,
+        ]);
+        match profile {
+            Profile::Unrestricted if random.generate_bool(35) => {
+                faults.push(Fault::Lie);
+                if random.generate_bool(15) {
+                    unreliable_count +=
+                        1 + random.generate_index(encoding.total_shares() - unreliable_count);
+                }
+            }
+            Profile::Unrestricted => {}
+            Profile::MinimalQuorums => {
+                faults.truncate(1);
+                faults.extend([Fault::InterruptPhase; 4]);
+                fault_percent = 70;
+            }
+            Profile::Tolerable => {
+                faults.retain(|fault| !INTOLERABLE_FAULTS.contains(fault));
+                faults.push(Fault::Lie);
+                let (store, defaults) = (&mut grid.server.store, StoreOptions::default());
+                store.retention = defaults.retention;
+                store.staging_timeout = defaults.staging_timeout;
+                store.pin_quota_bytes = defaults.pin_quota_bytes;
             }
         }
         Self {
+            profile,
             grid,
             encoding,
             file_count: random.choose_item(&[1, 1, 1, 1, 1, 2]),
@@ -113,9 +146,8 @@ impl Plan {
             write_percent: random.choose_item(&[30, 60, 85]),
             staged_write_count,
             allows_deletion: random.generate_bool(5),
-            has_minimal_quorums,
             faults,
-            fault_percent: if has_minimal_quorums { 70 } else { random.choose_item(&[15, 40, 80]) },
+            fault_percent,
             max_fault_ms: random.choose_item(&[50, 2000, 20_000, 20_000]),
             unreliable_count,
         }

@@ -112,6 +112,18 @@ async fn check_convergence(
     }
 }
 
+async fn check_side_files(world: &World, actor: &Actor) -> Result<()> {
+    // A creation may settle for a write quorum of shares, and no manager replaces a lost one here.
+    let may_lose_shares = world.plan.faults.contains(&Fault::RollBackDisk)
+        || world.unreliable_servers.iter().any(|server| world.may_lack_share(*server));
+    let side_files = std::mem::take(&mut world.state.lock().side_files);
+    for (capability, size) in side_files.into_iter().filter(|_| !may_lose_shares) {
+        let status = actor.client.open_file(&capability).await?.get_status().await?;
+        ensure!((status.version.0, status.size) == (1, size), "{status:?}, expected size {size}");
+    }
+    Ok(())
+}
+
 pub(super) async fn check_recovery(world: &Arc<World>) -> Result<()> {
     heal_grid(world)?;
     world.coverage.lock().add_events(Event::LieTold, world.coalition.get_lie_count());
@@ -145,5 +157,5 @@ pub(super) async fn check_recovery(world: &Arc<World>) -> Result<()> {
         let file = actor.open_file(index).await?;
         check_convergence(world, index, &file).await.context("converging after the faults")?;
     }
-    Ok(())
+    check_side_files(world, &actor).await.context("reading a file created amid the faults")
 }

@@ -14,7 +14,7 @@ use truckee_protocol::Role;
 
 use super::faults::{Fault, restrict_client, trigger_fault};
 use super::world::{OpenWrite, build_acknowledgement};
-use super::{Event, World};
+use super::{Event, Profile, World};
 use crate::{Random, SimulatedClient};
 
 /// Every operation must return within this time, whatever the faults.
@@ -27,9 +27,9 @@ pub(super) async fn run_clients(world: &Arc<World>) -> Result<()> {
     let mut random = world.grid.fork_generator();
     while world.state.lock().started_operation_count < world.plan.operation_count {
         let actor =
-            Actor::create(world, ClientOptions { timeout: World::generate_timeout(&mut random) });
+            Actor::create(world, ClientOptions { timeout: world.generate_timeout(&mut random) });
         let process = actor.client.process.clone();
-        if world.plan.has_minimal_quorums && random.generate_bool(80) {
+        if world.plan.profile == Profile::MinimalQuorums && random.generate_bool(80) {
             restrict_client(world, process.get_node(), &mut random);
         }
         let loops: Vec<_> = (0..random.choose_item(&[1, 1, 2, 3]))
@@ -86,9 +86,27 @@ impl Actor {
         Ok(RecordedFile { actor: self, index, file })
     }
 
+    /// Creates a file amid the faults. The recovery reads it back.
+    async fn create_side_file(&self, random: &mut Random) -> Result<()> {
+        let size = random.generate_skewed(1 << 40);
+        match self.client.create_file(self.world.plan.encoding, size).await {
+            Ok(file) => {
+                self.world.count_event(Event::FileCreated);
+                self.world.state.lock().side_files.push((file.get_capability().clone(), size));
+                Ok(())
+            }
+            result @ Err(Error::Unavailable(_) | Error::DiskFull { .. }) => {
+                self.world.check_availability(&result)
+            }
+            Err(error) => bail!("unexpected creation error: {error}"),
+        }
+    }
+
     async fn run_operations(self, mut random: Random) -> Result<()> {
         let (world, plan) = (&self.world, &self.world.plan);
-        for _ in 0..=random.generate_index(if plan.has_minimal_quorums { 3 } else { 30 }) {
+        for _ in
+            0..=random.generate_index(if plan.profile == Profile::MinimalQuorums { 3 } else { 30 })
+        {
             if plan.max_think_ms > 0 {
                 sleep(random.generate_delay(plan.max_think_ms)).await;
             }
@@ -100,7 +118,12 @@ impl Actor {
                 state.started_operation_count += 1;
             }
             trigger_fault(world, (self.number, self.client.process.get_node()), &mut random);
-            if let Ok(file) = self.open_file(random.generate_index(plan.file_count)).await {
+            if random.generate_bool(2) {
+                self.create_side_file(&mut random).await?;
+            }
+            let opened = self.open_file(random.generate_index(plan.file_count)).await;
+            world.check_availability(&opened)?;
+            if let Ok(file) = opened {
                 let operation =
                     timeout(OPERATION_TIMEOUT, Box::pin(file.run_operation(&mut random)));
                 operation.await.context("an operation never returned")??;
@@ -256,6 +279,7 @@ impl RecordedFile<'_> {
         };
         world.count_event(event);
         world.recorder.finish_write(handle, end_time, outcome);
+        world.check_availability(&result)?;
         Ok(result)
     }
 
@@ -311,6 +335,7 @@ impl RecordedFile<'_> {
         };
         world.count_event(event);
         world.recorder.finish_read(handle, world.advance_clock(), outcome);
+        world.check_availability(&result)?;
         Ok(result)
     }
 

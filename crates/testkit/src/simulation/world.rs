@@ -8,11 +8,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 use truckee_checker::{Level, Recorder, Step, WriteHandle, WriteOutcome};
-use truckee_client::{Capability, PendingWrite, WriteReceipt};
+use truckee_client::{Capability, ClientOptions, Error, PendingWrite, WriteReceipt};
 use truckee_protocol::Quorums;
 
 use super::observer::Observer;
-use super::{Coverage, Event, Plan};
+use super::{Coverage, Event, Plan, Profile};
 use crate::{Coalition, DiskSnapshot, Node, Random, SimulatedGrid};
 
 pub(super) struct SimulatedFile {
@@ -37,6 +37,8 @@ pub(super) struct State {
     /// The number and node of every client so far.
     pub(super) clients: Vec<(u64, Node)>,
     pub(super) open_writes: Vec<OpenWrite>,
+    /// The files that were created amid the faults, with their sizes.
+    pub(super) side_files: Vec<(Capability, u64)>,
     pub(super) fault_tasks: Vec<AbortHandle>,
     pub(super) snapshots: Vec<(usize, DiskSnapshot)>,
     /// The servers whose disks were told to return errors.
@@ -87,7 +89,7 @@ impl World {
                 quorums: Quorums::compute(&plan.encoding, shares.iter().map(|share| &*share.rack))?,
             });
         }
-        Ok(Arc::new(Self {
+        let mut world = Self {
             unreliable_servers: random.choose_subset(&files[0].holders, plan.unreliable_count),
             plan,
             grid,
@@ -98,7 +100,11 @@ impl World {
             coverage,
             state: Mutex::default(),
             clock: AtomicU64::new(1),
-        }))
+        };
+        if world.plan.profile == Profile::Tolerable {
+            world.unreliable_servers.truncate(world.count_spare_servers());
+        }
+        Ok(Arc::new(world))
     }
 
     /// Returns the next time of the history. A counter orders even simultaneous events.
@@ -145,8 +151,25 @@ impl World {
         }
     }
 
+    /// Fails if `result` shows a lack of servers that the plan's faults do not explain.
+    pub(super) fn check_availability<T>(&self, result: &Result<T, Error>) -> anyhow::Result<()> {
+        match result {
+            Err(
+                error @ (Error::Unavailable(_)
+                | Error::Indeterminate { .. }
+                | Error::DiskFull { .. }),
+            ) if self.plan.profile == Profile::Tolerable => {
+                anyhow::bail!("failed under tolerable faults: {error}")
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns a client's timeout. Its range stands for client clocks that run fast or slow.
-    pub(super) fn generate_timeout(random: &mut Random) -> Duration {
+    pub(super) fn generate_timeout(&self, random: &mut Random) -> Duration {
+        if self.plan.profile == Profile::Tolerable {
+            return ClientOptions::default().timeout;
+        }
         Duration::from_millis(random.choose_item(&[60, 700, 7000, 7000, 7000, 20_000]))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use truckee_client::{Error, File, Version};
 use truckee_protocol::{FileRequest, Quorums, Request};
 use truckee_testkit::{PowerLoss, SimulatedGrid, run_simulation};
@@ -101,7 +101,9 @@ async fn run_case(
     assert!(is_visible || phase < Phase::Commit || reached_count < write_quorum);
 
     let successor = reopen_file(&grid, &file).await;
+    let start_time = Instant::now();
     let mut result = successor.append("next").await;
+    assert!(start_time.elapsed() < Duration::from_secs(10), "simulated time to any outcome");
     if survivors.len() < write_quorum {
         assert!(rack_count < 10 && matches!(result, Err(Error::Unavailable(_))), "{result:?}");
         grid.start_stopped_servers();
