@@ -202,8 +202,14 @@ impl File {
             let (file, source, bytes) = (file.clone(), source.clone(), bytes.clone());
             // A task for each chunk spreads the hashing and decryption over the runtime's threads.
             let task = tokio::spawn(async move {
-                let runs = file.shared.remote.fetch_range(&source, chunk).await?;
-                file.decode_chunk(chunk, &runs, &bytes)
+                let runs = file.shared.remote.fetch_range(&source, chunk).await;
+                if runs.is_err()
+                    && file.shared.remote.get_highest_root().is_some_and(|root| root.deleted)
+                {
+                    // A deletion frees pinned versions too, so trying again would never help.
+                    Box::pin(file.fetch_latest_root()).await?;
+                }
+                file.decode_chunk(chunk, &runs?, &bytes)
             });
             async { task.await.expect("the read task does not panic") }
         };
@@ -214,6 +220,7 @@ impl File {
 /// Reads one version without a pin, for a few dependent reads in quick succession.
 ///
 /// Servers retain a replaced version only briefly. After that, reads fail as unavailable.
+/// Deleting the file ends every pin, and reads then fail with [`Error::Deleted`].
 #[derive(Clone)]
 pub struct VersionView {
     file: File,

@@ -8,5 +8,6 @@ mod edit_cost;
 mod liars;
 mod power_loss;
 mod racing_writers;
+mod regressions;
 mod streaming_reader;
 mod support;
