@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
@@ -22,6 +23,8 @@ use crate::{Manifest, Part, Report, Workers, Workload};
 
 /// The clients that open their connections at once.
 const MAX_CONCURRENT_CONNECTS: usize = 32;
+/// The file descriptors that are left for runtimes, lookups and whole-file passes.
+const SPARE_DESCRIPTOR_COUNT: usize = 512;
 
 /// Settings of [`run_load`].
 #[derive(Clone, Debug, Serialize)]
@@ -71,6 +74,15 @@ async fn connect_clients(
     workers: &Workers,
     assignments: Vec<(Arc<Subject>, Role)>,
 ) -> Result<Vec<(Client, Driver)>> {
+    // Without this check, a lack of descriptors would be measured as unreachable servers.
+    let connection_count: usize = assignments.iter().map(|(subject, _)| subject.share_count).sum();
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    ensure!(
+        (connection_count + SPARE_DESCRIPTOR_COUNT) as u64 <= limit,
+        "{} clients need {connection_count} connections and {SPARE_DESCRIPTOR_COUNT} spare file \
+         descriptors, but the limit on open files is {limit}; raise it, or use more processes",
+        assignments.len()
+    );
     let start_connecting = |(client_index, (subject, role)): (usize, (Arc<Subject>, Role))| {
         let create_client = workers.create_client.clone();
         workers.spawn_task(client_index, async move {

@@ -24,6 +24,7 @@ pub(crate) struct Subject {
     pub(crate) capability: Capability,
     pub(crate) content: Content,
     pub(crate) size: u64,
+    pub(crate) share_count: usize,
     pub(crate) model: Mutex<FileModel>,
 }
 
@@ -81,7 +82,8 @@ impl Subject {
             }
         }
         let model = Mutex::new(FileModel::new(status.version, runs));
-        Ok(Self { file_index, capability, content, size, model })
+        let share_count = file.get_encoding().total_shares();
+        Ok(Self { file_index, capability, content, size, share_count, model })
     }
 
     /// Reads `range` through `file` and has the model judge the result. Returns its version and the
