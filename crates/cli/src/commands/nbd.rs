@@ -28,8 +28,8 @@ pub struct Arguments {
     /// How long a request is retried while too few servers answer, before it fails with EIO
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_timeout)]
     outage_timeout: Duration,
-    /// The number of threads. More than one raises bulk throughput and costs more CPU for each
-    /// small request
+    /// The number of threads. More than one speeds up large reads and costs more CPU for each
+    /// request
     // One is the default because of that cost: see journal/nbd-threading.md.
     #[arg(long, value_name = "COUNT", default_value = "1")]
     threads: NonZeroUsize,

@@ -112,3 +112,31 @@ fn unfinished_write_of_a_killed_export_is_no_rival() {
         assert_eq!(outcomes, [(1, 1), (1, 2), (2, 2)].into());
     });
 }
+
+#[test]
+fn full_disks_give_enospc_and_writes_resume_with_space() {
+    run_simulation(async {
+        let fixture = Fixture::start(1 << 30).await;
+        let mut client = fixture.connect_client(true).await;
+        client.write_range(0, &[1; 8192]).await.unwrap();
+        let disks =
+            fixture.grid.list_servers().into_iter().map(|index| fixture.grid.get_disk(index));
+        let disks: Vec<_> = disks.collect();
+        disks.iter().for_each(|disk| disk.set_capacity(disk.get_allocated_bytes() + (1 << 20)));
+        let mut offset = 1 << 20;
+        let errno = loop {
+            match client.write_range(offset, &[2; 1 << 18]).await {
+                Ok(()) => offset += 1 << 18,
+                Err(errno) => break errno,
+            }
+        };
+        assert_eq!(errno, ENOSPC);
+        assert_eq!(client.read_range(offset - 1, 2).await.unwrap(), [2, 0]);
+        assert_eq!(client.run_command(TRIM, 0, 4096, 4096).await, Ok(vec![]));
+        assert_eq!(client.read_range(4095, 2).await.unwrap(), [1, 0]);
+
+        disks.iter().for_each(|disk| disk.set_capacity(1 << 40));
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(client.write_range(0, &[3; 4096]).await, Ok(()));
+    });
+}
