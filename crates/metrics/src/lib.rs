@@ -93,11 +93,6 @@ impl MetricsListener {
     }
 }
 
-/// Escapes `text` for use as a label value. `prometheus_client` writes label values verbatim.
-pub fn escape_label_value(text: &str) -> String {
-    text.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n")
-}
-
 async fn serve_connection(stream: TcpStream, pages: Arc<Pages>) {
     let service = service_fn(|request| std::future::ready(build_response(&pages, &request)));
     let connection = http1::Builder::new()

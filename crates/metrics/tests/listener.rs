@@ -7,7 +7,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use truckee_metrics::{MetricsListener, escape_label_value};
+use truckee_metrics::MetricsListener;
 
 async fn send_request(address: SocketAddr, request_line: &str) -> String {
     let mut stream = TcpStream::connect(address).await.unwrap();
@@ -21,7 +21,7 @@ async fn send_request(address: SocketAddr, request_line: &str) -> String {
 async fn serves_metrics_and_pages_and_refuses_the_rest() {
     let mut registry = Registry::with_prefix("truckee");
     let requests = Family::<[(&str, String); 1], Counter>::default();
-    requests.get_or_create(&[("rack", escape_label_value("a\"b\\c"))]).inc_by(3);
+    requests.get_or_create(&[("rack", "a\"b\\c".into())]).inc_by(3);
     registry.register("requests", "Requests", requests);
     let listener = MetricsListener::bind(([127, 0, 0, 1], 0).into(), registry).await.unwrap();
     let address = listener.get_address().unwrap();

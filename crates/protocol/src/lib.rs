@@ -4,6 +4,7 @@
 //! server and the client run. `docs/protocol.md` gives the safety argument.
 
 mod acceptor;
+mod announcement;
 mod credential;
 mod messages;
 mod placement;
@@ -16,6 +17,10 @@ mod takeover;
 mod tombstone;
 
 pub use acceptor::{Acceptor, AcceptorReport, get_root_version};
+pub use announcement::{
+    ANNOUNCEMENT_LIFETIME, Announcement, MAX_EVIDENCE_BYTES, MAX_MANAGER_COUNT,
+    MAX_QUARANTINE_COUNT, SignedAnnouncement,
+};
 pub use credential::{Credential, CredentialError, Role, SignedCredential};
 pub use messages::*;
 pub use placement::{

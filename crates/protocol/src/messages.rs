@@ -10,8 +10,8 @@ use truckee_format::{
 };
 
 use crate::{
-    AcceptorReport, Epoch, Incarnation, Placement, PlacementRegister, Refusal, SignedManagerBallot,
-    SignedPlacement, SignedPlacementProposal, SignedTombstone,
+    AcceptorReport, Epoch, Incarnation, Placement, PlacementRegister, Refusal, SignedAnnouncement,
+    SignedManagerBallot, SignedPlacement, SignedPlacementProposal, SignedTombstone,
 };
 
 /// The largest encoded request or reply.
@@ -46,6 +46,9 @@ pub enum Request {
     },
     /// A request about one file.
     File(FileId, FileRequest),
+    /// Records the caller's announcement, if any, and asks for [`Reply::Announcements`]. Only a
+    /// manager may.
+    ExchangeAnnouncements(Option<Arc<SignedAnnouncement>>),
 }
 
 /// A request about one file.
@@ -225,6 +228,8 @@ pub enum Reply {
     Roots(Vec<Arc<SignedRoot>>),
     /// The placement register after a promise.
     Register(Box<PlacementRegister>),
+    /// The unexpired announcement of each manager.
+    Announcements(Vec<Arc<SignedAnnouncement>>),
 }
 
 /// The hashes that turn a parent's tree root into that of its child.
@@ -277,6 +282,8 @@ pub struct ShareSummary {
     pub applied_version: Version,
     /// The file's size in its highest root.
     pub size: u64,
+    /// The disk space of the share, without writes that are only in the log so far.
+    pub stored_bytes: u64,
     /// Whether that root deletes the file.
     pub deleted: bool,
 }

@@ -16,7 +16,7 @@ use crate::backlog::BACKLOG_BYTES;
 use crate::control::Control;
 use crate::hosted_share::HostedShare;
 use crate::repair::{self, RepairLimits};
-use crate::requests::RequestHandler;
+use crate::requests::{Announcements, RequestHandler};
 use crate::{ServerError, ServerOptions};
 
 /// The idle shares whose control records stay decoded.
@@ -40,6 +40,7 @@ pub struct Server {
     pub(crate) backlog_budget: Arc<Semaphore>,
     pub(crate) repair_limits: RepairLimits,
     pub(crate) repair_queue: mpsc::Sender<Arc<HostedShare>>,
+    pub(crate) announcements: Mutex<Announcements>,
     repair_receiver: Mutex<Option<mpsc::Receiver<Arc<HostedShare>>>>,
     shares: Mutex<ShareTable>,
 }
@@ -88,6 +89,7 @@ impl Server {
             repair_limits: RepairLimits::new(),
             repair_queue,
             repair_receiver: Mutex::new(Some(repair_receiver)),
+            announcements: Mutex::default(),
             shares: Mutex::default(),
         }))
     }

@@ -84,12 +84,11 @@ impl Server {
                 return Err(Refusal::Moved(share.get_control().placement.clone()));
             }
             match share.get_standing() {
-                // A retired share may still be needed for the handover.
-                Standing::Voting | Standing::Joining | Standing::Retired => {
-                    return Ok(share.answer_with_report());
-                }
+                Standing::Voting | Standing::Joining => return Ok(share.answer_with_report()),
                 Standing::Target => is_reusable = hosted.store_share.get_share_index() == index,
-                Standing::Released => {}
+                // A manager asks only once `placement` has a voting quorum, so no handover needs a
+                // retired share. Its release may never come, if its successor is the one that died.
+                Standing::Retired | Standing::Released => {}
             }
         }
         let hosted = match existing {
@@ -152,6 +151,7 @@ impl LockedShare<'_> {
             latest_version: get_root_version(latest_root),
             applied_version: self.store.get_applied_version(),
             size: latest_root.map_or(0, |root| root.size),
+            stored_bytes: self.store.measure_stored_bytes(),
             deleted: latest_root.is_some_and(|root| root.deleted)
                 || self.get_control().tombstone.is_some(),
         }

@@ -1,11 +1,13 @@
 //! Dispatches requests, and delays each reply until the state that it reports is durable.
 
+mod announcements;
 mod membership;
 mod reads;
 mod votes;
 
 use std::sync::Arc;
 
+pub(crate) use announcements::Announcements;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::Instant;
@@ -68,6 +70,9 @@ impl Handler for RequestHandler {
                 server.list_shares(after)
             }
             Request::ListShares { .. } => Err(Refusal::Forbidden),
+            Request::ExchangeAnnouncements(announcement) => {
+                server.exchange_announcements(caller, announcement)
+            }
             Request::File(file_id, FileRequest::Stage { staging_id, step: StagingStep::Seal })
                 if caller.is_writer =>
             {

@@ -22,6 +22,12 @@ pub(super) fn check_node(node: NodeId) -> Result<()> {
 }
 
 impl ShareGuard<'_> {
+    /// Returns the disk space of the share's layers. A layer that cannot be opened counts as empty.
+    pub fn measure_stored_bytes(&self) -> u64 {
+        let layers = self.core.existing_layers.list_layers();
+        layers.filter_map(|layer| self.share.files.get_layer_bytes(layer).ok().flatten()).sum()
+    }
+
     /// Returns the server's opaque record.
     pub fn get_control(&self) -> &Bytes {
         &self.core.get_state().control.0
