@@ -5,11 +5,13 @@ mod admin;
 mod bench;
 mod cap;
 mod check;
+mod completions;
 mod create;
 mod delete;
 mod demo;
 mod get;
 mod local;
+mod man_pages;
 mod nbd;
 mod put;
 mod read;
@@ -60,4 +62,6 @@ register_commands! {
     Bench => bench,
     Server => server,
     Admin => admin,
+    Completions => completions,
+    ManPages => man_pages,
 }
