@@ -4,6 +4,7 @@ mod commands;
 mod exit;
 mod local;
 mod logging;
+mod metrics;
 mod options;
 mod output;
 mod progress;

@@ -13,8 +13,9 @@ use truckee_protocol::{ServerId, ServerStatus};
 use truckee_quorum::RemoteFile;
 use truckee_transport::Pool;
 
+use crate::observer::ObserverCell;
 use crate::write::Writer;
-use crate::{File, Result};
+use crate::{Error, File, Operation, Result};
 
 /// The closed files whose placement and writer session a client remembers.
 const MAX_CLOSED_FILES: usize = 4096;
@@ -44,6 +45,7 @@ pub(crate) struct ClientState {
     pub(crate) pool: Pool,
     pub(crate) entropy: Entropy,
     pub(crate) options: ClientOptions,
+    pub(crate) observer: ObserverCell,
     files: Mutex<FileCache>,
     /// The last answer of each server that a creation probed, and when it came.
     pub(crate) server_statuses: Mutex<BTreeMap<ServerId, (Instant, Option<ServerStatus>)>>,
@@ -60,6 +62,7 @@ struct FileCache {
 pub(crate) struct SharedFile {
     pub(crate) remote: RemoteFile,
     pub(crate) timeout: Duration,
+    pub(crate) observer: ObserverCell,
     pub(crate) writer: OnceLock<Arc<Writer>>,
 }
 
@@ -75,8 +78,8 @@ impl Client {
 
     /// Builds a client on `pool`. Outside tests, `entropy` must be [`Entropy::from_system`].
     pub fn new(pool: Pool, entropy: Entropy, options: ClientOptions) -> Self {
-        let (files, server_statuses) = Default::default();
-        Self(Arc::new(ClientState { pool, entropy, options, files, server_statuses }))
+        let (observer, files, server_statuses) = Default::default();
+        Self(Arc::new(ClientState { pool, entropy, options, observer, files, server_statuses }))
     }
 
     /// Returns the client's connections, with their roster and traffic counters.
@@ -101,8 +104,11 @@ impl Client {
             Some(shared) => shared,
             None => {
                 let deadline = Instant::now() + self.0.options.timeout;
+                let timer = self.0.observer.start_timer();
+                let located =
+                    RemoteFile::locate(&self.0.pool, &self.0.entropy, file_id, deadline).await;
                 self.register_file(
-                    RemoteFile::locate(&self.0.pool, &self.0.entropy, file_id, deadline).await?,
+                    timer.record_result(Operation::Locate, located.map_err(Error::from))?,
                 )
             }
         };
@@ -115,10 +121,12 @@ impl Client {
             cache.entries.retain(|_, shared| Arc::strong_count(shared) > 1);
             cache.eviction_threshold = cache.entries.len() + MAX_CLOSED_FILES;
         }
-        let timeout = self.0.options.timeout;
+        let (timeout, observer) = (self.0.options.timeout, self.0.observer.clone());
         let entry = cache.entries.entry(remote.get_file_id());
         entry
-            .or_insert_with(|| Arc::new(SharedFile { remote, timeout, writer: OnceLock::new() }))
+            .or_insert_with(|| {
+                Arc::new(SharedFile { remote, timeout, observer, writer: OnceLock::new() })
+            })
             .clone()
     }
 }

@@ -16,7 +16,7 @@ use truckee_quorum::{Event, RemoteFile, Round};
 use truckee_transport::Lane;
 
 use crate::write::Writer;
-use crate::{Client, Edit, Error, File, Result};
+use crate::{Client, Edit, Error, File, Operation, Result};
 
 /// How long a server's answer about its capacity, or its silence, is trusted.
 const STATUS_LIFETIME: Duration = Duration::from_secs(5);
@@ -56,6 +56,11 @@ impl Client {
     /// Places a file that has no version yet. Its first write becomes version 1, and servers
     /// discard it if none follows.
     pub async fn allocate_file(&self, encoding: Encoding) -> Result<File> {
+        let timer = self.0.observer.start_timer();
+        timer.record_result(Operation::Create, self.place_file(encoding).await)
+    }
+
+    async fn place_file(&self, encoding: Encoding) -> Result<File> {
         let deadline = Instant::now() + self.0.options.timeout;
         let mut attempt_count = 0;
         loop {

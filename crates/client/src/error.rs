@@ -43,7 +43,8 @@ impl FromStr for PendingWrite {
 /// The failure of a client operation.
 ///
 /// A write that fails with anything but [`Error::Indeterminate`] is not applied and never will be.
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 #[non_exhaustive]
 pub enum Error {
     /// Another writer changed the file first. Read it again, and decide whether to write again.

@@ -9,7 +9,7 @@ use truckee_protocol::get_root_version;
 
 use crate::client::SharedFile;
 use crate::write::{Lineage, Writer};
-use crate::{Edit, Error, PendingWrite, Result, WriteReceipt};
+use crate::{Edit, Error, Operation, PendingWrite, Result, WriteReceipt};
 
 /// An open file. Clones are cheap, and any number of tasks may use them at once.
 ///
@@ -141,7 +141,9 @@ impl File {
     /// was refused, and [`Error::Indeterminate`] if its outcome is unknown.
     pub async fn commit(&self, edit: Edit) -> Result<WriteReceipt> {
         edit.check_limits()?;
-        self.get_writer()?.commit_edit(edit, self.lineage.clone()).await
+        let timer = self.shared.observer.start_timer();
+        let result = self.get_writer()?.commit_edit(edit, self.lineage.clone()).await;
+        timer.record_result(Operation::Write, result)
     }
 
     /// Returns whether an indeterminate write was applied. The answer is final.
@@ -185,7 +187,14 @@ impl File {
     }
 
     pub(crate) async fn fetch_latest_root(&self) -> Result<Arc<SignedRoot>> {
-        require_version(self.shared.remote.read_latest(None, self.get_deadline()).await?.root)
+        self.fetch_root_until(self.get_deadline()).await
+    }
+
+    pub(crate) async fn fetch_root_until(&self, deadline: Instant) -> Result<Arc<SignedRoot>> {
+        let timer = self.shared.observer.start_timer();
+        let latest = self.shared.remote.read_latest(None, deadline).await;
+        let root = latest.map_err(Error::from).and_then(|latest| require_version(latest.root));
+        timer.record_result(Operation::Status, root)
     }
 
     pub(crate) fn build_status(&self, root: &SignedRoot) -> Result<FileStatus> {

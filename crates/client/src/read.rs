@@ -14,7 +14,7 @@ use truckee_quorum::{TreeSource, TreeWalk, VerifiedRange, VersionPin};
 use truckee_transport::Lane;
 
 use crate::file::require_version;
-use crate::{Error, File, FileStatus, Result};
+use crate::{Error, File, FileStatus, Operation, Result};
 
 /// The most bytes that one read returns. [`PinnedReader::stream_range`] has no such limit.
 pub const MAX_READ_BYTES: u64 = 64 << 20;
@@ -75,6 +75,11 @@ impl File {
     ///
     /// A read of up to 1 MiB normally takes one round trip.
     pub async fn read(&self, offset: u64, length: u64) -> Result<ReadResult> {
+        let timer = self.shared.observer.start_timer();
+        timer.record_result(Operation::Read, self.read_latest_range(offset, length).await)
+    }
+
+    async fn read_latest_range(&self, offset: u64, length: u64) -> Result<ReadResult> {
         self.get_read_key()?;
         if length <= MAX_UNPINNED_BYTES {
             let version_before = self.shared.remote.get_highest_version();
@@ -136,7 +141,9 @@ impl File {
     /// returns a reader of that version.
     pub async fn read_with_view(&self, offset: u64, length: u64) -> Result<(VersionView, Bytes)> {
         Error::check_limit("the read's byte count", length, MAX_UNPINNED_BYTES)?;
-        let (root, data) = self.read_unpinned(offset, length).await.map_err(|(error, _)| error)?;
+        let timer = self.shared.observer.start_timer();
+        let result = self.read_unpinned(offset, length).await.map_err(|(error, _)| error);
+        let (root, data) = timer.record_result(Operation::Read, result)?;
         Ok((VersionView { file: self.clone(), status: self.build_status(&root)?, root }, data))
     }
 
@@ -150,7 +157,7 @@ impl File {
     pub async fn pin_latest(&self) -> Result<PinnedReader> {
         let (remote, deadline) = (&self.shared.remote, self.get_deadline());
         loop {
-            let root = require_version(remote.read_latest(None, deadline).await?.root)?;
+            let root = self.fetch_root_until(deadline).await?;
             let status = self.build_status(&root)?;
             match VersionPin::acquire(remote, &root, deadline).await {
                 Ok(pin) => {
@@ -202,7 +209,9 @@ impl File {
             let (file, source, bytes) = (file.clone(), source.clone(), bytes.clone());
             // A task for each chunk spreads the hashing and decryption over the runtime's threads.
             let task = tokio::spawn(async move {
+                let timer = file.shared.observer.start_timer();
                 let runs = file.shared.remote.fetch_range(&source, chunk).await;
+                let runs = timer.record_result(Operation::ReadChunk, runs.map_err(Error::from));
                 if runs.is_err()
                     && file.shared.remote.get_highest_root().is_some_and(|root| root.deleted)
                 {

@@ -2,6 +2,12 @@
 //!
 //! It has no authentication, so bind it to loopback or to a private network.
 
+mod histogram;
+mod samples;
+
+pub use histogram::LatencyHistogram;
+pub use samples::{Sample, register_samples};
+
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;

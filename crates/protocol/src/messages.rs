@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use strum::{EnumDiscriminants, VariantNames};
 use truckee_format::{
     Encoding, FileId, Hash, NodeId, Payload, RangeData, RecordRun, SegmentRange, ShareIndex,
     SignedBallot, SignedProposal, SignedRoot, StagingId, Version, View,
@@ -35,7 +36,11 @@ pub fn get_max_range_segments(encoding: &Encoding) -> u64 {
 }
 
 /// A request to a server.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, EnumDiscriminants, VariantNames,
+)]
+#[strum(serialize_all = "snake_case")]
+#[strum_discriminants(doc = "The variant without its fields, for metrics.")]
 pub enum Request {
     /// Asks for [`Reply::Status`].
     GetStatus,
@@ -55,7 +60,11 @@ pub enum Request {
 ///
 /// One that names an epoch is a vote: only a synced member of that epoch answers it, and only with
 /// durable state. The others work in any state, because their answers verify themselves.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, EnumDiscriminants, VariantNames,
+)]
+#[strum(serialize_all = "snake_case")]
+#[strum_discriminants(doc = "The variant without its fields, for metrics.")]
 pub enum FileRequest {
     /// Creates an empty share in epoch 0. Needs the file's key.
     Create(Arc<SignedPlacement>),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use strum::{EnumDiscriminants, VariantNames};
 use truckee_format::{SignedBallot, SignedRoot};
 
 use crate::{SignedManagerBallot, SignedPlacement, SignedTombstone};
@@ -11,7 +12,19 @@ use crate::{SignedManagerBallot, SignedPlacement, SignedTombstone};
 const MAX_SHOWN_CHARACTERS: usize = 200;
 
 /// A server's refusal. It may be a lie, so act only on the signed records in it, after checking them.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    thiserror::Error,
+    EnumDiscriminants,
+    VariantNames,
+)]
+#[strum(serialize_all = "snake_case")]
+#[strum_discriminants(doc = "The variant without its fields, for metrics.")]
 pub enum Refusal {
     /// The server has no intact share of the file. This counts in no quorum.
     #[error("has no share of the file")]

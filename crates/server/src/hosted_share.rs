@@ -264,7 +264,8 @@ impl LockedShare<'_> {
             if self.state.damaged_nodes.len() < MAX_DAMAGED_NODES
                 && !self.state.damaged_nodes.contains(&node)
             {
-                tracing::warn!(file = ?self.hosted.get_file_id().0, level = node.level, index = node.index, "found damaged data");
+                tracing::warn!(file_id = %self.hosted.get_file_id(), level = node.level, index = node.index, "found damaged data");
+                self.server.repair_metrics.damaged_ranges.inc();
                 self.state.damaged_nodes.push(node);
                 self.start_repair();
             }

@@ -8,6 +8,7 @@ mod backlog;
 mod control;
 mod error;
 mod hosted_share;
+mod metrics;
 mod options;
 mod process;
 mod repair;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use truckee_config::ServerConfig;
 use truckee_format::Entropy;
+use truckee_metrics::MetricsListener;
 use truckee_store::FileSystemDisk;
 use truckee_transport::TlsListener;
 
@@ -28,18 +29,32 @@ pub async fn run_server(
         Entropy::from_system(),
         ServerOptions::from_config(&config),
     )?;
+    let mut metrics_task = None;
+    if let Some(address) = config.metrics_address {
+        let convert_error = |cause| ServerError::Listen { address, cause };
+        let metrics =
+            MetricsListener::bind(address, server.build_registry()).await.map_err(convert_error)?;
+        let address = metrics.get_address().map_err(convert_error)?;
+        tracing::info!(%address, "serving metrics");
+        metrics_task = Some(tokio::spawn(metrics.serve()));
+    }
     let listener = TlsListener::bind(address, config.private_key.clone())
         .await
         .map_err(|cause| ServerError::Listen { address, cause })?;
-    tracing::info!(%address, share_count = server.get_status().share_count, "the server is listening");
+    let server_name = pool.get_roster().get_server_name(&server.id);
+    tracing::info!(server = server_name, %address, share_count = server.get_status().share_count, "the server is listening");
     let listener = tokio::spawn(listener.serve(pool.get_roster_cell(), server.get_handler()));
     let mut background = tokio::spawn(async move { server.run().await });
     let result = tokio::select! {
         biased;
         error = &mut background => Err(error.expect("the background task is neither cancelled nor unwound")),
-        () = shutdown => Ok(()),
+        () = shutdown => {
+            tracing::info!("the server is stopping");
+            Ok(())
+        }
     };
     listener.abort();
     background.abort();
+    metrics_task.inspect(|task| task.abort());
     result
 }

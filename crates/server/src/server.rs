@@ -15,6 +15,7 @@ use truckee_transport::{Handler, Pool};
 use crate::backlog::BACKLOG_BYTES;
 use crate::control::Control;
 use crate::hosted_share::HostedShare;
+use crate::metrics::{RepairMetrics, RequestMetrics};
 use crate::repair::{self, RepairLimits};
 use crate::requests::{Announcements, RequestHandler};
 use crate::{ServerError, ServerOptions};
@@ -38,6 +39,8 @@ pub struct Server {
     pub(crate) entropy: Entropy,
     pub(crate) options: ServerOptions,
     pub(crate) backlog_budget: Arc<Semaphore>,
+    pub(crate) request_metrics: RequestMetrics,
+    pub(crate) repair_metrics: RepairMetrics,
     pub(crate) repair_limits: RepairLimits,
     pub(crate) repair_queue: mpsc::Sender<Arc<HostedShare>>,
     pub(crate) announcements: Mutex<Announcements>,
@@ -86,6 +89,8 @@ impl Server {
             entropy,
             options,
             backlog_budget: Arc::new(Semaphore::new(BACKLOG_BYTES)),
+            request_metrics: RequestMetrics::default(),
+            repair_metrics: RepairMetrics::default(),
             repair_limits: RepairLimits::new(),
             repair_queue,
             repair_receiver: Mutex::new(Some(repair_receiver)),
@@ -173,7 +178,7 @@ impl Server {
             return Ok(hosted.clone());
         }
         (control.is_released, control.voted_epoch) = (true, None);
-        tracing::info!(file = %tombstone.file_id, "installing the administrator's tombstone");
+        tracing::info!(file_id = %tombstone.file_id, "installing the administrator's tombstone");
         self.replace_share(Some(hosted), hosted.store_share.get_share_index(), &control)
     }
 

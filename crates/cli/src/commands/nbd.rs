@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use truckee_nbd::{Export, ExportOptions, ListenAddress, Listener};
 
+use crate::metrics::MetricsOptions;
 use crate::options::{GlobalOptions, parse_timeout};
 use crate::output::print_message;
 use crate::runtime::{Threading, run_future};
@@ -33,6 +34,8 @@ pub struct Arguments {
     // One is the default because of that cost: see journal/nbd-threading.md.
     #[arg(long, value_name = "COUNT", default_value = "1")]
     threads: NonZeroUsize,
+    #[command(flatten)]
+    metrics: MetricsOptions,
 }
 
 impl Arguments {
@@ -43,6 +46,7 @@ impl Arguments {
         };
         run_future(threading, async {
             let client = connect_client(options)?;
+            self.metrics.start_listener(&client).await?;
             let file = open_target(&client, &self.target).await?;
             let (is_read_only, outage_timeout) = (self.read_only, self.outage_timeout);
             let export = Export::open(file, ExportOptions { is_read_only, outage_timeout }).await?;

@@ -44,7 +44,10 @@ impl Repair<'_> {
             share.apply_backlog();
         }
         result?;
-        tracing::debug!(file = ?root.file_id.0, from = applied_version.0, to = root.version.0, "caught up");
+        let metrics = &self.server.repair_metrics;
+        metrics.catch_ups.inc_by(u64::from(root.version > applied_version));
+        metrics.healed_ranges.inc_by(damaged_nodes.len() as u64);
+        tracing::debug!(file_id = %root.file_id, from = applied_version.0, to = root.version.0, "caught up");
         if !self.hosted.lock(self.server).is_behind() {
             // The history only resolves old indeterminate writes, so a gap in it is no failure.
             let _ = self.fill_history(root.version).await;

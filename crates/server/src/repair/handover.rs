@@ -43,7 +43,7 @@ impl Repair<'_> {
             control.voted_epoch = Some(report.placement.epoch);
             control.synced_boot_id = self.server.boot_id;
         })?;
-        tracing::debug!(file = ?report.placement.file_id.0, epoch = report.placement.epoch.0, "joined a placement");
+        tracing::debug!(file_id = %report.placement.file_id, epoch = report.placement.epoch.0, "joined a placement");
         Ok(())
     }
 

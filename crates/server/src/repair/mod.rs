@@ -103,6 +103,7 @@ async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, give_up_time: 
         hosted,
         remote: RemoteFile::new(server.pool.clone(), server.entropy.clone(), placement),
     };
+    server.repair_metrics.active_repairs.inc();
     let (mut retry_delay, mut failing_since) = (FIRST_RETRY_DELAY, None);
     while let Some(step) = repair.choose_step() {
         let result = match step {
@@ -116,13 +117,15 @@ async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, give_up_time: 
             (retry_delay, failing_since) = (FIRST_RETRY_DELAY, None);
             continue;
         };
-        tracing::debug!(file = ?hosted.get_file_id().0, %error, "a repair step failed");
+        server.repair_metrics.failed_steps.inc();
+        tracing::debug!(file_id = %hosted.get_file_id(), %error, "a repair step failed");
         if failing_since.get_or_insert_with(Instant::now).elapsed() >= give_up_time {
             break;
         }
         sleep(retry_delay).await;
         retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
     }
+    server.repair_metrics.active_repairs.dec();
     let mut share = hosted.lock(server);
     share.state.is_repairing = false;
     share.state.damaged_nodes.clear();

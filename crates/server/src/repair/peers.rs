@@ -178,7 +178,7 @@ impl Repair<'_> {
         tombstone.is_released = true;
         drop(share);
         self.server.replace_share(Some(self.hosted), own_index, &tombstone)?;
-        tracing::info!(file = ?self.hosted.get_file_id().0, share = own_index.0, "released a share that has moved");
+        tracing::info!(file_id = %self.hosted.get_file_id(), share = own_index.0, "released a share that has moved");
         Ok(())
     }
 }

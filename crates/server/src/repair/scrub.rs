@@ -30,6 +30,7 @@ pub(crate) async fn run_scrubber(server: &Server) {
                 scrub_share(server, &hosted).await;
             }
         }
+        server.repair_metrics.scrub_passes.inc();
     }
 }
 
@@ -67,6 +68,10 @@ async fn scrub_share(server: &Server, hosted: &Arc<HostedShare>) {
                 Err(_) => return,
             }
         }
+        server
+            .repair_metrics
+            .scrubbed_bytes
+            .inc_by(((record_count - 1) * encoding.record_bytes()) as u64);
         let byte_count = record_count * encoding.record_bytes();
         sleep(Duration::from_secs_f64(
             byte_count as f64 / server.options.scrub_bytes_per_second.max(1) as f64,

@@ -80,6 +80,7 @@ impl<'a> Sink<'a> {
                     encoded.shares[self.repair.hosted.store_share.get_share_index().as_usize()]
                         .to_vec(),
                 );
+                self.repair.server.repair_metrics.rebuilt_bytes.inc_by(records.len() as u64);
                 self.inline_bytes += records.len();
                 self.changes.extend(compute_changes(first_segment, &encoded.leaves));
                 self.limit_move_rate(records.len()).await;

@@ -85,7 +85,8 @@ impl Sweep<'_> {
         let hosted = match server.find_share(file_id) {
             Ok(Some(hosted)) => hosted,
             Ok(None) => {
-                tracing::warn!(file = ?file_id.0, "removing a share that has lost its state");
+                tracing::warn!(file_id = %file_id, "removing a share that has lost its state");
+                server.repair_metrics.lost_shares.inc();
                 return server.remove_share(file_id, None).is_ok();
             }
             Err(_) => return false,
@@ -144,7 +145,7 @@ impl Sweep<'_> {
             && is_unfinished()
             && hosted.get_last_request() == last_request
         {
-            tracing::info!(file = ?file_id.0, "removing a share whose creation or move was abandoned");
+            tracing::info!(file_id = %file_id, "removing a share whose creation or move was abandoned");
             server.remove_share(file_id, Some(hosted))?;
         }
         Ok(())

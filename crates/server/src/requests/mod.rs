@@ -12,7 +12,9 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot};
-use truckee_protocol::{FileRequest, Refusal, Reply, Request, Role, StagingStep, Standing};
+use truckee_protocol::{
+    FileRequest, Refusal, Reply, Request, Response, Role, StagingStep, Standing,
+};
 use truckee_store::LogPosition;
 use truckee_transport::{Caller, Handler, Outcome};
 
@@ -64,6 +66,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
 impl Handler for RequestHandler {
     fn handle_request(&self, caller: &Caller, request: Request) -> Outcome {
         let server = &self.0;
+        server.request_metrics.count_request(&request);
         let answered = match request {
             Request::GetStatus => Ok(Reply::Status(server.get_status()).into()),
             Request::ListShares { after } if caller.role == Role::Manager => {
@@ -86,7 +89,7 @@ impl Handler for RequestHandler {
                         .map(|()| Reply::Done)
                         .map_err(convert_store_error)
                 };
-                return Outcome::Pending(seal.boxed());
+                return server.defer_response(seal);
             }
             Request::File(file_id, request) => server.answer_file_request(caller, file_id, request),
         };
@@ -95,18 +98,16 @@ impl Handler for RequestHandler {
                 if !server.store.is_durable(position) =>
             {
                 let store = server.store.clone();
-                Outcome::Pending(
-                    async move {
-                        store
-                            .wait_until_durable(position)
-                            .await
-                            .map(|()| reply)
-                            .map_err(convert_store_error)
-                    }
-                    .boxed(),
-                )
+                server.defer_response(async move {
+                    let result = store.wait_until_durable(position).await;
+                    result.map(|()| reply).map_err(convert_store_error)
+                })
             }
-            answered => Outcome::Ready(answered.map(|answer| answer.reply)),
+            answered => {
+                let response = answered.map(|answer| answer.reply);
+                server.request_metrics.count_response(&response);
+                Outcome::Ready(response)
+            }
         }
     }
 
@@ -121,6 +122,19 @@ impl Handler for RequestHandler {
 }
 
 impl Server {
+    /// Answers with `response`, which waits for the disk.
+    fn defer_response(
+        self: &Arc<Self>,
+        response: impl Future<Output = Response> + Send + 'static,
+    ) -> Outcome {
+        let (server, start_time) = (self.clone(), Instant::now());
+        let count_response = move |response: &Response| {
+            server.request_metrics.durable_latency.record_latency(start_time.elapsed());
+            server.request_metrics.count_response(response);
+        };
+        Outcome::Pending(response.inspect(count_response).boxed())
+    }
+
     fn answer_file_request(
         &self,
         caller: &Caller,

@@ -1,0 +1,181 @@
+//! Tests the metrics and logs of servers and gateways.
+
+mod common;
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use common::{Grid, Server, generate_data, wait_until};
+use serde_json::Value;
+
+/// A process with JSON logs at the most verbose level, and a metrics listener. Dropping it kills it.
+struct Daemon {
+    process: Child,
+    log_path: PathBuf,
+    metrics_address: String,
+}
+
+impl Daemon {
+    fn start(grid: &Grid, arguments: &[&str]) -> Self {
+        let log_path = grid.get_path(&format!("{}.log", arguments[0]));
+        let mut command = grid.build_command(arguments);
+        command.env("TRUCKEE_LOG", "trace").env("TRUCKEE_LOG_FORMAT", "json");
+        let process = command.stderr(File::create(&log_path).unwrap()).spawn().unwrap();
+        let mut daemon = Self { process, log_path, metrics_address: String::new() };
+        wait_until("the process listens", || daemon.read_log().contains("listening"));
+        let log = daemon.read_log();
+        let event = log.lines().find(|line| line.contains("serving metrics")).unwrap();
+        let event: Value = serde_json::from_str(event).unwrap();
+        daemon.metrics_address = event["address"].as_str().unwrap().into();
+        daemon
+    }
+
+    /// Starts the stopped `server` with `settings` added to its configuration.
+    fn start_server(grid: &Grid, server: &Server, settings: &str) -> Self {
+        let path = get_config_path(server);
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(&path, format!("{text}metrics_address = \"127.0.0.1:0\"\n{settings}")).unwrap();
+        Self::start(grid, &["server", "--config", path.to_str().unwrap()])
+    }
+
+    fn read_log(&self) -> String {
+        fs::read_to_string(&self.log_path).unwrap()
+    }
+
+    fn fetch_metrics(&self) -> String {
+        let (mut stream, mut text) =
+            (TcpStream::connect(&self.metrics_address).unwrap(), String::new());
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        stream.read_to_string(&mut text).unwrap();
+        text
+    }
+
+    /// Waits until `series` is at least `minimum`.
+    #[track_caller]
+    fn wait_for_metric(&self, series: &str, minimum: f64) {
+        let parse_value =
+            |line: &str| line.strip_prefix(series)?.strip_prefix(' ')?.parse::<f64>().ok();
+        wait_until(series, || self.fetch_metrics().lines().find_map(parse_value) >= Some(minimum));
+    }
+}
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+fn get_config_path(server: &Server) -> PathBuf {
+    server.data_directory.with_file_name("server.toml")
+}
+
+fn read_private_key(path: &Path) -> String {
+    let text = fs::read_to_string(path).unwrap();
+    let line = text.lines().find(|line| line.contains("private_key")).unwrap();
+    line.split('"').nth(1).unwrap().into()
+}
+
+/// Inverts one byte near the end of the server's largest layer file.
+fn corrupt_record(server: &Server) {
+    let list_directory =
+        |path: PathBuf| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+    let files = list_directory(server.data_directory.join("shares")).flat_map(list_directory);
+    let path = files.max_by_key(|path| path.metadata().unwrap().blocks()).unwrap();
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    let (offset, mut byte) = (file.metadata().unwrap().len() - 10_000, [0]);
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[!byte[0]], offset).unwrap();
+}
+
+#[test]
+fn configured_scrubber_heals_damage_and_counts_it() {
+    let grid = Grid::start();
+    let target = grid.put_data(&generate_data(8 << 20));
+    wait_until("all shares are current", || grid.run(&["check", &target]).exit_code == Some(0));
+    let servers = grid.list_share_servers(&target);
+    grid.kill_servers(&servers[..1]);
+    corrupt_record(&servers[0]);
+    let settings = "scrub_interval = \"100ms\"\nscrub_rate = \"1 GiB\"";
+    let server = Daemon::start_server(&grid, &servers[0], settings);
+    for name in
+        ["damaged_ranges", "healed_ranges", "rebuilt_bytes", "scrub_passes", "scrubbed_bytes"]
+    {
+        server.wait_for_metric(&format!("truckee_server_{name}_total"), 1.0);
+    }
+    grid.run(&["check", &target, "--verify"]).expect_text();
+}
+
+#[test]
+fn metrics_count_operations_and_nothing_reveals_a_key() {
+    let grid = Grid::start();
+    let target = grid.put_data(&generate_data(1 << 16));
+    wait_until("all shares are current", || grid.run(&["check", &target]).exit_code == Some(0));
+    let servers = grid.list_share_servers(&target);
+    grid.kill_servers(&servers[..1]);
+    grid.run_with_input(&["write", &target, "--offset", "0"], b"missed").expect_text();
+    let server = Daemon::start_server(&grid, &servers[0], "");
+    server.wait_for_metric("truckee_server_catch_ups_total", 1.0);
+    // With three others stopped, every quorum includes this server.
+    grid.kill_servers(&servers[1..4]);
+
+    let arguments = ["nbd", &target, "--listen", "./nbd.socket", "--metrics-listen", "127.0.0.1:0"];
+    let gateway = Daemon::start(&grid, &arguments);
+    fs::write(grid.get_path("input"), generate_data(1 << 16)).unwrap();
+    let uri = "nbd+unix:///?socket=nbd.socket";
+    let copy_data = |arguments: [&str; 2]| {
+        let mut command = Command::new("nbdcopy");
+        command
+            .arg("--flush")
+            .args(arguments)
+            .current_dir(grid.get_directory())
+            .output()
+            .unwrap()
+            .status
+    };
+    assert!(copy_data(["input", uri]).success() && copy_data([uri, "output"]).success());
+    grid.run(&["check", &target, "--verify"]).expect_failure(1, "");
+    for series in [
+        "requests_total{kind=\"propose\"}",
+        "requests_total{kind=\"read_range\"}",
+        "durable_reply_seconds_count",
+        "received_bytes_total",
+        "sent_bytes_total",
+        "group_commits_total",
+        "capacity_bytes",
+        "shares",
+    ] {
+        server.wait_for_metric(&format!("truckee_server_{series}"), 1.0);
+    }
+    grid.run(&["delete", &target]).expect_text();
+    assert!(!copy_data([uri, "output"]).success());
+    grid.run(&["admin", "tombstone", &"0".repeat(64), "--force"]).expect_failure(1, "no reachable");
+    server.wait_for_metric("truckee_server_refusals_total{kind=\"no_such_share\"}", 1.0);
+    for series in [
+        "operations_total{operation=\"write\",outcome=\"success\"}",
+        "operation_seconds_count{operation=\"read\"}",
+        "sent_bytes_total",
+    ] {
+        gateway.wait_for_metric(&format!("truckee_client_{series}"), 1.0);
+    }
+    assert!(gateway.fetch_metrics().contains("outcome=\"deleted\""));
+
+    assert!(server.read_log().lines().all(|line| serde_json::from_str::<Value>(line).is_ok()));
+    let output =
+        [&server, &gateway].map(|daemon| daemon.read_log() + &daemon.fetch_metrics()).concat();
+    let secrets = [
+        grid.run(&["cap", &target, "--read"]).expect_text(),
+        target,
+        read_private_key(&get_config_path(&servers[0])),
+        read_private_key(&grid.get_path("client.toml")),
+    ];
+    assert!(!output.contains("tk1"), "the output has a capability's prefix");
+    for secret in &secrets {
+        let mut windows =
+            secret.as_bytes().windows(16).map(|window| str::from_utf8(window).unwrap());
+        assert!(!windows.any(|window| output.contains(window)), "the output has part of a secret");
+    }
+}
