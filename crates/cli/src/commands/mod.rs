@@ -12,6 +12,7 @@ mod demo;
 mod get;
 mod local;
 mod man_pages;
+mod mount;
 mod nbd;
 mod put;
 mod read;
@@ -58,6 +59,7 @@ register_commands! {
     Check => check,
     Salvage => salvage,
     Cap => cap,
+    Mount => mount,
     Nbd => nbd,
     Bench => bench,
     Server => server,

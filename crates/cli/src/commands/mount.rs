@@ -1,0 +1,68 @@
+//! `truckee mount`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use truckee_directory::{Directories, DirectoryOptions};
+use truckee_mount::{Mount, MountOptions};
+
+use crate::options::GlobalOptions;
+use crate::runtime::{Threading, run_future};
+use crate::session::{connect_client, flush_stragglers};
+use crate::signals::listen_for_shutdown;
+use crate::target::Target;
+
+/// Mounts a directory through FUSE, in the foreground. SIGTERM flushes and unmounts
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A directory: a capability, @FILE or ALIAS:path
+    target: Target,
+    /// An existing local directory
+    mount_point: PathBuf,
+    /// Keeps each open file at one version, for render jobs and backups
+    #[arg(long)]
+    pin: bool,
+    /// Refuses all changes. A read capability implies it
+    #[arg(long)]
+    read_only: bool,
+    /// Gives other local users access, subject to the files' modes
+    #[arg(long)]
+    allow_other: bool,
+    /// Where changes that cannot be committed are kept [default: truckee/unsaved in the user's
+    /// local data directory]
+    #[arg(long, value_name = "DIRECTORY")]
+    recovery_directory: Option<PathBuf>,
+    /// How long removed and replaced files stay in the trash
+    #[arg(long, value_name = "DURATION", value_parser = crate::units::parse_duration, default_value = "7d")]
+    trash_retention: std::time::Duration,
+}
+
+impl Arguments {
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        let recovery_directory = (self.recovery_directory)
+            .or_else(|| Some(dirs::data_local_dir()?.join("truckee/unsaved")))
+            .context("the user has no home directory: pass --recovery-directory")?;
+        let mount_options = MountOptions {
+            recovery_directory,
+            pins_open_files: self.pin,
+            is_read_only: self.read_only,
+            allows_other_users: self.allow_other,
+        };
+        run_future(Threading::Multiple, async {
+            let (client, shutdown) = (connect_client(options)?, listen_for_shutdown()?);
+            let directories = Directories::new(
+                client.clone(),
+                DirectoryOptions { trash_retention: self.trash_retention, ..Default::default() },
+            );
+            let root = directories.open_root(&self.target.load_capability()?).await?;
+            let mount = Mount::start(root.clone(), &self.mount_point, mount_options).await?;
+            tracing::info!("mounted at {}", self.mount_point.display());
+            if !self.read_only {
+                tokio::spawn(root.get_root().run_trash_collector());
+            }
+            let result = mount.serve_until(shutdown).await;
+            flush_stragglers(client.get_pool()).await;
+            Ok(result?)
+        })
+    }
+}

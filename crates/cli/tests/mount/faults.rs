@@ -1,0 +1,63 @@
+//! A mount while the grid has no quorum.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use rustix::io::Errno;
+use rustix::process::Signal;
+
+use crate::common::wait_until;
+use crate::harness::{Mount, assert_errno, close_file, open_read_write, read_range, start_grid};
+
+#[test]
+fn calls_fail_during_an_outage_and_succeed_after_it() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &["--timeout", "3s"]);
+    fs::write(mount.get_path("file"), "before").unwrap();
+    let [file, other] = [(); 2].map(|()| open_read_write(&mount.get_path("file")));
+    grid.kill_servers(&grid.list_servers()[..8]);
+
+    assert_errno(read_range(&file, 0, 100), Errno::IO);
+    file.write_all_at(b"during", 0).unwrap();
+    assert_errno(file.sync_all(), Errno::IO);
+    assert_errno(close_file(other), Errno::IO);
+    assert_errno(File::create(mount.get_path("new")), Errno::IO);
+
+    grid.restart_servers();
+    wait_until("fsync succeeds", || file.sync_all().is_ok());
+    wait_until("creation succeeds", || fs::write(mount.get_path("new"), "after").is_ok());
+    let observer = Mount::start(&grid, &root, &[]);
+    assert_eq!(fs::read(observer.get_path("file")).unwrap(), b"during");
+    assert_eq!(fs::read(observer.get_path("new")).unwrap(), b"after");
+}
+
+#[test]
+fn indeterminate_commit_is_resolved_without_a_conflict() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &["--timeout", "3s"]);
+    let file = File::create_new(mount.get_path("file")).unwrap();
+    // Paused servers keep their connections, so the proposal is sent and gets too few replies.
+    let servers = grid.list_servers();
+    grid.signal_servers(&servers[..7], Signal::STOP);
+    file.write_all_at(b"in doubt", 0).unwrap();
+    let result = file.sync_all();
+    grid.signal_servers(&servers[..7], Signal::CONT);
+    assert_errno(result, Errno::IO);
+    assert!(mount.read_log().contains("indeterminate"));
+
+    file.write_all_at(b"no", 0).unwrap();
+    wait_until("fsync succeeds", || file.sync_all().is_ok());
+    assert_eq!(fs::read(Mount::start(&grid, &root, &[]).get_path("file")).unwrap(), b"no doubt");
+}
+
+#[test]
+fn sigterm_during_an_outage_keeps_the_data_and_fails() {
+    let (grid, root) = start_grid();
+    let mut mount = Mount::start(&grid, &root, &["--timeout", "3s"]);
+    let file = File::create_new(mount.get_path("file")).unwrap();
+    grid.stop_servers();
+    file.write_all_at(b"unsaved", 0).unwrap();
+    assert_eq!(mount.stop_process(Signal::TERM), Some(1));
+    assert!(!mount.is_mounted());
+    assert_eq!(fs::read(mount.find_unsaved_path().join("data")).unwrap(), b"unsaved");
+}

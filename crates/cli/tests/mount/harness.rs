@@ -1,0 +1,138 @@
+//! Starts and stops mounts.
+
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use rustix::io::Errno;
+use rustix::process::Signal;
+use tempfile::TempDir;
+use truckee_directory::{Attributes, Directories, DirectoryOptions, FileKind};
+
+use crate::common::{Grid, send_signal, wait_until};
+
+/// Returns whether `TRUCKEE_LONG_TESTS` asks for the full sizes.
+pub fn is_long_run() -> bool {
+    std::env::var_os("TRUCKEE_LONG_TESTS").is_some()
+}
+
+/// Starts a grid, and returns it with the write capability of an empty directory.
+pub fn start_grid() -> (Grid, String) {
+    let grid = Grid::start();
+    let root = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let directories = Directories::new(grid.connect_client(), DirectoryOptions::default());
+        let root = directories.create_root(Attributes::new(FileKind::Directory)).await.unwrap();
+        root.get_capability().expose_text()
+    });
+    (grid, root)
+}
+
+pub fn open_read_write(path: &Path) -> File {
+    File::options().read(true).write(true).open(path).unwrap()
+}
+
+/// Returns the result of one `pread`.
+pub fn read_range(file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    let mut buffer = vec![0; length];
+    let count = file.read_at(&mut buffer, offset)?;
+    buffer.truncate(count);
+    Ok(buffer)
+}
+
+#[track_caller]
+pub fn assert_errno<T: std::fmt::Debug>(result: io::Result<T>, expected: Errno) {
+    assert_eq!(Errno::from_io_error(&result.unwrap_err()), Some(expected));
+}
+
+/// Closes `file`, and returns the result that dropping it would discard.
+#[expect(unsafe_code, reason = "the standard library has no fallible close")]
+pub fn close_file(file: File) -> io::Result<()> {
+    // SAFETY: the descriptor is owned, and is not used again.
+    Ok(unsafe { rustix::io::try_close(std::os::fd::IntoRawFd::into_raw_fd(file)) }?)
+}
+
+/// A `truckee mount` process. Dropping it unmounts.
+pub struct Mount {
+    /// It holds the mount point, the log and the recovery directory.
+    directory: TempDir,
+    process: Child,
+}
+
+impl Mount {
+    pub fn start(grid: &Grid, target: &str, options: &[&str]) -> Self {
+        let directory = TempDir::with_prefix("mount-").unwrap();
+        fs::set_permissions(&directory, Permissions::from_mode(0o755)).unwrap();
+        let mount_point = directory.path().join("root");
+        fs::create_dir(&mount_point).unwrap();
+        let mut command = grid.build_command(&["mount", target]);
+        command.arg(mount_point).args(options).env("XDG_DATA_HOME", directory.path());
+        command.stderr(File::create(directory.path().join("log")).unwrap());
+        let mut mount = Self { directory, process: command.spawn().unwrap() };
+        wait_until("the directory is mounted", || {
+            assert_eq!(mount.process.try_wait().unwrap(), None, "the mount has exited");
+            mount.is_mounted()
+        });
+        mount
+    }
+
+    /// Returns the path of `name` in the mount.
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join("root").join(name)
+    }
+
+    pub fn is_mounted(&self) -> bool {
+        let mount_point = format!(" {}/root ", self.directory.path().display());
+        fs::read_to_string("/proc/self/mountinfo").unwrap().contains(&mount_point)
+    }
+
+    pub fn read_log(&self) -> String {
+        fs::read_to_string(self.directory.path().join("log")).unwrap()
+    }
+
+    /// Returns the path that the last message about unsaved data names.
+    pub fn find_unsaved_path(&self) -> PathBuf {
+        let log = self.read_log();
+        let (_, rest) = log.rsplit_once("unsaved data is in ").expect("a message names the path");
+        rest.lines().next().unwrap().into()
+    }
+
+    /// Returns the process's peak resident memory.
+    pub fn get_peak_memory_bytes(&self) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process.id())).unwrap();
+        let line = status.lines().find(|line| line.starts_with("VmHWM:")).unwrap();
+        line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() << 10
+    }
+
+    /// Sends `signal`, and returns the exit code.
+    pub fn stop_process(&mut self, signal: Signal) -> Option<i32> {
+        send_signal(self.process.id(), signal);
+        self.wait_for_exit()
+    }
+
+    pub fn wait_for_exit(&mut self) -> Option<i32> {
+        self.process.wait().unwrap().code()
+    }
+
+    pub fn run_fusermount(&self) {
+        let mut command = Command::new("fusermount3");
+        assert!(
+            command.arg("-uz").arg(self.directory.path().join("root")).status().unwrap().success()
+        );
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.read_log().lines().take(40).for_each(|line| eprintln!("mount: {line}"));
+        }
+        if self.process.try_wait().unwrap().is_none() {
+            self.stop_process(Signal::TERM);
+        }
+        if self.is_mounted() {
+            self.run_fusermount();
+        }
+    }
+}

@@ -1,0 +1,12 @@
+//! `truckee mount` on a grid of processes. `docs/mount.md` lists the programs that these tests need.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod benchmark;
+mod conflicts;
+mod faults;
+mod files;
+mod harness;
+mod history;
+mod programs;

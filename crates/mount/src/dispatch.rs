@@ -1,0 +1,433 @@
+//! Answers the kernel's requests, and chooses what the kernel may cache.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{
+    Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation,
+    INodeNo, InitFlags, KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLseek, ReplyOpen,
+    ReplyStatfs, ReplyWrite, Request, SecurityContext, SetAttr, Whence, WriteFlags,
+};
+use futures::FutureExt;
+use tokio::runtime::Handle;
+use truckee_directory::{FileKind, MAX_NAME_BYTES};
+
+use crate::errno::{Failure, Result};
+use crate::namespace::Creation;
+use crate::volume::Volume;
+
+/// How long the kernel caches a directory's name and attributes. Those of files are never cached.
+const DIRECTORY_TTL: Duration = Duration::from_secs(1);
+const MAX_REQUEST_BYTES: u32 = 1 << 20;
+const MAX_BACKGROUND_REQUESTS: u16 = 64;
+const STATFS_BLOCK_BYTES: u32 = 4096;
+/// The grid has no limit on the number of files, but `statfs` must state one.
+const STATFS_FILE_COUNT: u64 = u32::MAX as u64;
+/// Every `read` and `write` reaches the mount, whatever the page cache and the cached size say.
+const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
+const GENERATION: Generation = Generation(0);
+
+pub(crate) struct Dispatcher {
+    volume: Arc<Volume>,
+    runtime: Handle,
+}
+
+fn get_ttl(file_attr: &FileAttr) -> Duration {
+    if file_attr.kind == FileType::Directory { DIRECTORY_TTL } else { Duration::ZERO }
+}
+
+fn send_entry(reply: ReplyEntry, result: Result<FileAttr>) {
+    match result {
+        Ok(file_attr) => reply.entry(&get_ttl(&file_attr), &file_attr, GENERATION),
+        Err(Failure(errno)) => reply.error(errno),
+    }
+}
+
+fn send_attributes(reply: ReplyAttr, result: Result<FileAttr>) {
+    match result {
+        Ok(file_attr) => reply.attr(&get_ttl(&file_attr), &file_attr),
+        Err(Failure(errno)) => reply.error(errno),
+    }
+}
+
+fn send_status(reply: ReplyEmpty, result: Result<()>) {
+    match result {
+        Ok(()) => reply.ok(),
+        Err(Failure(errno)) => reply.error(errno),
+    }
+}
+
+fn send_data(reply: ReplyData, result: Result<Bytes>) {
+    match result {
+        Ok(data) => reply.data(&data),
+        Err(Failure(errno)) => reply.error(errno),
+    }
+}
+
+fn send_handle(reply: ReplyOpen, result: Result<FileHandle>, flags: FopenFlags) {
+    match result {
+        Ok(handle) => reply.opened(handle, flags),
+        Err(Failure(errno)) => reply.error(errno),
+    }
+}
+
+/// The kernel has already applied the umask to `mode`.
+fn build_creation(parent: INodeNo, name: &OsStr, mode: Mode, owner: Owner) -> Creation {
+    Creation { parent, name: name.as_bytes().into(), mode: mode.bits(), owner }
+}
+
+impl Dispatcher {
+    pub(crate) fn new(volume: Arc<Volume>) -> Self {
+        Self { volume, runtime: Handle::current() }
+    }
+
+    /// Runs a request on this thread until it first waits, and from then on as a task. A buffered
+    /// write thus needs no other thread, and a request that waits for the grid blocks none.
+    fn run_request<F>(&self, request: impl FnOnce(Arc<Volume>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let _runtime_guard = self.runtime.enter();
+        let mut future = Box::pin(request(self.volume.clone()));
+        if future.as_mut().now_or_never().is_none() {
+            self.runtime.spawn(future);
+        }
+    }
+
+    fn create_node(&self, creation: Creation, kind: FileKind, data: Bytes, reply: ReplyEntry) {
+        self.run_request(async move |volume| {
+            let result = volume.create_file(&creation, kind, data).await;
+            send_entry(reply, result.map(|(_, file_attr, _)| file_attr));
+        });
+    }
+
+    fn remove_entry(&self, parent: INodeNo, name: &OsStr, is_directory: bool, reply: ReplyEmpty) {
+        let name = name.as_bytes().to_vec();
+        self.run_request(async move |volume| {
+            send_status(reply, volume.remove_entry(parent, &name, is_directory).await);
+        });
+    }
+}
+
+impl Filesystem for Dispatcher {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let required = InitFlags::FUSE_ATOMIC_O_TRUNC
+            | InitFlags::FUSE_AUTO_INVAL_DATA
+            | InitFlags::FUSE_PARALLEL_DIROPS;
+        config.add_capabilities(required).map_err(|missing| {
+            io::Error::other(format!("the kernel lacks the FUSE capabilities {missing:?}"))
+        })?;
+        if config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_err() {
+            tracing::warn!("shared memory mappings will fail with ENODEV: they need Linux 6.6");
+        }
+        config.set_max_write(MAX_REQUEST_BYTES).expect("the size is within fuser's limit");
+        config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("the count is not 0");
+        Ok(())
+    }
+
+    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = name.as_bytes().to_vec();
+        self.run_request(async move |volume| {
+            send_entry(reply, volume.look_up_entry(parent, &name).await);
+        });
+    }
+
+    fn forget(&self, _: &Request, number: INodeNo, count: u64) {
+        let _runtime_guard = self.runtime.enter();
+        self.volume.nodes.lock().forget_lookups(number, count);
+    }
+
+    fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.run_request(async move |volume| {
+            send_attributes(reply, volume.get_attributes(number).await);
+        });
+    }
+
+    fn setattr(
+        &self,
+        _: &Request,
+        number: INodeNo,
+        request: SetAttr,
+        handle: Option<FileHandle>,
+        _: bool,
+        reply: ReplyAttr,
+    ) {
+        self.run_request(async move |volume| {
+            send_attributes(reply, volume.set_attributes(number, request, handle).await);
+        });
+    }
+
+    fn readlink(&self, _: &Request, number: INodeNo, reply: ReplyData) {
+        self.run_request(async move |volume| send_data(reply, volume.read_link(number).await));
+    }
+
+    fn mknod(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        file_type: FileType,
+        mode: Mode,
+        _: Mode,
+        _: u32,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        if file_type != FileType::RegularFile {
+            return reply.error(Errno::EPERM);
+        }
+        let creation = build_creation(parent, name, mode, owner);
+        self.create_node(creation, FileKind::File, Bytes::new(), reply);
+    }
+
+    fn mkdir(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let creation = build_creation(parent, name, mode, owner);
+        self.run_request(async move |volume| {
+            send_entry(reply, volume.create_directory(&creation).await);
+        });
+    }
+
+    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_entry(parent, name, false, reply);
+    }
+
+    fn rmdir(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_entry(parent, name, true, reply);
+    }
+
+    fn symlink(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        target: &Path,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let creation = build_creation(parent, name, Mode::from_bits_truncate(0o777), owner);
+        let target = Bytes::copy_from_slice(target.as_os_str().as_bytes());
+        self.create_node(creation, FileKind::Symlink, target, reply);
+    }
+
+    fn rename(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        new_parent: INodeNo,
+        new_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        let (name, new_name) = (name.as_bytes().to_vec(), new_name.as_bytes().to_vec());
+        self.run_request(async move |volume| {
+            let result = volume.rename_entry((parent, &name), (new_parent, &new_name), flags).await;
+            send_status(reply, result);
+        });
+    }
+
+    /// A link in the grid does not keep its file alive, so `link` and then `unlink` would lose it.
+    fn link(&self, _: &Request, _: INodeNo, _: INodeNo, _: &OsStr, reply: ReplyEntry) {
+        reply.error(Errno::EPERM);
+    }
+
+    fn open(&self, _: &Request, number: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        self.run_request(async move |volume| {
+            send_handle(reply, volume.open_file(number, flags).await, OPEN_FLAGS);
+        });
+    }
+
+    fn create(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        flags: OpenFlags,
+        _: bool,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyCreate,
+    ) {
+        let creation = build_creation(parent, name, mode, owner);
+        self.run_request(async move |volume| {
+            match volume.create_open_file(&creation, flags).await {
+                Ok((file_attr, handle)) => {
+                    reply.created(&get_ttl(&file_attr), &file_attr, GENERATION, handle, OPEN_FLAGS);
+                }
+                Err(Failure(errno)) => reply.error(errno),
+            }
+        });
+    }
+
+    fn read(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        self.run_request(async move |volume| {
+            send_data(reply, volume.read_file(handle, offset, length).await);
+        });
+    }
+
+    fn write(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        data: &[u8],
+        write_flags: WriteFlags,
+        flags: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
+        self.run_request(async move |volume| {
+            match volume.write_file(handle, offset, data, (flags, write_flags)).await {
+                Ok(()) => reply.written(length),
+                Err(Failure(errno)) => reply.error(errno),
+            }
+        });
+    }
+
+    fn flush(&self, _: &Request, _: INodeNo, handle: FileHandle, _: LockOwner, reply: ReplyEmpty) {
+        self.run_request(async move |volume| send_status(reply, volume.flush_handle(handle).await));
+    }
+
+    /// Writes from a mapping may follow the last `flush`. The background task commits them.
+    fn release(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        let _runtime_guard = self.runtime.enter();
+        self.volume.open_files.remove_handle(handle);
+        reply.ok();
+    }
+
+    fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.run_request(async move |volume| send_status(reply, volume.sync_file(handle).await));
+    }
+
+    fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        send_handle(reply, self.volume.open_listing(number), FopenFlags::empty());
+    }
+
+    fn readdir(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        mut reply: ReplyDirectory,
+    ) {
+        self.run_request(async move |volume| {
+            match volume.read_listing(handle, offset, &mut reply).await {
+                Ok(()) => reply.ok(),
+                Err(Failure(errno)) => reply.error(errno),
+            }
+        });
+    }
+
+    fn releasedir(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        reply: ReplyEmpty,
+    ) {
+        let _runtime_guard = self.runtime.enter();
+        self.volume.listings.remove_handle(handle);
+        reply.ok();
+    }
+
+    /// A change to a directory is durable when its call returns.
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.ok();
+    }
+
+    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
+        self.run_request(async move |volume| match volume.measure_capacity().await {
+            Ok((capacity, free)) => {
+                let [capacity, free] = [capacity, free].map(|n| n / u64::from(STATFS_BLOCK_BYTES));
+                let (files, block) = (STATFS_FILE_COUNT, STATFS_BLOCK_BYTES);
+                reply.statfs(
+                    capacity,
+                    free,
+                    free,
+                    files,
+                    files,
+                    block,
+                    MAX_NAME_BYTES as u32,
+                    block,
+                );
+            }
+            Err(Failure(errno)) => reply.error(errno),
+        });
+    }
+
+    fn fallocate(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        self.run_request(async move |volume| {
+            send_status(reply, volume.allocate_range(handle, offset, length, mode).await);
+        });
+    }
+
+    fn lseek(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        whence: Whence,
+        reply: ReplyLseek,
+    ) {
+        self.run_request(async move |volume| {
+            match volume.seek_extent(handle, offset, whence).await {
+                Ok(offset) => reply.offset(offset),
+                Err(Failure(errno)) => reply.error(errno),
+            }
+        });
+    }
+}

@@ -1,0 +1,53 @@
+//! Turns failures into the error numbers that programs see.
+
+use fuser::Errno;
+use truckee_client::Error as ClientError;
+use truckee_directory::Error as DirectoryError;
+
+pub(crate) type Result<T, E = Failure> = std::result::Result<T, E>;
+
+/// The error number of a failed request.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Failure(pub(crate) Errno);
+
+impl From<Errno> for Failure {
+    fn from(errno: Errno) -> Self {
+        Self(errno)
+    }
+}
+
+/// `EIO` does not name its cause, so the log does.
+fn report_io_error(error: &dyn std::error::Error) -> Errno {
+    tracing::warn!("{error}");
+    Errno::EIO
+}
+
+impl From<ClientError> for Failure {
+    fn from(error: ClientError) -> Self {
+        Self(match error {
+            ClientError::Conflict { .. } | ClientError::Deleted => Errno::ESTALE,
+            ClientError::DiskFull { .. } => Errno::ENOSPC,
+            ClientError::PermissionDenied { .. } => Errno::EACCES,
+            ClientError::TooLarge { .. } => Errno::EFBIG,
+            error => report_io_error(&error),
+        })
+    }
+}
+
+impl From<DirectoryError> for Failure {
+    fn from(error: DirectoryError) -> Self {
+        Self(match error {
+            DirectoryError::NotFound(_) | DirectoryError::Removed => Errno::ENOENT,
+            DirectoryError::AlreadyExists(_) => Errno::EEXIST,
+            DirectoryError::NotDirectory => Errno::ENOTDIR,
+            DirectoryError::IsDirectory(_) => Errno::EISDIR,
+            DirectoryError::NotEmpty(_) => Errno::ENOTEMPTY,
+            DirectoryError::InvalidName(_) | DirectoryError::IntoOwnSubtree => Errno::EINVAL,
+            DirectoryError::NameTooLong(_) => Errno::ENAMETOOLONG,
+            DirectoryError::EntryChanged(_) | DirectoryError::StalePath => Errno::ESTALE,
+            DirectoryError::Contended { .. } | DirectoryError::InUse => Errno::EBUSY,
+            DirectoryError::Client(error) => return error.into(),
+            error => report_io_error(&error),
+        })
+    }
+}

@@ -1,0 +1,166 @@
+//! Mounts a directory through FUSE. `docs/mount.md` states the semantics.
+//!
+//! `dispatch` turns kernel requests into calls of `namespace`, `attributes`, `listing` and
+//! `open_file`. All writers of one file share a `session`, which buffers `changes`, commits them,
+//! and hands them to `recovery` if it cannot.
+
+mod attributes;
+mod changes;
+mod dispatch;
+mod errno;
+mod listing;
+mod namespace;
+mod nodes;
+mod open_file;
+mod open_history;
+mod prefetch;
+mod recovery;
+mod session;
+mod volume;
+mod write_back;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
+use tokio::task::{JoinHandle, spawn_blocking};
+use truckee_directory::Directory;
+
+use crate::dispatch::Dispatcher;
+use crate::volume::Volume;
+
+/// The threads that read kernel requests. None of them waits for the grid.
+const REQUEST_THREAD_COUNT: usize = 4;
+
+/// Settings of a [`Mount`].
+#[derive(Clone, Debug)]
+pub struct MountOptions {
+    /// Where changes that cannot be committed are kept. It is created when first needed.
+    pub recovery_directory: PathBuf,
+    /// Whether each open file stays at one version.
+    pub pins_open_files: bool,
+    /// Whether to refuse all changes. A directory without a write capability always does.
+    pub is_read_only: bool,
+    /// Whether other users get access, subject to the files' modes.
+    pub allows_other_users: bool,
+}
+
+/// The failure of a [`Mount`].
+#[derive(Debug, thiserror::Error)]
+pub enum MountError {
+    /// The directory cannot be read.
+    #[error(transparent)]
+    Directory(#[from] truckee_directory::Error),
+    /// The kernel refused to mount or unmount.
+    #[error("cannot {operation} {}: {cause}", mount_point.display())]
+    Kernel {
+        /// "mount", "serve" or "unmount".
+        operation: &'static str,
+        /// The mount point.
+        mount_point: PathBuf,
+        /// The kernel's error.
+        cause: io::Error,
+    },
+    /// The recovery directory would be hidden by the mount.
+    #[error("the recovery directory {} must be outside the mount point", .0.display())]
+    RecoveryInsideMount(PathBuf),
+    /// Some buffered changes did not reach the grid before the unmount.
+    #[error("the changes to {file_count} files are not committed; see {}", directory.display())]
+    Unsaved {
+        /// The number of files.
+        file_count: usize,
+        /// The recovery directory.
+        directory: PathBuf,
+    },
+}
+
+/// A mounted directory. It needs a multi-threaded tokio runtime.
+pub struct Mount {
+    volume: Arc<Volume>,
+    mount_point: PathBuf,
+    unmounter: SessionUnmounter,
+    request_loop: JoinHandle<io::Result<()>>,
+}
+
+fn build_kernel_error(
+    operation: &'static str,
+    mount_point: &Path,
+) -> impl Fn(io::Error) -> MountError {
+    move |cause| MountError::Kernel { operation, mount_point: mount_point.into(), cause }
+}
+
+impl Mount {
+    /// Mounts `root` at `mount_point`, and starts to answer the kernel.
+    pub async fn start(
+        root: Directory,
+        mount_point: &Path,
+        mut options: MountOptions,
+    ) -> Result<Self, MountError> {
+        let to_error = build_kernel_error("mount", mount_point);
+        let mount_point = mount_point.canonicalize().map_err(&to_error)?;
+        if !mount_point.is_dir() {
+            return Err(to_error(io::ErrorKind::NotADirectory.into()));
+        }
+        let recovery = std::path::absolute(&options.recovery_directory).map_err(&to_error)?;
+        if recovery
+            .ancestors()
+            .any(|path| path.canonicalize().is_ok_and(|path| path == mount_point))
+        {
+            return Err(MountError::RecoveryInsideMount(recovery));
+        }
+        options.recovery_directory = recovery;
+        options.is_read_only |= !root.is_writable();
+        // This fails unless `root` is a directory and its servers answer.
+        root.list_entries(b"", 1).await?;
+
+        let mut config = Config::default();
+        config.n_threads = Some(REQUEST_THREAD_COUNT);
+        config.acl = if options.allows_other_users { SessionACL::All } else { SessionACL::Owner };
+        config.mount_options = vec![
+            MountOption::FSName("truckee".into()),
+            MountOption::Subtype("truckee".into()),
+            MountOption::DefaultPermissions,
+            MountOption::NoSuid,
+            MountOption::NoDev,
+            MountOption::NoAtime,
+            if options.is_read_only { MountOption::RO } else { MountOption::RW },
+        ];
+        let volume = Arc::new(Volume::new(root, mount_point.clone(), options));
+        let dispatcher = Dispatcher::new(volume.clone());
+        let mut session = Session::new(dispatcher, &mount_point, &config).map_err(to_error)?;
+        let unmounter = session.unmount_callable();
+        Ok(Self { volume, mount_point, unmounter, request_loop: spawn_blocking(|| session.run()) })
+    }
+
+    /// Serves until `shutdown` completes or someone unmounts. Then it unmounts and commits all
+    /// buffered changes. Programs that still have files open get errors from then on.
+    pub async fn serve_until(mut self, shutdown: impl Future) -> Result<(), MountError> {
+        let result = tokio::select! {
+            result = &mut self.request_loop => result
+                .expect("the request loop does not panic")
+                .map_err(build_kernel_error("serve", &self.mount_point)),
+            _ = shutdown => {
+                let mount_point = self.mount_point.clone();
+                let unmount = move || {
+                    // This makes the kernel hand over the dirty pages of shared mappings.
+                    let sync_result = std::fs::File::open(&mount_point)
+                        .and_then(|root| Ok(rustix::fs::syncfs(root)?));
+                    if let Err(error) = sync_result {
+                        tracing::warn!("cannot write back memory mappings: {error}");
+                    }
+                    self.unmounter.unmount()
+                };
+                let result = spawn_blocking(unmount).await.expect("unmounting does not panic");
+                result.map_err(build_kernel_error("unmount", &self.mount_point))
+            }
+        };
+        match self.volume.write_back.shut_down().await {
+            0 => result,
+            file_count => {
+                let directory = self.volume.options.recovery_directory.clone();
+                Err(MountError::Unsaved { file_count, directory })
+            }
+        }
+    }
+}

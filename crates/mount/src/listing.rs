@@ -1,0 +1,69 @@
+//! An open directory stream.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
+
+use fuser::{FileHandle, FileType, INodeNo, ReplyDirectory};
+use tokio::sync::Mutex;
+use truckee_directory::MAX_LIST_ENTRIES;
+
+use crate::attributes::to_file_type;
+use crate::errno::Result;
+use crate::nodes::Node;
+use crate::volume::Volume;
+
+/// The number of entries before the first stored one: `.` and `..`.
+const DOT_ENTRY_COUNT: usize = 2;
+
+#[derive(Default)]
+struct Entries {
+    /// The entries read so far. The kernel's offset is an index, which `seekdir` may return to.
+    entries: Vec<(INodeNo, FileType, Vec<u8>)>,
+    is_complete: bool,
+}
+
+pub(crate) struct Listing {
+    node: Arc<Node>,
+    entries: Mutex<Entries>,
+}
+
+impl Volume {
+    pub(crate) fn open_listing(&self, number: INodeNo) -> Result<FileHandle> {
+        let node = self.get_node(number)?;
+        Ok(self.listings.insert_handle(Listing { node, entries: Mutex::default() }))
+    }
+
+    /// Fills `reply` with the entries from `offset` on. An `offset` of 0 starts a new listing.
+    pub(crate) async fn read_listing(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        reply: &mut ReplyDirectory,
+    ) -> Result<()> {
+        let (listing, offset) = (self.listings.get_handle(handle)?, offset as usize);
+        let (node, mut guard) = (&listing.node, listing.entries.lock().await);
+        let Entries { entries, is_complete } = &mut *guard;
+        if offset == 0 || entries.is_empty() {
+            let dots = [(node.number, "."), (node.get_location().parent, "..")];
+            *entries = dots.map(|(number, name)| (number, FileType::Directory, name.into())).into();
+            *is_complete = false;
+        }
+        while !*is_complete && entries.len() <= offset.max(DOT_ENTRY_COUNT) {
+            let after = entries[DOT_ENTRY_COUNT..].last().map_or(&[][..], |(_, _, name)| name);
+            let page = node.get_directory()?.list_entries(after, MAX_LIST_ENTRIES).await?;
+            *is_complete = page.len() < MAX_LIST_ENTRIES;
+            let nodes = self.nodes.lock();
+            entries.extend(page.into_iter().map(|entry| {
+                let number = nodes.compute_number(&(entry.file_id, entry.is_writable()));
+                (number, to_file_type(entry.kind), entry.name)
+            }));
+        }
+        for (index, (number, file_type, name)) in entries.iter().enumerate().skip(offset) {
+            if reply.add(*number, index as u64 + 1, *file_type, OsStr::from_bytes(name)) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,190 @@
+//! Looks up, creates, removes and renames entries.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{Errno, FileAttr, INodeNo, Owner, RenameFlags};
+use truckee_client::FileStatus;
+use truckee_directory::{Entry, Error, FileKind, Precondition};
+
+use crate::attributes::Snapshot;
+use crate::errno::Result;
+use crate::nodes::{Content, Location, Node};
+use crate::volume::Volume;
+
+/// The longest target of a symbolic link that the kernel accepts.
+const MAX_LINK_TARGET_BYTES: u64 = 4095;
+
+/// The arguments that all creating requests have.
+pub(crate) struct Creation {
+    pub(crate) parent: INodeNo,
+    pub(crate) name: Vec<u8>,
+    pub(crate) mode: u16,
+    pub(crate) owner: Owner,
+}
+
+impl Volume {
+    fn find_entry_node(&self, entry: &Entry) -> Option<Arc<Node>> {
+        self.nodes.lock().find_node(&(entry.file_id, entry.is_writable()))
+    }
+
+    fn register_node(
+        &self,
+        content: Content,
+        location: Location,
+        snapshot: Snapshot,
+    ) -> (Arc<Node>, FileAttr) {
+        let mut nodes = self.nodes.lock();
+        // The kernel keeps one size and one page cache for an inode, so a pinned version needs its own.
+        if let Some(node) = nodes.find_node(&content.get_key())
+            && node.get_pin().is_some_and(|pin| Some(pin.get_status().version) != snapshot.version)
+        {
+            nodes.detach_node(&node);
+        }
+        let node = nodes.register_lookup(content, location);
+        let file_attr = self.build_file_attr(&node, snapshot);
+        (node, file_attr)
+    }
+
+    pub(crate) async fn look_up_entry(&self, parent: INodeNo, name: &[u8]) -> Result<FileAttr> {
+        let parent = self.get_node(parent)?;
+        let directory = parent.get_directory()?;
+        let entry = directory.get_entry(name).await?;
+        let content = match entry.kind {
+            FileKind::Directory => Content::Directory(directory.open_directory(&entry).await?),
+            kind => Content::File(kind, directory.open_file(&entry).await?),
+        };
+        let snapshot = self.fetch_snapshot(content.get_file()).await?;
+        Ok(self.register_node(content, parent.locate_child(name), snapshot).1)
+    }
+
+    /// Creates a regular file, or a symbolic link to `data`.
+    pub(crate) async fn create_file(
+        &self,
+        creation: &Creation,
+        kind: FileKind,
+        data: Bytes,
+    ) -> Result<(Arc<Node>, FileAttr, FileStatus)> {
+        let (parent, name) = (self.get_node(creation.parent)?, &creation.name);
+        let attributes = self.build_new_attributes(&parent, kind, creation.mode, creation.owner);
+        let (_, file, status) = parent.get_directory()?.create_file(name, attributes, data).await?;
+        let (content, location) = (Content::File(kind, file), parent.locate_child(name));
+        self.write_back.open_history.record_removal(&location.entry);
+        let (node, file_attr) = self.register_node(content, location, (&status).into());
+        Ok((node, file_attr, status))
+    }
+
+    pub(crate) async fn create_directory(&self, creation: &Creation) -> Result<FileAttr> {
+        let (parent, name) = (self.get_node(creation.parent)?, &creation.name);
+        let attributes =
+            self.build_new_attributes(&parent, FileKind::Directory, creation.mode, creation.owner);
+        let (_, directory) = parent.get_directory()?.create_directory(name, attributes).await?;
+        let (content, location) = (Content::Directory(directory), parent.locate_child(name));
+        Ok(self.register_node(content, location, (0, attributes).into()).1)
+    }
+
+    pub(crate) async fn read_link(&self, number: INodeNo) -> Result<Bytes> {
+        let result = self.get_node(number)?.file.read(0, MAX_LINK_TARGET_BYTES).await?;
+        if result.size > MAX_LINK_TARGET_BYTES {
+            return Err(Errno::ENAMETOOLONG.into());
+        }
+        Ok(result.data)
+    }
+
+    fn mark_unlinked(&self, entry: &Entry) {
+        if let Some(node) = self.find_entry_node(entry).filter(|_| entry.is_owner) {
+            node.state.lock().is_unlinked = true;
+        }
+    }
+
+    pub(crate) async fn remove_entry(
+        &self,
+        parent: INodeNo,
+        name: &[u8],
+        is_directory: bool,
+    ) -> Result<()> {
+        let directory = self.get_node(parent)?.get_directory()?.clone();
+        let entry = directory.get_entry(name).await?;
+        if is_directory {
+            directory.remove_directory(name).await?;
+        } else {
+            directory.remove_file(name, Precondition::Any).await?;
+        }
+        self.write_back.open_history.record_removal(&(directory.get_file_id(), name.to_vec()));
+        self.mark_unlinked(&entry);
+        Ok(())
+    }
+
+    /// Returns what a rename must find at `location`, where a lookup has just found `target`.
+    async fn choose_precondition(
+        &self,
+        location: &Location,
+        target: Option<&Entry>,
+    ) -> Result<Precondition> {
+        let history = &self.write_back.open_history;
+        let Some(file_id) = history.find_file(&location.entry) else {
+            return Ok(Precondition::Any);
+        };
+        let Some(target) = target else { return Ok(Precondition::Absent) };
+        if target.file_id != file_id {
+            return Ok(Precondition::File(file_id));
+        }
+        self.flush_file(file_id).await?;
+        let Some(version) = history.find_version(file_id) else {
+            return Ok(Precondition::File(file_id));
+        };
+        // A version precondition fences the replaced file, which would fail this mount's writers.
+        if let Some(session) = self.write_back.find_session(file_id)
+            && session.has_writers()
+            && let Some(node) = self.find_entry_node(target)
+            && session.confirm_version(node.file.get_status().await?.version).await?
+        {
+            return Ok(Precondition::File(file_id));
+        }
+        Ok(Precondition::Version(file_id, version))
+    }
+
+    pub(crate) async fn rename_entry(
+        &self,
+        (parent, name): (INodeNo, &[u8]),
+        (new_parent, new_name): (INodeNo, &[u8]),
+        flags: RenameFlags,
+    ) -> Result<()> {
+        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+            return Err(Errno::EINVAL.into());
+        }
+        let (parent, new_parent) = (self.get_node(parent)?, self.get_node(new_parent)?);
+        let (directory, destination) = (parent.get_directory()?, new_parent.get_directory()?);
+        let (source, target) =
+            tokio::try_join!(directory.get_entry(name), destination.find_entry(new_name))?;
+        // Otherwise a crash could leave the new name with an incomplete file.
+        self.flush_file(source.file_id).await?;
+        let location = new_parent.locate_child(new_name);
+        let precondition = match flags.is_empty() {
+            true => self.choose_precondition(&location, target.as_ref()).await?,
+            false => Precondition::Absent,
+        };
+        match directory.rename_entry(name, destination, new_name, precondition).await {
+            Err(Error::EntryChanged(_) | Error::AlreadyExists(_)) if flags.is_empty() => {
+                tracing::error!(
+                    "conflict: another client has changed or replaced {} since this mount last \
+                     opened it; unsaved data is in {}",
+                    location.path,
+                    parent.locate_child(name).path
+                );
+                return Err(Errno::ESTALE.into());
+            }
+            result => result?,
+        }
+        let source_key = (directory.get_file_id(), name.to_vec());
+        let history = &self.write_back.open_history;
+        history.record_rename(&source_key, location.entry.clone(), source.file_id);
+        if let Some(target) = target.filter(|target| target.file_id != source.file_id) {
+            self.mark_unlinked(&target);
+        }
+        if let Some(node) = self.find_entry_node(&source) {
+            node.state.lock().location = location;
+        }
+        Ok(())
+    }
+}

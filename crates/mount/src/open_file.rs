@@ -1,0 +1,254 @@
+//! Opens regular files, and reads and writes through their descriptors.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use fuser::{
+    Errno, FallocateFlags, FileAttr, FileHandle, INodeNo, OpenAccMode, OpenFlags, Whence,
+    WriteFlags,
+};
+use rustix::fs::OFlags;
+use truckee_client::{PinnedReader, Version};
+use truckee_directory::{FileHold, FileKind};
+
+use crate::attributes::{check_file_size, drop_privileges};
+use crate::errno::Result;
+use crate::namespace::Creation;
+use crate::nodes::Node;
+use crate::prefetch::{Prefetcher, Source};
+use crate::session::WriteSession;
+use crate::volume::Volume;
+
+pub(crate) struct OpenFile {
+    node: Arc<Node>,
+    reader: Prefetcher,
+    /// It is `None` unless the file is open for writing.
+    pub(crate) session: Option<Arc<WriteSession>>,
+    _hold: FileHold,
+}
+
+impl OpenFile {
+    fn get_session(&self) -> Result<&Arc<WriteSession>> {
+        Ok(self.session.as_ref().ok_or(Errno::EBADF)?)
+    }
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        if let Some(session) = &self.session {
+            session.writer_count.fetch_sub(1, Ordering::Relaxed);
+        }
+    }
+}
+
+/// `O_SYNC` includes the bit of `O_DSYNC`, so any common bit counts.
+fn has_flag(flags: OpenFlags, flag: OFlags) -> bool {
+    flags.0 as u32 & flag.bits() != 0
+}
+
+impl Volume {
+    fn register_open_file(
+        &self,
+        node: Arc<Node>,
+        version: Version,
+        pin: Option<Arc<PinnedReader>>,
+        session: Option<Arc<WriteSession>>,
+    ) -> FileHandle {
+        let file_id = node.get_file_id();
+        self.write_back.open_history.record_open(node.get_location().entry, file_id, version);
+        if let Some(session) = &session {
+            session.writer_count.fetch_add(1, Ordering::Relaxed);
+        }
+        let source = pin.map_or_else(|| Source::Latest(node.file.clone()), Source::Pinned);
+        let reader = Prefetcher::new(source, self.prefetch_budget.clone());
+        let hold = self.directories.hold_file(file_id);
+        self.open_files.insert_handle(OpenFile { node, reader, session, _hold: hold })
+    }
+
+    /// Returns the pin of `node`, whose lookup has just found it current, or else a new one.
+    async fn join_pin(&self, node: &Node) -> Result<Arc<PinnedReader>> {
+        let _open_guard = node.open_lock.lock().await;
+        if let Some(pin) = node.get_pin() {
+            return Ok(pin);
+        }
+        self.flush_file(node.get_file_id()).await?;
+        let pin = Arc::new(node.file.pin_latest().await?);
+        let session = self.write_back.find_session(node.get_file_id());
+        if !session.is_some_and(|session| session.has_writers()) {
+            node.state.lock().pin = Arc::downgrade(&pin);
+        }
+        Ok(pin)
+    }
+
+    pub(crate) async fn open_file(&self, number: INodeNo, flags: OpenFlags) -> Result<FileHandle> {
+        let (node, truncates) = (self.get_node(number)?, has_flag(flags, OFlags::TRUNC));
+        if flags.acc_mode() != OpenAccMode::O_RDONLY || truncates {
+            let session = self.join_session(&node).await?;
+            if node.get_pin().is_some() {
+                // On ESTALE the kernel repeats the lookup, which gives the writer its own inode.
+                self.nodes.lock().detach_node(&node);
+                return Err(Errno::ESTALE.into());
+            }
+            let version = session.get_base_version();
+            if truncates {
+                let result = session.apply_change(0, |changes, attributes| {
+                    changes.set_size(0);
+                    attributes.touch_times();
+                    Ok(())
+                });
+                result.await?;
+            }
+            Ok(self.register_open_file(node, version, None, Some(session)))
+        } else if self.options.pins_open_files {
+            let pin = self.join_pin(&node).await?;
+            Ok(self.register_open_file(node, pin.get_status().version, Some(pin), None))
+        } else {
+            let version = node.file.get_status().await?.version;
+            Ok(self.register_open_file(node, version, None, None))
+        }
+    }
+
+    pub(crate) async fn create_open_file(
+        &self,
+        creation: &Creation,
+        flags: OpenFlags,
+    ) -> Result<(FileAttr, FileHandle)> {
+        let (node, file_attr, status) =
+            match self.create_file(creation, FileKind::File, Bytes::new()).await {
+                // Another client has just created it. On ESTALE the kernel repeats the lookup, and
+                // opens that file with the usual permission check.
+                Err(failure) if failure.0 == Errno::EEXIST && !has_flag(flags, OFlags::EXCL) => {
+                    return Err(Errno::ESTALE.into());
+                }
+                result => result?,
+            };
+        let path = node.get_location().path;
+        let session = (flags.acc_mode() != OpenAccMode::O_RDONLY)
+            .then(|| WriteSession::start(&self.write_back, &node.file, &status, path));
+        Ok((file_attr, self.register_open_file(node, status.version, None, session)))
+    }
+
+    pub(crate) async fn read_file(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        length: u32,
+    ) -> Result<Bytes> {
+        let open_file = self.open_files.get_handle(handle)?;
+        let (reader, bytes) = (&open_file.reader, offset..offset.saturating_add(length.into()));
+        if let Some(session) = open_file.session.as_ref().filter(|_| self.options.pins_open_files) {
+            return Ok(session.read_range(reader, bytes).await?.ok_or(Errno::ESTALE)?);
+        }
+        if let Some(session) = self.write_back.find_session(open_file.node.get_file_id())
+            && !reader.is_pinned()
+            && session.has_visible_changes()
+            && let Some(data) = session.read_range(reader, bytes.clone()).await?
+        {
+            return Ok(data);
+        }
+        Ok(reader.read_range(bytes).await?.data)
+    }
+
+    pub(crate) async fn write_file(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        data: Bytes,
+        (flags, write_flags): (OpenFlags, WriteFlags),
+    ) -> Result<()> {
+        let open_file = self.open_files.get_handle(handle)?;
+        let session = open_file.get_session()?;
+        let is_from_mapping = write_flags.contains(WriteFlags::FUSE_WRITE_CACHE);
+        let result = session.apply_change(data.len(), |changes, attributes| {
+            // The kernel's offset for an append comes from a size that may be older than the open.
+            let appends = has_flag(flags, OFlags::APPEND) && !is_from_mapping;
+            let offset = if appends { changes.get_size() } else { offset };
+            check_file_size(offset.saturating_add(data.len() as u64))?;
+            changes.write_bytes(offset, data);
+            attributes.touch_times();
+            if write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
+                drop_privileges(attributes);
+            }
+            Ok(())
+        });
+        result.await?;
+        if has_flag(flags, OFlags::SYNC) {
+            session.flush_changes().await?;
+        }
+        Ok(())
+    }
+
+    /// Extends the file or zeroes a range. The grid reserves no space.
+    pub(crate) async fn allocate_range(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+    ) -> Result<()> {
+        let (open_file, end) = (self.open_files.get_handle(handle)?, offset.saturating_add(length));
+        if !FallocateFlags::all().contains(mode) {
+            return Err(Errno::EOPNOTSUPP.into());
+        }
+        let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
+        let result = open_file.get_session()?.apply_change(0, |changes, attributes| {
+            if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) && end > changes.get_size() {
+                changes.set_size(check_file_size(end)?);
+            }
+            if mode.intersects(zeroing) {
+                changes.zero_range(offset..end);
+            }
+            attributes.touch_times();
+            Ok(())
+        });
+        result.await
+    }
+
+    /// Returns the first offset from `offset` on that is data, or that is in a hole.
+    pub(crate) async fn seek_extent(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        whence: Whence,
+    ) -> Result<u64> {
+        let open_file = self.open_files.get_handle(handle)?;
+        let pin = match open_file.reader.get_source() {
+            Source::Pinned(pin) => pin.clone(),
+            Source::Latest(file) => {
+                self.flush_file(open_file.node.get_file_id()).await?;
+                Arc::new(file.pin_latest().await?)
+            }
+        };
+        if offset >= pin.get_status().size {
+            return Err(Errno::ENXIO.into());
+        }
+        // Finding the end of a data range walks its whole tree, so the first segment is tried alone.
+        let starts_in_data = !pin.list_data_ranges(offset, 1, 1).await?.is_empty();
+        if starts_in_data == (whence == Whence::Data) {
+            return Ok(offset);
+        }
+        let range = pin.list_data_ranges(offset, u64::MAX, 1).await?.pop().ok_or(Errno::ENXIO)?;
+        Ok(if starts_in_data { range.end } else { range.start })
+    }
+
+    /// Serves `close`, which commits only through a descriptor that can write.
+    pub(crate) async fn flush_handle(&self, handle: FileHandle) -> Result<()> {
+        match &self.open_files.get_handle(handle)?.session {
+            Some(session) => session.flush_changes().await,
+            None => Ok(()),
+        }
+    }
+
+    /// Serves `fsync`, which covers the writes through every descriptor of the file.
+    pub(crate) async fn sync_file(&self, handle: FileHandle) -> Result<()> {
+        let open_file = self.open_files.get_handle(handle)?;
+        match &open_file.session {
+            Some(session) if session.is_current() => session.flush_changes().await,
+            _ => {
+                self.flush_handle(handle).await?;
+                self.flush_file(open_file.node.get_file_id()).await
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! The state of one mount.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use fuser::{Errno, FileHandle, INodeNo};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use truckee_directory::{Directories, Directory};
+
+use crate::MountOptions;
+use crate::errno::Result;
+use crate::listing::Listing;
+use crate::nodes::{Content, Location, Node, NodeTable};
+use crate::open_file::OpenFile;
+use crate::prefetch::MAX_CHUNK_COUNT;
+use crate::session::WriteSession;
+use crate::write_back::WriteBack;
+
+/// The open descriptors of one type.
+pub(crate) struct HandleTable<T> {
+    handles: Mutex<HashMap<FileHandle, Arc<T>>>,
+    next_number: AtomicU64,
+}
+
+impl<T> HandleTable<T> {
+    fn new() -> Self {
+        Self { handles: Mutex::default(), next_number: AtomicU64::new(1) }
+    }
+
+    pub(crate) fn insert_handle(&self, value: T) -> FileHandle {
+        let handle = FileHandle(self.next_number.fetch_add(1, Ordering::Relaxed));
+        self.handles.lock().insert(handle, Arc::new(value));
+        handle
+    }
+
+    pub(crate) fn get_handle(&self, handle: FileHandle) -> Result<Arc<T>> {
+        Ok(self.handles.lock().get(&handle).ok_or(Errno::EBADF)?.clone())
+    }
+
+    pub(crate) fn remove_handle(&self, handle: FileHandle) -> Option<Arc<T>> {
+        self.handles.lock().remove(&handle)
+    }
+}
+
+pub(crate) struct Volume {
+    pub(crate) options: MountOptions,
+    pub(crate) directories: Directories,
+    pub(crate) nodes: Mutex<NodeTable>,
+    pub(crate) open_files: HandleTable<OpenFile>,
+    pub(crate) listings: HandleTable<Listing>,
+    pub(crate) write_back: Arc<WriteBack>,
+    pub(crate) prefetch_budget: Arc<Semaphore>,
+    /// The mounting user, who appears as the owner of files that have none.
+    pub(crate) user_id: u32,
+    pub(crate) group_id: u32,
+}
+
+impl Volume {
+    pub(crate) fn new(root: Directory, mount_point: PathBuf, options: MountOptions) -> Self {
+        let (directories, mut nodes) = (root.get_directories().clone(), NodeTable::default());
+        let location = Location {
+            entry: (root.get_file_id(), Vec::new()),
+            parent: INodeNo::ROOT,
+            path: mount_point.display().to_string(),
+        };
+        nodes.register_lookup(Content::Directory(root), location);
+        Self {
+            directories,
+            nodes: Mutex::new(nodes),
+            open_files: HandleTable::new(),
+            listings: HandleTable::new(),
+            write_back: Arc::new(WriteBack::new(options.recovery_directory.clone())),
+            prefetch_budget: Arc::new(Semaphore::new(MAX_CHUNK_COUNT)),
+            user_id: rustix::process::geteuid().as_raw(),
+            group_id: rustix::process::getegid().as_raw(),
+            options,
+        }
+    }
+
+    pub(crate) fn get_node(&self, number: INodeNo) -> Result<Arc<Node>> {
+        self.nodes.lock().get_node(number)
+    }
+
+    /// Returns a write session that is based on the latest version of `node`.
+    pub(crate) async fn join_session(&self, node: &Node) -> Result<Arc<WriteSession>> {
+        if !node.is_writable() {
+            return Err(Errno::EACCES.into());
+        }
+        let _open_guard = node.open_lock.lock().await;
+        let existing = self.write_back.find_session(node.get_file_id());
+        let mut status = node.file.get_status().await?;
+        if let Some(session) = existing {
+            if session.confirm_version(status.version).await? {
+                return Ok(session);
+            }
+            if session.get_base_version() > status.version {
+                status = node.file.get_status().await?;
+            }
+        }
+        Ok(WriteSession::start(&self.write_back, &node.file, &status, node.get_location().path))
+    }
+
+    /// Commits the changes to `file_id` that readers on this mount already see.
+    pub(crate) async fn flush_file(&self, file_id: truckee_client::FileId) -> Result<()> {
+        match self.write_back.find_session(file_id) {
+            Some(session) if session.has_visible_changes() => session.flush_changes().await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the bytes of file data that the grid can hold, and how many of them are free.
+    pub(crate) async fn measure_capacity(&self) -> Result<(u64, u64)> {
+        let (capacity, free) = self.directories.get_client().measure_capacity().await;
+        if capacity == 0 {
+            return Err(Errno::EIO.into());
+        }
+        let encoding = self.directories.get_options().encoding;
+        let stored_bytes = (encoding.record_bytes() * encoding.total_shares()) as u64;
+        let to_file_bytes = |raw: u64| raw / stored_bytes * encoding.segment_bytes() as u64;
+        Ok((to_file_bytes(capacity), to_file_bytes(free)))
+    }
+}
