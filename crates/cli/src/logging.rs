@@ -22,7 +22,9 @@ pub fn install_subscriber(format: LogFormat) -> Result<()> {
         .with_default_directive(LevelFilter::INFO.into())
         .with_env_var(FILTER_VARIABLE)
         .from_env()
-        .with_context(|| format!("invalid {FILTER_VARIABLE}"))?;
+        .with_context(|| format!("invalid {FILTER_VARIABLE}"))?
+        // It warns of each optional request that the kernel probes for.
+        .add_directive("fuser=error".parse()?);
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)

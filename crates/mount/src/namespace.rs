@@ -79,8 +79,9 @@ impl Volume {
         let attributes =
             self.build_new_attributes(&parent, FileKind::Directory, creation.mode, creation.owner);
         let (_, directory) = parent.get_directory()?.create_directory(name, attributes).await?;
+        let view = directory.get_file().get_newest_view().ok_or(Errno::ESTALE)?;
         let (content, location) = (Content::Directory(directory), parent.locate_child(name));
-        Ok(self.register_node(content, location, (0, attributes).into()).1)
+        Ok(self.register_node(content, location, view.get_status().into()).1)
     }
 
     pub(crate) async fn read_link(&self, number: INodeNo) -> Result<Bytes> {
