@@ -1,8 +1,9 @@
-# A long run is 16 instances of 62,500 operations: one million.
-operation_count=$((SCALE > 1 ? 62500 : 2000))
+# A long run is 40 instances of 25,000 operations: one million.
+instance_count=$((SCALE > 1 ? 40 : 2))
+operation_count=$((SCALE > 1 ? 25000 : 1000))
 
 run_instances() {
-    seq "$SCALE" | xargs -P "$SCALE" -I{} \
+    seq "$instance_count" | xargs -P "$instance_count" -I{} \
         fsx -f "$SCRIPTS/fsx.toml" -N "$operation_count" -S {} -P "$LOCAL" file-{}
 }
 
