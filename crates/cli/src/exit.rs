@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use rustix::process::Signal;
 use truckee_client::{Error, Unavailable};
+use truckee_directory::Error as DirectoryError;
 
 use crate::output::print_message;
 use crate::signals::Interrupted;
@@ -31,6 +32,21 @@ Exit codes:
 #[error("{0}")]
 pub struct UsageError(pub String);
 
+/// Another client created a name after this command found it free.
+#[derive(Debug, thiserror::Error)]
+#[error("conflict: another client has just created the name; nothing was written")]
+pub struct LostRace;
+
+impl LostRace {
+    /// Converts the failure to create a name that was free.
+    pub fn from_creation(error: DirectoryError) -> anyhow::Error {
+        match error {
+            DirectoryError::AlreadyExists(_) => Self.into(),
+            error => error.into(),
+        }
+    }
+}
+
 /// Prints the parser's help or error text.
 pub fn report_usage(error: &clap::Error) -> ExitCode {
     if error.use_stderr() {
@@ -52,6 +68,12 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
             "Do not repeat the write yet. To learn its outcome, run: truckee resolve TARGET {pending}"
         ));
     }
+    if let Some(DirectoryError::Client(Error::Indeterminate { pending, .. })) = find_cause(error) {
+        print_message(format_args!(
+            "To learn its outcome, run this on the directory that was being changed (for mv, the \
+             destination): truckee resolve DIRECTORY {pending}"
+        ));
+    }
     ExitCode::from(get_exit_code(error))
 }
 
@@ -70,11 +92,24 @@ fn get_signal_code(signal: Signal) -> u8 {
     SIGNAL_BASE + signal.as_raw() as u8
 }
 
+fn get_directory_exit_code(error: &DirectoryError) -> Option<u8> {
+    match error {
+        _ if error.is_indeterminate() => Some(INDETERMINATE),
+        DirectoryError::EntryChanged(_)
+        | DirectoryError::StalePath
+        | DirectoryError::Contended { .. }
+        | DirectoryError::Client(Error::Conflict { .. }) => Some(CONFLICT),
+        _ => None,
+    }
+}
+
 fn get_exit_code(error: &anyhow::Error) -> u8 {
     let classify_cause = |cause: &(dyn std::error::Error + 'static)| match cause.downcast_ref() {
         Some(Error::Conflict { .. }) => Some(CONFLICT),
         Some(Error::Indeterminate { .. }) => Some(INDETERMINATE),
         _ if cause.is::<Unavailable>() => Some(UNAVAILABLE),
+        _ if cause.is::<LostRace>() => Some(CONFLICT),
+        _ if cause.is::<DirectoryError>() => cause.downcast_ref().and_then(get_directory_exit_code),
         _ if cause.is::<UsageError>() => Some(USAGE),
         _ => cause.downcast_ref().map(|Interrupted(signal)| get_signal_code(*signal)),
     };

@@ -1,6 +1,9 @@
 //! The `truckee` command. `docs/cli.md` is its manual.
 
+mod aliases;
 mod commands;
+mod copy;
+mod directories;
 mod exit;
 mod local;
 mod logging;

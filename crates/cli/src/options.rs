@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use clap::Args;
 use truckee_client::{ClientOptions, Edit, Encoding, Version};
+use truckee_directory::mark_modified;
 
 use crate::exit::UsageError;
 use crate::logging::LogFormat;
@@ -91,12 +92,13 @@ pub struct ConflictOptions {
 }
 
 impl ConflictOptions {
-    /// Returns an edit with these settings and no steps.
+    /// Returns an edit with these settings and no steps. It sets the modification time, and
+    /// refuses a directory.
     pub fn to_edit(&self) -> Edit {
-        match self.if_version {
+        mark_modified(match self.if_version {
             Some(version) => Edit::new().if_version(Version(version)),
             None if self.retry => Edit::new().retry_on_conflict(),
             None => Edit::new(),
-        }
+        })
     }
 }

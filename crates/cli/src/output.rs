@@ -3,6 +3,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow};
 use serde::Serialize;
@@ -39,6 +40,12 @@ pub fn print_version(version: Version) {
 pub fn print_new_capability(capability: &Capability) -> Result<()> {
     writeln!(io::stdout(), "{}", capability.expose_text())
         .map_err(|error| anyhow!("cannot print the capability, so the file is unusable: {error}"))
+}
+
+/// Formats `time` as RFC 3339, cut to the years 1970 to 9999.
+pub fn format_time(time: SystemTime) -> String {
+    let latest = UNIX_EPOCH + Duration::from_secs(253_402_300_799);
+    humantime::format_rfc3339_seconds(time.clamp(UNIX_EPOCH, latest)).to_string()
 }
 
 /// Prints `rows` in aligned columns below `header`.

@@ -66,7 +66,7 @@ pub fn load_client(config_path: &Path, options: &GlobalOptions) -> Result<Client
 
 /// Finds the servers of the file that `target` names.
 pub async fn open_target(client: &Client, target: &Target) -> Result<File> {
-    Ok(client.open_file(&target.load_capability()?).await?)
+    Ok(client.open_file(&target.resolve_capability(client).await?).await?)
 }
 
 /// Gives requests that no quorum waited for a bounded time to reach their servers: commits beyond

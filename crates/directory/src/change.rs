@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use truckee_client::{Edit, Error as ClientError, File, FileId, FileStatus, Version};
+use truckee_client::{Edit, Error as ClientError, File, FileId, FileStatus, Version, WriteReceipt};
 
 use crate::entry::{Sealer, StoredEntry};
 use crate::page::DirectoryState;
@@ -104,7 +104,7 @@ impl Displacement {
 
 impl Directory {
     /// Creates a file, or a symbolic link whose target is `data`, unless `name` exists. It takes
-    /// five round trips. For a larger file, allocate and write it, then call `insert_entry`.
+    /// five round trips. For a larger file, call [`Directory::store_file`].
     pub async fn create_file(
         &self,
         name: &[u8],
@@ -121,6 +121,23 @@ impl Directory {
             self.directories.create_unlinked_file(encoding, attributes, data.into()).await?;
         let entry = self.adopt_file(name, attributes.kind, &file, Precondition::Absent).await?;
         Ok((entry, file, status))
+    }
+
+    /// Allocates a file, lets `write` commit its first version, and makes `name` its owning entry.
+    pub async fn store_file(
+        &self,
+        name: &[u8],
+        kind: FileKind,
+        precondition: Precondition,
+        write: impl AsyncFnOnce(&File) -> Result<WriteReceipt, ClientError>,
+    ) -> Result<(File, WriteReceipt)> {
+        validate_name(name)?;
+        self.get_sealer()?;
+        let encoding = self.directories.get_options().encoding;
+        let file = self.directories.get_client().allocate_file(encoding).await?;
+        let receipt = write(&file).await.map_err(|error| Error::from(error).into_definite())?;
+        self.adopt_file(name, kind, &file, precondition).await?;
+        Ok((file, receipt))
     }
 
     /// Creates an empty subdirectory, unless `name` exists.
@@ -200,6 +217,8 @@ impl Directory {
     }
 
     /// Removes an entry of any type. An owned subdirectory goes to the trash with all its contents.
+    ///
+    /// A version in `precondition` is only checked before the removal.
     pub async fn remove_tree(&self, name: &[u8], precondition: Precondition) -> Result<()> {
         let displacement = self.prepare_displacement(name, precondition, None).await?;
         match self.apply_change(move |tree| displacement.remove_entry(tree)).await? {

@@ -149,6 +149,11 @@ impl Entry {
         Ok(Self { name: name.to_vec(), kind, file_id, is_owner, stored, sealer })
     }
 
+    /// Returns whether the entry was made as a link. Unlike `is_owner`, a rename does not affect it.
+    pub fn is_link(&self) -> bool {
+        !self.stored.is_owner
+    }
+
     /// Returns whether [`Entry::get_capability`] gives a write capability.
     pub fn is_writable(&self) -> bool {
         self.sealer.is_some() && self.stored.sealed_write_secret.is_some()

@@ -71,7 +71,8 @@ pub enum Error {
 }
 
 impl Error {
-    /// Returns whether the change may have been applied. A lookup then tells.
+    /// Returns whether the change may have been applied. For an indeterminate write,
+    /// `resolve_write` on the file of the changed (destination) directory tells.
     pub fn is_indeterminate(&self) -> bool {
         matches!(
             self,
@@ -79,7 +80,8 @@ impl Error {
         )
     }
 
-    pub(crate) fn is_deleted(&self) -> bool {
+    /// Returns whether the file or directory is deleted, as that of a link can be.
+    pub fn is_deleted(&self) -> bool {
         matches!(self, Self::Client(truckee_client::Error::Deleted))
     }
 

@@ -391,7 +391,10 @@ impl Directory {
         let mut index = 0;
         while let Some(directory) = directories.get(index).cloned() {
             let mut entries = directory.stream_entries();
-            while let Some(entry) = entries.try_next().await? {
+            while let Some(entry) = match entries.try_next().await {
+                Err(error) if error.is_deleted() => None,
+                result => result?,
+            } {
                 let is_owned_directory = entry.kind == FileKind::Directory && entry.stored.is_owner;
                 if is_owned_directory && file_ids.insert(entry.file_id) {
                     directories.push(directory.open_directory(&entry).await?);

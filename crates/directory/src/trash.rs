@@ -196,7 +196,10 @@ impl Directory {
             return Ok(());
         }
         let set_state = |directory: Self| async move {
-            directory.shared.store.change_tree(move |tree| tree.set_state(state)).await
+            match directory.shared.store.change_tree(move |tree| tree.set_state(state)).await {
+                Err(error) if error.is_deleted() => Ok(()),
+                result => result,
+            }
         };
         let directories = stream::iter(self.list_subtree(entry).await?.1);
         directories.map(set_state).buffered(MAX_CONCURRENT_FILES).try_collect().await

@@ -229,7 +229,7 @@ impl Gateway {
             None => Precondition::File(entry.file_id),
         };
         let result = match entry.kind {
-            FileKind::Directory if is_recursive || !entry.is_owner => {
+            FileKind::Directory if is_recursive || entry.is_link() => {
                 parent.remove_tree(name, precondition).await
             }
             FileKind::Directory => parent.remove_directory(name).await,

@@ -4,13 +4,14 @@ use anyhow::{Context, Result};
 
 use crate::options::GlobalOptions;
 use crate::output::print_line;
+use crate::session::{Workload, run_client};
 use crate::target::Target;
 
-/// Prints a weaker capability, without contacting the grid
+/// Prints a weaker capability. Only a path makes it contact the grid
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("kind").required(true))]
 pub struct Arguments {
-    /// A capability, or @FILE
+    /// A capability, @FILE or ALIAS:path
     target: Target,
     /// The capability that reads and checks the file
     #[arg(long, group = "kind")]
@@ -21,8 +22,13 @@ pub struct Arguments {
 }
 
 impl Arguments {
-    pub fn run(self, _options: &GlobalOptions) -> Result<()> {
-        let capability = self.target.load_capability()?;
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        let capability = match self.target.is_self_contained() {
+            true => self.target.load_capability()?,
+            false => run_client(options, Workload::Query, async |client| {
+                self.target.resolve_capability(client).await
+            })?,
+        };
         let derived = if self.verify { Some(capability.to_verify()) } else { capability.to_read() };
         let derived =
             derived.context("cannot derive a read capability from a verify capability")?;

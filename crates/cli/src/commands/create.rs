@@ -1,15 +1,20 @@
 //! `truckee create`.
 
 use anyhow::Result;
+use truckee_client::{Edit, File};
+use truckee_directory::{Directories, DirectoryOptions, FileKind, Precondition, mark_modified};
 
 use crate::options::{EncodingOptions, GlobalOptions};
 use crate::output::print_new_capability;
 use crate::session::{Workload, run_client};
+use crate::target::Target;
 use crate::units::parse_size;
 
 /// Makes a sparse file and prints its write capability
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// A new ALIAS:path/name that owns the file. The capability is then not printed
+    target: Option<Target>,
     /// The initial size. The file reads as zeros, which take no space
     #[arg(long, default_value = "0", value_parser = parse_size)]
     size: u64,
@@ -21,7 +26,19 @@ impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         let encoding = self.encoding.to_encoding()?;
         run_client(options, Workload::Edit, async |client| {
-            print_new_capability(client.create_file(encoding, self.size).await?.get_capability())
+            let Some(target) = &self.target else {
+                return print_new_capability(
+                    client.create_file(encoding, self.size).await?.get_capability(),
+                );
+            };
+            let settings = DirectoryOptions { encoding, ..Default::default() };
+            let (parent, name) =
+                target.require_parent(&Directories::new(client.clone(), settings)).await?;
+            let set_size = async |file: &File| {
+                file.commit(mark_modified(Edit::new().set_size(self.size))).await
+            };
+            parent.store_file(&name, FileKind::File, Precondition::Absent, set_size).await?;
+            Ok(())
         })
     }
 }

@@ -1,23 +1,52 @@
 //! `truckee delete`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use truckee_client::Edit;
+use truckee_directory::{Attributes, FileKind, Precondition};
 
+use crate::directories::build_directories;
 use crate::options::GlobalOptions;
 use crate::session::{Workload, open_target, run_client};
 use crate::target::Target;
 
-/// Deletes a file permanently and frees its space
+/// Deletes a file permanently and frees its space. `rm` goes through the trash instead
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A write capability, or @FILE
+    /// A write capability, @FILE, or an owning entry as ALIAS:path/name
     target: Target,
 }
 
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         run_client(options, Workload::Edit, async |client| {
-            open_target(client, &self.target).await?.delete().await?;
-            Ok(())
+            let directories = build_directories(client);
+            if let Some((parent, name)) = self.target.open_parent(&directories).await? {
+                let entry = parent.get_entry(&name).await?;
+                ensure!(
+                    !entry.is_link(),
+                    "the entry is a link and does not own the file; use `rm`"
+                );
+                parent.remove_file(&name, Precondition::File(entry.file_id)).await?;
+                let trash = parent.list_trash().await?;
+                for trashed in trash.iter().filter(|trashed| trashed.entry.file_id == entry.file_id)
+                {
+                    parent.purge_entry(trashed.id).await?;
+                }
+                return Ok(());
+            }
+            let file = open_target(client, &self.target).await?;
+            let status = file.get_status().await?;
+            if Attributes::from_metadata(&status.metadata).kind != FileKind::Directory {
+                return Ok(file.delete().await.map(drop)?);
+            }
+            // The directory may hold the only keys that can free its files.
+            let directory = directories.open_root(file.get_capability()).await?;
+            ensure!(
+                directory.list_entries(&[], 1).await?.is_empty()
+                    && directory.list_trash().await?.is_empty(),
+                "the directory has entries or trash; use `rm -r` and `trash purge --all` first"
+            );
+            Ok(file.commit(Edit::new().delete_file().if_version(status.version)).await.map(drop)?)
         })
     }
 }

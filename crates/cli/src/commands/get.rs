@@ -12,7 +12,7 @@ use crate::transfer::Destination;
 /// Downloads one version of a file
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A capability, or @FILE
+    /// A capability, @FILE or ALIAS:path
     target: Target,
     /// The local file, or - for standard output. A failure leaves a regular file unchanged
     file: PathBuf,

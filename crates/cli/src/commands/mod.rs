@@ -2,27 +2,37 @@
 //! `run(self, &GlobalOptions) -> anyhow::Result<()>`, and one line in `register_commands!`.
 
 mod admin;
+mod alias;
 mod bench;
 mod cap;
 mod check;
 mod completions;
+mod cp;
 mod create;
 mod delete;
 mod demo;
 mod get;
+mod http;
+mod ln;
 mod local;
+mod ls;
 mod man_pages;
+mod mkdir;
 mod mount;
+mod mv;
 mod nbd;
 mod put;
 mod read;
 mod resolve;
+mod rm;
 mod salvage;
 mod server;
 mod stat;
+mod trash;
 mod truncate;
 mod write;
 
+pub use self::mkdir::ensure_directory;
 use crate::options::GlobalOptions;
 
 macro_rules! register_commands {
@@ -59,8 +69,17 @@ register_commands! {
     Check => check,
     Salvage => salvage,
     Cap => cap,
+    Alias => alias,
+    Mkdir => mkdir,
+    Ls => ls,
+    Mv => mv,
+    Rm => rm,
+    Ln => ln,
+    Cp => cp,
+    Trash => trash,
     Mount => mount,
     Nbd => nbd,
+    Http => http,
     Bench => bench,
     Server => server,
     Admin => admin,

@@ -54,7 +54,7 @@ impl Arguments {
                 client.clone(),
                 DirectoryOptions { trash_retention: self.trash_retention, ..Default::default() },
             );
-            let root = directories.open_root(&self.target.load_capability()?).await?;
+            let root = self.target.open_directory(&directories).await?;
             let mount = Mount::start(root.clone(), &self.mount_point, mount_options).await?;
             tracing::info!("mounted at {}", self.mount_point.display());
             if !self.read_only {

@@ -14,7 +14,7 @@ const MAX_BUFFERED_BYTES: u64 = 4 << 20;
 /// Writes a range of one version to standard output
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A capability, or @FILE
+    /// A capability, @FILE or ALIAS:path
     target: Target,
     /// The first byte
     #[arg(long, value_name = "SIZE", default_value = "0", value_parser = parse_size)]

@@ -1,7 +1,7 @@
 //! `truckee resolve`.
 
 use anyhow::{Context, Result};
-use truckee_client::{Error, PendingWrite, Version};
+use truckee_client::{Error, PendingWrite, Unavailable, Version};
 
 use crate::options::GlobalOptions;
 use crate::output::print_version;
@@ -14,7 +14,7 @@ use crate::target::Target;
 /// 3, and the write may be repeated. Both answers are final.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A write capability, or @FILE
+    /// A write capability, @FILE or ALIAS:path
     target: Target,
     /// The identifier in the write's error message
     pending_write: PendingWrite,
@@ -26,10 +26,8 @@ impl Arguments {
         run_client(options, Workload::Edit, async |client| {
             // Failing to find the file says nothing of the write, so exit code 4 would mislead.
             let file = open_target(client, &self.target).await.map_err(|error| {
-                match error.downcast_ref::<Error>().cloned() {
-                    Some(Error::Unavailable(cause)) => {
-                        Error::Indeterminate { pending, cause }.into()
-                    }
+                match error.chain().find_map(|cause| cause.downcast_ref::<Unavailable>()).cloned() {
+                    Some(cause) => Error::Indeterminate { pending, cause }.into(),
                     _ => error,
                 }
             })?;

@@ -16,7 +16,7 @@ use crate::transfer::Destination;
 /// Copies out the newest version that any k shares can rebuild. It may not be the latest
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A read or write capability, or @FILE
+    /// A read or write capability, @FILE or ALIAS:path
     target: Target,
     /// The local file, or - for standard output. A failure leaves a regular file unchanged
     file: PathBuf,
@@ -28,7 +28,8 @@ impl Arguments {
         raise_open_file_limit()?;
         run_client(options, Workload::Transfer, async |client| {
             let destination = Destination::open(&self.file).await?;
-            let salvaged = client.salvage_file(&self.target.load_capability()?).await?;
+            let salvaged =
+                client.salvage_file(&self.target.resolve_capability(client).await?).await?;
             let (version, size) = (salvaged.get_version(), salvaged.get_size());
             let progress = Progress::start("Salvaging", Some(size));
             let mut chunks = salvaged.stream_contents();

@@ -13,7 +13,7 @@ use crate::units::format_size;
 /// Prints a file's version, size, encoding and servers
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A capability, or @FILE
+    /// A capability, @FILE or ALIAS:path
     target: Target,
     /// Prints JSON
     #[arg(long)]

@@ -11,7 +11,7 @@ use crate::units::parse_size;
 /// Shrinks or extends a file and prints the new version's number
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A write capability, or @FILE
+    /// A write capability, @FILE or ALIAS:path
     target: Target,
     /// The new size. Added bytes read as zeros and take no space
     #[arg(long, value_parser = parse_size)]

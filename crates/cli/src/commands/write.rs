@@ -13,7 +13,7 @@ use crate::units::parse_size;
 /// Writes standard input as one atomic version and prints its number
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A write capability, or @FILE
+    /// A write capability, @FILE or ALIAS:path
     target: Target,
     /// The first byte to overwrite. The file is extended if needed
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use tokio::fs;
 use tokio_util::io::InspectReader;
 use truckee_client::{Client, Edit, Encoding, Error, File, StreamPosition, WriteReceipt};
+use truckee_directory::mark_modified;
 
 use super::STANDARD_STREAM_PATH;
 use crate::progress::Progress;
@@ -60,7 +61,7 @@ impl Source {
     /// Creates a file whose version 1 is the source.
     pub async fn write_to_new_file(self, client: &Client, encoding: Encoding) -> Result<File> {
         let file = client.allocate_file(encoding).await?;
-        match self.write_to_file(&file, StreamPosition::Replace, Edit::new()).await {
+        match self.write_to_file(&file, StreamPosition::Replace, mark_modified(Edit::new())).await {
             Ok(_) => Ok(file),
             // The caller never learns the capability, so the outcome does not matter.
             Err(Error::Indeterminate { cause, .. }) => Err(Error::Unavailable(cause).into()),

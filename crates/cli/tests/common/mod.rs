@@ -147,6 +147,8 @@ impl Grid {
         let mut command = build_command(arguments);
         command
             .current_dir(self.get_directory())
+            .env("XDG_CONFIG_HOME", self.get_path("user-config"))
+            .env_remove("TRUCKEE_TRASH_RETENTION")
             .env("TRUCKEE_CONFIG", self.get_path("client.toml"));
         command
     }

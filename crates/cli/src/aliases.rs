@@ -1,0 +1,101 @@
+//! The user's aliases: one private file for each, in a directory for each grid.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tempfile::NamedTempFile;
+use truckee_client::{Capability, Client};
+
+use crate::exit::UsageError;
+use crate::target::read_capability;
+
+const MAX_ALIAS_BYTES: usize = 64;
+
+/// Returns whether `name` can be an alias. It is then a safe file name and not a capability.
+pub fn is_alias_name(name: &str) -> bool {
+    name.len() <= MAX_ALIAS_BYTES
+        && name.starts_with(|character: char| character.is_ascii_alphanumeric())
+        && !name.starts_with("tk1")
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte))
+}
+
+/// Returns `truckee` in the user's configuration directory.
+pub fn get_user_directory() -> Result<PathBuf> {
+    Ok(dirs::config_dir().context("the user has no configuration directory")?.join("truckee"))
+}
+
+/// Writes `text` durably to a file of mode 0600 at `path`, which must not exist.
+pub fn create_private_file(path: &Path, text: &str) -> Result<()> {
+    let create_file = || {
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().ok_or(ErrorKind::IsADirectory)?;
+        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        let mut file = NamedTempFile::new_in(directory)?;
+        writeln!(file, "{text}")?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(&path)?;
+        File::open(directory)?.sync_all()
+    };
+    create_file().with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// The aliases of one grid.
+pub struct AliasStore {
+    directory: PathBuf,
+}
+
+impl AliasStore {
+    /// Finds the aliases for the grid of `client`, which its authority's key identifies.
+    pub fn open(client: &Client) -> Result<Self> {
+        let authority = client.get_pool().get_roster().get_authority().to_string();
+        Ok(Self { directory: get_user_directory()?.join("aliases").join(authority) })
+    }
+
+    fn get_path(&self, name: &str) -> Result<PathBuf> {
+        let message = "an alias has up to 64 letters, digits, '.', '_' or '-', starts with a letter \
+                       or digit, and does not start with tk1";
+        ensure!(is_alias_name(name), UsageError(message.into()));
+        Ok(self.directory.join(name))
+    }
+
+    fn get_existing_path(&self, name: &str) -> Result<PathBuf> {
+        let path = self.get_path(name)?;
+        ensure!(path.try_exists()?, "this grid has no alias '{name}'; see `truckee alias list`");
+        Ok(path)
+    }
+
+    /// Fails if `name` is invalid or taken. An alias may be the only copy of its capability.
+    pub fn check_vacancy(&self, name: &str) -> Result<()> {
+        ensure!(!self.get_path(name)?.try_exists()?, "the alias '{name}' already exists");
+        Ok(())
+    }
+
+    pub fn load_alias(&self, name: &str) -> Result<Capability> {
+        let path = self.get_existing_path(name)?;
+        read_capability(&path).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    pub fn add_alias(&self, name: &str, capability: &Capability) -> Result<()> {
+        self.check_vacancy(name)?;
+        create_private_file(&self.get_path(name)?, &capability.expose_text())
+    }
+
+    pub fn remove_alias(&self, name: &str) -> Result<()> {
+        Ok(fs::remove_file(self.get_existing_path(name)?)?)
+    }
+
+    /// Returns the names in ascending order.
+    pub fn list_aliases(&self) -> Result<Vec<String>> {
+        let entries = match fs::read_dir(&self.directory) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            result => result?.collect::<Result<Vec<_>, _>>()?,
+        };
+        let names = entries.iter().filter_map(|entry| entry.file_name().into_string().ok());
+        let mut names: Vec<_> = names.filter(|name| is_alias_name(name)).collect();
+        names.sort();
+        Ok(names)
+    }
+}

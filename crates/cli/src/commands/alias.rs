@@ -1,0 +1,71 @@
+//! `truckee alias`.
+
+use anyhow::Result;
+use truckee_client::Capability;
+use truckee_directory::{Attributes, FileKind};
+
+use crate::aliases::AliasStore;
+use crate::directories::build_directories;
+use crate::options::GlobalOptions;
+use crate::output::print_line;
+use crate::session::{Workload, run_client};
+use crate::target::Target;
+
+/// Manages the names that ALIAS:path targets begin with
+///
+/// Aliases are private to the user and to the grid. Without a subcommand, it lists them.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Option<Action>,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Makes a new root directory and an alias for it
+    Create { name: String },
+    /// Makes an alias for an existing directory or file
+    Add {
+        name: String,
+        /// A capability, @FILE or ALIAS:path
+        target: Target,
+    },
+    /// Prints each alias and its access
+    List,
+    /// Prints an alias's capability. Keep a copy: nothing else can reach a root directory
+    Show { name: String },
+    /// Removes an alias, and prints its capability, which may be the only copy
+    Remove { name: String },
+}
+
+impl Arguments {
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        run_client(options, Workload::Edit, async |client| {
+            let store = AliasStore::open(client)?;
+            match self.action.unwrap_or(Action::List) {
+                Action::Create { name } => {
+                    store.check_vacancy(&name)?;
+                    let attributes = Attributes::new(FileKind::Directory);
+                    let root = build_directories(client).create_root(attributes).await?;
+                    store.add_alias(&name, root.get_capability())
+                }
+                Action::Add { name, target } => {
+                    store.add_alias(&name, &target.resolve_capability(client).await?)
+                }
+                Action::List => store.list_aliases()?.iter().try_for_each(|name| {
+                    let access = match store.load_alias(name)? {
+                        Capability::Write(_) => "write",
+                        Capability::Read(..) => "read",
+                        Capability::Verify(_) => "verify",
+                    };
+                    print_line(format_args!("{name}\t{access}"))
+                }),
+                Action::Show { name } => print_line(store.load_alias(&name)?.expose_text()),
+                Action::Remove { name } => {
+                    print_line(store.load_alias(&name)?.expose_text())?;
+                    store.remove_alias(&name)
+                }
+            }
+        })
+    }
+}

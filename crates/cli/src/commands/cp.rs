@@ -1,0 +1,70 @@
+//! `truckee cp`.
+
+use anyhow::{Context, Result, ensure};
+use truckee_directory::FileKind;
+
+use crate::copy::{Copier, Node, Slot};
+use crate::directories::{TrashOptions, locate_destination, purge_expired_trash};
+use crate::exit::UsageError;
+use crate::options::GlobalOptions;
+use crate::session::{Workload, run_client};
+use crate::target::Target;
+
+/// Copies files and directories to, from or within the grid, with their modes and times
+///
+/// An argument is a local path unless it is a capability, @FILE or ALIAS:path. Write ./a:b for a
+/// local name with a colon.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The file or directory to copy
+    source: Target,
+    /// The path of the copy, or an existing directory to copy into
+    destination: Target,
+    /// Copies a directory with its contents. A source without a name, such as ALIAS: or `.`, is
+    /// merged into the destination
+    #[arg(long, short)]
+    recursive: bool,
+    #[command(flatten)]
+    trash: TrashOptions,
+}
+
+impl Arguments {
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        ensure!(
+            self.source.to_local_path().is_none() || self.destination.to_local_path().is_none(),
+            UsageError(
+                "both arguments are local paths; expected ALIAS:path or a capability".into()
+            )
+        );
+        run_client(options, Workload::Transfer, async |client| {
+            let directories = self.trash.build_directories(client);
+            let (source, name) = Node::open_argument(&self.source, &directories).await?;
+            let is_directory = source.get_kind() == FileKind::Directory;
+            ensure!(self.recursive || !is_directory, "the source is a directory; use -r");
+            let copier = Copier::new(directories.clone());
+            if let Some(path) = self.destination.to_local_path() {
+                let path = match name.as_deref() {
+                    Some(name) if path.is_dir() => Slot::join_local(path, name),
+                    _ => path.into(),
+                };
+                return copier.copy_node(source, Slot::Local(path)).await;
+            }
+            let destination = &self.destination;
+            let slot = match name {
+                None if is_directory => match destination.open_parent(&directories).await? {
+                    Some((parent, name)) => Slot::Entry(parent, name),
+                    None => Slot::Root(destination.open_directory(&directories).await?),
+                },
+                name => {
+                    let (parent, name) =
+                        locate_destination(&directories, destination, name.as_deref()).await?;
+                    Slot::Entry(parent, name)
+                }
+            };
+            let directory = slot.get_directory().context("the destination is on the grid")?.clone();
+            copier.copy_node(source, slot).await?;
+            purge_expired_trash(&directory).await;
+            Ok(())
+        })
+    }
+}
