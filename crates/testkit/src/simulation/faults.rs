@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::observer::Phase;
+use super::workload::probe_version;
 use super::{Event, Profile, World};
 use crate::{Coalition, DiskSnapshot, Liar, Lie, Node, PowerLoss, Random, Strategy};
 
@@ -270,8 +271,15 @@ impl Injection {
             sleep(latency.base + latency.jitter).await;
             network.kill_process(node);
         }
-        sleep(duration).await;
-        network.unblock_direction(&[node], &blocked_nodes);
+        let unblock = async {
+            sleep(duration).await;
+            network.unblock_direction(&[node], &blocked_nodes);
+        };
+        if phase == Phase::Commit && self.random.generate_bool(50) {
+            futures::future::join(unblock, probe_version(&self.world)).await;
+        } else {
+            unblock.await;
+        }
     }
 
     fn restore_disk(&self, server: usize, snapshot: &DiskSnapshot) {

@@ -45,6 +45,16 @@ pub(super) async fn run_clients(world: &Arc<World>) -> Result<()> {
     Ok(())
 }
 
+/// Has new clients read the first file's version in turn, so that the checker can compare them.
+pub(super) async fn probe_version(world: &Arc<World>) {
+    for _ in 0..3 {
+        let actor = Actor::create(world, ClientOptions::default());
+        if let Ok(file) = actor.open_file(0).await {
+            let _outcome = file.read_version().await.expect("a read fails only as unavailable");
+        }
+    }
+}
+
 fn build_edit(steps: &[Step]) -> Edit {
     steps.iter().fold(Edit::new(), |edit, step| match *step {
         Step::Write { offset, length, seed } => edit.write(offset, generate_bytes(seed, length)),
