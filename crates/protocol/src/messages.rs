@@ -182,7 +182,7 @@ pub enum FileRequest {
 pub enum StagingStep {
     /// Creates it.
     Begin,
-    /// Adds records after all earlier ones. An empty run only renews the idle timeout.
+    /// Adds records, in any order and any number of times. An empty run only renews the idle timeout.
     Append(RecordRun),
     /// Makes it durable, so that a proposal can name it.
     Seal,

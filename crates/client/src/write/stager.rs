@@ -11,7 +11,7 @@ use truckee_format::{
 };
 use truckee_protocol::{FileRequest, Request, ShareSet, SignedPlacement, StagingStep};
 use truckee_quorum::{Event, Failure, RemoteFile, Round};
-use truckee_transport::Lane;
+use truckee_transport::{CallError, Lane};
 
 use crate::{Error, Result};
 
@@ -25,6 +25,9 @@ const SEAL_TIMEOUT: Duration = Duration::from_secs(60);
 const BASE_STRAGGLER_ALLOWANCE: Duration = Duration::from_secs(1);
 /// The longest wait for a slow share in one step.
 const MAX_STRAGGLER_WAIT: Duration = Duration::from_secs(3);
+
+/// The pause before a step is sent again on a new connection.
+const RESEND_DELAY: Duration = Duration::from_millis(10);
 
 /// A staging on a file's servers. Dropping it frees whatever no proposal uses.
 pub(crate) struct StagedBlocks {
@@ -62,13 +65,21 @@ impl Drop for StagedBlocks {
     }
 }
 
+/// One step that is on its way to every live share.
+struct PendingStep {
+    round: Round,
+    /// The request for each share index.
+    requests: Vec<FileRequest>,
+    /// The size for one share.
+    byte_count: usize,
+}
+
 pub(crate) struct Stager {
     staged: StagedBlocks,
     timeout: Duration,
     /// The shares that have taken every step so far.
     live_shares: ShareSet,
-    /// The steps in flight, and their size for one share.
-    window: VecDeque<(Round, usize)>,
+    window: VecDeque<PendingStep>,
     dropped_shares: Vec<(ShareIndex, Failure)>,
     start_time: Instant,
     straggler_time: Duration,
@@ -125,7 +136,7 @@ impl Stager {
             })
         });
         while self.window.len() > MAX_WINDOW_REQUESTS
-            || self.window.iter().map(|step| step.1).sum::<usize>() > WINDOW_BYTES
+            || self.window.iter().map(|step| step.byte_count).sum::<usize>() > WINDOW_BYTES
         {
             self.wait_for_oldest_step().await?;
         }
@@ -153,10 +164,13 @@ impl Stager {
         let round = Round::new(&self.staged.remote, Lane::Bulk, Instant::now() + self.timeout);
         let mut round =
             round.with_writer_key(&self.staged.key).with_single_attempt(&self.staged.placement);
+        let indexes = self.staged.placement.encoding.list_share_indexes();
+        let requests: Vec<_> =
+            indexes.map(|index| self.staged.build_request(build_step(index))).collect();
         for index in self.live_shares.iter() {
-            round.send_request(index, self.staged.build_request(build_step(index)));
+            round.send_request(index, requests[index.as_usize()].clone());
         }
-        self.window.push_back((round, byte_count));
+        self.window.push_back(PendingStep { round, requests, byte_count });
     }
 
     async fn wait_for_all_steps(&mut self) -> Result<()> {
@@ -167,13 +181,20 @@ impl Stager {
     }
 
     async fn wait_for_oldest_step(&mut self) -> Result<()> {
-        let (mut round, _) = self.window.pop_front().expect("a step is in flight");
+        let PendingStep { mut round, requests, .. } =
+            self.window.pop_front().expect("a step is in flight");
         let quorums = self.staged.placement.quorums;
         round.set_deadline(Instant::now() + self.timeout);
         let (mut done, mut quorum_time) = (ShareSet::default(), None);
         while !self.live_shares.difference(done).is_empty() {
             match round.receive_event(None).await {
                 Event::Reply(index, _) if self.live_shares.contains(index) => done.insert(index),
+                // A staging outlives a connection, and takes its appends twice and in any order.
+                Event::Failed(index, Failure::Call(CallError::ConnectionLost))
+                    if self.live_shares.contains(index) =>
+                {
+                    round.schedule_request(index, requests[index.as_usize()].clone(), RESEND_DELAY);
+                }
                 Event::Failed(index, failure) if self.live_shares.contains(index) => {
                     self.live_shares.remove(index);
                     self.dropped_shares.push((index, failure));

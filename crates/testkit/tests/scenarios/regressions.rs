@@ -1,9 +1,14 @@
 //! Failures that the randomized simulation found. Seeds change with the code, so each is a scenario.
 
-use truckee_client::Error;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use truckee_client::{Edit, Encoding, Error, StreamPosition};
 use truckee_testkit::run_simulation;
 
-use crate::support::{KIB, create_filled_file, reopen_file, start_grid};
+use crate::support::{
+    KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, reopen_file, start_grid,
+};
 
 /// The read failed as unavailable, which invites the caller to try again forever.
 #[test]
@@ -13,8 +18,33 @@ fn pinned_read_reports_a_deletion() {
         let (file, _) = create_filled_file(&grid, 16 * KIB).await;
         let reader = reopen_file(&grid, &file).await.pin_latest().await.unwrap();
         file.delete().await.unwrap();
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        sleep(Duration::from_secs(1)).await;
         let result = reader.read(0, KIB).await;
         assert!(matches!(result, Err(Error::Deleted)), "{result:?}");
+    });
+}
+
+/// Each lost connection dropped its share from the upload for good, so a few resets failed it.
+#[test]
+fn streamed_write_survives_connection_resets() {
+    run_simulation(async {
+        let grid = start_grid(4, 0);
+        let (client, data) = (grid.create_client(), grid.fork_generator().generate_bytes(24 << 20));
+        let file = client.create_file(Encoding::default(), 0).await.unwrap();
+        let (network, node) = (grid.get_network(), client.process.get_node());
+        let reset_connections = async {
+            // The ten shares of the whole write take 90 MiB.
+            for sent_mib in [10, 30, 50, 70] {
+                while network.get_traffic(node).sent_bytes < sent_mib * MIB {
+                    sleep(Duration::from_millis(1)).await;
+                }
+                network.reset_connections(node, 100);
+            }
+            Ok(())
+        };
+        let write = file.write_stream(StreamPosition::Replace, &data[..], Edit::new());
+        futures::future::try_join(write, reset_connections).await.unwrap();
+        assert_contents(&file, &data).await;
+        assert_shares_sound(&file).await;
     });
 }
