@@ -139,7 +139,9 @@ impl Placement {
     /// Checks the rack rule and the recorded quorums, and the racks if `roster` is the one named.
     pub fn validate(&self, roster: &VerifiedRoster) -> Result<(), PlacementError> {
         let has_roster_rack = |member: &Member| {
-            roster.get_server(&member.server).is_some_and(|entry| entry.rack == member.rack)
+            // A manager keeps a member that the roster has dropped until it finds a target for it.
+            let entry = roster.get_server(&member.server);
+            entry.map_or(self.epoch > Epoch(0), |entry| entry.rack == member.rack)
         };
         if compute_quorums(&self.encoding, &self.members)? != self.quorums
             || self.members.iter().any(|member| member.rack.len() > MAX_LABEL_BYTES)
