@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use serde_json::json;
 use truckee_server::ServerOptions;
 
+use super::manager::parse_interval;
 use crate::exit::UsageError;
 use crate::local::{LocalGrid, ServerStatus};
 use crate::options::GlobalOptions;
@@ -63,6 +65,13 @@ struct UpArguments {
     /// The most bytes that each server stores. A change restarts the servers
     #[arg(long, value_name = "SIZE", value_parser = parse_capacity)]
     capacity: Option<u64>,
+    /// How long a server may be down before the manager moves its shares. Later runs keep it
+    /// [default: 10m]
+    #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
+    repair_delay: Option<Duration>,
+    /// Does not start the manager
+    #[arg(long)]
+    no_manager: bool,
 }
 
 fn build_count_parser() -> RangedU64ValueParser<usize> {
@@ -107,6 +116,12 @@ impl UpArguments {
             grid.set_capacity(capacity_bytes)?;
         }
         run_future(Threading::Single, grid.start_servers())?;
+        if let Some(repair_delay) = self.repair_delay {
+            grid.set_repair_delay(repair_delay)?;
+        }
+        if !self.no_manager {
+            print_message(format_args!("The status page is at http://{}/", grid.start_manager()?));
+        }
         let client_path = grid.layout.get_client_path();
         print_message(format_args!(
             "The grid is up. Set TRUCKEE_CONFIG to {}",
@@ -136,11 +151,17 @@ fn print_status(directory: &Path, is_json: bool) -> Result<()> {
     let grid = LocalGrid::open(directory)?;
     let statuses = grid.list_servers()?.into_iter().map(|entry| grid.get_server_status(entry));
     let servers = statuses.collect::<Result<Vec<_>>>()?;
+    let manager = grid.get_manager_status()?;
     if is_json {
-        return print_json(&json!({ "servers": serde_json::to_value(servers)?, "managers": [] }));
+        return print_json(
+            &json!({ "servers": serde_json::to_value(servers)?, "managers": [manager] }),
+        );
     }
-    let build_row = |ServerStatus { id, rack, address, pid, .. }| {
-        [id, rack, address, pid.map_or("stopped".into(), |pid| pid.to_string())]
-    };
-    print_table(["SERVER", "RACK", "ADDRESS", "PID"], servers.into_iter().map(build_row))
+    let format_pid = |pid: Option<i32>| pid.map_or("stopped".into(), |pid| pid.to_string());
+    let build_row =
+        |ServerStatus { id, rack, address, pid, .. }| [id, rack, address, format_pid(pid)];
+    let address = manager.address.map_or("-".into(), |address| address.to_string());
+    let manager_row = ["manager".into(), "-".into(), address, format_pid(manager.pid)];
+    let rows = servers.into_iter().map(build_row).chain([manager_row]);
+    print_table(["SERVER", "RACK", "ADDRESS", "PID"], rows)
 }

@@ -17,6 +17,7 @@ mod ln;
 mod local;
 mod ls;
 mod man_pages;
+mod manager;
 mod mkdir;
 mod mount;
 mod mv;
@@ -28,6 +29,7 @@ mod rm;
 mod salvage;
 mod server;
 mod stat;
+mod status;
 mod trash;
 mod truncate;
 mod write;
@@ -81,7 +83,9 @@ register_commands! {
     Nbd => nbd,
     Http => http,
     Bench => bench,
+    Status => status,
     Server => server,
+    Manager => manager,
     Admin => admin,
     Completions => completions,
     ManPages => man_pages,

@@ -1,5 +1,6 @@
 //! A grid of processes on this machine, in one directory.
 
+mod manager;
 mod ports;
 mod process;
 
@@ -146,7 +147,7 @@ impl LocalGrid {
         let servers_directory = self.directory.join("servers");
         let entries = fs::read_dir(&servers_directory)
             .with_context(|| format!("cannot list {}", servers_directory.display()))?;
-        let mut daemons = Vec::new();
+        let mut daemons = vec![self.get_manager_daemon()];
         for entry in entries {
             let entry = entry?;
             if entry.path().is_dir() {

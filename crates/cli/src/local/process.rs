@@ -3,6 +3,7 @@
 //! A process inherits its locked pid file as standard input, so the kernel holds that lock exactly
 //! as long as the process lives. An unlocked pid file is stale, whichever process has its pid now.
 
+use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
@@ -24,6 +25,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub struct Daemon {
     subcommand: &'static str,
     config_path: PathBuf,
+    arguments: Vec<OsString>,
 }
 
 /// Takes the lock of `file`, and returns whether it was free.
@@ -38,7 +40,12 @@ fn acquire_lock(file: &File) -> io::Result<bool> {
 impl Daemon {
     /// Refers to the process that runs `subcommand` with the absolute `config_path`.
     pub fn new(subcommand: &'static str, config_path: PathBuf) -> Self {
-        Self { subcommand, config_path }
+        Self { subcommand, config_path, arguments: Vec::new() }
+    }
+
+    /// Adds `arguments` to the process's command line.
+    pub fn with_arguments(self, arguments: Vec<OsString>) -> Self {
+        Self { arguments, ..self }
     }
 
     /// Returns the file that receives the process's output.
@@ -80,6 +87,7 @@ impl Daemon {
             let mut child = Command::new(std::env::current_exe()?)
                 .args([self.subcommand, "--config"])
                 .arg(&self.config_path)
+                .args(&self.arguments)
                 .stdin(pid_file.try_clone()?)
                 .stdout(log.try_clone()?)
                 .stderr(log)

@@ -1,0 +1,94 @@
+//! `truckee manager`.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use truckee_config::ClientConfig;
+use truckee_format::Entropy;
+use truckee_manager::{Manager, ManagerOptions};
+
+use crate::options::GlobalOptions;
+use crate::runtime::{Threading, raise_open_file_limit, run_future};
+use crate::signals::listen_for_shutdown;
+use crate::units::parse_duration;
+
+const MAX_INTERVAL: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// Repairs, rebalances and audits the grid, in the foreground. --config needs a manager's credential
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// How long a server may be down before its shares move [default: 10m]
+    #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
+    repair_delay: Option<Duration>,
+    /// The most files that are repaired at once
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(default_value_t = ManagerOptions::default().max_concurrent_moves as u16)]
+    max_concurrent_moves: u16,
+    /// The most repairs that start in a second
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(default_value_t = ManagerOptions::default().max_moves_per_second)]
+    max_moves_per_second: u32,
+    /// The pause between audits of a random segment [default: 1s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
+    audit_interval: Option<Duration>,
+    /// The address of the status page and of /metrics. They have no authentication
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:9470")]
+    listen: SocketAddr,
+    /// Writes the bound address to this file once the manager has started
+    #[arg(long, value_name = "FILE")]
+    address_file: Option<PathBuf>,
+}
+
+/// Parses a duration of up to a year.
+pub fn parse_interval(text: &str) -> Result<Duration, String> {
+    let interval = parse_duration(text)?;
+    if interval > MAX_INTERVAL {
+        return Err("expected a duration of up to 365 days".into());
+    }
+    Ok(interval)
+}
+
+/// Builds a manager from the configuration at `path`. It needs a runtime.
+pub fn connect_manager(path: &Path, options: ManagerOptions) -> Result<Arc<Manager>> {
+    // A manager holds two connections to every server.
+    raise_open_file_limit()?;
+    let config = ClientConfig::load(path)?;
+    let (pool, entropy) = (config.connect_pool()?, Entropy::from_system());
+    Manager::new(pool, config.private_key, config.credential, entropy, options).with_context(|| {
+        format!("cannot use {}; pass --config with a manager's configuration", path.display())
+    })
+}
+
+impl Arguments {
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        let path = ClientConfig::find_path(options.config.as_deref())?;
+        let defaults = ManagerOptions::default();
+        let options = ManagerOptions {
+            repair_delay: self.repair_delay.unwrap_or(defaults.repair_delay),
+            max_concurrent_moves: self.max_concurrent_moves.into(),
+            max_moves_per_second: self.max_moves_per_second,
+            audit_interval: self.audit_interval.unwrap_or(defaults.audit_interval),
+        };
+        run_future(Threading::Multiple, async {
+            let (signal, repair_delay) = (listen_for_shutdown()?, options.repair_delay);
+            let manager = connect_manager(&path, options)?;
+            let listener = manager.bind_listener(self.listen).await;
+            let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
+            let address = listener.get_address()?;
+            if let Some(path) = &self.address_file {
+                fs::write(path, format!("{address}\n"))
+                    .with_context(|| format!("cannot write {}", path.display()))?;
+            }
+            tracing::info!(status_page = %format_args!("http://{address}/"), ?repair_delay, "the manager is running");
+            tokio::spawn(listener.serve());
+            tokio::select! {
+                never = manager.run() => match never {},
+                _ = signal => Ok(()),
+            }
+        })
+    }
+}

@@ -1,0 +1,92 @@
+//! `truckee status`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use truckee_config::{ClientConfig, GridDirectory};
+use truckee_manager::{GridStatus, ManagerOptions, ServerHealth};
+use truckee_protocol::Role;
+
+use super::manager::connect_manager;
+use crate::options::GlobalOptions;
+use crate::output::{print_json, print_line, print_table};
+use crate::runtime::{Threading, run_future};
+
+/// Answers "can I lose two racks right now?", and exits with 1 if the answer is no
+///
+/// It scans every server, and needs no running manager. Listing shares needs a manager's
+/// credential: with a client's configuration, it uses the manager.toml beside it.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Prints JSON
+    #[arg(long)]
+    json: bool,
+}
+
+fn find_manager_config(options: &GlobalOptions) -> Result<PathBuf> {
+    let path = ClientConfig::find_path(options.config.as_deref())?;
+    let sibling = GridDirectory::new(path.with_file_name("")).get_manager_path();
+    let is_manager = ClientConfig::load(&path)?.credential.role == Role::Manager;
+    Ok(if is_manager || !sibling.exists() { path } else { sibling })
+}
+
+impl Arguments {
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        let path = find_manager_config(options)?;
+        let status = run_future(Threading::Multiple, async {
+            Ok(connect_manager(&path, ManagerOptions::default())?.survey_grid().await)
+        })?;
+        if self.json {
+            print_json(&status)?;
+        } else {
+            print_status(&status)?;
+        }
+        ensure!(status.can_lose_two_racks, "the grid cannot lose two racks now");
+        Ok(())
+    }
+}
+
+fn print_status(status: &GridStatus) -> Result<()> {
+    let files = &status.files;
+    print_line(format_args!("Can I lose two racks right now? {}\n", status.describe_answer()))?;
+    let mut server_counts = BTreeMap::<ServerHealth, usize>::new();
+    for server in &status.servers {
+        *server_counts.entry(server.health).or_default() += 1;
+    }
+    let counts = server_counts.iter().rev().map(|(health, count)| format!("{count} {health}"));
+    print_line(format_args!("Servers:  {}", counts.collect::<Vec<_>>().join(", ")))?;
+    let managers: Vec<_> =
+        status.managers.iter().map(|name| name.escape_debug().to_string()).collect();
+    let managers = if managers.is_empty() { "none running".into() } else { managers.join(", ") };
+    print_line(format_args!("Managers: {managers}"))?;
+    print_line(format_args!(
+        "Files:    {} in total, {} degraded, {} not writable now",
+        files.total, files.degraded, files.unwritable
+    ))?;
+    if files.unconfirmed > 0 {
+        let count = files.unconfirmed;
+        print_line(format_args!("          {count} more that at most two servers know of"))?;
+    }
+    if files.total > 0 {
+        print_line("")?;
+        let rows = files.by_survivable_failures.iter().map(|(failures, count)| match failures {
+            0.. => [failures.to_string(), count.to_string()],
+            _ => [format!("none, and {} too few shares to read", -failures), count.to_string()],
+        });
+        print_table(["FURTHER FAILURES SURVIVED", "FILES"], rows)?;
+    }
+    let unhealthy = status.servers.iter().filter(|server| server.health != ServerHealth::Up);
+    let rows: Vec<_> = unhealthy
+        .map(|server| {
+            let (health, shares) = (server.health.to_string(), server.assigned_shares.to_string());
+            let evidence = server.evidence.clone().unwrap_or_default();
+            [server.name.clone(), server.rack.clone(), health, shares, evidence]
+        })
+        .collect();
+    if !rows.is_empty() {
+        print_line("")?;
+        print_table(["SERVER", "RACK", "HEALTH", "SHARES", "EVIDENCE"], rows)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,52 @@
+//! The manager's errors.
+
+use truckee_protocol::PlacementError;
+use truckee_quorum::Unavailable;
+
+/// The credential cannot list shares or sign placements.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the credential {name:?} does not have the manager role")]
+pub struct NotManagerError {
+    /// The credential's name.
+    pub name: String,
+}
+
+/// Why a file's placement did not change. The file is as safe as it was before.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum MoveError {
+    /// Too few members vote.
+    #[error(
+        "{voter_count} shares vote, and a move needs {write}; a recovery needs {read}, and every other holder marked lost (not yet: {})",
+        absent_servers.join(", ")
+    )]
+    NoQuorum {
+        /// The members that vote.
+        voter_count: usize,
+        /// W.
+        write: u8,
+        /// R.
+        read: u8,
+        /// The members that neither vote nor are marked lost.
+        absent_servers: Vec<String>,
+    },
+    /// No choice of targets gives a valid placement.
+    #[error("too few usable servers have room in racks that the rack rule allows")]
+    NoTarget,
+    /// A target did not finish its copy. The next attempt picks another.
+    #[error("the target {server} {cause}")]
+    TargetFailed {
+        /// The target's name.
+        server: String,
+        /// What it did.
+        cause: String,
+    },
+    /// Another manager has a higher ballot, or has moved the file.
+    #[error("another manager is moving the file")]
+    Preempted,
+    /// Members stopped answering during the decision.
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+    /// The roster changed, so that the planned placement is no longer valid.
+    #[error(transparent)]
+    Placement(#[from] PlacementError),
+}

@@ -1,0 +1,90 @@
+//! One file's state, as a scan or an inspection finds it.
+
+use std::sync::Arc;
+
+use truckee_format::{ShareIndex, Version};
+use truckee_protocol::{ServerId, ShareSet, SignedPlacement, VerifiedRoster};
+
+use crate::servers::ServerTable;
+
+/// What one member of a placement says of its share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ShareCondition {
+    /// It votes, and its data is current.
+    Sound,
+    /// It votes, and its data is older than a version that existed before it was asked.
+    Behind,
+    /// It is intact, but has not installed the placement or not collected the previous one's state.
+    Joining,
+    /// It is gone, or it is not the copy that the placement names. It will never vote.
+    Missing,
+    /// The server gave no usable answer.
+    Unreachable,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FileKind {
+    /// It has a version, and is not deleted.
+    Live,
+    Deleted,
+    /// It has no version yet. Its servers remove it if none follows.
+    Unfinished,
+    /// So few servers list it, and so many members deny it, that a liar may have invented it.
+    Unconfirmed,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct FileState {
+    /// The highest valid placement.
+    pub(crate) placement: Arc<SignedPlacement>,
+    pub(crate) kind: FileKind,
+    pub(crate) version: Version,
+    /// The disk space of one share.
+    pub(crate) stored_bytes: u64,
+    pub(crate) conditions: Vec<ShareCondition>,
+    /// The other servers that hold an undecided copy, or data under an older placement.
+    pub(crate) stray_holders: Vec<ServerId>,
+}
+
+impl FileState {
+    pub(crate) fn select_shares(&self, conditions: &[ShareCondition]) -> ShareSet {
+        let indexes = self.placement.encoding.list_share_indexes();
+        indexes.filter(|index| conditions.contains(&self.conditions[index.as_usize()])).collect()
+    }
+
+    pub(crate) fn select_voters(&self) -> ShareSet {
+        self.select_shares(&[ShareCondition::Sound, ShareCondition::Behind])
+    }
+
+    /// Returns the shares that are intact and should soon be sound.
+    pub(crate) fn select_lagging(&self) -> ShareSet {
+        self.select_shares(&[ShareCondition::Behind, ShareCondition::Joining])
+    }
+
+    /// Returns the sound shares on servers that are not quarantined.
+    pub(crate) fn select_trusted(&self, servers: &ServerTable) -> ShareSet {
+        let is_trusted = |index: &ShareIndex| {
+            servers.get_record(&self.get_server(*index)).get_evidence().is_none()
+        };
+        self.select_shares(&[ShareCondition::Sound]).iter().filter(is_trusted).collect()
+    }
+
+    /// Returns how many more shares the data can lose. It is negative if fewer than k are trusted.
+    pub(crate) fn count_spare_shares(&self, servers: &ServerTable) -> i32 {
+        self.select_trusted(servers).count_shares() as i32
+            - self.placement.encoding.needed_shares() as i32
+    }
+
+    pub(crate) fn get_server(&self, index: ShareIndex) -> ServerId {
+        self.placement.get_member(index).server
+    }
+
+    /// Returns the rack of each member according to `roster`, which may differ from the placement's.
+    pub(crate) fn list_racks<'a>(&'a self, roster: &'a VerifiedRoster) -> Vec<&'a str> {
+        let members = self.placement.members.iter();
+        let racks = members.map(|member| {
+            roster.get_server(&member.server).map_or(&member.rack, |entry| &entry.rack).as_str()
+        });
+        racks.collect()
+    }
+}

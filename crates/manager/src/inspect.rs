@@ -1,0 +1,174 @@
+//! Asks the members of one file for their state, and helps those that lag.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use truckee_format::{ShareIndex, Version};
+use truckee_protocol::{
+    FileRequest, Refusal, Reply, ServerId, ShareReport, ShareSet, SignedPlacement, SignedTombstone,
+    Standing,
+};
+use truckee_quorum::{Event, Failure, RemoteFile, Round};
+use truckee_transport::Lane;
+
+use crate::Manager;
+use crate::file::{FileKind, FileState, ShareCondition};
+
+const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a repair waits for members to join or to catch up before it goes on without them.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(5);
+const FIRST_SETTLE_DELAY: Duration = Duration::from_millis(20);
+
+/// The answers of the members of the highest placement. Only their latest roots are authenticated.
+pub(crate) struct Inspection {
+    pub(crate) placement: Arc<SignedPlacement>,
+    pub(crate) reports: Vec<(ShareIndex, ShareReport)>,
+    absent_shares: ShareSet,
+    /// The authority's verified deletion of the file.
+    pub(crate) tombstone: Option<Arc<SignedTombstone>>,
+    /// The awaited members that did not answer in time.
+    pub(crate) silent_shares: ShareSet,
+}
+
+impl Inspection {
+    /// Classifies the share `index`. `version` must have existed before the inspection began.
+    pub(crate) fn get_condition(&self, index: ShareIndex, version: Version) -> ShareCondition {
+        let Some((_, report)) = self.reports.iter().find(|(other, _)| *other == index) else {
+            let is_absent = self.absent_shares.contains(index);
+            return if is_absent { ShareCondition::Missing } else { ShareCondition::Unreachable };
+        };
+        if report.incarnation != self.placement.get_member(index).incarnation {
+            ShareCondition::Missing
+        } else if report.placement.epoch != self.placement.epoch
+            || report.standing != Standing::Voting
+        {
+            ShareCondition::Joining
+        } else if report.acceptor.applied_version < version {
+            ShareCondition::Behind
+        } else {
+            ShareCondition::Sound
+        }
+    }
+
+    /// Replaces the placement and the conditions of `file`.
+    pub(crate) fn update_file(&self, remote: &RemoteFile, file: &mut FileState) {
+        let indexes = self.placement.encoding.list_share_indexes();
+        file.conditions = indexes.map(|index| self.get_condition(index, file.version)).collect();
+        file.placement = self.placement.clone();
+        if self.tombstone.is_some() || remote.get_highest_root().is_some_and(|root| root.deleted) {
+            file.kind = FileKind::Deleted;
+        }
+    }
+}
+
+impl Manager {
+    /// Inspects the highest placement. It does not wait for a server that is down or in `ignored`.
+    pub(crate) async fn inspect_file(
+        &self,
+        remote: &RemoteFile,
+        ignored: &[ServerId],
+    ) -> Inspection {
+        'placement: loop {
+            let placement = remote.get_placement();
+            let deadline = Instant::now() + INSPECTION_TIMEOUT;
+            let mut round =
+                Round::new(remote, Lane::Interactive, deadline).with_single_attempt(&placement);
+            let roster = self.pool.get_roster();
+            let live = placement.get_live_shares(&roster);
+            round.send_to_shares(live, &FileRequest::Inspect);
+            let is_awaited = |index: &ShareIndex| {
+                let server = placement.get_member(*index).server;
+                !ignored.contains(&server) && self.state.lock().servers.get_record(&server).is_up()
+            };
+            let mut awaited: ShareSet = live.iter().filter(is_awaited).collect();
+            let (mut reports, mut absent_shares) = (Vec::new(), ShareSet::default());
+            let mut tombstone = None;
+            while !awaited.is_empty() {
+                match round.receive_event(None).await {
+                    Event::Reply(index, Reply::Share(report)) => {
+                        if remote.adopt_placement(&report.placement) {
+                            continue 'placement;
+                        }
+                        let root = report.acceptor.latest_root.as_ref();
+                        if root.is_none_or(|root| remote.authenticate_root(root)) {
+                            reports.push((index, *report));
+                        }
+                    }
+                    Event::Failed(index, Failure::Refused(Refusal::NoSuchShare)) => {
+                        absent_shares.insert(index)
+                    }
+                    Event::Failed(_, Failure::Refused(Refusal::Tombstoned(signed)))
+                        if roster.is_valid_tombstone(&placement.file_id, &signed) =>
+                    {
+                        tombstone = Some(signed)
+                    }
+                    Event::Ended => break,
+                    _ => {}
+                }
+                awaited = awaited.intersection(round.get_outstanding_shares());
+            }
+            return Inspection {
+                placement,
+                reports,
+                absent_shares,
+                tombstone,
+                silent_shares: awaited,
+            };
+        }
+    }
+
+    /// Sends lagging members the placement and the latest root, waits a while for them, and updates
+    /// `file`. This also finishes a move whose manager died after the decision.
+    pub(crate) async fn settle_file(
+        &self,
+        remote: &RemoteFile,
+        file: &mut FileState,
+    ) -> Inspection {
+        let (deadline, mut delay) = (Instant::now() + SETTLE_TIMEOUT, FIRST_SETTLE_DELAY);
+        // The scan's version is only the servers' word. A signed one is known after one inspection.
+        file.version = remote.get_highest_version();
+        let mut inspection = self.inspect_file(remote, &[]).await;
+        if file.version == Version(0) {
+            file.version = remote.get_highest_version();
+        }
+        loop {
+            inspection.update_file(remote, file);
+            let (placement, lagging) = (&inspection.placement, file.select_lagging());
+            if let Some(tombstone) = inspection.tombstone.clone() {
+                let request = FileRequest::InstallTombstone(tombstone);
+                remote.notify_shares(placement, placement.get_all_shares(), &request);
+                return inspection;
+            }
+            if lagging.is_empty() || Instant::now() >= deadline {
+                return inspection;
+            }
+            let joining = file.select_shares(&[ShareCondition::Joining]);
+            if !joining.is_empty() {
+                let (placement, previous) = (placement.clone(), self.find_previous(&inspection));
+                let request = FileRequest::InstallPlacement { placement, previous };
+                remote.notify_shares(&inspection.placement, joining, &request);
+            }
+            if let Some(root) = remote.get_highest_root() {
+                let request = FileRequest::Commit { epoch: placement.epoch, root };
+                remote.notify_shares(placement, lagging, &request);
+            }
+            sleep(delay).await;
+            delay *= 2;
+            inspection = self.inspect_file(remote, &[]).await;
+        }
+    }
+
+    /// Returns the valid placement of the epoch before the inspected one, if a member knows it.
+    fn find_previous(&self, inspection: &Inspection) -> Option<Arc<SignedPlacement>> {
+        let (roster, current) = (self.pool.get_roster(), &inspection.placement);
+        let known = inspection
+            .reports
+            .iter()
+            .flat_map(|(_, report)| report.previous_placement.iter().chain([&report.placement]));
+        known
+            .filter(|previous| previous.epoch.get_next() == current.epoch)
+            .find(|previous| roster.check_placement(&current.file_id, previous).is_ok())
+            .cloned()
+    }
+}

@@ -1,0 +1,238 @@
+//! Merges the servers' sorted share listings into one stream of files.
+//!
+//! A file is complete once every listing has passed its identifier, so memory holds about one page
+//! for each server, whatever the number of files. Only a placement is signed. Any other claim counts
+//! when more members make it than the file tolerates liars.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt};
+use truckee_format::{FileId, Version};
+use truckee_protocol::{
+    Epoch, MAX_LISTED_SHARES, Reply, Request, ServerId, ShareSummary, SignedPlacement, Standing,
+    VerifiedRoster,
+};
+use truckee_transport::Lane;
+
+use crate::Manager;
+use crate::file::{FileKind, FileState, ShareCondition};
+
+const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_CONCURRENT_PAGES: usize = 32;
+/// A server is asked for its next page when it has fewer entries than this in the window.
+const REFILL_ENTRY_COUNT: usize = MAX_LISTED_SHARES as usize / 4;
+/// Any server can sign placements with file keys of its own. This many may collude on one.
+const MAX_COLLUDING_SERVERS: usize = 2;
+/// The pages that a server may return without listing a file that others confirm.
+const UNCONDITIONAL_PAGE_COUNT: usize = 16;
+/// The confirmed entries that allow one more page. An endless listing therefore ends.
+const CONFIRMED_ENTRIES_PER_PAGE: usize = MAX_LISTED_SHARES as usize / 8;
+
+/// The position in one server's listing.
+#[derive(Default)]
+struct Cursor {
+    /// The listing is known up to this identifier.
+    last_file_id: Option<FileId>,
+    is_finished: bool,
+    has_failed: bool,
+    window_entry_count: usize,
+    page_count: usize,
+    confirmed_entry_count: usize,
+}
+
+impl Cursor {
+    fn is_open(&self) -> bool {
+        !self.is_finished && !self.has_failed
+    }
+}
+
+/// One server's entry for a file, without its copy of the placement.
+struct Claim {
+    server: ServerId,
+    epoch: Epoch,
+    standing: Standing,
+    latest_version: Version,
+    applied_version: Version,
+    stored_bytes: u64,
+    is_deleted: bool,
+}
+
+struct WindowEntry {
+    placement: Arc<SignedPlacement>,
+    claims: Vec<Claim>,
+}
+
+pub(crate) struct Inventory<'a> {
+    manager: &'a Manager,
+    cursors: BTreeMap<ServerId, Cursor>,
+    /// The files that some listings have reached and others have not.
+    window: BTreeMap<FileId, WindowEntry>,
+    /// The number of entries that servers have returned.
+    pub(crate) entry_count: u64,
+}
+
+/// Returns the highest value that is not only a liar's word, or the lowest if there are too few.
+pub(crate) fn select_credible<T: Ord + Default>(
+    values: impl Iterator<Item = T>,
+    liar_count: usize,
+) -> T {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    let index = values.len().saturating_sub(liar_count + 1);
+    values.into_iter().nth(index).unwrap_or_default()
+}
+
+impl<'a> Inventory<'a> {
+    pub(crate) fn new(manager: &'a Manager, servers: Vec<ServerId>) -> Self {
+        let cursors = servers.into_iter().map(|server| (server, Cursor::default())).collect();
+        Self { manager, cursors, window: BTreeMap::new(), entry_count: 0 }
+    }
+
+    /// Returns the number of servers whose listing was read to its end.
+    pub(crate) fn count_finished_servers(&self) -> usize {
+        self.cursors.values().filter(|cursor| cursor.is_finished).count()
+    }
+
+    /// Returns the next files in the order of their identifiers, or `None` after the last.
+    pub(crate) async fn fetch_next_files(&mut self) -> Option<Vec<FileState>> {
+        if !self.cursors.values().any(Cursor::is_open) {
+            return None;
+        }
+        let is_due =
+            |cursor: &Cursor| cursor.is_open() && cursor.window_entry_count < REFILL_ENTRY_COUNT;
+        // The listing at the frontier has no entry in the window, so it is always due.
+        let due = self.cursors.iter().filter(|(_, cursor)| is_due(cursor));
+        let due: Vec<_> = due.map(|(server, cursor)| (*server, cursor.last_file_id)).collect();
+        let manager = self.manager;
+        let fetch_page = |(server, after)| async move {
+            let request = Request::ListShares { after };
+            (server, manager.call_server(server, Lane::Bulk, request, PAGE_TIMEOUT).await)
+        };
+        let mut pages = stream::iter(due).map(fetch_page).buffer_unordered(MAX_CONCURRENT_PAGES);
+        while let Some((server, reply)) = pages.next().await {
+            self.add_page(&manager.pool.get_roster(), server, reply);
+            // Checking a page's signatures takes milliseconds.
+            tokio::task::yield_now().await;
+        }
+        let (frontier, mut files) = (self.find_frontier(), Vec::new());
+        while let Some(entry) = self.window.first_entry()
+            && frontier.is_none_or(|last| Some(*entry.key()) <= last)
+        {
+            let entry = entry.remove();
+            files.push(self.build_file_state(entry));
+        }
+        Some(files)
+    }
+
+    /// Returns the lowest position of the open listings, or `None` if all have ended.
+    fn find_frontier(&self) -> Option<Option<FileId>> {
+        let open = self.cursors.values().filter(|cursor| cursor.is_open());
+        open.map(|cursor| cursor.last_file_id).min()
+    }
+
+    fn add_page(&mut self, roster: &VerifiedRoster, server: ServerId, reply: Option<Reply>) {
+        let cursor = self.cursors.get_mut(&server).expect("only listed servers are asked");
+        let page_limit =
+            UNCONDITIONAL_PAGE_COUNT + cursor.confirmed_entry_count / CONFIRMED_ENTRIES_PER_PAGE;
+        let is_valid = |page: &[ShareSummary]| {
+            let file_ids = page.iter().map(|summary| Some(summary.placement.file_id));
+            page.len() <= MAX_LISTED_SHARES as usize
+                && cursor.page_count < page_limit
+                && [cursor.last_file_id].into_iter().chain(file_ids).is_sorted_by(|a, b| a < b)
+        };
+        let page = match reply {
+            Some(Reply::Shares(page)) if is_valid(&page) => page,
+            _ => {
+                let (server, page_count) = (roster.get_server_name(&server), cursor.page_count);
+                tracing::warn!(server, page_count, "a share listing failed or is implausible");
+                cursor.has_failed = true;
+                return;
+            }
+        };
+        cursor.is_finished = page.is_empty();
+        cursor.page_count += 1;
+        self.entry_count += page.len() as u64;
+        for summary in page {
+            let (placement, file_id) = (&summary.placement, summary.placement.file_id);
+            cursor.last_file_id = Some(file_id);
+            let known = self.window.get(&file_id);
+            if known.is_none_or(|entry| entry.placement.epoch < placement.epoch) {
+                if roster.check_placement(&file_id, placement).is_err() {
+                    continue;
+                }
+                let claims = self.window.remove(&file_id).map_or(Vec::new(), |entry| entry.claims);
+                self.window.insert(file_id, WindowEntry { placement: placement.clone(), claims });
+            }
+            cursor.window_entry_count += 1;
+            self.window.get_mut(&file_id).expect("the entry exists").claims.push(Claim {
+                server,
+                epoch: placement.epoch,
+                standing: summary.standing,
+                latest_version: summary.latest_version,
+                applied_version: summary.applied_version,
+                stored_bytes: summary.stored_bytes,
+                is_deleted: summary.deleted,
+            });
+        }
+    }
+
+    fn build_file_state(&mut self, WindowEntry { placement, claims }: WindowEntry) -> FileState {
+        let is_confirmed = claims.len() > MAX_COLLUDING_SERVERS;
+        for claim in &claims {
+            let cursor = self.cursors.get_mut(&claim.server).expect("a claim has a cursor");
+            cursor.window_entry_count -= 1;
+            cursor.confirmed_entry_count += usize::from(is_confirmed);
+        }
+        let is_member = |claim: &&Claim| placement.find_share_index(&claim.server).is_some();
+        let (members, others): (Vec<_>, Vec<_>) = claims.iter().partition(is_member);
+        let liar_count = placement.encoding.tolerated_liars();
+        let version = select_credible(members.iter().map(|claim| claim.latest_version), liar_count);
+        let classify_member = |server: ServerId| {
+            let Some(claim) = members.iter().find(|claim| claim.server == server) else {
+                let has_passed = self.cursors.get(&server).is_some_and(|cursor| {
+                    cursor.is_finished || cursor.last_file_id >= Some(placement.file_id)
+                });
+                return if has_passed {
+                    ShareCondition::Missing
+                } else {
+                    ShareCondition::Unreachable
+                };
+            };
+            match claim.standing {
+                _ if claim.epoch < placement.epoch => ShareCondition::Joining,
+                Standing::Joining => ShareCondition::Joining,
+                Standing::Voting if claim.applied_version < version => ShareCondition::Behind,
+                Standing::Voting => ShareCondition::Sound,
+                Standing::Target | Standing::Retired | Standing::Released => {
+                    ShareCondition::Missing
+                }
+            }
+        };
+        let conditions: Vec<_> =
+            placement.members.iter().map(|member| classify_member(member.server)).collect();
+        let denial_count = conditions.iter().filter(|it| **it == ShareCondition::Missing).count();
+        let kind = if !is_confirmed && 2 * denial_count >= conditions.len() {
+            FileKind::Unconfirmed
+        } else if members.iter().filter(|claim| claim.is_deleted).count() > liar_count {
+            FileKind::Deleted
+        } else if version == Version(0) && members.len() > 2 * liar_count {
+            FileKind::Unfinished
+        } else {
+            FileKind::Live
+        };
+        let is_stray = |claim: &&Claim| match claim.standing {
+            Standing::Released => false,
+            standing => standing == Standing::Target || claim.epoch < placement.epoch,
+        };
+        FileState {
+            kind,
+            version,
+            stored_bytes: select_credible(members.iter().map(|it| it.stored_bytes), liar_count),
+            conditions,
+            stray_holders: others.into_iter().filter(is_stray).map(|claim| claim.server).collect(),
+            placement,
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! The manager: finds degraded files, moves their shares, and audits servers.
+//!
+//! It holds no file's key, is off the data path, and keeps nothing that a rescan cannot rebuild, so
+//! dropping [`Manager::run`] at any point is safe. `docs/manager.md` is its manual.
+//!
+//! Four loops share one [`state::State`]: `probe` tracks servers and other managers, `scan` fills
+//! the queue from the servers' inventories, `repair` drains it, and `audit` checks random blocks.
+
+mod audit;
+mod batch;
+mod challenge;
+mod consensus;
+mod error;
+mod file;
+mod inspect;
+mod inventory;
+mod manager;
+mod metrics;
+mod options;
+mod page;
+mod plan;
+mod probe;
+mod queue;
+mod repair;
+mod scan;
+mod servers;
+mod state;
+mod status;
+mod targets;
+
+pub use batch::BatchReport;
+pub use error::{MoveError, NotManagerError};
+pub use manager::Manager;
+pub use options::ManagerOptions;
+pub use plan::MoveReason;
+pub use status::{
+    EndangeredFile, FileCounts, GridStatus, RepairProgress, ServerHealth, ServerSummary,
+};

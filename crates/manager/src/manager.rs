@@ -1,0 +1,80 @@
+//! The handle that owns a manager's state and runs its loops.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use truckee_format::{Entropy, SigningKey};
+use truckee_protocol::{Role, SignedCredential, SignedPlacement};
+use truckee_quorum::RemoteFile;
+use truckee_transport::Pool;
+
+use crate::state::State;
+use crate::{GridStatus, ManagerOptions, NotManagerError};
+
+/// One manager of a grid. Its methods need a tokio runtime.
+pub struct Manager {
+    pub(crate) pool: Pool,
+    pub(crate) key: Arc<SigningKey>,
+    pub(crate) credential: SignedCredential,
+    pub(crate) entropy: Entropy,
+    pub(crate) options: ManagerOptions,
+    pub(crate) state: Mutex<State>,
+    /// Asks for a scan before its regular time.
+    pub(crate) scan_request: Notify,
+    /// Tells the repair loop that the queue has grown.
+    pub(crate) queue_change: Notify,
+}
+
+impl Manager {
+    /// Creates a manager that signs with `key`. `pool` must present `credential`.
+    pub fn new(
+        pool: Pool,
+        key: Arc<SigningKey>,
+        credential: SignedCredential,
+        entropy: Entropy,
+        options: ManagerOptions,
+    ) -> Result<Arc<Self>, NotManagerError> {
+        if credential.role != Role::Manager {
+            return Err(NotManagerError { name: credential.name.clone() });
+        }
+        let state = Mutex::new(State::new(options.repair_delay));
+        let (scan_request, queue_change) = Default::default();
+        Ok(Arc::new(Self {
+            pool,
+            key,
+            credential,
+            entropy,
+            options,
+            state,
+            scan_request,
+            queue_change,
+        }))
+    }
+
+    /// Probes, scans, repairs and audits until the future is dropped. Call it once.
+    pub async fn run(&self) -> Infallible {
+        self.probe_grid(true).await;
+        let loops = [
+            self.run_probes(true).boxed(),
+            self.run_scans().boxed(),
+            self.run_repairs().boxed(),
+            self.run_audits().boxed(),
+        ];
+        FuturesUnordered::from_iter(loops).next().await.expect("there are four loops")
+    }
+
+    /// Probes and scans the grid once, changes nothing, and returns its status.
+    pub async fn survey_grid(&self) -> GridStatus {
+        self.probe_grid(false).await;
+        self.scan_grid(|_| {}).await;
+        self.get_status()
+    }
+
+    pub(crate) fn open_remote_file(&self, placement: &Arc<SignedPlacement>) -> RemoteFile {
+        RemoteFile::new(self.pool.clone(), self.entropy.clone(), placement.clone())
+    }
+}

@@ -1,0 +1,44 @@
+//! A manager's settings.
+
+use std::time::Duration;
+
+/// Settings of a [`crate::Manager`].
+#[derive(Clone, Debug)]
+pub struct ManagerOptions {
+    /// The grace period: how long a server may be down, or the grid imbalanced, before shares move.
+    /// A shorter one also shortens the intervals of probes and scans.
+    pub repair_delay: Duration,
+    /// The most files that are repaired at once.
+    pub max_concurrent_moves: usize,
+    /// The most repairs that start in a second. Each target limits its own byte rate.
+    pub max_moves_per_second: u32,
+    /// The pause between audits, each of which checks one segment on all holders of one file.
+    pub audit_interval: Duration,
+}
+
+impl Default for ManagerOptions {
+    fn default() -> Self {
+        Self {
+            repair_delay: Duration::from_secs(600),
+            max_concurrent_moves: 512,
+            max_moves_per_second: 200,
+            audit_interval: Duration::from_secs(1),
+        }
+    }
+}
+
+impl ManagerOptions {
+    /// It stays well below `ANNOUNCEMENT_LIFETIME`, because each probe renews the announcement.
+    pub(crate) fn get_probe_interval(&self) -> Duration {
+        (self.repair_delay / 4).clamp(Duration::from_millis(250), Duration::from_secs(5))
+    }
+
+    pub(crate) fn get_min_scan_interval(&self) -> Duration {
+        (self.repair_delay / 2).clamp(Duration::from_secs(1), Duration::from_secs(60))
+    }
+
+    /// How long a server that answers probes may take to catch up or to heal a damaged block.
+    pub(crate) fn get_heal_timeout(&self) -> Duration {
+        self.repair_delay.max(Duration::from_secs(20))
+    }
+}

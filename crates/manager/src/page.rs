@@ -1,0 +1,117 @@
+//! The status page. `maud` escapes every value, so names and evidence stay text.
+
+use std::collections::BTreeMap;
+
+use bytesize::ByteSize;
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use crate::status::format_variant;
+use crate::{FileCounts, GridStatus, RepairProgress, ServerSummary};
+
+const REFRESH_SECONDS: u32 = 5;
+
+pub(crate) fn render_page(status: &GridStatus, progress: &RepairProgress) -> String {
+    let mut racks = BTreeMap::<&str, Vec<&ServerSummary>>::new();
+    for server in &status.servers {
+        racks.entry(&server.rack).or_default().push(server);
+    }
+    let quarantined: Vec<_> = status.servers.iter().filter(|it| it.evidence.is_some()).collect();
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                meta http-equiv="refresh" content=(REFRESH_SECONDS);
+                title { "Truckee status" }
+                style { (PreEscaped(include_str!("page.css"))) }
+            }
+            body {
+                h1 { "Can I lose two racks right now?" }
+                p.answer.(if status.can_lose_two_racks { "yes" } else { "no" }) { (status.describe_answer()) }
+                p.note {
+                    "Roster " (status.roster_serial) ". Managers: " (status.managers.join(", ")) "."
+                    @if let Some(age) = status.scan_age_seconds {
+                        (format!(" The last scan took {:.1} s and ended {age:.0} s ago.", status.scan_seconds))
+                    }
+                }
+                div.columns { (render_files(&status.files)) (render_progress(progress)) }
+                h2 { "Quarantined servers" }
+                @if quarantined.is_empty() { p.note { "None." } }
+                table {
+                    @for server in quarantined {
+                        tr { th { (server.name) } td { code { (server.evidence.as_deref().unwrap_or_default()) } } }
+                    }
+                }
+                h2 { "Racks" }
+                table {
+                    @for (rack, servers) in racks {
+                        tr { th { (rack) } td { div.rack { @for server in servers { (render_server(server)) } } } }
+                    }
+                }
+            }
+        }
+    };
+    page.into_string()
+}
+
+fn render_files(files: &FileCounts) -> Markup {
+    html! {
+        section {
+            h2 { "Files" }
+            table {
+                tr { th { "Total" } td { (files.total) } }
+                tr { th { "Degraded" } td { (files.degraded) } }
+                tr { th { "Not writable now" } td { (files.unwritable) } }
+                @for (failures, count) in &files.by_survivable_failures {
+                    tr {
+                        @if *failures < 0 {
+                            th { "Lack " (-failures) " of the shares needed to read" }
+                        } @else {
+                            th { "Survive " (failures) " more failures" }
+                        }
+                        td { (count) }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn render_progress(progress: &RepairProgress) -> Markup {
+    html! {
+        section {
+            h2 { "Repair by this manager" }
+            table {
+                tr { th { "Files in progress" } td { (progress.active_files) } }
+                tr { th { "Files queued" } td { (progress.queued_files) } }
+                tr { th { "Files without a quorum or target" } td { (progress.blocked_files) } }
+                tr { th { "Data moved" } td { (ByteSize(progress.moved_bytes)) } }
+                @for (reason, count) in &progress.moved_shares {
+                    tr { th { "Shares moved: " (format_variant(reason)) } td { (count) } }
+                }
+            }
+        }
+        section {
+            h2 { "Audits" }
+            table {
+                tr { th { "Blocks checked" } td { (progress.audited_blocks) } }
+                tr { th { "Wrong or withheld" } td { (progress.failed_audits) } }
+                tr { th { "Healed by scrubbing" } td { (progress.healed_blocks) } }
+            }
+        }
+    }
+}
+
+fn render_server(server: &ServerSummary) -> Markup {
+    let used_bytes = server.capacity_bytes.saturating_sub(server.free_bytes);
+    html! {
+        div.server.(server.health) {
+            span.health { (server.health) }
+            (server.name)
+            meter value=(used_bytes) max=(server.capacity_bytes.max(1)) {}
+            (ByteSize(used_bytes)) " of " (ByteSize(server.capacity_bytes)) br;
+            (server.assigned_shares) " shares, " (ByteSize(server.assigned_bytes))
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! Decides which shares of a file move to which servers. It does no I/O.
+
+use serde::Serialize;
+use truckee_format::ShareIndex;
+use truckee_protocol::{Quorums, ServerEntry, ServerState, ShareSet, VerifiedRoster};
+
+use crate::file::{FileState, ShareCondition};
+use crate::servers::{BALANCE_TOLERANCE, ServerTable};
+
+/// A share above this fraction of the mean load is too coarse to even anything out.
+const MAX_REBALANCED_FRACTION: f64 = 0.25;
+
+/// Why a share moves. The most urgent reason is the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MoveReason {
+    /// The roster marks the server lost, or omits it.
+    Lost,
+    /// The server has been down for the grace period.
+    Dead,
+    /// The server was wiped, or never received the share.
+    Missing,
+    /// The server answers probes, but the share has long failed to vote or to catch up.
+    Lagging,
+    /// The server is quarantined.
+    Quarantined,
+    /// The roster marks the server as draining.
+    Draining,
+    /// Another rack has at least two fewer of the file's shares.
+    Spread,
+    /// The server's disk is nearly full.
+    Overfull,
+    /// The server holds more than its part of the data.
+    Rebalance,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Replacement {
+    pub(crate) index: ShareIndex,
+    pub(crate) target: ServerEntry,
+    pub(crate) reason: MoveReason,
+}
+
+/// The difference between two placements. An empty one only updates racks and the signature.
+pub(crate) type Plan = Vec<Replacement>;
+
+pub(crate) struct Planner<'a> {
+    roster: &'a VerifiedRoster,
+    servers: &'a ServerTable,
+    file: &'a FileState,
+    /// The possible targets, in the order of preference.
+    candidates: &'a [&'a ServerEntry],
+    racks: Vec<&'a str>,
+    /// The shares that have lagged for too long.
+    pub(crate) overdue_shares: ShareSet,
+}
+
+fn count_rack_shares(racks: &[&str], rack: &str) -> usize {
+    racks.iter().filter(|other| **other == rack).count()
+}
+
+impl<'a> Planner<'a> {
+    pub(crate) fn new(
+        roster: &'a VerifiedRoster,
+        servers: &'a ServerTable,
+        file: &'a FileState,
+        candidates: &'a [&'a ServerEntry],
+    ) -> Self {
+        let racks = file.list_racks(roster);
+        Self { roster, servers, file, candidates, racks, overdue_shares: ShareSet::default() }
+    }
+
+    /// Returns each share that must leave its server, the most urgent first.
+    fn list_required_moves(&self) -> Vec<(MoveReason, ShareIndex)> {
+        let live = self.file.placement.get_live_shares(self.roster);
+        let find_reason = |index: ShareIndex| {
+            let server = self.file.get_server(index);
+            let state = self.roster.get_server(&server).map(|entry| entry.state);
+            Some(match self.file.conditions[index.as_usize()] {
+                _ if !live.contains(index) => MoveReason::Lost,
+                ShareCondition::Unreachable if self.servers.is_dead(&server) => MoveReason::Dead,
+                ShareCondition::Missing => MoveReason::Missing,
+                _ if self.overdue_shares.contains(index) => MoveReason::Lagging,
+                _ if self.servers.get_record(&server).get_evidence().is_some() => {
+                    MoveReason::Quarantined
+                }
+                _ if state == Some(ServerState::Draining) => MoveReason::Draining,
+                _ => return None,
+            })
+        };
+        let indexes = self.file.placement.encoding.list_share_indexes();
+        let mut moves: Vec<_> =
+            indexes.filter_map(|index| Some((find_reason(index)?, index))).collect();
+        moves.sort_unstable();
+        moves
+    }
+
+    fn has_stale_racks(&self) -> bool {
+        let members = &self.file.placement.members;
+        members.iter().zip(&self.racks).any(|(member, rack)| member.rack != *rack)
+    }
+
+    pub(crate) fn is_move_required(&self) -> bool {
+        self.has_stale_racks() || !self.list_required_moves().is_empty()
+    }
+
+    /// A cheap test that is false for a file whose shares are spread as evenly as they can be.
+    pub(crate) fn can_improve_spread(&self) -> bool {
+        let rack_sizes = self.racks.iter().map(|rack| count_rack_shares(&self.racks, rack));
+        let fullest = rack_sizes.max().unwrap_or(0);
+        let mut target_racks = self.servers.target_racks.iter();
+        fullest > 1 && target_racks.any(|rack| count_rack_shares(&self.racks, rack) + 1 < fullest)
+    }
+
+    /// Returns whether `entry` can take a share and holds none, now or after `plan`.
+    fn is_free_target(&self, entry: &ServerEntry, plan: &Plan, is_optional: bool) -> bool {
+        self.file.placement.find_share_index(&entry.id).is_none()
+            && plan.iter().all(|replacement| replacement.target.id != entry.id)
+            && self.can_take_share(entry, is_optional)
+    }
+
+    fn can_take_share(&self, entry: &ServerEntry, is_optional: bool) -> bool {
+        self.servers.is_usable_target(entry)
+            && self.servers.has_room(&entry.id, self.file.stored_bytes, is_optional)
+    }
+
+    /// Picks the target in the emptiest rack, given the racks of the other shares.
+    ///
+    /// A server that has lost the share `index` is the first choice, which keeps the fill even.
+    fn choose_target(
+        &self,
+        index: ShareIndex,
+        other_racks: &[&str],
+        plan: &Plan,
+        is_optional: bool,
+    ) -> Option<&'a ServerEntry> {
+        let is_missing = self.file.conditions[index.as_usize()] == ShareCondition::Missing;
+        let holder = self.roster.get_server(&self.file.get_server(index));
+        let holder = holder.filter(|entry| is_missing && self.can_take_share(entry, false));
+        let others = self.candidates.iter().copied();
+        let others = others.filter(|entry| self.is_free_target(entry, plan, is_optional));
+        let mut best = None;
+        for entry in holder.into_iter().chain(others) {
+            let record = self.servers.get_record(&entry.id);
+            let rack_size = count_rack_shares(other_racks, &entry.rack);
+            let cost = (rack_size, record.is_demoted(), record.is_busy());
+            if cost == (0, false, false) {
+                return Some(entry);
+            }
+            if best.is_none_or(|(best_cost, _)| cost < best_cost) {
+                best = Some((cost, entry));
+            }
+        }
+        best.map(|(_, entry)| entry)
+    }
+
+    /// Returns the racks after `plan`, without those of the `omitted` shares.
+    fn list_planned_racks<'b>(&'b self, plan: &'b Plan, omitted: ShareSet) -> Vec<&'b str> {
+        let kept = self.file.placement.get_all_shares().difference(omitted).iter();
+        let get_rack = |index: ShareIndex| match plan.iter().find(|it| it.index == index) {
+            Some(replacement) => replacement.target.rack.as_str(),
+            None => self.racks[index.as_usize()],
+        };
+        kept.map(get_rack).collect()
+    }
+
+    /// Returns whether the result of `plan` keeps the rack rule and will have a voting write quorum.
+    pub(crate) fn is_valid_plan(&self, plan: &Plan) -> bool {
+        let racks = self.list_planned_racks(plan, ShareSet::default());
+        let targets: ShareSet = plan.iter().map(|replacement| replacement.index).collect();
+        Quorums::compute(&self.file.placement.encoding, racks)
+            .is_ok_and(|quorums| quorums.is_write_quorum(self.file.select_voters().union(targets)))
+    }
+
+    /// Plans the required moves and those that spread the shares over more racks.
+    pub(crate) fn plan_repair(&self) -> Option<Plan> {
+        let (placement, trusted) = (&self.file.placement, self.file.select_trusted(self.servers));
+        // W sound shares stay, so the new placement has a quorum even if every target dies.
+        let mut sound_move_limit = match Quorums::compute(&placement.encoding, self.racks.clone()) {
+            Ok(_) => trusted.count_shares().saturating_sub(placement.quorums.write.into()),
+            Err(_) => placement.members.len(),
+        };
+        let mut moves = self.list_required_moves();
+        moves.retain(|(_, index)| {
+            let is_allowed = !trusted.contains(*index) || sound_move_limit > 0;
+            sound_move_limit -= usize::from(is_allowed && trusted.contains(*index));
+            is_allowed
+        });
+        let mut unplaced: ShareSet = moves.iter().map(|(_, index)| *index).collect();
+        let mut plan = Plan::new();
+        for (reason, index) in moves {
+            let other_racks = self.list_planned_racks(&plan, unplaced);
+            let target = self.choose_target(index, &other_racks, &plan, false);
+            plan.extend(target.map(|target| Replacement { index, target: target.clone(), reason }));
+            unplaced.remove(index);
+        }
+        if self.can_improve_spread() {
+            for _ in 0..sound_move_limit {
+                let Some(replacement) = self.plan_spreading_move(&plan, trusted) else { break };
+                plan.push(replacement);
+            }
+        }
+        while !self.is_valid_plan(&plan) {
+            plan.pop()?;
+        }
+        (!plan.is_empty() || self.has_stale_racks()).then_some(plan)
+    }
+
+    /// Plans to move one of `movable` from the fullest rack to one with at least two fewer shares.
+    fn plan_spreading_move(&self, plan: &Plan, movable: ShareSet) -> Option<Replacement> {
+        let racks = self.list_planned_racks(plan, ShareSet::default());
+        let get_rack_size = |index: &ShareIndex| count_rack_shares(&racks, racks[index.as_usize()]);
+        let planned = plan.iter().map(|replacement| replacement.index).collect();
+        let index = movable.difference(planned).iter().max_by_key(get_rack_size)?;
+        let target = self.choose_target(index, &racks, plan, false)?;
+        (count_rack_shares(&racks, &target.rack) + 1 < get_rack_size(&index)).then(|| Replacement {
+            index,
+            target: target.clone(),
+            reason: MoveReason::Spread,
+        })
+    }
+
+    /// Plans to move one share of a healthy file off an overfull or heavily loaded server, to a rack
+    /// that is no fuller. The target ends up no more loaded than the source, so moves cannot cycle.
+    pub(crate) fn plan_rebalance(&self) -> Option<Plan> {
+        let (all_shares, servers) = (self.file.placement.get_all_shares(), self.servers);
+        if self.file.select_trusted(servers) != all_shares || self.file.stored_bytes == 0 {
+            return None;
+        }
+        let holders = all_shares.iter().filter_map(|index| {
+            Some((index, self.roster.get_server(&self.file.get_server(index))?))
+        });
+        let mut holders: Vec<_> = holders.collect();
+        holders.sort_by(|a, b| servers.compute_load(b.1).total_cmp(&servers.compute_load(a.1)));
+        let compute_step =
+            |entry: &ServerEntry| self.file.stored_bytes as f64 / f64::from(entry.weight);
+        holders.into_iter().find_map(|(index, source)| {
+            let (source_load, is_overfull) =
+                (servers.compute_load(source), servers.is_overfull(&source.id));
+            let mean = servers.get_rebalancing_mean().filter(|mean| {
+                source_load > *mean && compute_step(source) <= mean * MAX_REBALANCED_FRACTION
+            });
+            if !is_overfull && mean.is_none() {
+                return None;
+            }
+            let evens_load = |target: &ServerEntry| {
+                let target_load = servers.compute_load(target);
+                mean.is_some_and(|mean| {
+                    target_load < mean
+                        && (source_load - mean).max(mean - target_load) > mean * BALANCE_TOLERANCE
+                        && target_load + compute_step(target) <= source_load - compute_step(source)
+                })
+            };
+            let source_rack_size = count_rack_shares(&self.racks, &source.rack);
+            let target = self.candidates.iter().find(|target| {
+                let record = servers.get_record(&target.id);
+                (is_overfull || evens_load(target))
+                    && !record.is_demoted()
+                    && (target.rack == source.rack
+                        || count_rack_shares(&self.racks, &target.rack) < source_rack_size)
+                    && self.is_free_target(target, &Plan::new(), true)
+            })?;
+            let reason = if is_overfull { MoveReason::Overfull } else { MoveReason::Rebalance };
+            let plan = vec![Replacement { index, target: (*target).clone(), reason }];
+            self.is_valid_plan(&plan).then_some(plan)
+        })
+    }
+}

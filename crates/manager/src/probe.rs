@@ -1,0 +1,147 @@
+//! Probes every server, and exchanges announcements with the other managers through a few of them.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use truckee_format::PublicKey;
+use truckee_protocol::{
+    Announcement, MAX_MANAGER_COUNT, MAX_QUARANTINE_COUNT, Reply, Request, ServerId,
+    SignedAnnouncement, VerifiedRoster,
+};
+use truckee_transport::Lane;
+
+use crate::{Manager, ServerHealth};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The servers that relay announcements. A majority must agree, so that a liar can neither hide a
+/// running manager nor replay a dead one's announcement.
+const RELAY_SERVER_COUNT: usize = 9;
+
+impl Manager {
+    /// Sends one request, and returns the reply unless it is a refusal or comes after `limit`.
+    pub(crate) async fn call_server(
+        &self,
+        server: ServerId,
+        lane: Lane,
+        request: Request,
+        limit: Duration,
+    ) -> Option<Reply> {
+        timeout(limit, self.pool.send(server, lane, request, None)).await.ok()?.ok()?.ok()
+    }
+
+    pub(crate) async fn run_probes(&self, is_announced: bool) -> Infallible {
+        let mut previous = self.describe_grid();
+        loop {
+            sleep(self.options.get_probe_interval()).await;
+            self.probe_grid(is_announced).await;
+            let current = self.describe_grid();
+            if current != previous {
+                self.scan_request.notify_one();
+            }
+            previous = current;
+        }
+    }
+
+    /// Returns the facts whose change calls for a new scan.
+    fn describe_grid(&self) -> (u64, Vec<ServerHealth>, Vec<PublicKey>) {
+        let (roster, state) = (self.pool.get_roster(), self.state.lock());
+        let healths = roster.servers.iter().map(|entry| state.servers.get_health(entry)).collect();
+        (roster.serial, healths, state.managers.keys().copied().collect())
+    }
+
+    /// Probes all servers and learns the running managers. With `is_announced`, this is one of them.
+    pub(crate) async fn probe_grid(&self, is_announced: bool) {
+        let roster = loop {
+            let roster = self.pool.get_roster();
+            let live = roster.servers.iter().filter_map(|entry| roster.get_live_server(&entry.id));
+            join_all(live.map(|entry| self.probe_server(entry.id))).await;
+            if self.pool.get_roster().serial == roster.serial {
+                break roster;
+            }
+        };
+        self.exchange_announcements(&roster, is_announced).await;
+        self.state.lock().servers.update_totals(&roster);
+    }
+
+    async fn probe_server(&self, server: ServerId) {
+        let reply = self.call_server(server, Lane::Interactive, Request::GetStatus, PROBE_TIMEOUT);
+        let status = match reply.await {
+            Some(Reply::Status(status)) => Some(status),
+            _ => None,
+        };
+        let mut state = self.state.lock();
+        let record = state.servers.get_record_mut(server);
+        if record.is_up() != status.is_some() && record.status.is_some() {
+            let (server, is_up) =
+                (self.pool.get_roster().get_server_name(&server), !record.is_up());
+            tracing::info!(server, is_up, "a server's reachability changed");
+        }
+        record.record_probe(status);
+    }
+
+    fn build_announcement(&self, roster: &VerifiedRoster) -> Arc<SignedAnnouncement> {
+        let state = self.state.lock();
+        let quarantines = roster.servers.iter().filter_map(|entry| {
+            Some((entry.id, state.servers.get_record(&entry.id).get_own_evidence()?.clone()))
+        });
+        let quarantines = quarantines.take(MAX_QUARANTINE_COUNT).collect();
+        Arc::new(
+            self.key.sign_record(Announcement { manager: self.credential.clone(), quarantines }),
+        )
+    }
+
+    async fn exchange_announcements(&self, roster: &VerifiedRoster, is_announced: bool) {
+        let own = is_announced.then(|| self.build_announcement(roster));
+        let relays = self.list_up_servers(roster).into_iter().take(RELAY_SERVER_COUNT);
+        let replies = join_all(relays.map(|server| {
+            let request = Request::ExchangeAnnouncements(own.clone());
+            self.call_server(server, Lane::Interactive, request, PROBE_TIMEOUT)
+        }));
+        let mut reply_count = 0;
+        let mut copies = BTreeMap::<PublicKey, Vec<Arc<SignedAnnouncement>>>::new();
+        for reply in replies.await {
+            let Some(Reply::Announcements(announcements)) = reply else { continue };
+            reply_count += 1;
+            let valid = announcements.into_iter().take(MAX_MANAGER_COUNT);
+            let valid = valid.filter(|announcement| roster.is_valid_announcement(announcement));
+            for (key, announcement) in BTreeMap::from_iter(valid.map(|it| (it.manager.key, it))) {
+                copies.entry(key).or_default().push(announcement);
+            }
+        }
+        copies.retain(|_, copies| 2 * copies.len() > reply_count);
+
+        let mut evidence_by_server = BTreeMap::new();
+        let is_own = |key: &PublicKey| is_announced && *key == self.credential.key;
+        for (_, copies) in copies.iter().filter(|(key, _)| !is_own(key)) {
+            let mut mentions = BTreeMap::<ServerId, (usize, &String)>::new();
+            for (server, evidence) in copies.iter().flat_map(|copy| &copy.quarantines) {
+                mentions.entry(*server).or_insert((0, evidence)).0 += 1;
+            }
+            let agreed = mentions.into_iter().filter(|(_, (count, _))| 2 * count > reply_count);
+            evidence_by_server.extend(agreed.map(|(server, (_, evidence))| (server, evidence)));
+        }
+        let mut state = self.state.lock();
+        for entry in &roster.servers {
+            state.servers.get_record_mut(entry.id).announced_evidence =
+                evidence_by_server.remove(&entry.id).cloned();
+        }
+        let managers = copies.iter().map(|(key, copies)| (*key, copies[0].manager.name.clone()));
+        let managers: BTreeMap<_, _> = managers.collect();
+        if is_announced && managers != state.managers {
+            tracing::info!(managers = ?managers.values(), "the set of running managers changed");
+        }
+        state.servers.manager_count = managers.len().max(1) as u64;
+        state.managers = managers;
+    }
+
+    /// Returns the servers that are not lost and answered their last probe, in the roster's order.
+    pub(crate) fn list_up_servers(&self, roster: &VerifiedRoster) -> Vec<ServerId> {
+        let state = self.state.lock();
+        let live = roster.servers.iter().filter_map(|entry| roster.get_live_server(&entry.id));
+        live.map(|entry| entry.id).filter(|id| state.servers.get_record(id).is_up()).collect()
+    }
+}

@@ -1,0 +1,79 @@
+//! The files that wait for a repair, the most endangered first.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use truckee_format::{Entropy, FileId};
+
+use crate::file::FileState;
+
+/// The least urgent files beyond this many are dropped. A later scan finds them again.
+const MAX_QUEUED_FILES: usize = 16384;
+
+/// A lower value is more urgent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    Required {
+        /// How many more shares the file can lose.
+        spare_count: i32,
+    },
+    /// A healthy file whose move would even out the servers' fill.
+    Optional,
+}
+
+/// Ties are broken at random, so that files which keep failing cannot starve the others.
+type QueueKey = (Urgency, u128);
+
+#[derive(Default)]
+pub(crate) struct RepairQueue {
+    files: BTreeMap<QueueKey, FileState>,
+    keys: BTreeMap<FileId, QueueKey>,
+    active_files: BTreeSet<FileId>,
+}
+
+impl RepairQueue {
+    pub(crate) fn count_queued_files(&self) -> usize {
+        self.files.len()
+    }
+
+    pub(crate) fn count_active_files(&self) -> usize {
+        self.active_files.len()
+    }
+
+    /// Adds `file` or updates its entry, unless it is being repaired.
+    pub(crate) fn push_file(&mut self, urgency: Urgency, file: FileState, entropy: &Entropy) {
+        let (file_id, key) = (file.placement.file_id, (urgency, entropy.generate_u128()));
+        let is_queued = self.keys.contains_key(&file_id);
+        if self.active_files.contains(&file_id) || (is_queued && urgency == Urgency::Optional) {
+            return;
+        }
+        if let Some(old_key) = self.keys.insert(file_id, key) {
+            self.files.remove(&old_key);
+        }
+        self.files.insert(key, file);
+        if self.files.len() > MAX_QUEUED_FILES
+            && let Some((_, dropped)) = self.files.pop_last()
+        {
+            self.keys.remove(&dropped.placement.file_id);
+        }
+    }
+
+    /// Removes the most urgent file, which is active until [`RepairQueue::finish_file`].
+    pub(crate) fn start_next_file(
+        &mut self,
+        allows_optional: bool,
+    ) -> Option<(Urgency, FileState)> {
+        let entry = self.files.first_entry()?;
+        let urgency = entry.key().0;
+        if urgency == Urgency::Optional && !allows_optional {
+            return None;
+        }
+        let file = entry.remove();
+        self.keys.remove(&file.placement.file_id);
+        self.active_files.insert(file.placement.file_id);
+        Some((urgency, file))
+    }
+
+    pub(crate) fn finish_file(&mut self, file_id: &FileId) {
+        self.active_files.remove(file_id);
+    }
+}

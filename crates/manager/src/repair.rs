@@ -1,0 +1,239 @@
+//! Drains the queue, and takes one file from its current placement to a healthy one.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep, sleep_until};
+use truckee_format::{PublicKey, ShareIndex};
+use truckee_protocol::{FileRequest, Request, ShareSet, VerifiedRoster, rank_servers};
+use truckee_quorum::RemoteFile;
+use truckee_transport::Lane;
+
+use crate::consensus::QuorumRule;
+use crate::file::{FileKind, FileState, ShareCondition};
+use crate::inspect::Inspection;
+use crate::plan::{Plan, Planner};
+use crate::queue::Urgency;
+use crate::targets::{Reservation, estimate_copy_time};
+use crate::{Manager, MoveError};
+
+/// The placement changes that one repair attempts. The next scan queues what remains.
+const MAX_ATTEMPT_COUNT: usize = 8;
+/// The longest random pause after losing a ballot to another manager.
+const MAX_PREEMPTION_BACKOFF_MS: u64 = 500;
+/// The files whose lagging members are timed at once.
+const MAX_LAGGING_FILES: usize = 16384;
+/// Rebalancing starts only while fewer than this fraction of the slots are in use, so that an
+/// endangered file never waits for it.
+const OPTIONAL_SLOT_DIVISOR: usize = 4;
+/// The slots for each server that is up. A target works on about this many copies at once.
+const SLOTS_PER_SERVER: usize = 2;
+
+/// What a repair is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Goal {
+    Repair,
+    /// Also moves one share to even out the fill.
+    Rebalance,
+    /// Also decides with fewer than W members, if all others are marked lost.
+    Recover,
+    /// Only replaces a placement that this key signed.
+    Resign(PublicKey),
+}
+
+impl Manager {
+    pub(crate) async fn run_repairs(&self) -> Infallible {
+        let start_interval = Duration::from_secs(1) / self.options.max_moves_per_second.max(1);
+        let (mut repairs, mut next_start_time) = (FuturesUnordered::new(), Instant::now());
+        let mut has_moved = false;
+        loop {
+            let may_start = Instant::now() >= next_start_time;
+            if may_start && let Some((urgency, file)) = self.start_next_file() {
+                repairs.push(self.run_queued_repair(urgency, file));
+                next_start_time = Instant::now() + start_interval;
+                continue;
+            }
+            if has_moved && self.state.lock().queue.count_queued_files() == 0 {
+                has_moved = false;
+                self.scan_request.notify_one();
+            }
+            tokio::select! {
+                biased;
+                Some(is_moved) = repairs.next() => has_moved |= is_moved,
+                () = sleep_until(next_start_time), if !may_start => {}
+                () = self.queue_change.notified() => {}
+            }
+        }
+    }
+
+    pub(crate) fn count_repair_slots(&self) -> usize {
+        let server_count = self.pool.get_roster().servers.len();
+        self.options.max_concurrent_moves.min(SLOTS_PER_SERVER * server_count).max(1)
+    }
+
+    fn start_next_file(&self) -> Option<(Urgency, FileState)> {
+        let (slot_count, queue) = (self.count_repair_slots(), &mut self.state.lock().queue);
+        let active_count = queue.count_active_files();
+        let allows_optional = active_count * OPTIONAL_SLOT_DIVISOR < slot_count;
+        (active_count < slot_count).then(|| queue.start_next_file(allows_optional)).flatten()
+    }
+
+    /// Returns whether the file's placement has changed.
+    async fn run_queued_repair(&self, urgency: Urgency, mut file: FileState) -> bool {
+        let (file_id, epoch) = (file.placement.file_id, file.placement.epoch);
+        let goal = if urgency == Urgency::Optional { Goal::Rebalance } else { Goal::Repair };
+        let result = Box::pin(self.repair_file(&mut file, goal)).await;
+        let mut state = self.state.lock();
+        state.queue.finish_file(&file_id);
+        if let Err(error) = result {
+            state.progress.failed_repairs += 1;
+            tracing::warn!(file = %file_id, %error, "a repair failed");
+        }
+        file.placement.epoch > epoch
+    }
+
+    /// Changes the placement of `file` until `goal` needs no further move, and keeps `file` current.
+    pub(crate) async fn repair_file(
+        &self,
+        file: &mut FileState,
+        mut goal: Goal,
+    ) -> Result<(), MoveError> {
+        let remote = self.open_remote_file(&file.placement);
+        let mut result = Ok(());
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let inspection = self.settle_file(&remote, file).await;
+            for server in file.stray_holders.drain(..) {
+                let placement = file.placement.clone();
+                let request = FileRequest::InstallPlacement { placement, previous: None };
+                let request = Request::File(file.placement.file_id, request);
+                drop(self.pool.send(server, Lane::Interactive, request, None));
+            }
+            result = match self.change_placement(&remote, file, &inspection, goal).await {
+                Ok(false) => return result.or_else(|error| self.check_final_error(file, error)),
+                Ok(true) if goal == Goal::Rebalance => {
+                    goal = Goal::Repair;
+                    Ok(())
+                }
+                Ok(true) => Ok(()),
+                Err(MoveError::Preempted) => {
+                    let backoff_ms = self.entropy.generate_below(MAX_PREEMPTION_BACKOFF_MS);
+                    sleep(Duration::from_millis(backoff_ms)).await;
+                    Err(MoveError::Preempted)
+                }
+                Err(error @ MoveError::TargetFailed { .. }) => {
+                    tracing::info!(file = %file.placement.file_id, %error, "choosing another target");
+                    Err(error)
+                }
+                Err(error) => return Err(error),
+            };
+        }
+        result
+    }
+
+    /// Returns `error` of an earlier attempt, unless the file no longer needs a move.
+    fn check_final_error(&self, file: &FileState, error: MoveError) -> Result<(), MoveError> {
+        let (roster, state) = (self.pool.get_roster(), self.state.lock());
+        match Planner::new(&roster, &state.servers, file, &[]).is_move_required() {
+            true => Err(error),
+            false => Ok(()),
+        }
+    }
+
+    /// Takes the file to its next epoch, and returns `false` if there is nothing to do.
+    async fn change_placement(
+        &self,
+        remote: &RemoteFile,
+        file: &FileState,
+        inspection: &Inspection,
+        goal: Goal,
+    ) -> Result<bool, MoveError> {
+        if inspection.tombstone.is_some() {
+            return Ok(false);
+        }
+        let (roster, current) = (self.pool.get_roster(), &file.placement);
+        let signer = current.manager.as_ref().map(|credential| credential.key);
+        let is_done = match goal {
+            Goal::Resign(key) => signer != Some(key),
+            _ => file.kind == FileKind::Deleted || remote.get_highest_root().is_none(),
+        };
+        let rule = QuorumRule::new(current, &roster, goal == Goal::Recover);
+        // The current members must have taken over from the previous ones before they hand over.
+        if !rule.is_quorum(file.select_voters()) && (!is_done || inspection.reports.is_empty()) {
+            return Err(rule.build_error(&roster, file));
+        }
+        if is_done {
+            return Ok(false);
+        }
+        let is_interrupted = inspection.reports.iter().any(|(_, report)| {
+            let accepted = report.register.accepted.as_ref();
+            accepted.is_some_and(|proposal| roster.is_valid_placement_proposal(current, proposal))
+        });
+        // An accepted candidate may be decided, and must be installed before its targets expire.
+        if is_interrupted && self.decide_placement(remote, inspection, &rule, None).await?.is_some()
+        {
+            return Ok(true);
+        }
+        let Some(plan) = self.plan_move(&roster, file, goal) else {
+            let is_stuck = !current.quorums.is_write_quorum(file.select_voters());
+            return if is_stuck { Err(MoveError::NoTarget) } else { Ok(false) };
+        };
+        let reservation = Reservation::new(self, file, plan);
+        let candidate = self.prepare_placement(remote, &roster, &reservation).await?;
+        let decided = self.decide_placement(remote, inspection, &rule, Some(&candidate)).await?;
+        if decided.as_ref() == Some(&candidate) {
+            reservation.record_success(&roster, &candidate);
+        }
+        Ok(true)
+    }
+
+    fn plan_move(&self, roster: &VerifiedRoster, file: &FileState, goal: Goal) -> Option<Plan> {
+        if matches!(goal, Goal::Resign(_)) {
+            let is_valid = Planner::new(roster, &self.state.lock().servers, file, &[])
+                .is_valid_plan(&Plan::new());
+            if is_valid {
+                return Some(Plan::new());
+            }
+        }
+        let overdue_shares = self.record_faults(roster, file);
+        let candidates = rank_servers(roster, &file.placement.file_id);
+        let state = self.state.lock();
+        let mut planner = Planner::new(roster, &state.servers, file, &candidates);
+        planner.overdue_shares = overdue_shares;
+        let plan = planner.plan_repair();
+        plan.or_else(|| (goal == Goal::Rebalance).then(|| planner.plan_rebalance()).flatten())
+    }
+
+    /// Records the lost shares of `file` and times its lagging ones. Returns the overdue shares.
+    fn record_faults(&self, roster: &VerifiedRoster, file: &FileState) -> ShareSet {
+        let (file_id, mut state) = (file.placement.file_id, self.state.lock());
+        for index in file.select_shares(&[ShareCondition::Missing]).iter() {
+            state.servers.record_loss(roster, file_id, file.placement.get_member(index));
+        }
+        let start_times = state.lagging_members.remove(&file_id).unwrap_or_default();
+        let lagging =
+            file.select_lagging().union(file.select_shares(&[ShareCondition::Unreachable]));
+        let find_start_time = |index: ShareIndex| {
+            let server = file.get_server(index);
+            let record = state.servers.get_record(&server);
+            // Time during which the server was down counts toward its grace period instead.
+            let time = start_times.get(&server).copied().unwrap_or_else(Instant::now);
+            record.is_up().then(|| (server, time.max(record.last_probe_failure.unwrap_or(time))))
+        };
+        let start_times: BTreeMap<_, _> = lagging.iter().filter_map(find_start_time).collect();
+        let limit =
+            self.options.get_heal_timeout().saturating_add(estimate_copy_time(file.stored_bytes));
+        let is_overdue = |index: &ShareIndex| {
+            start_times.get(&file.get_server(*index)).is_some_and(|time| time.elapsed() >= limit)
+        };
+        let overdue_shares: ShareSet = lagging.iter().filter(is_overdue).collect();
+        for index in overdue_shares.iter() {
+            state.servers.get_record_mut(file.get_server(index)).demote_server();
+        }
+        if !start_times.is_empty() && state.lagging_members.len() < MAX_LAGGING_FILES {
+            state.lagging_members.insert(file_id, start_times);
+        }
+        overdue_shares
+    }
+}

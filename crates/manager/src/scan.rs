@@ -1,0 +1,221 @@
+//! Scans the inventory, counts the files by health, and queues those that need work.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+use truckee_protocol::{ServerId, VerifiedRoster};
+
+use crate::file::{FileKind, FileState, ShareCondition};
+use crate::inventory::Inventory;
+use crate::plan::Planner;
+use crate::queue::Urgency;
+use crate::state::State;
+use crate::{FileCounts, Manager};
+
+/// The mean rate at which regular scans read entries, which sets their interval on a large grid.
+const ENTRIES_PER_SECOND: u64 = 10_000;
+/// A change to the grid divides the interval by this, so a flapping server cannot cause more scans.
+const REQUESTED_SCAN_SPEEDUP: u32 = 10;
+const MAX_CONCURRENT_INSPECTIONS: usize = 64;
+const MAX_SAMPLED_FILES: usize = 4096;
+
+/// The result of one complete scan.
+pub(crate) struct ScanSummary {
+    pub(crate) files: FileCounts,
+    /// The number of servers whose listing was read to its end.
+    pub(crate) listed_server_count: usize,
+    pub(crate) entry_count: u64,
+    pub(crate) duration: Duration,
+    pub(crate) end_time: Instant,
+}
+
+impl Manager {
+    pub(crate) async fn run_scans(&self) -> Infallible {
+        loop {
+            let entry_count = self.fill_queue().await;
+            let interval = Duration::from_secs(entry_count / ENTRIES_PER_SECOND)
+                .max(self.options.get_min_scan_interval());
+            let min_interval = interval / REQUESTED_SCAN_SPEEDUP;
+            sleep(min_interval).await;
+            let _ = timeout(interval - min_interval, self.scan_request.notified()).await;
+        }
+    }
+
+    /// Scans once, queues this manager's files that need work, and returns the number of entries.
+    async fn fill_queue(&self) -> u64 {
+        let (mut sample, mut owned_count, mut blocked_count) = (Vec::new(), 0, 0);
+        let mut lagging_files = BTreeSet::new();
+        let visit_file = |file: FileState| {
+            let (roster, mut state) = (self.pool.get_roster(), self.state.lock());
+            let file_id = file.placement.file_id;
+            if !state.is_owner(&self.credential.key, &file_id) {
+                return;
+            }
+            if state.lagging_members.contains_key(&file_id) {
+                lagging_files.insert(file_id);
+            }
+            match assess_file(&roster, &state, &file) {
+                Assessment::Queue => self.queue_repair(&mut state, file.clone()),
+                Assessment::Blocked => blocked_count += 1,
+                Assessment::Idle => {}
+            }
+            if file.kind == FileKind::Live {
+                owned_count += 1;
+                let index = self.entropy.generate_below(owned_count) as usize;
+                if sample.len() < MAX_SAMPLED_FILES {
+                    sample.push(file);
+                } else if index < MAX_SAMPLED_FILES {
+                    sample[index] = file;
+                }
+            }
+        };
+        let start_time = Instant::now();
+        self.scan_grid(visit_file).await;
+
+        let (roster, mut state) = (self.pool.get_roster(), self.state.lock());
+        state.lagging_members.retain(|file_id, members| {
+            lagging_files.contains(file_id) || members.values().any(|time| *time >= start_time)
+        });
+        let candidates: Vec<_> = roster.servers.iter().collect();
+        for file in &sample {
+            if Planner::new(&roster, &state.servers, file, &candidates).plan_rebalance().is_some() {
+                state.queue.push_file(Urgency::Optional, file.clone(), &self.entropy);
+                self.queue_change.notify_one();
+            }
+        }
+        if blocked_count != state.progress.blocked_files && blocked_count > 0 {
+            tracing::warn!(blocked_count, "files need a move that has no quorum or no target");
+        }
+        (state.sample, state.progress.blocked_files) = (sample, blocked_count);
+        state.last_scan.as_ref().map_or(0, |scan| scan.entry_count)
+    }
+
+    pub(crate) fn queue_repair(&self, state: &mut State, file: FileState) {
+        let spare_count = file.count_spare_shares(&state.servers);
+        state.queue.push_file(Urgency::Required { spare_count }, file, &self.entropy);
+        self.queue_change.notify_one();
+    }
+
+    /// Passes every file to `visit_file`, and then publishes the totals.
+    pub(crate) async fn scan_grid(&self, mut visit_file: impl FnMut(FileState)) {
+        let start_time = Instant::now();
+        let mut inventory = Inventory::new(self, self.list_up_servers(&self.pool.get_roster()));
+        let (mut counts, mut assignments) = (FileCounts::default(), BTreeMap::new());
+        let silent_servers = Mutex::default();
+        while let Some(files) = inventory.fetch_next_files().await {
+            let (doubtful, mut files): (Vec<_>, Vec<_>) =
+                files.into_iter().partition(|file| self.is_doubtful(file));
+            let inspections =
+                stream::iter(doubtful).map(|file| self.confirm_file(file, &silent_servers));
+            let inspections = inspections.buffer_unordered(MAX_CONCURRENT_INSPECTIONS);
+            files.extend(inspections.collect::<Vec<_>>().await);
+            let roster = self.pool.get_roster();
+            for file in files {
+                counts.add_file(&roster, &self.state.lock().servers, &file);
+                // Members are roster servers, except in a placement that a liar has invented.
+                let members = file.placement.members.iter().filter(|member| {
+                    file.kind == FileKind::Live && roster.get_server(&member.server).is_some()
+                });
+                for member in members {
+                    let (shares, bytes): &mut (u64, u64) =
+                        assignments.entry(member.server).or_default();
+                    (*shares, *bytes) = (*shares + 1, bytes.saturating_add(file.stored_bytes));
+                }
+                visit_file(file);
+            }
+        }
+        let (roster, mut state) = (self.pool.get_roster(), self.state.lock());
+        for entry in &roster.servers {
+            let record = state.servers.get_record_mut(entry.id);
+            (record.assigned_shares, record.assigned_bytes) =
+                assignments.remove(&entry.id).unwrap_or_default();
+        }
+        state.servers.update_totals(&roster);
+        let duration = start_time.elapsed();
+        tracing::debug!(counts.total, counts.degraded, ?duration, "scanned the inventory");
+        state.last_scan = Some(ScanSummary {
+            files: counts,
+            listed_server_count: inventory.count_finished_servers(),
+            entry_count: inventory.entry_count,
+            duration,
+            end_time: Instant::now(),
+        });
+    }
+
+    /// Returns whether a server that is up seems to lack a sound share. Listings are taken at
+    /// different times, so a write, a creation or a move in between looks the same.
+    fn is_doubtful(&self, file: &FileState) -> bool {
+        let state = self.state.lock();
+        let mut members = file.placement.members.iter().zip(&file.conditions);
+        file.kind == FileKind::Live
+            && members.any(|(member, condition)| {
+                *condition != ShareCondition::Sound
+                    && state.servers.get_record(&member.server).is_up()
+            })
+    }
+
+    /// Inspects `file`. A server that lets one inspection time out delays no other in this scan.
+    async fn confirm_file(
+        &self,
+        mut file: FileState,
+        silent_servers: &Mutex<Vec<ServerId>>,
+    ) -> FileState {
+        let (remote, ignored) =
+            (self.open_remote_file(&file.placement), silent_servers.lock().clone());
+        let inspection = self.inspect_file(&remote, &ignored).await;
+        inspection.update_file(&remote, &mut file);
+        let mut silent_servers = silent_servers.lock();
+        for server in inspection.silent_shares.iter().map(|index| file.get_server(index)) {
+            if !silent_servers.contains(&server) {
+                silent_servers.push(server);
+            }
+        }
+        file
+    }
+}
+
+enum Assessment {
+    Idle,
+    Queue,
+    /// The file needs a move that cannot be made now.
+    Blocked,
+}
+
+fn assess_file(roster: &VerifiedRoster, state: &State, file: &FileState) -> Assessment {
+    let is_unsettled = !file.select_lagging().is_empty() || !file.stray_holders.is_empty();
+    match file.kind {
+        FileKind::Live => {}
+        FileKind::Deleted if is_unsettled => return Assessment::Queue,
+        FileKind::Deleted | FileKind::Unfinished | FileKind::Unconfirmed => {
+            return Assessment::Idle;
+        }
+    }
+    let is_withheld = file
+        .select_shares(&[ShareCondition::Unreachable])
+        .iter()
+        .any(|index| state.servers.get_record(&file.get_server(index)).is_up());
+    let is_watched = is_withheld || state.lagging_members.contains_key(&file.placement.file_id);
+    let planner = Planner::new(roster, &state.servers, file, &[]);
+    let is_required = planner.is_move_required();
+    if !is_unsettled && !is_watched && !is_required && !planner.can_improve_spread() {
+        return Assessment::Idle;
+    }
+    let intact = file.select_voters().union(file.select_lagging());
+    if !file.placement.quorums.is_write_quorum(intact) {
+        return Assessment::Blocked;
+    }
+    // Any order of candidates shows whether a move exists, and ranking them costs a hash each.
+    let candidates: Vec<_> = roster.servers.iter().collect();
+    let planner = Planner::new(roster, &state.servers, file, &candidates);
+    if is_unsettled || is_watched || planner.plan_repair().is_some() {
+        Assessment::Queue
+    } else if is_required {
+        Assessment::Blocked
+    } else {
+        Assessment::Idle
+    }
+}

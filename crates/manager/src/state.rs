@@ -1,0 +1,48 @@
+//! Everything that a manager remembers. All of it is bounded, and none of it is durable.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use truckee_format::{FileId, PublicKey, hash_record};
+use truckee_protocol::ServerId;
+
+use crate::file::FileState;
+use crate::queue::RepairQueue;
+use crate::scan::ScanSummary;
+use crate::servers::ServerTable;
+use crate::status::RepairProgress;
+
+pub(crate) struct State {
+    pub(crate) servers: ServerTable,
+    /// The names of the running managers.
+    pub(crate) managers: BTreeMap<PublicKey, String>,
+    pub(crate) queue: RepairQueue,
+    /// A uniform sample of this manager's files, for audits and rebalancing.
+    pub(crate) sample: Vec<FileState>,
+    /// Since when each member that answers probes has failed to be a current voter.
+    pub(crate) lagging_members: BTreeMap<FileId, BTreeMap<ServerId, Instant>>,
+    pub(crate) last_scan: Option<ScanSummary>,
+    pub(crate) progress: RepairProgress,
+}
+
+impl State {
+    pub(crate) fn new(repair_delay: Duration) -> Self {
+        Self {
+            servers: ServerTable::new(repair_delay),
+            managers: BTreeMap::new(),
+            queue: RepairQueue::default(),
+            sample: Vec::new(),
+            lagging_members: BTreeMap::new(),
+            last_scan: None,
+            progress: RepairProgress::default(),
+        }
+    }
+
+    /// Returns whether the manager with `key` is the first in the rendezvous order of `file_id`.
+    pub(crate) fn is_owner(&self, key: &PublicKey, file_id: &FileId) -> bool {
+        let compute_score = |key: &PublicKey| hash_record("manager-rendezvous", &(file_id, key));
+        let mut others = self.managers.keys().filter(|other| *other != key);
+        others.all(|other| compute_score(other) < compute_score(key))
+    }
+}

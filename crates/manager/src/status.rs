@@ -1,0 +1,280 @@
+//! The summary of a grid that `truckee status`, the status page and the metrics show.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use truckee_protocol::{ServerEntry, ServerState, VerifiedRoster};
+
+use crate::file::{FileKind, FileState};
+use crate::servers::ServerTable;
+use crate::{Manager, MoveReason};
+
+const MAX_LISTED_FILES: usize = 10;
+
+/// The state of a grid as of the last probes and the last scan.
+#[derive(Clone, Debug, Serialize)]
+pub struct GridStatus {
+    /// Whether every file keeps its data and stays writable, whichever two racks fail now.
+    pub can_lose_two_racks: bool,
+    /// Whether every file keeps its data, whichever two racks fail now.
+    pub data_survives_two_racks: bool,
+    /// Whether a scan has read the listings of more than half of the servers that are not lost.
+    /// Otherwise whole files may be uncounted, and both answers above are no.
+    pub is_inventory_complete: bool,
+    /// The servers that are not marked lost and did not list their shares.
+    pub unlisted_server_count: usize,
+    /// The roster's serial.
+    pub roster_serial: u64,
+    /// The files.
+    pub files: FileCounts,
+    /// The roster's servers.
+    pub servers: Vec<ServerSummary>,
+    /// The names of the running managers.
+    pub managers: Vec<String>,
+    /// The duration of the last scan.
+    pub scan_seconds: f64,
+    /// The time since its end, or `None` before the first scan has ended.
+    pub scan_age_seconds: Option<f64>,
+}
+
+/// Counts of files. A share counts if it votes, is current, and its server is not quarantined.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct FileCounts {
+    /// The files that have a version and are not deleted. The next seven fields describe these.
+    pub total: u64,
+    /// Those with fewer than N shares.
+    pub degraded: u64,
+    /// The number of files for each number of further server failures that their data survives.
+    /// The key is negative where fewer than k shares are reachable.
+    pub by_survivable_failures: BTreeMap<i32, u64>,
+    /// Those with fewer than W voters now, which no manager can repair by itself.
+    pub unwritable: u64,
+    /// Those that some two racks would leave with fewer than k shares.
+    pub lost_after_two_racks: u64,
+    /// Those that some two racks would leave with fewer than R.
+    pub unreadable_after_two_racks: u64,
+    /// Those that some two racks would leave with fewer than W.
+    pub unwritable_after_two_racks: u64,
+    /// The ten most endangered of the degraded ones.
+    pub most_endangered: Vec<EndangeredFile>,
+    /// The deleted files, of which only tombstones remain.
+    pub deleted: u64,
+    /// The files that have no version yet.
+    pub unfinished: u64,
+    /// The files that at most two servers list and half of their members deny.
+    pub unconfirmed: u64,
+}
+
+/// A degraded file.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct EndangeredFile {
+    /// The number of further server failures that its data survives.
+    pub survivable_failures: i32,
+    /// Its identifier, which gives no access to its contents.
+    pub file_id: String,
+}
+
+/// How a server is doing. The first variant that applies is reported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ServerHealth {
+    /// The roster marks it lost.
+    Lost,
+    /// A manager has caught it dropping or altering data.
+    Quarantined,
+    /// It has been down for the grace period.
+    Dead,
+    /// It did not answer the last probe.
+    Down,
+    /// The roster marks it as draining.
+    Draining,
+    /// It takes no new shares.
+    Full,
+    /// None of the above.
+    Up,
+}
+
+/// One server.
+#[derive(Clone, Debug, Serialize)]
+pub struct ServerSummary {
+    /// Its name in the roster.
+    pub name: String,
+    /// Its rack.
+    pub rack: String,
+    /// Its health.
+    pub health: ServerHealth,
+    /// The capacity that it last reported.
+    pub capacity_bytes: u64,
+    /// The free space that it last reported.
+    pub free_bytes: u64,
+    /// The disk space of the shares that placements assign to it.
+    pub assigned_bytes: u64,
+    /// The number of those shares. A draining server can be removed when it is 0.
+    pub assigned_shares: u64,
+    /// Why it is quarantined.
+    pub evidence: Option<String>,
+}
+
+/// What one manager has done since it started.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct RepairProgress {
+    /// The files that wait for a repair.
+    pub queued_files: usize,
+    /// The files that are being repaired.
+    pub active_files: usize,
+    /// The files that need a move which has no quorum or no target.
+    pub blocked_files: u64,
+    /// The shares that it has moved, by reason.
+    pub moved_shares: BTreeMap<MoveReason, u64>,
+    /// Their disk space.
+    pub moved_bytes: u64,
+    /// The repairs that ended with an error. A later scan queues them again.
+    pub failed_repairs: u64,
+    /// The blocks that random audits have asked for.
+    pub audited_blocks: u64,
+    /// Those that were wrong or withheld.
+    pub failed_audits: u64,
+    /// The failed blocks that were right after scrubbing.
+    pub healed_blocks: u64,
+}
+
+/// Returns the name under which a unit variant is serialized.
+pub(crate) fn format_variant(variant: impl Serialize) -> String {
+    let value = serde_json::to_value(variant).expect("a unit variant serializes");
+    value.as_str().expect("a unit variant serializes as a string").into()
+}
+
+impl std::fmt::Display for ServerHealth {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&format_variant(self))
+    }
+}
+
+impl GridStatus {
+    /// Answers "can I lose two racks right now?" in one sentence.
+    pub fn describe_answer(&self) -> String {
+        let FileCounts { total, lost_after_two_racks, unwritable_after_two_racks, .. } = self.files;
+        if self.scan_age_seconds.is_none() {
+            "Unknown: the first scan has not ended.".into()
+        } else if !self.is_inventory_complete {
+            format!("No: {} servers did not list their shares.", self.unlisted_server_count)
+        } else if !self.data_survives_two_racks {
+            format!("No: {lost_after_two_racks} of {total} files could lose data.")
+        } else if !self.can_lose_two_racks {
+            format!(
+                "No: all data would survive, but {unwritable_after_two_racks} of {total} files could refuse writes."
+            )
+        } else {
+            "Yes: every file would stay readable and writable.".into()
+        }
+    }
+}
+
+impl FileCounts {
+    pub(crate) fn add_file(
+        &mut self,
+        roster: &VerifiedRoster,
+        servers: &ServerTable,
+        file: &FileState,
+    ) {
+        *match file.kind {
+            FileKind::Live => &mut self.total,
+            FileKind::Deleted => &mut self.deleted,
+            FileKind::Unfinished => &mut self.unfinished,
+            FileKind::Unconfirmed => &mut self.unconfirmed,
+        } += 1;
+        if file.kind != FileKind::Live {
+            return;
+        }
+        let (placement, trusted) = (&file.placement, file.select_trusted(servers));
+        let racks = file.list_racks(roster);
+        let mut racks: Vec<_> = trusted.iter().map(|index| racks[index.as_usize()]).collect();
+        racks.sort_unstable();
+        let mut rack_sizes: Vec<_> = racks.chunk_by(PartialEq::eq).map(<[_]>::len).collect();
+        rack_sizes.sort_unstable();
+        let remaining_count: usize = rack_sizes.iter().rev().skip(2).sum();
+        let (needed_count, quorums) = (placement.encoding.needed_shares(), placement.quorums);
+        self.unwritable += u64::from(!quorums.is_write_quorum(file.select_voters()));
+        self.lost_after_two_racks += u64::from(remaining_count < needed_count);
+        self.unreadable_after_two_racks +=
+            u64::from(remaining_count < needed_count.max(quorums.read.into()));
+        self.unwritable_after_two_racks += u64::from(remaining_count < quorums.write.into());
+        let survivable_failures = file.count_spare_shares(servers);
+        *self.by_survivable_failures.entry(survivable_failures).or_default() += 1;
+        if trusted != placement.get_all_shares() {
+            self.degraded += 1;
+            let listed = &mut self.most_endangered;
+            let index = listed.partition_point(|it| it.survivable_failures <= survivable_failures);
+            if index < MAX_LISTED_FILES {
+                let file_id = placement.file_id.to_string();
+                listed.insert(index, EndangeredFile { survivable_failures, file_id });
+                listed.truncate(MAX_LISTED_FILES);
+            }
+        }
+    }
+}
+
+impl ServerTable {
+    pub(crate) fn get_health(&self, entry: &ServerEntry) -> ServerHealth {
+        let record = self.get_record(&entry.id);
+        match entry.state {
+            ServerState::Lost => ServerHealth::Lost,
+            _ if record.get_evidence().is_some() => ServerHealth::Quarantined,
+            _ if self.is_dead(&entry.id) => ServerHealth::Dead,
+            _ if !record.is_up() => ServerHealth::Down,
+            ServerState::Draining => ServerHealth::Draining,
+            _ if record.status.is_some_and(|status| !status.accepts_new_shares) => {
+                ServerHealth::Full
+            }
+            ServerState::Active => ServerHealth::Up,
+        }
+    }
+}
+
+impl Manager {
+    /// Returns what the last probes and the last scan have found.
+    pub fn get_status(&self) -> GridStatus {
+        let (roster, state) = (self.pool.get_roster(), self.state.lock());
+        let summarize_server = |entry: &ServerEntry| {
+            let record = state.servers.get_record(&entry.id);
+            ServerSummary {
+                name: entry.name.clone(),
+                rack: entry.rack.clone(),
+                health: state.servers.get_health(entry),
+                capacity_bytes: record.status.map_or(0, |status| status.capacity_bytes),
+                free_bytes: record.status.map_or(0, |status| status.free_bytes),
+                assigned_bytes: record.assigned_bytes,
+                assigned_shares: record.assigned_shares,
+                evidence: record.get_evidence().cloned(),
+            }
+        };
+        let scan = state.last_scan.as_ref();
+        let files = scan.map(|scan| scan.files.clone()).unwrap_or_default();
+        let live_count = roster.servers.iter().filter(|it| it.state != ServerState::Lost).count();
+        let listed_count = scan.map_or(0, |scan| scan.listed_server_count);
+        let is_inventory_complete = 2 * listed_count > live_count;
+        let data_survives_two_racks = is_inventory_complete && files.lost_after_two_racks == 0;
+        GridStatus {
+            can_lose_two_racks: data_survives_two_racks && files.unwritable_after_two_racks == 0,
+            data_survives_two_racks,
+            is_inventory_complete,
+            unlisted_server_count: live_count.saturating_sub(listed_count),
+            roster_serial: roster.serial,
+            files,
+            servers: roster.servers.iter().map(summarize_server).collect(),
+            managers: state.managers.values().cloned().collect(),
+            scan_seconds: scan.map_or(0.0, |scan| scan.duration.as_secs_f64()),
+            scan_age_seconds: scan.map(|scan| scan.end_time.elapsed().as_secs_f64()),
+        }
+    }
+
+    /// Returns what this manager has done since it started.
+    pub fn get_progress(&self) -> RepairProgress {
+        let state = self.state.lock();
+        RepairProgress {
+            queued_files: state.queue.count_queued_files(),
+            active_files: state.queue.count_active_files(),
+            ..state.progress.clone()
+        }
+    }
+}
