@@ -103,33 +103,54 @@ pub fn list_large_exhaustive_scenarios() -> Vec<(&'static str, Scenario)> {
 }
 
 /// Returns 3-of-10 with two liars in `rack_count` racks, with processes and faults drawn from `seed`.
-///
-/// Lost plus lying servers number at most W - k, which the takeover's last rule assumes.
 pub fn build_default_scenario(rack_count: u8, seed: u64) -> Scenario {
+    let racks = (0..10).map(|index| index % rack_count).collect();
+    draw_scenario(Scenario { racks, ..build_grid(3, 10, 2) }, seed)
+}
+
+/// Returns a grid of four to seven shares, with processes and faults drawn from `seed`.
+///
+/// A run is far more likely to meet minimal quorum overlaps here than among ten shares.
+pub fn build_small_scenario(seed: u64) -> Scenario {
+    let grids = [(1, 4, 0), (1, 5, 0), (2, 5, 1), (1, 6, 1), (2, 7, 1)];
+    let (needed_shares, share_count, tolerated_liars) = grids[seed as usize % grids.len()];
+    draw_scenario(build_grid(needed_shares, share_count, tolerated_liars), seed)
+}
+
+/// Lost plus lying servers number at most W - k, which the takeover's last rule assumes.
+fn draw_scenario(grid: Scenario, seed: u64) -> Scenario {
     let mut generator = Xoshiro256PlusPlus::seed_from_u64(!seed);
-    let racks: Vec<u8> = (0..10).map(|index| index % rack_count).collect();
+    let share_count = grid.racks.len();
     let epochs: &[u8] =
         [&[][..], &[1], &[1], &[1, 1], &[1, 2], &[1, 1, 2]][generator.random_range(0..6)];
     let (mut moves, mut target_count) = (Vec::new(), 0);
     for &epoch in epochs {
-        let mut indexes: Vec<u8> = (0..10).collect();
+        let mut indexes: Vec<u8> = (0..share_count as u8).collect();
         indexes.shuffle(&mut generator);
         // A new rack changes W and R on the smaller grids.
-        let mut planned =
-            build_move(epoch, &indexes[..generator.random_range(1..=8 / epochs.len()).min(4)]);
+        let mut planned = build_move(
+            epoch,
+            &indexes[..generator.random_range(1..=8 / epochs.len()).min(4).min(share_count - 1)],
+        );
         if generator.random_bool(0.5) {
-            planned.targets.iter_mut().for_each(|(index, rack)| *rack = racks[usize::from(*index)]);
+            planned
+                .targets
+                .iter_mut()
+                .for_each(|(index, rack)| *rack = grid.racks[usize::from(*index)]);
         }
-        planned.reincarnated_indexes.extend(generator.random_bool(0.15).then_some(indexes[9]));
+        planned
+            .reincarnated_indexes
+            .extend(generator.random_bool(0.15).then_some(indexes[share_count - 1]));
         target_count += planned.targets.len();
         moves.push(planned);
     }
     let mut liars: Vec<usize> =
-        (0..10 + if generator.random_bool(0.3) { target_count } else { 0 }).collect();
+        (0..share_count + if generator.random_bool(0.3) { target_count } else { 0 }).collect();
     liars.shuffle(&mut generator);
-    liars.truncate([0, 1, 2, 2, 2, 2][generator.random_range(0..6)]);
+    liars.truncate(
+        [0, 1, 2, 2, 2, 2][generator.random_range(0..6)].min(grid.tolerated_liars.into()),
+    );
     let mut scenario = Scenario {
-        racks,
         liars,
         writers: (0..generator.random_range(2..=3))
             .map(|_| (generator.random_range(1..=3), 6))
@@ -141,7 +162,7 @@ pub fn build_default_scenario(rack_count: u8, seed: u64) -> Scenario {
         manager_ballot_count: 6,
         has_release: true,
         wipe_count: generator.random_range(0..=3),
-        ..build_grid(3, 10, 2)
+        ..grid
     };
     let write_quorum = Model::new(&scenario)
         .placements
@@ -185,6 +206,7 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
         | HandoverSkipsProposal
         | HandoverSkipsBallot
         | HandoverBeforeInstallation
+        | CatchUpIgnoresFormerMembers
         | QuorumMixesEpochs
         | SuccessorDenies => add_moves(vec![build_move(1, &[0, 1, 2])], majority),
         _ => add_race(majority),

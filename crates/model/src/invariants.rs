@@ -5,7 +5,7 @@ use arrayvec::ArrayVec;
 use crate::state::{MAX_SERVERS, PlacementId};
 use crate::transition::Transition;
 
-/// A safety property.
+/// A property of the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Property {
     /// Promise 1: W - L shares of an acknowledged version remain after any two racks fail. Servers
@@ -23,6 +23,8 @@ pub enum Property {
     DeletionIsFinal,
     /// An epoch has one placement.
     SinglePlacement,
+    /// A decided move can finish once faults stop. Only the last state of a random run is checked.
+    Progress,
 }
 
 impl Property {

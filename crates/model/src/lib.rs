@@ -16,6 +16,7 @@ mod catalog;
 mod exhaustive;
 mod invariants;
 mod mutation;
+mod progress;
 mod random;
 mod rules;
 mod scenario;
@@ -24,8 +25,8 @@ mod state;
 mod transition;
 
 pub use catalog::{
-    build_default_scenario, build_mutated_scenario, list_exhaustive_scenarios,
-    list_large_exhaustive_scenarios,
+    build_default_scenario, build_mutated_scenario, build_small_scenario,
+    list_exhaustive_scenarios, list_large_exhaustive_scenarios,
 };
 pub use exhaustive::explore_all_states;
 pub use invariants::Property;

@@ -62,6 +62,8 @@ pub enum Mutation {
     /// A former member frees its data once its successors have its applied version, although it
     /// holds the blocks of a later one.
     ReleaseAtAppliedVersion,
+    /// Catch-up fetches only from the members of the installed placement.
+    CatchUpIgnoresFormerMembers,
     /// A writer and the shares continue after a deletion.
     WriteAfterDeletion,
 }

@@ -12,11 +12,12 @@ use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 
 use crate::actors::ActorStep;
+use crate::progress::check_progress;
 use crate::scenario::{Model, Role};
 use crate::servers::ServerStep;
 use crate::state::{MAX_ACTORS, MAX_SERVERS, State};
 use crate::transition::{Action, Transition};
-use crate::{Counterexample, Coverage, Scenario};
+use crate::{Counterexample, Coverage, Milestone, Property, Scenario};
 
 const BURSTS_PER_RUN: usize = 200;
 const STEP_KIND_COUNT: usize = 15;
@@ -157,6 +158,13 @@ fn explore_run(model: &Model, seed: u64) -> Result<Coverage, Counterexample> {
             milestones |= next.milestones;
             state = next.state;
         }
+    }
+    match check_progress(model, &state) {
+        Some(false) => {
+            return Err(Counterexample { property: Property::Progress, seed: Some(seed), actions });
+        }
+        Some(true) => milestones |= 1 << Milestone::FinishedMove as u32,
+        None => {}
     }
     Ok(Coverage { state_count: actions.len() as u64, milestones })
 }

@@ -1,5 +1,7 @@
 //! What a server does by itself or on a message whose reply is lost, and its faults.
 
+use truckee_protocol::ShareSet;
+
 use crate::scenario::Model;
 use crate::state::{Actor, PlacementId, Reply, Share, State, Vote, WriteId};
 use crate::transition::{Action, Transition, require};
@@ -111,6 +113,24 @@ impl Transition<'_> {
         self.select_members(id, can_supply).count_shares() >= self.model.encoding.needed_shares()
     }
 
+    /// Returns whether k members or former members may supply the latest root of `server`.
+    pub(crate) fn can_catch_up(&self, server: usize, do_liars_supply: bool) -> bool {
+        let own = &self.state.nodes[server].share;
+        let is_source = |peer: &usize| {
+            let is_asked = self.model.find_incarnation(own.placement, *peer).is_some()
+                || !self.model.has_mutation(Mutation::CatchUpIgnoresFormerMembers);
+            is_asked
+                && if self.model.servers[*peer].is_liar {
+                    do_liars_supply
+                } else {
+                    self.state.holds_blocks(&self.state.nodes[*peer].share, own.latest_root)
+                }
+        };
+        let sources = (0..self.model.servers.len()).filter(is_source);
+        let shares: ShareSet = sources.map(|peer| self.model.servers[peer].index).collect();
+        shares.count_shares() >= self.model.encoding.needed_shares()
+    }
+
     pub(crate) fn record_root(&mut self, server: usize, root: WriteId) {
         let (record, mut share) = (*self.state.get_write(root), self.state.nodes[server].share);
         if record.version > self.state.get_version(share.latest_root) {
@@ -158,7 +178,7 @@ impl Transition<'_> {
                 }
             }
             ServerStep::CatchUp => {
-                require(self.can_fetch_blocks(share.placement, share.latest_root))?;
+                require(self.can_catch_up(server, true))?;
                 *self.get_share(server) =
                     Share { applied_root: share.latest_root, accepted: Vote::default(), ..share };
             }

@@ -46,6 +46,8 @@ pub enum Milestone {
     Reincarnation,
     /// A former member freed its data.
     Release,
+    /// A move was shown to finish from the last state of a run.
+    FinishedMove,
 }
 
 /// What an exploration that found no violation has visited.

@@ -72,3 +72,9 @@ fn default_encoding_is_safe_in_five_racks() {
 fn default_encoding_is_safe_in_ten_racks() {
     check_default_encoding(10);
 }
+
+#[test]
+fn small_grids_are_safe_with_all_faults_combined() {
+    let coverage = explore_random_runs(build_small_scenario, 0..3 * SEED_COUNT);
+    assert_reached(coverage.unwrap(), Milestone::value_variants());
+}

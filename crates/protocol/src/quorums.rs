@@ -170,10 +170,20 @@ impl Quorums {
     /// Returns whether `voters` may decide or hand over a placement, when the roster marks every
     /// share outside `live` as lost.
     ///
-    /// Once fewer than W are live, no write quorum can form again, and all survivors together see
-    /// every completed one if they number at least R.
-    pub fn is_recovery_quorum(&self, voters: ShareSet, live: ShareSet) -> bool {
+    /// Once fewer than W are live, the lost shares count toward W, and R voters are the minimum.
+    /// Such voters share an honest server with every write quorum, with every read quorum of live
+    /// shares, and with each other under any later roster. So a survivor that is silent, or has no
+    /// share, does not block the recovery.
+    pub fn is_recovery_quorum(
+        &self,
+        encoding: &Encoding,
+        voters: ShareSet,
+        live: ShareSet,
+    ) -> bool {
+        let lost = ShareSet::from_iter(encoding.list_share_indexes()).difference(live);
         self.is_write_quorum(voters)
-            || (self.is_read_quorum(voters) && live.difference(voters).is_empty())
+            || (!self.is_write_quorum(live)
+                && self.is_read_quorum(voters.intersection(live))
+                && self.is_write_quorum(voters.union(lost)))
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use truckee_format::{Hash, ShareIndex, SignedBallot, SignedProposal, SignedRoot};
+use truckee_format::{Encoding, Hash, ShareIndex, SignedBallot, SignedProposal, SignedRoot};
 
 use crate::{AcceptorReport, Placement, Quorums, ShareSet, get_root_version};
 
@@ -33,7 +33,7 @@ pub enum TakeoverStep {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Takeover {
     quorums: Quorums,
-    needed_shares: usize,
+    encoding: Encoding,
     live: ShareSet,
     reports: BTreeMap<ShareIndex, AcceptorReport>,
     /// For each proposal digest, the shares that claimed it and failed to prove it.
@@ -45,7 +45,7 @@ impl Takeover {
     pub fn new(placement: &Placement, live: ShareSet) -> Self {
         Self {
             quorums: placement.quorums,
-            needed_shares: placement.encoding.needed_shares(),
+            encoding: placement.encoding,
             live,
             reports: BTreeMap::new(),
             false_holders: BTreeMap::new(),
@@ -104,7 +104,7 @@ impl Takeover {
     /// Applies the rule to the reports so far.
     pub fn decide_step(&self) -> TakeoverStep {
         let reporters = self.get_reporters();
-        if !self.quorums.is_recovery_quorum(reporters, self.live) {
+        if !self.quorums.is_recovery_quorum(&self.encoding, reporters, self.live) {
             return TakeoverStep::Wait;
         }
         let open_version = get_root_version(self.get_head()).get_next();
@@ -125,7 +125,7 @@ impl Takeover {
         if self.quorums.is_read_quorum(reporters.difference(holders)) {
             // One of them would be an honest member of the write quorum that completed it.
             TakeoverStep::Proceed
-        } else if holders.count_shares() >= self.needed_shares {
+        } else if holders.count_shares() >= self.encoding.needed_shares() {
             TakeoverStep::Recover { candidate: candidate.clone(), holders }
         } else if self.live.difference(reporters).is_empty() {
             // A complete proposal keeps k holders while lost plus lying servers are at most W - k.

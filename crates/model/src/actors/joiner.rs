@@ -39,9 +39,11 @@ impl Transition<'_> {
             let reporters = self.select_members(source, |peer| {
                 self.model.servers[peer].is_liar || self.can_report(actor, server, peer)
             });
-            let can_finish = self
-                .get_quorums(source)
-                .is_recovery_quorum(reporters, self.get_live_shares(source));
+            let can_finish = self.get_quorums(source).is_recovery_quorum(
+                &self.model.encoding,
+                reporters,
+                self.get_live_shares(source),
+            );
             return require(can_finish || !self.model.scenario.has_atomic_handover);
         }
         let joiner =

@@ -63,8 +63,11 @@ impl Transition<'_> {
 
     fn has_recovery_quorum(&self, actor: usize) -> bool {
         let id = self.state.actors[actor].placement;
-        self.get_quorums(id)
-            .is_recovery_quorum(self.select_repliers(actor), self.get_live_shares(id))
+        self.get_quorums(id).is_recovery_quorum(
+            &self.model.encoding,
+            self.select_repliers(actor),
+            self.get_live_shares(id),
+        )
     }
 
     /// Creates each copy that `planned` lists and that has never existed. It starts with no data.

@@ -71,8 +71,23 @@ fn predicates_change_exactly_at_their_thresholds() {
         assert_eq!(ten_racks.is_write_quorum(shares), count >= 7);
         assert_eq!(ten_racks.is_read_quorum(shares), count >= 6);
         assert_eq!(ten_racks.is_sync_quorum(shares), count >= 5);
-        assert_eq!(ten_racks.is_recovery_quorum(shares, collect_shares(0..10)), count >= 7);
-        assert_eq!(ten_racks.is_recovery_quorum(shares, shares), count >= 6);
+        assert_eq!(
+            ten_racks.is_recovery_quorum(&encoding, shares, collect_shares(0..10)),
+            count >= 7
+        );
+        assert_eq!(ten_racks.is_recovery_quorum(&encoding, shares, shares), count >= 6);
+        for (live_count, min_count) in [(8, 8), (7, 5), (6, 5), (5, 5)] {
+            let live = collect_shares(0..live_count);
+            let is_quorum =
+                five_racks.is_recovery_quorum(&encoding, shares.intersection(live), live);
+            assert_eq!(is_quorum, count >= min_count);
+        }
+        let four_racks = compute_quorums(&encoding, 4).unwrap();
+        let live = collect_shares(0..8);
+        assert_eq!(
+            four_racks.is_recovery_quorum(&encoding, shares.intersection(live), live),
+            count >= 7
+        );
         assert!(!ten_racks.is_reduced_write_back_quorum(&encoding, shares));
         assert_eq!(five_racks.is_reduced_write_back_quorum(&encoding, shares), count >= 5);
     }
