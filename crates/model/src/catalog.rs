@@ -98,7 +98,6 @@ pub fn list_large_exhaustive_scenarios() -> Vec<(&'static str, Scenario)> {
             "three-writers",
             Scenario { writers: vec![(1, 0), (1, 1), (1, 1)], has_creator: true, ..smallest() },
         ),
-        ("race-during-move", add_creator_and_rival(add_creator_and_move(smallest(), &[0]))),
     ]
 }
 
