@@ -43,16 +43,18 @@ Two writers racing during a move did not finish in seven minutes, even on 1-of-4
 cover that. Racing managers took 33 million states until the handover was left out of their scenario.
 
 Random runs combine up to three writers, a reader, three managers, two moves in sequence, liars, wipes
-and losses. RANDOM_FIGURES
+and losses. No property failed in 400,000 seeds for each of 4, 5 and 10 racks (over 80 million steps each),
+or in a million on grids of four to seven shares (117 million steps).
+
 Each run draws its own skewed weights and runs one process at a time in bursts. Even so, 10,000 seeds for
-each 3-of-10 grid caught only 23 of the 31 mutations, and six of the eight misses were in moves. So the
-same generator also runs grids of four to seven shares.
+each 3-of-10 grid caught only 23 of the 31 mutations, and six of the eight misses were in moves. The small
+grids caught two more. Scenarios made for one mutation are far more sensitive, so the tests also run each
+of those unmutated, on four times the seeds that caught the mutation.
 
 ## Mutations
 
-Each is caught on a grid of four to seven shares within 8,200 seeds. The table names the first property
-to fail. Durability often fails one step before a second root appears, when the rival's proposal
-replaces the winner's blocks.
+Each is caught in its own scenario of four to seven shares within 8,200 seeds. The table names the first property
+to fail.
 
 | Property | Mutations |
 |---|---|

@@ -17,8 +17,8 @@ fn random_runs_catch_every_mutation() {
         let seed = found
             .and_then(|found| found.seed)
             .unwrap_or_else(|| panic!("{mutation:?} is not caught"));
-        // The same schedules are safe without the mutation, so the scenario is not the cause.
-        explore_random_runs(|_| Scenario { mutation: None, ..scenario.clone() }, 0..seed + 1)
+        // Without the mutation, the scenario is safe on several times as many seeds.
+        explore_random_runs(|_| Scenario { mutation: None, ..scenario.clone() }, 0..4 * (seed + 1))
             .unwrap();
     }
 }
