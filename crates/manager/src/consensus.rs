@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use truckee_format::{Ballot, ShareIndex};
+use truckee_format::{Ballot, Encoding, ShareIndex};
 use truckee_protocol::{
     FileRequest, ManagerBallot, Placement, PlacementCertificate, PlacementProposal,
     PlacementRegister, Quorums, Refusal, Reply, ShareSet, SignedManagerBallot, VerifiedRoster,
@@ -22,6 +22,7 @@ const ROUND_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Which members may decide a placement.
 pub(crate) struct QuorumRule {
+    encoding: Encoding,
     quorums: Quorums,
     live: ShareSet,
     is_recovery: bool,
@@ -29,13 +30,18 @@ pub(crate) struct QuorumRule {
 
 impl QuorumRule {
     pub(crate) fn new(placement: &Placement, roster: &VerifiedRoster, is_recovery: bool) -> Self {
-        Self { quorums: placement.quorums, live: placement.get_live_shares(roster), is_recovery }
+        Self {
+            encoding: placement.encoding,
+            quorums: placement.quorums,
+            live: placement.get_live_shares(roster),
+            is_recovery,
+        }
     }
 
     pub(crate) fn is_quorum(&self, voters: ShareSet) -> bool {
         let voters = voters.intersection(self.live);
         match self.is_recovery {
-            true => self.quorums.is_recovery_quorum(voters, self.live),
+            true => self.quorums.is_recovery_quorum(&self.encoding, voters, self.live),
             false => self.quorums.is_write_quorum(voters),
         }
     }
