@@ -23,7 +23,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
+use fuser::{Config, MountOption, Notifier, Session, SessionACL, SessionUnmounter};
 use tokio::task::{JoinHandle, spawn_blocking};
 use truckee_directory::Directory;
 
@@ -80,6 +80,7 @@ pub struct Mount {
     volume: Arc<Volume>,
     mount_point: PathBuf,
     unmounter: SessionUnmounter,
+    notifier: Notifier,
     request_loop: JoinHandle<io::Result<()>>,
 }
 
@@ -129,8 +130,9 @@ impl Mount {
         let volume = Arc::new(Volume::new(root, mount_point.clone(), options));
         let dispatcher = Dispatcher::new(volume.clone());
         let mut session = Session::new(dispatcher, &mount_point, &config).map_err(to_error)?;
-        let unmounter = session.unmount_callable();
-        Ok(Self { volume, mount_point, unmounter, request_loop: spawn_blocking(|| session.run()) })
+        let (unmounter, notifier) = (session.unmount_callable(), session.notifier());
+        let request_loop = spawn_blocking(|| session.run());
+        Ok(Self { volume, mount_point, unmounter, notifier, request_loop })
     }
 
     /// Serves until `shutdown` completes or someone unmounts. Then it unmounts and commits all
@@ -141,15 +143,17 @@ impl Mount {
                 .expect("the request loop does not panic")
                 .map_err(build_kernel_error("serve", &self.mount_point)),
             _ = shutdown => {
-                let mount_point = self.mount_point.clone();
+                let volume = self.volume.clone();
                 let unmount = move || {
-                    // This makes the kernel hand over the dirty pages of shared mappings.
-                    let sync_result = std::fs::File::open(&mount_point)
-                        .and_then(|root| Ok(rustix::fs::syncfs(root)?));
-                    if let Err(error) = sync_result {
-                        tracing::warn!("cannot write back memory mappings: {error}");
+                    let result = self.unmounter.unmount();
+                    // Invalidation writes back the dirty pages of shared mappings and waits for
+                    // those writes. `syncfs` only starts them.
+                    for number in volume.list_written_inodes() {
+                        if let Err(error) = self.notifier.inval_inode(number, 0, 0) {
+                            tracing::debug!("cannot invalidate inode {number}: {error}");
+                        }
                     }
-                    self.unmounter.unmount()
+                    result
                 };
                 let result = spawn_blocking(unmount).await.expect("unmounting does not panic");
                 result.map_err(build_kernel_error("unmount", &self.mount_point))

@@ -48,6 +48,13 @@ fn has_flag(flags: OpenFlags, flag: OFlags) -> bool {
 }
 
 impl Volume {
+    /// Returns the inode of each descriptor that is open for writing.
+    pub(crate) fn list_written_inodes(&self) -> Vec<INodeNo> {
+        let open_files = self.open_files.list_handles();
+        let writers = open_files.iter().filter(|open_file| open_file.session.is_some());
+        writers.map(|open_file| open_file.node.number).collect()
+    }
+
     fn register_open_file(
         &self,
         node: Arc<Node>,
@@ -126,7 +133,11 @@ impl Volume {
         let path = node.get_location().path;
         let session = (flags.acc_mode() != OpenAccMode::O_RDONLY)
             .then(|| WriteSession::start(&self.write_back, &node.file, &status, path));
-        Ok((file_attr, self.register_open_file(node, status.version, None, session)))
+        let pin = match session.is_none() && self.options.pins_open_files {
+            true => Some(self.join_pin(&node).await?),
+            false => None,
+        };
+        Ok((file_attr, self.register_open_file(node, status.version, pin, session)))
     }
 
     pub(crate) async fn read_file(

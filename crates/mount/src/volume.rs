@@ -40,6 +40,10 @@ impl<T> HandleTable<T> {
         Ok(self.handles.lock().get(&handle).ok_or(Errno::EBADF)?.clone())
     }
 
+    pub(crate) fn list_handles(&self) -> Vec<Arc<T>> {
+        self.handles.lock().values().cloned().collect()
+    }
+
     pub(crate) fn remove_handle(&self, handle: FileHandle) -> Option<Arc<T>> {
         self.handles.lock().remove(&handle)
     }

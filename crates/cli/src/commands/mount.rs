@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use truckee_directory::{Directories, DirectoryOptions};
 use truckee_mount::{Mount, MountOptions};
 
+use crate::directories::TrashOptions;
+use crate::metrics::MetricsOptions;
 use crate::options::GlobalOptions;
 use crate::runtime::{Threading, run_future};
 use crate::session::{connect_client, flush_stragglers};
@@ -32,9 +33,10 @@ pub struct Arguments {
     /// local data directory]
     #[arg(long, value_name = "DIRECTORY")]
     recovery_directory: Option<PathBuf>,
-    /// How long removed and replaced files stay in the trash
-    #[arg(long, value_name = "DURATION", value_parser = crate::units::parse_duration, default_value = "7d")]
-    trash_retention: std::time::Duration,
+    #[command(flatten)]
+    trash: TrashOptions,
+    #[command(flatten)]
+    metrics: MetricsOptions,
 }
 
 impl Arguments {
@@ -50,10 +52,8 @@ impl Arguments {
         };
         run_future(Threading::Multiple, async {
             let (client, shutdown) = (connect_client(options)?, listen_for_shutdown()?);
-            let directories = Directories::new(
-                client.clone(),
-                DirectoryOptions { trash_retention: self.trash_retention, ..Default::default() },
-            );
+            self.metrics.start_listener(&client).await?;
+            let directories = self.trash.build_directories(&client);
             let root = self.target.open_directory(&directories).await?;
             let mount = Mount::start(root.clone(), &self.mount_point, mount_options).await?;
             tracing::info!("mounted at {}", self.mount_point.display());

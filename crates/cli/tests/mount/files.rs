@@ -191,16 +191,17 @@ fn sigterm_commits_buffered_and_mapped_writes_and_unmounts() {
     let [mut first, mut second] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
     let [buffered, mapped] =
         ["buffered", "mapped"].map(|name| File::create_new(first.get_path(name)).unwrap());
-    mapped.set_len(6).unwrap();
+    // Enough dirty pages that their writeback outlasts a shutdown that does not wait for it.
+    let data = generate_data(16 << 20);
+    mapped.set_len(data.len() as u64).unwrap();
     // SAFETY: nothing else changes the file.
     let mut mapping = unsafe { MmapMut::map_mut(&mapped) }.unwrap();
-    mapping.copy_from_slice(b"mapped");
+    mapping.copy_from_slice(&data);
     buffered.write_all_at(b"buffered", 0).unwrap();
     assert_eq!(first.stop_process(Signal::TERM), Some(0));
     assert!(!first.is_mounted());
-    for name in ["buffered", "mapped"] {
-        assert_eq!(fs::read_to_string(second.get_path(name)).unwrap(), name);
-    }
+    assert_eq!(fs::read(second.get_path("buffered")).unwrap(), b"buffered");
+    assert!(fs::read(second.get_path("mapped")).unwrap() == data);
     second.run_fusermount();
     assert_eq!(second.wait_for_exit(), Some(0));
 }

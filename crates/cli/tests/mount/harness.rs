@@ -9,7 +9,6 @@ use std::process::{Child, Command};
 use rustix::io::Errno;
 use rustix::process::Signal;
 use tempfile::TempDir;
-use truckee_directory::{Attributes, Directories, DirectoryOptions, FileKind};
 
 use crate::common::{Grid, send_signal, wait_until};
 
@@ -21,11 +20,7 @@ pub fn is_long_run() -> bool {
 /// Starts a grid, and returns it with the write capability of an empty directory.
 pub fn start_grid() -> (Grid, String) {
     let grid = Grid::start();
-    let root = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let directories = Directories::new(grid.connect_client(), DirectoryOptions::default());
-        let root = directories.create_root(Attributes::new(FileKind::Directory)).await.unwrap();
-        root.get_capability().expose_text()
-    });
+    let root = grid.run(&["mkdir"]).expect_text();
     (grid, root)
 }
 
