@@ -69,6 +69,12 @@ fn parse_inventory(bytes: &[u8]) -> Result<Vec<ServerSpec>> {
             servers.push(parse_row().with_context(|| format!("line {line}"))?);
         }
     }
+    // Beside a weight such as 12, the default of 1 would leave a server almost empty.
+    if servers.iter().any(|server| server.weight > 1)
+        && let Some((line, _)) = rows.iter().find(|row| get_fields(&row.1, &columns)[3].is_empty())
+    {
+        bail!("line {line}: weight is empty, although other rows have one");
+    }
     ensure!(!servers.is_empty(), "no servers; expected rows of name,address,rack[,weight]");
     Ok(servers)
 }
@@ -114,7 +120,8 @@ fn read_rows(text: &str, delimiter: u8) -> Result<Vec<Row>> {
         let start = text.len() - text[position..].trim_start_matches(['\r', '\n']).len();
         line += text[counted_bytes..start].matches('\n').count();
         counted_bytes = start;
-        let is_comment = text[start..].starts_with('#') && !matches!(record.get(0), Some("#"));
+        let is_comment = text[start..].starts_with('#')
+            && record.get(0).is_some_and(|field| field != "#" && !is_error_value(field));
         if !is_comment && record.iter().any(|field| !field.is_empty()) {
             rows.push((line, record));
         }
@@ -134,10 +141,21 @@ fn parse_header(record: &StringRecord) -> Result<Option<Columns>> {
     Ok(columns[..REQUIRED_COLUMN_COUNT].iter().all(Option::is_some).then_some(columns))
 }
 
+fn get_fields<'a>(record: &'a StringRecord, columns: &Columns) -> [&'a str; 4] {
+    columns.map(|index| index.and_then(|index| record.get(index)).unwrap_or_default())
+}
+
+/// Returns whether `field` is a spreadsheet's error value, such as `#N/A` or `#REF!`.
+fn is_error_value(field: &str) -> bool {
+    field == "#N/A"
+        || (field.starts_with('#') && field.ends_with(['!', '?']) && !field.contains(' '))
+}
+
 fn parse_server(record: &StringRecord, columns: &Columns) -> Result<ServerSpec> {
-    let fields = columns.map(|index| index.and_then(|index| record.get(index)).unwrap_or_default());
+    let fields = get_fields(record, columns);
     for (column, field) in COLUMN_NAMES.iter().zip(fields).take(REQUIRED_COLUMN_COUNT) {
         ensure!(!field.is_empty(), "{column} is empty");
+        ensure!(!is_error_value(field), "{column} is the error value {field}");
         ensure!(!field.contains('"'), "{column} {field:?} has a quote; remove the space before it");
     }
     let [name, address, rack, weight] = fields;
@@ -187,14 +205,14 @@ mod tests {
     #[test]
     fn spreadsheet_forms_give_the_same_servers() {
         let expected = [build_spec("a", "h1:7", "Süd 1", 1), build_spec("b", "[::1]:8", "007", 12)];
-        let plain = "name,address,rack,weight\na,h1:7,Süd 1,\nb,[::1]:8,007,12\n";
+        let plain = "name,address,rack,weight\na,h1:7,Süd 1,1\nb,[::1]:8,007,12\n";
         let utf16 = format!("\u{feff}{plain}").encode_utf16().flat_map(u16::to_le_bytes).collect();
         let texts = [
             plain.into(),
             plain.replace(',', "\t"),
             format!("\u{feff}{}", plain.replace('\n', "\r\n,,,\r\n\r\n")),
             format!("Servers, March\n\n{}", plain.replace(',', ";").replace("12", "12,00")),
-            "# Typed\na, h1:7 , Süd 1\n#c,h3:7,r\nb,[::1]:8,007,12.0".into(),
+            "# Typed\na, h1:7 , Süd 1,1\n#c,h3:7,r\nb,[::1]:8,007,12.0".into(),
             "#,Rack,Notes,NAME,Weight,Address\n1,Süd 1,\"x,\ny\",a,1,h1:7\n2,007,,b,12,[::1]:8"
                 .into(),
         ];
@@ -217,6 +235,9 @@ mod tests {
             (b"a,http://h:1,r", "line 1: address"),
             (b"a,h:1,", "line 1: rack is empty"),
             (b"a,h:1,r,1.000", "line 1: weight \"1.000\""),
+            (b"a,h:1,r,8\nb,h:2,r,", "line 2: weight is empty"),
+            (b"a,h:1,#N/A", "line 1: rack is the error value"),
+            (b"#REF!,h:1,r", "line 1: name is the error value"),
             (b"a,h:1,r,1,5", "line 1: expected at most 4 fields"),
             (b"a,h:1,r\nA,h:2,r", "line 2: name \"A\" is also on line 1"),
             (b"a,h:1,r\nb,h:1,r", "line 2: address \"h:1\" is also on line 1"),
