@@ -5,7 +5,7 @@ mod common;
 use std::fs;
 use std::net::TcpListener;
 
-use common::{Grid, Outcome, build_command, generate_data, run_command};
+use common::{Grid, Outcome, build_command, generate_data, run_command, wait_until};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -19,6 +19,10 @@ fn get_listing(grid: &Grid) -> Value {
 
 fn find_server(grid: &Grid, name: &str) -> Option<Value> {
     get_listing(grid)["servers"].as_array()?.iter().find(|server| server["name"] == name).cloned()
+}
+
+fn wait_until_healthy(grid: &Grid, target: &str) {
+    wait_until("all shares are current", || grid.run(&["check", target]).exit_code == Some(0));
 }
 
 fn find_free_address() -> String {
@@ -119,10 +123,11 @@ fn stale_directory_adopts_the_newest_roster_before_a_change() {
 
 #[test]
 fn needed_server_is_only_revoked_with_force() {
-    let grid = Grid::start();
+    let grid = Grid::start_with_options(&["--no-manager"]);
     run_admin(&grid, &["drain", "--rack", "rack-01"]).expect_text();
     let data = generate_data(50_000);
     let target = grid.put_data(&data);
+    wait_until_healthy(&grid, &target);
     let names: Vec<_> =
         grid.list_share_servers(&target).into_iter().map(|server| server.id).collect();
     assert!(!names.contains(&"server-01".into()));
@@ -171,4 +176,53 @@ fn revoked_client_is_rejected_without_a_restart() {
     let states: Vec<_> =
         listing["credentials"].as_array().unwrap().iter().map(|row| &row["state"]).collect();
     assert_eq!(states, ["valid", "valid", "revoked", "valid"]);
+}
+
+#[test]
+fn recovery_needs_absent_servers_marked_lost_and_keeps_every_write() {
+    let grid = Grid::start_with_options(&["--servers", "14", "--racks", "14", "--no-manager"]);
+    let mut data = generate_data(100_000);
+    let target = grid.put_data(&data);
+    wait_until_healthy(&grid, &target);
+    let servers = grid.list_share_servers(&target);
+    // One of the six survivors misses the last write.
+    grid.kill_servers(&servers[9..]);
+    grid.run_with_input(&["write", &target, "--offset", "0"], b"last").expect_text();
+    data[..4].copy_from_slice(b"last");
+    grid.stop_servers();
+    servers[..4].iter().for_each(|server| fs::remove_dir_all(&server.data_directory).unwrap());
+    grid.run(&["local", "up", ".", "--no-manager"]).expect_text();
+    run_admin(&grid, &["recover"]).expect_failure(1, "marked lost");
+
+    let names = servers[..4].iter().map(|server| server.id.as_str());
+    run_admin(&grid, &["mark-lost", "--force"].into_iter().chain(names).collect::<Vec<_>>())
+        .expect_text();
+    run_admin(&grid, &["recover"]).expect_failure(0, "Recovered 1 files");
+    wait_until_healthy(&grid, &target);
+    grid.assert_contents(&target, &data);
+    grid.run_with_input(&["write", &target, "--offset", "0"], b"next").expect_text();
+    run_admin(&grid, &["recover"]).expect_failure(0, "Recovered 0 files");
+}
+
+#[test]
+fn file_that_a_revoked_manager_moved_stays_usable() {
+    let (grid, data) =
+        (Grid::start_with_options(&["--repair-delay", "1s"]), generate_data(100_000));
+    let target = grid.put_data(&data);
+    let drained = grid.list_share_servers(&target).swap_remove(0).id;
+    run_admin(&grid, &["drain", &drained]).expect_text();
+    wait_until("the server can be removed", || {
+        run_admin(&grid, &["remove", &drained]).exit_code == Some(0)
+    });
+    run_admin(&grid, &["credential", "revoke", "manager"]).expect_failure(1, "stop it first");
+
+    // A restart of the servers clears the announcement.
+    grid.stop_servers();
+    grid.run(&["local", "up", ".", "--no-manager"]).expect_text();
+    wait_until_healthy(&grid, &target);
+    run_admin(&grid, &["credential", "revoke", "manager"])
+        .expect_failure(0, "placements of 1 files");
+    grid.assert_contents(&target, &data);
+    grid.run_with_input(&["write", &target, "--offset", "0"], b"next").expect_text();
+    assert!(grid.run(&["status"]).exit_code != Some(0), "the revoked manager still lists shares");
 }

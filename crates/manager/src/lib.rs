@@ -14,6 +14,7 @@ mod error;
 mod file;
 mod inspect;
 mod inventory;
+mod listing;
 mod manager;
 mod metrics;
 mod options;
@@ -30,6 +31,7 @@ mod targets;
 
 pub use batch::BatchReport;
 pub use error::{MoveError, NotManagerError};
+pub use listing::ListedFile;
 pub use manager::Manager;
 pub use options::ManagerOptions;
 pub use plan::MoveReason;

@@ -8,6 +8,7 @@ use truckee_config::{GridDirectory, load_credentials, save_credentials, save_ros
 use truckee_format::PublicKey;
 use truckee_protocol::{Credential, Role, Roster};
 
+use super::placements::resign_placements;
 use super::session::AdminSession;
 use crate::output::{print_json, print_line, print_message, print_table};
 
@@ -37,6 +38,9 @@ pub enum Action {
     Revoke {
         /// The credential's name or key
         name: String,
+        /// Revokes a manager that still runs, or some of whose placements cannot be re-signed
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -67,7 +71,7 @@ impl Action {
                 issue_credential(session, issued, &name, role, output)
             }
             Self::List { json } => print_credentials(session, &issued, json),
-            Self::Revoke { name } => revoke_credential(session, &issued, &name).await,
+            Self::Revoke { name, force } => revoke_credential(session, &issued, &name, force).await,
         }
     }
 }
@@ -121,22 +125,24 @@ async fn revoke_credential(
     session: &AdminSession,
     issued: &[Credential],
     name: &str,
+    is_forced: bool,
 ) -> Result<()> {
     // Only the last credential of a name can be valid. A key may be one that a restored list lacks.
-    let named = issued.iter().rfind(|credential| credential.name == name);
+    let credential =
+        issued.iter().rfind(|other| other.name == name || name.parse() == Ok(other.key));
     let key: PublicKey =
-        named.map(|credential| credential.key).or(name.parse().ok()).with_context(|| {
+        credential.map(|credential| credential.key).or(name.parse().ok()).with_context(|| {
             format!("no credential is called {name:?}; see `truckee admin credential list`")
         })?;
     let base = session.fetch_roster().await?;
     let mut changed = Roster::clone(&base);
     if !base.is_revoked(&key) {
+        if credential.is_none_or(|credential| credential.role == Role::Manager) {
+            let name = credential.map(|credential| credential.name.as_str());
+            resign_placements(session, key, name, is_forced).await?;
+        }
         changed.revoked_keys.push(key);
     }
-    ensure!(
-        issued.iter().any(|credential| credential.key == key && credential.role == Role::Client),
-        "only a client's credential can be revoked"
-    );
     session.commit_roster(&base, changed)?;
     print_message(format_args!("The credential {name:?} is revoked."));
     session.publish_roster().await

@@ -7,43 +7,51 @@ use futures::future::join_all;
 use serde_json::json;
 use tokio::time::timeout;
 use truckee_format::{Capability, FileId};
+use truckee_manager::ListedFile;
 use truckee_protocol::{FileRequest, Refusal, Reply, Request, ServerEntry, ServerState, Tombstone};
 use truckee_transport::Lane;
 
-use super::census::{Census, FileRecord};
-use super::session::AdminSession;
+use super::session::{AdminSession, describe_listing_gap};
 use crate::output::{print_json, print_message, print_table};
 use crate::units::format_size;
+
+/// Returns the disk space of all shares of `file`.
+fn compute_total_bytes(file: &ListedFile) -> u64 {
+    file.stored_bytes.saturating_mul(file.placement.members.len() as u64)
+}
 
 /// Prints the files that have a version and are not deleted, as the servers report them.
 pub async fn print_files(session: &AdminSession, is_json: bool) -> Result<()> {
     session.fetch_roster().await?;
-    let census = Census::collect(session).await;
-    if !census.is_complete() {
-        print_message("warning: servers in over two racks did not answer, so files may be missing");
-    }
-    let files = census.files.values().filter(|file| file.is_in_use());
-    if is_json {
-        let build_object = |file: &FileRecord| {
-            let (version, size) = file.get_version_and_size();
-            json!({
-                "file_id": file.placement.file_id.to_string(),
-                "version": version.0,
-                "size": size,
-                "epoch": file.placement.epoch.0,
-                "voting_share_count": file.get_voting_shares().count_shares(),
-                "total_share_count": file.placement.members.len(),
-            })
-        };
-        return print_json(&json!({ "files": files.map(build_object).collect::<Vec<_>>() }));
-    }
-    let build_row = |file: &FileRecord| {
-        let ((version, size), placement) = (file.get_version_and_size(), &file.placement);
-        let shares =
-            format!("{}/{}", file.get_voting_shares().count_shares(), placement.members.len());
-        [placement.file_id.to_string(), version.to_string(), format_size(size), shares]
+    let mut rows = Vec::new();
+    let add_row = |file: ListedFile| {
+        let share_counts = (file.voting_shares.count_shares(), file.placement.members.len());
+        rows.push((file.placement.file_id, file.version, compute_total_bytes(&file), share_counts));
     };
-    print_table(["FILE_ID", "VERSION", "SIZE", "SHARES"], files.map(build_row))
+    if let Some(gap) = describe_listing_gap(&session.manager.visit_files(add_row).await) {
+        print_message(format_args!("warning: {gap}"));
+    }
+    if is_json {
+        let objects = rows.into_iter().map(|(file_id, version, stored_bytes, (voting, total))| {
+            json!({
+                "file_id": file_id.to_string(),
+                "version": version.0,
+                "stored_bytes": stored_bytes,
+                "voting_share_count": voting,
+                "total_share_count": total,
+            })
+        });
+        return print_json(&json!({ "files": objects.collect::<Vec<_>>() }));
+    }
+    let cells = rows.into_iter().map(|(file_id, version, stored_bytes, (voting, total))| {
+        [
+            file_id.to_string(),
+            version.to_string(),
+            format_size(stored_bytes),
+            format!("{voting}/{total}"),
+        ]
+    });
+    print_table(["FILE_ID", "VERSION", "DISK_SPACE", "SHARES"], cells)
 }
 
 #[derive(clap::Args)]
@@ -63,14 +71,19 @@ impl TombstoneArguments {
             .ok_or_else(|| anyhow!("FILE_ID is neither 64 hexadecimal digits nor a capability"))?;
         let roster = session.fetch_roster().await?;
         if !self.force {
-            let census = Census::collect(session).await;
-            let file = census.files.get(&file_id);
-            let (version, size) =
-                file.ok_or_else(|| build_absent_error(file_id))?.get_version_and_size();
+            let mut found = None;
+            let find_file = |file: ListedFile| {
+                if file.placement.file_id == file_id {
+                    found = Some(file);
+                }
+            };
+            session.manager.visit_files(find_file).await;
+            let file = found.ok_or_else(|| build_absent_error(file_id))?;
             bail!(
-                "file {file_id} has version {version} and {}. A tombstone deletes it for everyone \
+                "file {file_id} has version {} and takes {}. A tombstone deletes it for everyone \
                  and cannot be undone. Nothing was changed; pass --force to proceed.",
-                format_size(size)
+                file.version,
+                format_size(compute_total_bytes(&file))
             );
         }
         let tombstone =

@@ -1,9 +1,9 @@
 //! `truckee admin`: everything that needs the grid authority's key. Nothing here needs a file's key.
 
-mod census;
 mod credentials;
 mod files;
 mod inventory;
+mod placements;
 mod provision;
 mod retire;
 mod servers;
@@ -58,9 +58,11 @@ enum SessionAction {
     MarkLost(retire::RetireArguments),
     /// Deletes drained or lost servers from the roster. This cannot be undone
     Remove(retire::RetireArguments),
+    /// Re-places files that have lost their write quorum, once their absent servers are marked lost
+    Recover,
     /// Sends the roster to every server, and exits with 4 unless all have it
     Push,
-    /// Lists the grid's files by identifier, with their sizes and voting shares
+    /// Lists the grid's files by identifier, with their disk space and voting shares
     Files {
         /// Prints JSON
         #[arg(long)]
@@ -98,6 +100,7 @@ impl SessionAction {
             Self::Set(arguments) => arguments.update_server(session).await,
             Self::MarkLost(arguments) => arguments.mark_servers_lost(session).await,
             Self::Remove(arguments) => arguments.remove_servers(session).await,
+            Self::Recover => placements::recover_files(session).await,
             Self::Push => Ok(session.push_roster().await?.require_all_servers()?),
             Self::Files { json } => files::print_files(session, json).await,
             Self::Tombstone(arguments) => arguments.install_tombstone(session).await,

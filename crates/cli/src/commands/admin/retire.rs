@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use truckee_protocol::{Roster, ServerId, ServerState, ShareSet, Standing, VerifiedRoster};
+use truckee_manager::ListedFile;
+use truckee_protocol::{Roster, ServerId, ServerState, ShareSet, VerifiedRoster};
 
-use super::census::{Census, FileRecord};
 use super::provision::print_rack_report;
 use super::servers::Selection;
-use super::session::AdminSession;
+use super::session::{AdminSession, describe_listing_gap};
 use crate::output::print_message;
 
 #[derive(clap::Args)]
@@ -31,15 +31,15 @@ enum Risk {
 
 impl Risk {
     /// Returns `None` if `file` needs none of `servers`.
-    fn assess_file(file: &FileRecord, servers: &BTreeSet<ServerId>) -> Option<Self> {
+    fn assess_file(file: &ListedFile, servers: &BTreeSet<ServerId>) -> Option<Self> {
         let placement = &file.placement;
         let revoked: ShareSet =
             servers.iter().filter_map(|id| placement.find_share_index(id)).collect();
-        // A former member keeps its data until the new placement no longer needs it.
-        let is_handing_over = (file.holders.iter())
-            .any(|holder| holder.standing == Standing::Retired && servers.contains(&holder.server));
-        let remaining = file.get_voting_shares().difference(revoked);
-        if !file.is_in_use() || (revoked.is_empty() && !is_handing_over) {
+        // A handover that has not reached a write quorum needs former members, which are not listed.
+        let is_handing_over = !file.joining_shares.is_empty()
+            && !placement.quorums.is_write_quorum(file.voting_shares);
+        let remaining = file.voting_shares.difference(revoked);
+        if revoked.is_empty() && !is_handing_over {
             None
         } else if placement.quorums.is_write_quorum(remaining) {
             Some(Self::Degraded)
@@ -72,22 +72,17 @@ impl Risk {
 }
 
 /// Returns one line for each risk of revoking `servers`.
-fn list_risks(census: &Census, servers: &BTreeSet<ServerId>) -> Vec<String> {
+async fn list_risks(session: &AdminSession, servers: &BTreeSet<ServerId>) -> Vec<String> {
     let mut file_counts = BTreeMap::<Risk, usize>::new();
-    for risk in census.files.values().filter_map(|file| Risk::assess_file(file, servers)) {
-        *file_counts.entry(risk).or_default() += 1;
-    }
-    let mut lines: Vec<_> = file_counts
-        .iter()
-        .map(|(risk, count)| format!("{count} files {}", risk.describe()))
-        .collect();
-    if !census.is_complete() {
-        lines.push(format!(
-            "{} servers in over two racks did not answer, so files that only they hold are not counted",
-            census.unlisted_servers.len()
-        ));
-    }
-    lines
+    let count_file = |file| {
+        if let Some(risk) = Risk::assess_file(&file, servers) {
+            *file_counts.entry(risk).or_default() += 1;
+        }
+    };
+    let status = session.manager.visit_files(count_file).await;
+    let lines =
+        file_counts.iter().map(|(risk, count)| format!("{count} files {}", risk.describe()));
+    lines.chain(describe_listing_gap(&status)).collect()
 }
 
 impl RetireArguments {
@@ -130,7 +125,7 @@ impl RetireArguments {
         if live_ids.is_empty() {
             return Ok(());
         }
-        let risks = list_risks(&Census::collect(session).await, &live_ids);
+        let risks = list_risks(session, &live_ids).await;
         if !risks.is_empty() {
             let summary = format!("these servers are still needed:\n  {}", risks.join("\n  "));
             ensure!(

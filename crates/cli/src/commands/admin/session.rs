@@ -1,6 +1,6 @@
 //! Exclusive access to a grid's directory, and the steps of a roster change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,8 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use tokio::time::timeout;
-use truckee_config::{Authority, GridDirectory, load_roster, save_roster_if_newer};
+use truckee_config::{Authority, ClientConfig, GridDirectory, load_roster, save_roster_if_newer};
 use truckee_format::Entropy;
+use truckee_manager::{GridStatus, Manager, ManagerOptions, ServerHealth};
 use truckee_protocol::{
     Reply, Role, Roster, ServerEntry, ServerId, ServerState, ServerStatus, VerifiedRoster,
 };
@@ -26,6 +27,8 @@ pub struct AdminSession {
     pub directory: PathBuf,
     pub layout: GridDirectory,
     pub authority: Authority,
+    /// Its key exists only in this process, so the placements that it signs never need revoking.
+    pub manager: Arc<Manager>,
     pub pool: Pool,
     pub entropy: Entropy,
     pub timeout: Duration,
@@ -84,9 +87,19 @@ impl AdminSession {
             layout.get_roster_path(),
             &entropy,
         );
+        let (pool, ClientConfig { private_key, credential, .. }) =
+            (identity.connect_pool()?, identity);
+        let manager_options = ManagerOptions::default();
         Ok(Self {
+            manager: Manager::new(
+                pool.clone(),
+                private_key,
+                credential,
+                entropy.clone(),
+                manager_options,
+            )?,
             directory: directory.into(),
-            pool: identity.connect_pool()?,
+            pool,
             timeout: options.get_client_options().timeout,
             layout,
             authority,
@@ -177,4 +190,19 @@ impl AdminSession {
         }
         Ok(())
     }
+}
+
+/// Says why the scan behind `status` may have missed files, if it may have.
+///
+/// Every file has a current share outside any two racks.
+pub fn describe_listing_gap(status: &GridStatus) -> Option<String> {
+    let down_servers = (status.servers.iter())
+        .filter(|server| matches!(server.health, ServerHealth::Down | ServerHealth::Dead));
+    let down_racks: BTreeSet<_> = down_servers.map(|server| &server.rack).collect();
+    (down_racks.len() > 2 || !status.is_inventory_complete).then(|| {
+        format!(
+            "{} servers did not list their shares, so files that only they hold are not counted",
+            status.unlisted_server_count
+        )
+    })
 }
