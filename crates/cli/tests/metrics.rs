@@ -26,7 +26,10 @@ impl Daemon {
         command.env("TRUCKEE_LOG", "trace").env("TRUCKEE_LOG_FORMAT", "json");
         let process = command.stderr(File::create(&log_path).unwrap()).spawn().unwrap();
         let mut daemon = Self { process, log_path, metrics_address: String::new() };
-        wait_until("the process listens", || daemon.read_log().contains("listening"));
+        wait_until("the process listens", || {
+            let log = daemon.read_log();
+            log.contains("listening") && log.ends_with('\n')
+        });
         let log = daemon.read_log();
         let event = log.lines().find(|line| line.contains("serving metrics")).unwrap();
         let event: Value = serde_json::from_str(event).unwrap();
@@ -47,11 +50,7 @@ impl Daemon {
     }
 
     fn fetch_metrics(&self) -> String {
-        let (mut stream, mut text) =
-            (TcpStream::connect(&self.metrics_address).unwrap(), String::new());
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-        stream.read_to_string(&mut text).unwrap();
-        text
+        fetch_page(&self.metrics_address, "/metrics")
     }
 
     /// Waits until `series` is at least `minimum`.
@@ -67,6 +66,14 @@ impl Drop for Daemon {
     fn drop(&mut self) {
         let _ = self.process.kill().and_then(|()| self.process.wait());
     }
+}
+
+fn fetch_page(address: &str, path: &str) -> String {
+    let (mut stream, mut text) = (TcpStream::connect(address).unwrap(), String::new());
+    let request = format!("GET {path} HTTP/1.0\r\nHost: {address}\r\n\r\n");
+    stream.write_all(request.as_bytes()).unwrap();
+    stream.read_to_string(&mut text).unwrap();
+    text
 }
 
 fn get_config_path(server: &Server) -> PathBuf {
@@ -163,9 +170,30 @@ fn metrics_count_operations_and_nothing_reveals_a_key() {
     }
     assert!(gateway.fetch_metrics().contains("outcome=\"deleted\""));
 
+    let http = Daemon::start(
+        &grid,
+        &[
+            "http",
+            "--listen",
+            "127.0.0.1:0",
+            "--token-file",
+            "token",
+            "--metrics-listen",
+            "127.0.0.1:0",
+        ],
+    );
+    let log = http.read_log();
+    let address = log.split("listening on http://").nth(1).unwrap().split(' ').next().unwrap();
+    fetch_page(address, &format!("/cap/{target}"));
+    http.wait_for_metric(
+        "truckee_client_operations_total{operation=\"locate\",outcome=\"success\"}",
+        1.0,
+    );
+
     assert!(server.read_log().lines().all(|line| serde_json::from_str::<Value>(line).is_ok()));
-    let output =
-        [&server, &gateway].map(|daemon| daemon.read_log() + &daemon.fetch_metrics()).concat();
+    let output = [&server, &gateway, &http]
+        .map(|daemon| daemon.read_log() + &daemon.fetch_metrics())
+        .concat();
     let secrets = [
         grid.run(&["cap", &target, "--read"]).expect_text(),
         target,

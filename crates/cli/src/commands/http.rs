@@ -12,6 +12,7 @@ use truckee_http::{Gateway, GatewayOptions, Limits};
 
 use crate::aliases::{AliasStore, create_private_file, get_user_directory};
 use crate::directories::TrashOptions;
+use crate::metrics::MetricsOptions;
 use crate::options::{GlobalOptions, parse_timeout};
 use crate::output::print_message;
 use crate::runtime::{Threading, run_future};
@@ -51,6 +52,8 @@ pub struct Arguments {
     stall_timeout: Option<Duration>,
     #[command(flatten)]
     trash: TrashOptions,
+    #[command(flatten)]
+    metrics: MetricsOptions,
 }
 
 /// Reads the token at `path`, after creating the file if it is missing.
@@ -84,6 +87,7 @@ impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         run_future(Threading::Multiple, async {
             let (client, shutdown) = (connect_client(options)?, listen_for_shutdown()?);
+            self.metrics.start_listener(&client).await?;
             let listener = TcpListener::bind(&self.listen).await;
             let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
             let address = listener.local_addr()?;
