@@ -123,12 +123,14 @@ impl RemoteFile {
                             round.record_failure(index, Failure::InvalidReply);
                         }
                     }
-                    Event::Failed(index, Failure::Refused(refusal)) if !refusal.is_transient() => {
-                        if let Refusal::ViewUnavailable(Some(root)) = &refusal {
-                            self.authenticate_root(root);
-                        }
+                    Event::Failed(index, Failure::Refused(Refusal::ViewUnavailable(root))) => {
+                        root.inspect(|root| _ = self.authenticate_root(root));
                         denying_shares.insert(index);
                     }
+                    Event::Failed(index, Failure::Refused(Refusal::Damaged)) => {
+                        denying_shares.insert(index)
+                    }
+                    // A share that has lost its state is no liar, so it must not count as a non-holder.
                     Event::Failed(..) => {}
                     Event::Timer => late = round.get_awaited_shares(),
                     Event::Moved => continue 'placement,

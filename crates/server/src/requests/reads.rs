@@ -20,6 +20,16 @@ impl LockedShare<'_> {
         Ok(())
     }
 
+    /// A copy that has never voted must not deny a proposal that its lost predecessor accepted.
+    fn check_view(&self, view: View) -> Result<(), Refusal> {
+        match view {
+            View::Accepted(_) if self.get_control().voted_epoch.is_none() => {
+                Err(Refusal::NoSuchShare)
+            }
+            View::Accepted(_) | View::Version(_) => Ok(()),
+        }
+    }
+
     pub(super) fn read_latest(
         &mut self,
         epoch: Epoch,
@@ -49,6 +59,7 @@ impl LockedShare<'_> {
         range: SegmentRange,
     ) -> Result<RangeData, Refusal> {
         self.check_range(range)?;
+        self.check_view(view)?;
         self.store.read_range(view, range, true).map_err(|error| self.handle_store_error(error))
     }
 
@@ -57,6 +68,7 @@ impl LockedShare<'_> {
         view: View,
         nodes: &[NodeId],
     ) -> Result<Vec<Hash>, Refusal> {
+        self.check_view(view)?;
         self.store.get_node_hashes(view, nodes).map_err(|error| self.handle_store_error(error))
     }
 
