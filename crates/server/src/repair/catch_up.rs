@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use truckee_format::{Change, NodeId, SignedRoot, Version, View};
 use truckee_protocol::MAX_ROOT_COUNT;
-use truckee_quorum::{TreeSource, TreeWalk, VersionPin};
+use truckee_quorum::{RemoteFile, TreeSource, TreeWalk, VersionPin};
 use truckee_store::{StagingBase, StoreError};
 use truckee_transport::Lane;
 
@@ -15,7 +15,7 @@ use super::{FETCH_TIMEOUT, Repair, RepairError, RepairResult};
 
 impl Repair<'_> {
     pub(super) async fn catch_up(&self) -> RepairResult {
-        let mut sink = Sink::new(self, StagingBase::Applied).await;
+        let sink = Sink::new(self, StagingBase::Applied).await;
         let (root, applied_version, damaged_nodes) = {
             let mut share = self.hosted.lock(self.server);
             let Some(root) = share.store.get_latest_root().filter(|root| !root.deleted).cloned()
@@ -29,8 +29,19 @@ impl Repair<'_> {
             share.state.is_healing = !share.state.damaged_nodes.is_empty();
             (root, share.store.get_applied_version(), share.state.damaged_nodes.clone())
         };
-        let result = self.copy_version(&mut sink, &root, applied_version, &damaged_nodes).await;
-        drop(sink);
+        let mut result =
+            self.copy_version(&self.remote, sink, &root, applied_version, &damaged_nodes).await;
+        let previous_placement =
+            self.hosted.lock(self.server).get_control().previous_placement.clone();
+        if let (Err(RepairError::Fetch(_)), Some(previous)) = (&result, previous_placement)
+            && self.remote.get_highest_version() == root.version
+        {
+            // After a move, former members may be among the few that have the newest blocks.
+            let former =
+                RemoteFile::new(self.server.pool.clone(), self.server.entropy.clone(), previous);
+            let sink = Sink::new(self, StagingBase::Applied).await;
+            result = self.copy_version(&former, sink, &root, applied_version, &damaged_nodes).await;
+        }
         {
             let mut share = self.hosted.lock(self.server);
             share.state.is_healing = false;
@@ -57,16 +68,17 @@ impl Repair<'_> {
 
     async fn copy_version(
         &self,
-        sink: &mut Sink<'_>,
+        remote: &RemoteFile,
+        mut sink: Sink<'_>,
         root: &Arc<SignedRoot>,
         applied_version: Version,
         damaged_nodes: &[NodeId],
     ) -> RepairResult {
-        self.remote.remember_root(root);
-        let _pin = VersionPin::request(&self.remote, root);
+        remote.remember_root(root);
+        let _pin = VersionPin::request(remote, root);
         let mut source = TreeSource::from_root(Some(root), Lane::Bulk, FETCH_TIMEOUT);
         source.excluded =
-            self.remote.get_placement().find_share_index(&self.server.id).into_iter().collect();
+            remote.get_placement().find_share_index(&self.server.id).into_iter().collect();
         let store_share = &self.hosted.store_share;
         if !damaged_nodes.is_empty() {
             sink.start_staging().await?;
@@ -98,9 +110,9 @@ impl Repair<'_> {
             Ok(())
         };
         sink.copy_tree(
-            &self.remote,
+            remote,
             &source,
-            TreeWalk::from_root(&self.remote, &source),
+            TreeWalk::from_root(remote, &source),
             remove_equal_subtrees,
         )
         .await?;

@@ -7,6 +7,7 @@ use tokio::time::Instant;
 use truckee_format::ShareIndex;
 use truckee_protocol::{
     FileRequest, Placement, Refusal, Reply, ShareReport, ShareSet, SignedPlacement, Standing,
+    get_root_version,
 };
 use truckee_quorum::{Event, Failure, Round};
 use truckee_transport::Lane;
@@ -157,7 +158,13 @@ impl Repair<'_> {
     pub(super) async fn release_if_replaced(&self) -> RepairResult {
         let (placement, own_index) =
             (self.get_placement(), self.hosted.store_share.get_share_index());
-        let version = self.hosted.lock(self.server).store.get_applied_version();
+        // A share may hold an acknowledged version only as its accepted proposal. The new members
+        // know that version once they vote; a second look lets them apply it on a busy file.
+        let voters = self.inspect_peers(&placement).await?.select_voters(&placement);
+        if !placement.quorums.is_write_quorum(voters) {
+            return Err(RepairError::TooFewPeers);
+        }
+        let version = get_root_version(self.hosted.store_share.lock().get_latest_root());
         let peers = self.inspect_peers(&placement).await?;
         let holders = peers.select_shares(|index, report| {
             report.has_voted_in(&placement, index) && report.acceptor.applied_version >= version
