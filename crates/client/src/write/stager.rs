@@ -83,6 +83,7 @@ pub(crate) struct Stager {
     dropped_shares: Vec<(ShareIndex, Failure)>,
     start_time: Instant,
     straggler_time: Duration,
+    max_straggler_wait: Duration,
 }
 
 impl Stager {
@@ -108,6 +109,7 @@ impl Stager {
                 dropped_shares: Vec::new(),
                 start_time: Instant::now(),
                 straggler_time: Duration::ZERO,
+                max_straggler_wait: MAX_STRAGGLER_WAIT,
             };
             stager.send_step(0, |_| StagingStep::Begin);
             let retry_time = Instant::now() + BASE_STRAGGLER_ALLOWANCE / 4;
@@ -155,6 +157,8 @@ impl Stager {
     pub(crate) async fn seal(mut self) -> Result<StagedBlocks> {
         self.wait_for_all_steps().await?;
         self.timeout = self.timeout.max(SEAL_TIMEOUT.min(self.start_time.elapsed()));
+        // A share that has every record is worth the whole allowance, however slow its sync.
+        self.max_straggler_wait = self.timeout;
         self.send_step(0, |_| StagingStep::Seal);
         self.wait_for_all_steps().await?;
         Ok(self.staged)
@@ -206,7 +210,7 @@ impl Stager {
                 let allowance = (BASE_STRAGGLER_ALLOWANCE + self.start_time.elapsed())
                     .saturating_sub(2 * self.straggler_time);
                 quorum_time = Some(Instant::now());
-                round.set_deadline(Instant::now() + allowance.min(MAX_STRAGGLER_WAIT));
+                round.set_deadline(Instant::now() + allowance.min(self.max_straggler_wait));
             }
         }
         self.straggler_time += quorum_time.map_or(Duration::ZERO, |time| time.elapsed());
