@@ -23,6 +23,7 @@ pub struct RetireArguments {
 /// What revoking servers does to one file, from the mildest to the worst.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Risk {
+    Moving,
     Degraded,
     NeedsRecovery,
     NeedsSalvage,
@@ -38,8 +39,10 @@ impl Risk {
         // A handover that has not reached a write quorum needs former members, which are not listed.
         let is_handing_over = !file.joining_shares.is_empty()
             && !placement.quorums.is_write_quorum(file.voting_shares);
-        let remaining = file.voting_shares.difference(revoked);
-        if revoked.is_empty() && !is_handing_over {
+        let remaining = file.voting_shares.union(file.joining_shares).difference(revoked);
+        if is_handing_over && placement.quorums.is_write_quorum(remaining) {
+            Some(Self::Moving)
+        } else if revoked.is_empty() && !is_handing_over {
             None
         } else if placement.quorums.is_write_quorum(remaining) {
             Some(Self::Degraded)
@@ -54,6 +57,7 @@ impl Risk {
 
     fn describe(&self) -> &'static str {
         match self {
+            Self::Moving => "are being moved, and may need their former servers to finish",
             Self::Degraded => {
                 "would survive fewer failures until a manager has rebuilt their shares"
             }
