@@ -119,6 +119,8 @@ fn stale_directory_adopts_the_newest_roster_before_a_change() {
     for name in ["server-01", "server-02"] {
         assert_eq!(find_server(&grid, name).unwrap()["state"], "draining");
     }
+    run_admin(&grid, &["remove", "server-01"]).expect_text();
+    run_admin(&grid, &["--grid", "backup", "push"]).expect_failure(0, "Roster 4 is on 11 of 11");
 }
 
 #[test]

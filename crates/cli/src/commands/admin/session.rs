@@ -110,7 +110,16 @@ impl AdminSession {
 
     /// Asks every live server for its status. Each exchange leaves both sides with the newer roster.
     pub async fn probe_servers(&self) -> ProbeReport {
-        let roster = self.pool.get_roster();
+        loop {
+            let report = self.probe_roster(self.pool.get_roster()).await;
+            // A newer roster may list other servers, and has not reached all of them.
+            if report.roster.serial == self.pool.get_roster().serial {
+                return report;
+            }
+        }
+    }
+
+    async fn probe_roster(&self, roster: Arc<VerifiedRoster>) -> ProbeReport {
         let probe_server = async |entry: &ServerEntry| {
             let result = match timeout(self.timeout, self.pool.probe(entry.id)).await {
                 Ok(Ok(Ok(Reply::Status(status)))) => Ok(status),
