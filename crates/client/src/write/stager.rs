@@ -20,7 +20,7 @@ const WINDOW_BYTES: usize = 4 << 20;
 const MAX_WINDOW_REQUESTS: usize = 256;
 /// How long a server may take to sync a staging.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(60);
-/// The time that slow shares may add to an upload, plus as much as the upload has taken otherwise.
+/// The time that each slow share may add to an upload, plus as much as the upload has taken otherwise.
 /// A share that is dropped must rebuild the whole write from k others, so it is worth a wait.
 const BASE_STRAGGLER_ALLOWANCE: Duration = Duration::from_secs(1);
 /// The longest wait for a slow share in one step.
@@ -82,7 +82,10 @@ pub(crate) struct Stager {
     window: VecDeque<PendingStep>,
     dropped_shares: Vec<(ShareIndex, Failure)>,
     start_time: Instant,
+    /// The time spent waiting for shares after a write quorum had answered.
     straggler_time: Duration,
+    /// The part of it for which each share was late. One slow share must not use up another's wait.
+    late_times: Vec<Duration>,
     max_straggler_wait: Duration,
 }
 
@@ -109,6 +112,7 @@ impl Stager {
                 dropped_shares: Vec::new(),
                 start_time: Instant::now(),
                 straggler_time: Duration::ZERO,
+                late_times: vec![Duration::ZERO; remote.get_encoding().total_shares()],
                 max_straggler_wait: MAX_STRAGGLER_WAIT,
             };
             stager.send_step(0, |_| StagingStep::Begin);
@@ -189,10 +193,14 @@ impl Stager {
             self.window.pop_front().expect("a step is in flight");
         let quorums = self.staged.placement.quorums;
         round.set_deadline(Instant::now() + self.timeout);
-        let (mut done, mut quorum_time) = (ShareSet::default(), None);
+        let (mut done, mut quorum_time) = (ShareSet::default(), None::<Instant>);
         while !self.live_shares.difference(done).is_empty() {
             match round.receive_event(None).await {
-                Event::Reply(index, _) if self.live_shares.contains(index) => done.insert(index),
+                Event::Reply(index, _) if self.live_shares.contains(index) => {
+                    done.insert(index);
+                    self.late_times[index.as_usize()] +=
+                        quorum_time.map_or(Duration::ZERO, |time| time.elapsed());
+                }
                 // A staging outlives a connection, and takes its appends twice and in any order.
                 Event::Failed(index, Failure::Call(CallError::ConnectionLost))
                     if self.live_shares.contains(index) =>
@@ -206,11 +214,16 @@ impl Stager {
                 Event::Ended => break,
                 _ => {}
             }
-            if quorum_time.is_none() && quorums.is_write_quorum(done) {
-                let allowance = (BASE_STRAGGLER_ALLOWANCE + self.start_time.elapsed())
-                    .saturating_sub(2 * self.straggler_time);
-                quorum_time = Some(Instant::now());
-                round.set_deadline(Instant::now() + allowance.min(self.max_straggler_wait));
+            if quorums.is_write_quorum(done) {
+                let quorum_time = *quorum_time.get_or_insert_with(Instant::now);
+                let late_times = self
+                    .live_shares
+                    .difference(done)
+                    .iter()
+                    .map(|index| self.late_times[index.as_usize()]);
+                let allowance = (BASE_STRAGGLER_ALLOWANCE + (quorum_time - self.start_time))
+                    .saturating_sub(self.straggler_time + late_times.min().unwrap_or_default());
+                round.set_deadline(quorum_time + allowance.min(self.max_straggler_wait));
             }
         }
         self.straggler_time += quorum_time.map_or(Duration::ZERO, |time| time.elapsed());

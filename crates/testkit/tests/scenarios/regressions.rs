@@ -48,3 +48,27 @@ fn streamed_write_survives_connection_resets() {
         assert_shares_sound(&file).await;
     });
 }
+
+/// One silent server used up the wait for all slow ones, so a healthy share that was a few
+/// milliseconds late was dropped too, and the upload had no server left to spare.
+#[test]
+fn silent_server_costs_a_streamed_write_only_its_own_share() {
+    run_simulation(async {
+        let grid = start_grid(5, 0);
+        let (client, data) = (grid.create_client(), grid.fork_generator().generate_bytes(24 << 20));
+        let file = client.create_file(Encoding::default(), 0).await.unwrap();
+        let (network, holders) = (grid.get_network(), grid.list_holders(&file));
+        network.isolate_nodes(&[grid.get_node(holders[0])]);
+        network.set_extra_delay(grid.get_node(holders[1]), Duration::from_millis(10));
+        let kill_server = async {
+            while network.get_traffic(client.process.get_node()).sent_bytes < 60 * MIB {
+                sleep(Duration::from_millis(1)).await;
+            }
+            grid.kill_server(holders[2]);
+            Ok(())
+        };
+        let write = file.write_stream(StreamPosition::Replace, &data[..], Edit::new());
+        futures::future::try_join(write, kill_server).await.unwrap();
+        assert_contents(&file, &data).await;
+    });
+}
