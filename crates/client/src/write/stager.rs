@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use truckee_format::{
     Blob, EncodedSegments, RecordRun, ShareIndex, SigningKey, StagingId, WriteKey,
 };
-use truckee_protocol::{FileRequest, Request, ShareSet, SignedPlacement, StagingStep};
+use truckee_protocol::{FileRequest, Refusal, Request, ShareSet, SignedPlacement, StagingStep};
 use truckee_quorum::{Event, Failure, RemoteFile, Round};
 use truckee_transport::{CallError, Lane};
 
@@ -26,6 +26,8 @@ const BASE_STRAGGLER_ALLOWANCE: Duration = Duration::from_secs(1);
 /// The longest wait for a slow share in one step.
 const MAX_STRAGGLER_WAIT: Duration = Duration::from_secs(3);
 
+/// How long a failed upload may take to learn whether the file was deleted meanwhile.
+const DELETION_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause before a step is sent again on a new connection.
 const RESEND_DELAY: Duration = Duration::from_millis(10);
 
@@ -237,6 +239,20 @@ impl Stager {
             round.record_failure(index, failure);
         }
         let cause = round.build_error("uploading the blocks", quorums.write.into(), done);
+        // A share that has applied a deletion refuses stagings as if it were gone.
+        let may_be_deleted = cause
+            .failures
+            .iter()
+            .any(|(_, failure)| matches!(failure, Failure::Refused(Refusal::NoSuchShare)));
+        if may_be_deleted
+            && let Ok(latest) = Box::pin(
+                self.staged.remote.read_latest(None, Instant::now() + DELETION_CHECK_TIMEOUT),
+            )
+            .await
+            && latest.root.is_some_and(|root| root.deleted)
+        {
+            return Err(Error::Deleted);
+        }
         Err(match cause.count_full_disks() {
             0 => cause.into(),
             full_count => Error::DiskFull { full_count },

@@ -72,3 +72,23 @@ fn silent_server_costs_a_streamed_write_only_its_own_share() {
         assert_contents(&file, &data).await;
     });
 }
+
+/// The write failed as unavailable, because servers said that they had no share.
+#[test]
+fn streamed_write_reports_a_deletion() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (client, data) = (grid.create_client(), vec![1; 24 << 20]);
+        let file = client.create_file(Encoding::default(), 0).await.unwrap();
+        let rival = reopen_file(&grid, &file).await;
+        let delete_file = async {
+            while grid.get_network().get_traffic(client.process.get_node()).sent_bytes < 10 * MIB {
+                sleep(Duration::from_millis(1)).await;
+            }
+            rival.delete().await.unwrap()
+        };
+        let write = file.write_stream(StreamPosition::Replace, &data[..], Edit::new());
+        let (result, _) = futures::future::join(write, delete_file).await;
+        assert!(matches!(result, Err(Error::Deleted)), "{result:?}");
+    });
+}
