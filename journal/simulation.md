@@ -1,0 +1,98 @@
+# The deterministic simulation
+
+`crates/testkit` runs the production client, server, framing and store on one thread, with tokio's paused
+clock, a seeded network and memory disks. Only TLS and the file system are replaced.
+
+    cargo run -p truckee-testkit --bin truckee-simulate -- --first 0 --count 1000000
+    cargo run -p truckee-testkit --bin truckee-simulate -- --first SEED --log debug
+
+A seed replays only on the same commit, so each bug that a seed finds becomes a scenario in
+`tests/scenarios/regressions.rs`.
+
+## Killing a process inside one runtime
+
+Production code calls `tokio::spawn`, and stable tokio cannot list the tasks of one owner. One runtime for
+each process would make a kill exact, but every test would then need a scheduler that steps the runtimes.
+We kept one runtime and fenced the effects instead: a kill aborts the tasks that the test kit started, and
+the streams and disk of that process refuse everything afterwards. A client can die inside any stream write,
+and a disk can stop after any operation. The cost is that a paused client's spawned tasks still see their
+timers fire, although they cannot send or receive.
+
+All processes share one clock. The product compares no timestamps between machines, so skew can only make
+a timeout or an expiry early or late. Seeds therefore vary client timeouts (60 ms to 20 s), retention (0 to
+2 s), the staging timeout and the pin quota, and pause processes for up to 100 s, which outlasts a pin.
+
+## Random faults alone were too weak
+
+The first version drew independent faults, and passed 20,000 seeds. To learn what that was worth, we put
+unsafe variants into the production code one at a time, in a scratch build. Several passed. `W - 1` and
+`R - 1` failed at their first seed only because the checker was told of an outage.
+
+Two additions closed most of the gap. The `MinimalQuorums` profile gives each short-lived client its own
+bare write quorum with the liars in it, and cuts a writer off while one phase is in flight. After an
+interrupted commit, three new readers read in turn; without them, a missing write-back failed 1 seed in 6,000.
+
+| Unsafe variant | Failing seeds, first version, of 1,500 | Now |
+|---|---|---|
+| `W - 1` | 10 | 24 |
+| `R - 1` | 7 | 22 |
+| A reader skips the write-back | 0 | 23 |
+| A takeover picks the lowest ballot | 2 | 9 |
+| A takeover discards at `R - 1` non-holders | 0 | 12 |
+| A takeover discards when blocks are missing | 0 | 2 |
+| A takeover always discards | 41 | 71 |
+| Equal ballots | 0 | 9 |
+| A server replies before its sync | 15 | 19 |
+| Accepting without raising `promised` | 0 | not rerun; 0 of 6,000 with `MinimalQuorums` |
+| Accepting without the parent check | 0 | not rerun |
+| Voting before the sync after a restart | 0 | not rerun |
+
+The last column is of up to 3,000 seeds: on the loaded machine, most runs were cut off after 170 s. Seven
+coarser variants each failed 8 or more of the first 200 seeds: acknowledging before the commit, `Unavailable`
+after the proposal left, claiming a rival's root, ignoring promises, and no tree proof, root signature or
+catch-up.
+
+The three that pass are limits of this method. A promise precedes its proposal on the same connection, so a
+server almost never meets the first case. The store repeats the version check of the second. The third is
+safe while at most f disks are old, which is all that the seeds allow; a scenario restores six old disks.
+
+## Demanding availability found the bugs
+
+No seed has broken one of the four promises. All four bugs appeared only with the `Tolerable` profile, in which
+only servers that the quorums can spare fail, and any unavailable operation fails the seed.
+
+| Bug | Frequency | Fix |
+|---|---|---|
+| A pinned read of a deleted file failed as `Unavailable`, which tells the caller to try again | 3 of 5,000 seeds | It confirms the deletion and fails as `Deleted` |
+| A lost connection dropped its share from a streamed write for good. With four racks, two resets failed an upload of any length | 3 of 150,000 seeds | The stager resends the step. Appends were already idempotent and unordered |
+| One silent server used up a streamed write's wait for slow shares. Healthy shares were then dropped down to a bare write quorum, and the next fault failed the write | 1 of 125,000 seeds | Each share has its own allowance |
+| A streamed write to a file that was deleted meanwhile failed as `Unavailable` | 2 of 125,000 seeds | It confirms the deletion and fails as `Deleted` |
+
+One wrong guess was ours: that rot in a data file always heals in place. 73 of the first 3,000 seeds failed
+on it. A restart that replays the log over a rotten hash tile marks the share lost, as the store documents.
+Such a server now counts as one that may have lost its share; without a restart it must still heal.
+
+A server that restarts during a streamed write still loses its staging, and so leaves that write.
+
+## Cost of a seed
+
+The aim was 20 ms. The first version took 43 ms on one thread. A third of that was Ed25519, and no other
+function was above 5%. We kept verification real, and drew the operation count from a skewed range of 6 to 70
+instead of 10 to 50. A seed then took 30 ms of CPU, and takes 44 ms with the later profiles on a machine whose
+32 Zen 5 cores were all oversubscribed.
+
+Seeds 0 to about 275,000 have been run, in two parts on successive commits, with only the failures above. A
+million need 8 to 12 core-hours, which the shared machine did not have.
+
+## Figures from the scenarios
+
+Counted at the simulated network and disks, for 3-of-10 on ten servers, without TLS and TCP overhead.
+
+| Worst of 32 aligned 4 KiB edits on an open file | 64 MiB file | Sparse 60 GiB file |
+|---|---|---|
+| Network bytes, all nodes | 28,010 | 28,010 |
+| Disk bytes before the acknowledgement, all servers | 35,840 | 35,840 |
+| Disk bytes with a checkpoint for that edit alone | 276,910 | 276,910 |
+
+The two are equal because the tree has a fixed height. A restarted server that had missed 1 or 64 scattered
+4 KiB edits of an 8 MiB file received 30 kB or 564 kB; rebuilding its whole share would take over 9 MB.
