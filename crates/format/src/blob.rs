@@ -1,11 +1,14 @@
 //! A shared byte string that serializes with one copy.
 
 use std::fmt;
-use std::io::{Read, Result, Write};
+use std::io::{Error, ErrorKind, Read, Result, Write};
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+
+/// The most that a length prefix allocates before its bytes have been read.
+const MAX_PREALLOCATED_BYTES: usize = 1 << 20;
 
 /// Bytes with a `u32` length prefix. Cloning does not copy them.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -39,6 +42,12 @@ impl BorshSerialize for Blob {
 
 impl BorshDeserialize for Blob {
     fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
-        Vec::<u8>::deserialize_reader(reader).map(Self::from)
+        let length = u32::deserialize_reader(reader)? as usize;
+        // Unlike Borsh's own `Vec<u8>`, this does not zero the buffer first.
+        let mut bytes = Vec::with_capacity(length.min(MAX_PREALLOCATED_BYTES));
+        if reader.take(length as u64).read_to_end(&mut bytes)? < length {
+            return Err(Error::new(ErrorKind::InvalidData, "the input ends within a byte string"));
+        }
+        Ok(bytes.into())
     }
 }
