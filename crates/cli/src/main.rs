@@ -26,6 +26,10 @@ use clap::Parser;
 use crate::commands::Command;
 use crate::options::GlobalOptions;
 
+#[cfg(feature = "mimalloc")]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A storage grid for editing very large files on untrusted servers.
 #[derive(Parser)]
 #[command(name = "truckee", version, after_help = exit::EXIT_CODE_HELP)]

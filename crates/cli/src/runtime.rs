@@ -21,6 +21,13 @@ pub enum Threading {
     Exactly(NonZero<usize>),
 }
 
+impl Threading {
+    /// Returns the runtime for a `--threads` option.
+    pub fn from_count(thread_count: NonZero<usize>) -> Self {
+        if thread_count.get() == 1 { Self::Single } else { Self::Exactly(thread_count) }
+    }
+}
+
 /// Runs `future` to its end. Blocking tasks that remain, such as a read of standard input, are
 /// abandoned.
 pub fn run_future<T>(threading: Threading, future: impl Future<Output = Result<T>>) -> Result<T> {

@@ -1,8 +1,8 @@
 //! A bounded cache that approximates least-recently-used eviction with two generations.
 
-use std::collections::HashMap;
 use std::hash::Hash;
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 
 /// The maps are never iterated, so their random seeds cannot affect a simulation.

@@ -17,7 +17,9 @@ mod share;
 mod store;
 mod tree;
 
-pub use disk::{DirectoryEntry, Disk, DiskFile, DiskSpace, FileSystemDisk};
+pub use disk::{
+    DirectoryEntry, Disk, DiskFile, DiskSpace, FileSystemDisk, LogFileOptions, LogWriteMethod,
+};
 #[cfg(feature = "memory-disk")]
 pub use disk::{DiskCounters, DiskSnapshot, MemoryDisk, PowerLoss};
 pub use error::{Result, StoreError};

@@ -40,11 +40,7 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
-        let threading = match self.threads {
-            NonZeroUsize::MIN => Threading::Single,
-            thread_count => Threading::Exactly(thread_count),
-        };
-        run_future(threading, async {
+        run_future(Threading::from_count(self.threads), async {
             let client = connect_client(options)?;
             self.metrics.start_listener(&client).await?;
             let file = open_target(&client, &self.target).await?;

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use truckee_format::Entropy;
 
+use super::log_file::{LogFile, LogFileOptions};
 use super::{DirectoryEntry, Disk, DiskFile, DiskSpace, PAGE_BYTES};
 
 /// `st_blocks` counts units of this size on every Linux file system.
@@ -27,6 +28,7 @@ pub struct FileSystemDisk {
     root: PathBuf,
     locked_directory: File,
     space_sample: Mutex<Option<(Instant, DiskSpace)>>,
+    log_options: LogFileOptions,
 }
 
 impl FileSystemDisk {
@@ -40,13 +42,23 @@ impl FileSystemDisk {
         }
         let locked_directory = File::open(&root)?;
         match locked_directory.try_lock() {
-            Ok(()) => Ok(Self { root, locked_directory, space_sample: Mutex::default() }),
+            Ok(()) => Ok(Self {
+                root,
+                locked_directory,
+                space_sample: Mutex::default(),
+                log_options: LogFileOptions::default(),
+            }),
             Err(TryLockError::Error(error)) => Err(error),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
                 io::ErrorKind::ResourceBusy,
                 format!("directory {} is in use by another server", root.display()),
             )),
         }
+    }
+
+    /// Replaces the default settings of the log file.
+    pub fn with_log_options(self, log_options: LogFileOptions) -> Self {
+        Self { log_options, ..self }
     }
 
     fn open_with(&self, path: &str, creates: bool) -> io::Result<Arc<dyn DiskFile>> {
@@ -59,6 +71,10 @@ impl FileSystemDisk {
 impl Disk for FileSystemDisk {
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
         self.open_with(path, false)
+    }
+
+    fn open_log_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(LogFile::open(&self.root.join(path), self.open_file(path)?, self.log_options)?))
     }
 
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {

@@ -1,6 +1,7 @@
 //! The boundary between the store and a file system.
 
 mod file_system;
+mod log_file;
 #[cfg(feature = "memory-disk")]
 mod memory;
 #[cfg(feature = "memory-disk")]
@@ -11,6 +12,7 @@ use std::sync::Arc;
 
 pub use file_system::FileSystemDisk;
 use futures::future::BoxFuture;
+pub use log_file::{LogFileOptions, LogWriteMethod};
 #[cfg(feature = "memory-disk")]
 pub use memory::{DiskCounters, DiskSnapshot, MemoryDisk, PowerLoss};
 
@@ -43,6 +45,10 @@ pub struct DiskSpace {
 pub trait Disk: Send + Sync + 'static {
     /// Opens an existing file for reading and writing.
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Opens an existing file for small writes that are each synced at once.
+    fn open_log_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_file(path)
+    }
     /// Creates an empty file, replacing any file at `path`.
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>>;
     /// Removes a file. A missing file is not an error.
@@ -71,6 +77,22 @@ pub trait DiskFile: Send + Sync + 'static {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Makes the file's bytes and length durable.
     fn sync_data(&self) -> io::Result<()>;
+    /// Returns whether recent syncs were so short that the event loop may wait for the next.
+    fn is_sync_fast(&self) -> bool {
+        false
+    }
+    /// Returns whether `write_at` returns without waiting for the device.
+    fn is_write_buffered(&self) -> bool {
+        true
+    }
+    /// Writes and syncs `bytes` without a thread, if the file can.
+    fn submit_synced_write(
+        &self,
+        _offset: u64,
+        _bytes: &[u8],
+    ) -> Option<BoxFuture<'static, io::Result<()>>> {
+        None
+    }
     /// Zeroes a range and frees its whole pages. The length does not change.
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()>;
     /// Fills an empty file with `length` zeros, so that overwriting them allocates nothing.

@@ -52,13 +52,13 @@ fn create_log_file(disk: &dyn Disk, log_bytes: u64) -> Result<()> {
 impl Log {
     /// Opens the log, or creates it if the store has no shares. Call `replay_entries` next.
     pub fn open(disk: &dyn Disk, log_bytes: u64, has_shares: bool) -> Result<Self> {
-        let file = match disk.open_file(LOG_PATH) {
+        let file = match disk.open_log_file(LOG_PATH) {
             Err(error) if error.kind() == io::ErrorKind::NotFound && has_shares => {
                 return Err(StoreError::Corrupt("the log file is missing"));
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 create_log_file(disk, log_bytes)?;
-                disk.open_file(LOG_PATH)?
+                disk.open_log_file(LOG_PATH)?
             }
             result => result?,
         };

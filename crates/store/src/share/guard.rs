@@ -206,9 +206,7 @@ impl ShareGuard<'_> {
     pub fn get_node_hashes(&self, view: View, nodes: &[NodeId]) -> Result<Vec<Hash>> {
         check_limit("the node count", nodes.len() as u64, MAX_NODE_COUNT)?;
         nodes.iter().try_for_each(|node| check_node(*node))?;
-        self.walk_view(view, |walker, root| {
-            nodes.iter().map(|node| Ok(walker.find_node(root, *node)?.hash)).collect()
-        })
+        self.walk_view(view, |walker, root| walker.find_hashes(root, nodes))
     }
 
     /// Rereads and checks the tiles and records of `range` in the applied version.

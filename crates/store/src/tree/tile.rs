@@ -1,7 +1,7 @@
 //! A tile: six levels of the hash tree in one page, with a pointer to each of its 64 children.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::{Hash, NodeId, hash_children};
+use truckee_format::{Hash, NodeId, hash_level};
 
 use super::LayerSet;
 use crate::checksum::{decode_frame, encode_frame};
@@ -89,10 +89,7 @@ impl Tile {
         let (stored, pointers): (StoredHashes, [Pointer; TILE_WIDTH]) = decode_frame(page, offset)?;
         let mut hashes = [Hash::HOLE; TILE_WIDTH];
         hashes[1..TILE_WIDTH / 2].copy_from_slice(&stored);
-        for (hash, [left, right]) in hashes[TILE_WIDTH / 2..].iter_mut().zip(pointers.as_chunks().0)
-        {
-            *hash = hash_children(&left.hash, &right.hash);
-        }
+        hash_level(&pointers.map(|pointer| pointer.hash), &mut hashes[TILE_WIDTH / 2..]);
         Some(Self { hashes, pointers })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use truckee_format::{NodeId, TREE_HEIGHT};
+use truckee_format::{Hash, NodeId, TREE_HEIGHT};
 
 use super::tile::{TILE_HEIGHT, TILE_WIDTH};
 use super::{Delta, Link, Pointer, ShareFiles, Tile};
@@ -125,6 +125,28 @@ impl<'a> Walker<'a> {
                 Ok([0, 1].map(|side| link.with_hash(tile.get_hash(2 * index + side))))
             }
         }
+    }
+
+    /// Returns the hashes of `targets` in the tree of `root`. It reads nothing under a target.
+    pub fn find_hashes(&mut self, root: Link, targets: &[NodeId]) -> Result<Vec<Hash>> {
+        // The index and children of the last node visited at each level. Neighbours share a path.
+        let mut path = [(u64::MAX, [Link::HOLE; 2]); TREE_HEIGHT as usize + 1];
+        let find_hash = |target: &NodeId| {
+            let get_index = |level: u8| target.index >> (level - target.level);
+            let mut levels = target.level + 1..=TREE_HEIGHT;
+            let known = levels.find(|level| path[usize::from(*level)].0 == get_index(*level));
+            let mut link = root;
+            for level in (target.level + 1..=known.unwrap_or(TREE_HEIGHT)).rev() {
+                let node = NodeId { level, index: get_index(level) };
+                let step = &mut path[usize::from(level)];
+                if step.0 != node.index {
+                    *step = (node.index, self.get_children(node, link)?);
+                }
+                link = step.1[get_index(level - 1) as usize % 2];
+            }
+            Ok(link.hash)
+        };
+        targets.iter().map(find_hash).collect()
     }
 
     /// Returns the link to `target` in the tree of `root`. It reads nothing under `target`.
