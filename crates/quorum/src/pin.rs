@@ -35,7 +35,7 @@ impl VersionPin {
     ) -> Result<Self, Unavailable> {
         let pin = Self::start_renewal(file, root);
         let mut round = Round::new(file, Lane::Interactive, deadline);
-        let placement = round.get_placement();
+        let mut placement = round.get_placement();
         round.send_to_shares(placement.get_all_shares(), &pin.build_request());
         let needed_count = placement.encoding.needed_shares();
         let settle_time = Instant::now() + file.estimate_hedge_delay(&placement);
@@ -54,7 +54,13 @@ impl VersionPin {
                     file.authenticate_root(&root);
                 }
                 Event::Failed(..) => {}
-                Event::Timer | Event::Moved | Event::Ended if has_enough => return Ok(pin),
+                Event::Moved => {
+                    (round, holders) =
+                        (Round::new(file, Lane::Interactive, deadline), ShareSet::default());
+                    placement = round.get_placement();
+                    round.send_to_shares(placement.get_all_shares(), &pin.build_request());
+                }
+                Event::Timer | Event::Ended if has_enough => return Ok(pin),
                 Event::Timer
                     if Instant::now() < deadline
                         && holders.union(round.get_awaited_shares()).count_shares()
@@ -62,7 +68,7 @@ impl VersionPin {
                 {
                     sleep(file.estimate_hedge_delay(&placement)).await;
                 }
-                Event::Timer | Event::Moved | Event::Ended => {
+                Event::Timer | Event::Ended => {
                     return Err(round.build_error("pinning the version", needed_count, holders));
                 }
             }
