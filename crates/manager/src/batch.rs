@@ -30,8 +30,12 @@ impl Manager {
     /// placement ever form again. It needs no running manager, and may run beside one.
     pub async fn recover_files(&self) -> BatchReport {
         let is_selected = |file: &FileState| {
-            file.kind == FileKind::Live
-                && !file.placement.quorums.is_write_quorum(file.select_voters())
+            let (quorums, voters) = (file.placement.quorums, file.select_voters());
+            // A deleted file that is beyond recovery has lost nothing, so it is no failure.
+            let is_recoverable = quorums.is_read_quorum(voters.union(file.select_lagging()));
+            !quorums.is_write_quorum(voters)
+                && (file.kind == FileKind::Live
+                    || (file.kind == FileKind::Deleted && is_recoverable))
         };
         self.run_batch(Goal::Recover, is_selected).await
     }

@@ -13,7 +13,6 @@ use truckee_protocol::{
 use truckee_quorum::{Event, Failure, RemoteFile, Round};
 use truckee_transport::Lane;
 
-use crate::file::FileState;
 use crate::inspect::Inspection;
 use crate::inventory::select_credible;
 use crate::{Manager, MoveError};
@@ -44,13 +43,6 @@ impl QuorumRule {
             true => self.quorums.is_recovery_quorum(&self.encoding, voters, self.live),
             false => self.quorums.is_write_quorum(voters),
         }
-    }
-
-    pub(crate) fn build_error(&self, roster: &VerifiedRoster, file: &FileState) -> MoveError {
-        let (voters, Quorums { write, read, .. }) = (file.select_voters(), self.quorums);
-        let get_name = |index: ShareIndex| roster.get_server_name(&file.get_server(index));
-        let absent_servers = self.live.difference(voters).iter().map(get_name).collect();
-        MoveError::NoQuorum { voter_count: voters.count_shares(), write, read, absent_servers }
     }
 }
 

@@ -26,7 +26,7 @@ pub enum MoveError {
         write: u8,
         /// R.
         read: u8,
-        /// The members that neither vote nor are marked lost.
+        /// The holders that have no intact share or do not answer, and are not marked lost.
         absent_servers: Vec<String>,
     },
     /// No choice of targets gives a valid placement.

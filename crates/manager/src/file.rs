@@ -42,8 +42,10 @@ pub(crate) struct FileState {
     /// The disk space of one share.
     pub(crate) stored_bytes: u64,
     pub(crate) conditions: Vec<ShareCondition>,
-    /// The other servers that hold an undecided copy, or data under an older placement.
-    pub(crate) stray_holders: Vec<ServerId>,
+    /// The other servers that hold data under an older placement.
+    pub(crate) stale_holders: Vec<ServerId>,
+    /// Whether another server holds the copy for a move, which may have been decided.
+    pub(crate) has_target: bool,
 }
 
 impl FileState {

@@ -6,14 +6,14 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use truckee_format::{ShareIndex, Version};
 use truckee_protocol::{
-    FileRequest, Refusal, Reply, ServerId, ShareReport, ShareSet, SignedPlacement, SignedTombstone,
-    Standing,
+    FileRequest, Placement, Quorums, Refusal, Reply, ServerId, ShareReport, ShareSet,
+    SignedPlacement, SignedTombstone, Standing,
 };
 use truckee_quorum::{Event, Failure, RemoteFile, Round};
 use truckee_transport::Lane;
 
-use crate::Manager;
 use crate::file::{FileKind, FileState, ShareCondition};
+use crate::{Manager, MoveError};
 
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a repair waits for members to join or to catch up before it goes on without them.
@@ -157,6 +157,48 @@ impl Manager {
             delay *= 2;
             inspection = self.inspect_file(remote, &[]).await;
         }
+    }
+
+    /// Names the servers that keep `file` from a recovery quorum: the members without an intact
+    /// share and, while members are joining, such members of the previous placement.
+    pub(crate) async fn describe_missing_quorum(
+        &self,
+        remote: &RemoteFile,
+        file: &FileState,
+        inspection: &Inspection,
+    ) -> MoveError {
+        let (roster, voters) = (self.pool.get_roster(), file.select_voters());
+        let list_absent = |placement: &Placement, intact: ShareSet| -> Vec<_> {
+            let absent = placement.get_live_shares(&roster).difference(intact).iter();
+            absent
+                .map(|index| roster.get_server_name(&placement.get_member(index).server))
+                .collect()
+        };
+        let joining = file.select_shares(&[ShareCondition::Joining]);
+        let mut absent_servers = list_absent(&file.placement, voters.union(joining));
+        if let Some(previous) = self.find_previous(inspection).filter(|_| !joining.is_empty()) {
+            let deadline = Instant::now() + INSPECTION_TIMEOUT;
+            let mut round =
+                Round::new(remote, Lane::Interactive, deadline).with_single_attempt(&previous);
+            round.send_to_shares(previous.get_all_shares(), &FileRequest::Inspect);
+            let mut intact = ShareSet::default();
+            loop {
+                match round.receive_event(None).await {
+                    Event::Reply(index, Reply::Share(report))
+                        if report.has_voted_in(&previous, index) =>
+                    {
+                        intact.insert(index)
+                    }
+                    Event::Ended => break,
+                    _ => {}
+                }
+            }
+            absent_servers.extend(list_absent(&previous, intact));
+        }
+        absent_servers.sort_unstable();
+        absent_servers.dedup();
+        let Quorums { write, read, .. } = file.placement.quorums;
+        MoveError::NoQuorum { voter_count: voters.count_shares(), write, read, absent_servers }
     }
 
     /// Returns the valid placement of the epoch before the inspected one, if a member knows it.

@@ -222,16 +222,15 @@ impl<'a> Inventory<'a> {
         } else {
             FileKind::Live
         };
-        let is_stray = |claim: &&Claim| match claim.standing {
-            Standing::Released => false,
-            standing => standing == Standing::Target || claim.epoch < placement.epoch,
-        };
+        let is_stale =
+            |claim: &&&Claim| claim.standing != Standing::Released && claim.epoch < placement.epoch;
         FileState {
             kind,
             version,
             stored_bytes: select_credible(members.iter().map(|it| it.stored_bytes), liar_count),
             conditions,
-            stray_holders: others.into_iter().filter(is_stray).map(|claim| claim.server).collect(),
+            stale_holders: others.iter().filter(is_stale).map(|claim| claim.server).collect(),
+            has_target: others.iter().any(|claim| claim.standing == Standing::Target),
             placement,
         }
     }

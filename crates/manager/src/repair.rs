@@ -12,7 +12,7 @@ use truckee_quorum::RemoteFile;
 use truckee_transport::Lane;
 
 use crate::consensus::QuorumRule;
-use crate::file::{FileKind, FileState, ShareCondition};
+use crate::file::{FileState, ShareCondition};
 use crate::inspect::Inspection;
 use crate::plan::{Plan, Planner};
 use crate::queue::Urgency;
@@ -104,7 +104,7 @@ impl Manager {
         let mut result = Ok(());
         for _ in 0..MAX_ATTEMPT_COUNT {
             let inspection = self.settle_file(&remote, file).await;
-            for server in file.stray_holders.drain(..) {
+            for server in file.stale_holders.drain(..) {
                 let placement = file.placement.clone();
                 let request = FileRequest::InstallPlacement { placement, previous: None };
                 let request = Request::File(file.placement.file_id, request);
@@ -156,12 +156,12 @@ impl Manager {
         let signer = current.manager.as_ref().map(|credential| credential.key);
         let is_done = match goal {
             Goal::Resign(key) => signer != Some(key),
-            _ => file.kind == FileKind::Deleted || remote.get_highest_root().is_none(),
+            _ => remote.get_highest_root().is_none(),
         };
         let rule = QuorumRule::new(current, &roster, goal == Goal::Recover);
         // The current members must have taken over from the previous ones before they hand over.
         if !rule.is_quorum(file.select_voters()) && (!is_done || inspection.reports.is_empty()) {
-            return Err(rule.build_error(&roster, file));
+            return Err(self.describe_missing_quorum(remote, file, inspection).await);
         }
         if is_done {
             return Ok(false);

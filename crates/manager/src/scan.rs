@@ -60,7 +60,7 @@ impl Manager {
             }
             match assess_file(&roster, &state, &file) {
                 Assessment::Queue => self.queue_repair(&mut state, file.clone()),
-                Assessment::Blocked => blocked_count += 1,
+                Assessment::Blocked => blocked_count += u64::from(file.kind == FileKind::Live),
                 Assessment::Idle => {}
             }
             if file.kind == FileKind::Live {
@@ -95,7 +95,11 @@ impl Manager {
     }
 
     pub(crate) fn queue_repair(&self, state: &mut State, file: FileState) {
-        let spare_count = file.count_spare_shares(&state.servers);
+        // A deleted file keeps its quorum, so that clients and returning holders learn its final root.
+        let spare_count = match file.kind {
+            FileKind::Deleted => i32::MAX,
+            _ => file.count_spare_shares(&state.servers),
+        };
         state.queue.push_file(Urgency::Required { spare_count }, file, &self.entropy);
         self.queue_change.notify_one();
     }
@@ -186,13 +190,10 @@ enum Assessment {
 }
 
 fn assess_file(roster: &VerifiedRoster, state: &State, file: &FileState) -> Assessment {
-    let is_unsettled = !file.select_lagging().is_empty() || !file.stray_holders.is_empty();
-    match file.kind {
-        FileKind::Live => {}
-        FileKind::Deleted if is_unsettled => return Assessment::Queue,
-        FileKind::Deleted | FileKind::Unfinished | FileKind::Unconfirmed => {
-            return Assessment::Idle;
-        }
+    let is_unsettled =
+        !file.select_lagging().is_empty() || !file.stale_holders.is_empty() || file.has_target;
+    if matches!(file.kind, FileKind::Unfinished | FileKind::Unconfirmed) {
+        return Assessment::Idle;
     }
     let is_withheld = file
         .select_shares(&[ShareCondition::Unreachable])
@@ -206,7 +207,11 @@ fn assess_file(roster: &VerifiedRoster, state: &State, file: &FileState) -> Asse
     }
     let intact = file.select_voters().union(file.select_lagging());
     if !file.placement.quorums.is_write_quorum(intact) {
-        return Assessment::Blocked;
+        return if is_unsettled && file.kind == FileKind::Deleted {
+            Assessment::Queue
+        } else {
+            Assessment::Blocked
+        };
     }
     // Any order of candidates shows whether a move exists, and ranking them costs a hash each.
     let candidates: Vec<_> = roster.servers.iter().collect();
