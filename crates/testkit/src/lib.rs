@@ -30,5 +30,8 @@ pub use liar::{Coalition, Liar, Lie, Strategy};
 pub use network::{Latency, Node, NodeTraffic, Process, SimulatedNetwork};
 pub use random::Random;
 pub use runtime::run_simulation;
-pub use simulation::{Coverage, Event, Report, SeedFailure, Summary, run_seed, run_seeds};
+pub use simulation::{
+    Coverage, Event, Report, SeedFailure, Summary, run_managed_seed, run_seed, run_seeds,
+    run_seeds_with,
+};
 pub use truckee_store::{DiskSnapshot, MemoryDisk, PowerLoss};

@@ -10,7 +10,8 @@ fn seeds_keep_the_promises_and_reach_every_rare_branch() {
         run_seeds(0..SEED_COUNT, std::thread::available_parallelism().unwrap(), |_, _| {});
     assert_eq!(summary.failures, []);
     assert_eq!(summary.seed_count, SEED_COUNT);
-    for (event, count) in summary.coverage.list_counts() {
+    for (event, count) in summary.coverage.list_counts().filter(|(event, _)| !event.needs_manager())
+    {
         assert!(count >= 10, "{event:?} happened only {count} times:\n{}", summary.coverage);
     }
 }

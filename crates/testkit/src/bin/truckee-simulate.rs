@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 
 use clap::Parser;
 use tracing_subscriber::fmt::format::Writer;
-use truckee_testkit::{SeedFailure, Summary, run_seeds};
+use truckee_testkit::{SeedFailure, Summary, run_managed_seed, run_seed, run_seeds_with};
 
 const PROGRESS_INTERVAL_SEEDS: u64 = 50_000;
 
@@ -25,6 +25,9 @@ struct Arguments {
     /// The number of threads. The default is one for each core.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    /// Adds managers, which move shares amid the faults.
+    #[arg(long)]
+    managed: bool,
     /// Logs one seed: `info` for operations and faults, `debug` for repairs, `trace` for requests.
     #[arg(long, value_name = "LEVEL", conflicts_with = "count")]
     log: Option<tracing::Level>,
@@ -46,7 +49,7 @@ fn print_progress(summary: &Summary, failure: Option<&SeedFailure>) {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Arguments { first, count, threads, log } = Arguments::parse();
+    let Arguments { first, count, threads, managed, log } = Arguments::parse();
     if let Some(level) = log {
         let timer: fn(&mut Writer<'_>) -> fmt::Result = write_simulated_time;
         let subscriber = tracing_subscriber::fmt().with_max_level(level).with_timer(timer);
@@ -54,7 +57,13 @@ fn main() -> anyhow::Result<ExitCode> {
     }
     let thread_count = threads.map_or_else(std::thread::available_parallelism, Ok)?;
     let start_time = std::time::Instant::now();
-    let summary = run_seeds(first..first.saturating_add(count), thread_count, print_progress);
+    let simulation = if managed { run_managed_seed } else { run_seed };
+    let summary = run_seeds_with(
+        simulation,
+        first..first.saturating_add(count),
+        thread_count,
+        print_progress,
+    );
     println!(
         "{}{} seeds, {} failed, {:.1} s on {thread_count} threads",
         summary.coverage,

@@ -58,6 +58,19 @@ pub enum Event {
     FaultInjected,
     /// A liar changed a reply or a connection.
     LieTold,
+    /// A manager gave a file a new placement.
+    PlacementChanged,
+    /// A manager quarantined a server.
+    ServerQuarantined,
+    /// A recovery re-placed a file that had fewer than W survivors.
+    FileRecovered,
+}
+
+impl Event {
+    /// Returns whether only the simulation with managers reaches the event.
+    pub fn needs_manager(self) -> bool {
+        matches!(self, Self::PlacementChanged | Self::ServerQuarantined | Self::FileRecovered)
+    }
 }
 
 /// The number of times that each [`Event`] happened.

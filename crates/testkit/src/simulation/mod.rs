@@ -5,6 +5,7 @@
 
 mod coverage;
 mod faults;
+mod managed;
 mod observer;
 mod plan;
 mod recovery;
@@ -17,8 +18,9 @@ use std::sync::Arc;
 use anyhow::Context;
 pub use coverage::{Coverage, Event};
 use futures::future::try_join_all;
+pub use managed::run_managed_seed;
 use plan::{Plan, Profile};
-pub use runner::{SeedFailure, Summary, run_seeds};
+pub use runner::{SeedFailure, Summary, run_seeds, run_seeds_with};
 use truckee_checker::check_history;
 use world::World;
 

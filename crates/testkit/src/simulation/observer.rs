@@ -7,7 +7,7 @@ use anyhow::ensure;
 use parking_lot::Mutex;
 use truckee_checker::Level;
 use truckee_format::{FileId, PublicKey, SignedRoot, Version, View, WriteId};
-use truckee_protocol::{FileRequest, Refusal, Request, Role};
+use truckee_protocol::{FileRequest, Placement, Refusal, Request, Role};
 use truckee_transport::{Caller, Handler, Link, Outcome};
 
 use super::{Coverage, Event};
@@ -36,6 +36,8 @@ struct Observations {
     proposers: BTreeMap<WriteId, Vec<PublicKey>>,
     roots: BTreeMap<(FileId, Version), Arc<SignedRoot>>,
     forked_version: Option<Version>,
+    /// The distinct placements that managers have asked servers to install.
+    placements: Vec<Placement>,
 }
 
 #[derive(Clone)]
@@ -88,6 +90,10 @@ impl Observer {
         Ok(())
     }
 
+    pub(super) fn list_placements(&self) -> Vec<Placement> {
+        self.observations.lock().placements.clone()
+    }
+
     fn count_event(&self, event: Event) {
         self.coverage.lock().add_events(event, 1);
     }
@@ -128,6 +134,12 @@ impl Observer {
             FileRequest::Commit { root, .. } => {
                 self.fire_triggers(caller, Phase::Commit);
                 self.observe_root(root);
+            }
+            FileRequest::InstallPlacement { placement, .. } if placement.manager.is_some() => {
+                let placements = &mut self.observations.lock().placements;
+                if !placements.contains(&placement.placement) {
+                    placements.push(placement.placement.clone());
+                }
             }
             FileRequest::ReadRange { view: View::Accepted(_), .. } => {
                 self.count_event(Event::CandidateFetched);

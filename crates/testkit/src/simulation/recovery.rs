@@ -20,7 +20,7 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_FINAL_READ_BYTES: u64 = 6 << 20;
 
 /// Ends every fault but the lies.
-fn heal_grid(world: &World) -> Result<()> {
+pub(super) fn heal_grid(world: &World) -> Result<()> {
     tracing::info!("healing");
     let (grid, network, mut state) = (&world.grid, world.grid.get_network(), world.state.lock());
     state.fault_tasks.drain(..).for_each(|task| task.abort());
@@ -45,7 +45,7 @@ fn heal_grid(world: &World) -> Result<()> {
 }
 
 /// Replaces a disk that has rotted so badly that its store does not open, as an operator would.
-fn restart_stopped_servers(world: &World) -> Result<()> {
+pub(super) fn restart_stopped_servers(world: &World) -> Result<()> {
     world.grid.start_stopped_servers();
     for (server, error) in world.grid.take_exit_errors() {
         ensure!(world.state.lock().lossy_servers.contains(&server), "server {server}: {error}");
@@ -64,7 +64,11 @@ fn ignore_deletion<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
 }
 
 /// Reads, writes and resolves through a new client. Each must succeed at its first attempt.
-async fn check_progress(world: &World, file_index: usize, file: &RecordedFile<'_>) -> Result<()> {
+pub(super) async fn check_progress(
+    world: &World,
+    file_index: usize,
+    file: &RecordedFile<'_>,
+) -> Result<()> {
     ignore_deletion(file.read_range(0, 8192).await?).context("reading after the faults")?;
     let (length, seed) = (100, world.advance_clock());
     let edit = Edit::new().append(generate_bytes(seed, length)).retry_on_conflict();

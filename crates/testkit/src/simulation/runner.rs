@@ -7,7 +7,7 @@ use std::thread;
 
 use parking_lot::Mutex;
 
-use super::{Coverage, run_seed};
+use super::{Coverage, Report, run_seed};
 
 /// A seed that broke a promise, made no progress or panicked.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +32,16 @@ pub struct Summary {
 /// Runs `seeds` on `thread_count` threads. `report_progress` receives the summary so far and any
 /// new failure after each seed.
 pub fn run_seeds(
+    seeds: Range<u64>,
+    thread_count: NonZeroUsize,
+    report_progress: impl Fn(&Summary, Option<&SeedFailure>) + Sync,
+) -> Summary {
+    run_seeds_with(run_seed, seeds, thread_count, report_progress)
+}
+
+/// Like [`run_seeds`], with `run_seed` as the simulation.
+pub fn run_seeds_with(
+    run_seed: fn(u64) -> anyhow::Result<Report>,
     seeds: Range<u64>,
     thread_count: NonZeroUsize,
     report_progress: impl Fn(&Summary, Option<&SeedFailure>) + Sync,

@@ -1,0 +1,323 @@
+//! The randomized simulation with managers: the same clients and faults, while shares move.
+//!
+//! An operator also kills and pauses managers, and drains, re-racks, wipes and loses servers. After
+//! the faults, every file must return to N sound shares, by a recovery if it has lost its quorum.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use tokio::time::{Instant, sleep};
+use truckee_checker::{Level, check_history};
+use truckee_client::{ClientOptions, Error};
+use truckee_manager::{Manager, ManagerOptions, MoveError};
+use truckee_protocol::{Quorums, Role, Roster, ServerState, select_servers};
+
+use super::faults::Fault;
+use super::recovery::{check_progress, heal_grid, restart_stopped_servers};
+use super::workload::{Actor, run_clients};
+use super::{Event, Plan, Profile, Report, World};
+use crate::{DiskSnapshot, Random, SimulatedClient, run_simulation};
+
+/// The servers beyond those of the plan, which give moves their targets.
+const SPARE_SERVER_COUNT: usize = 5;
+/// How long files may lack a quorum after the faults before the operator starts a recovery.
+const RECOVERY_DELAY: Duration = Duration::from_secs(60);
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(400);
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Action {
+    KillManager,
+    PauseManager,
+    DrainServer,
+    UndrainServers,
+    RerackServer,
+    WipeServer,
+    LoseServer,
+}
+
+struct Operator {
+    world: Arc<World>,
+    random: Random,
+    options: ManagerOptions,
+    /// Every manager so far, dead or alive.
+    managers: Vec<(SimulatedClient, Arc<Manager>)>,
+    manager_count: usize,
+    /// The reliable servers that the operator has wiped or lost.
+    destroyed_servers: BTreeSet<usize>,
+}
+
+fn generate_plan(seed: u64) -> Plan {
+    let (mut plan, mut random) = (Plan::generate(seed), Random::from_seed(!seed));
+    plan.grid.rack_count = plan.grid.rack_count.min(12);
+    plan.grid.server_count = 10_usize.next_multiple_of(plan.grid.rack_count) + SPARE_SERVER_COUNT;
+    plan.unreliable_count = plan.encoding.tolerated_liars();
+    plan.max_think_ms = random.choose_item(&[100, 1000, 3000]);
+    plan.operation_count += 10;
+    plan.allows_deletion = random.generate_bool(20);
+    // It tells the checker of an outage, which a move may end.
+    plan.faults.retain(|fault| *fault != Fault::DenyQuorum);
+    plan.faults.push(Fault::ResetConnections);
+    plan
+}
+
+impl Operator {
+    fn create_manager(&self) -> (SimulatedClient, Arc<Manager>) {
+        let client = self.world.grid.create_client_with_role(Role::Manager);
+        let (pool, entropy) = (client.get_pool().clone(), client.get_entropy().clone());
+        let (key, credential) = (client.key.clone(), client.credential.clone());
+        let manager = Manager::new(pool, key, credential, entropy, self.options.clone());
+        (client, manager.expect("the role is Manager"))
+    }
+
+    fn list_live_managers(&self) -> Vec<SimulatedClient> {
+        let clients = self.managers.iter().map(|(client, _)| client.clone());
+        clients.filter(|client| client.process.is_alive()).collect()
+    }
+
+    fn start_managers(&mut self) {
+        for _ in self.list_live_managers().len()..self.manager_count {
+            let (client, manager) = self.create_manager();
+            self.managers.push((client.clone(), manager.clone()));
+            client.process.spawn_task(async move { manager.run().await });
+        }
+    }
+
+    /// Signs a roster, and gives it to one manager, from which it spreads.
+    fn update_roster(&mut self, edit: impl FnOnce(&mut Roster)) {
+        let roster = self.world.grid.update_roster(edit);
+        if let Some(client) = self.random.find_item(&self.list_live_managers()) {
+            client.get_pool().get_roster_cell().offer(roster).expect("the roster is valid");
+        }
+    }
+
+    /// Marks `server` lost, and adds an empty server to its rack.
+    fn replace_server(&mut self, server: usize) {
+        let rack = self.world.grid.get_rack(server);
+        let added = self.world.grid.add_server(0);
+        self.world.grid.set_interceptor(added, Some(self.world.observer.wrap_interceptor(None)));
+        self.update_roster(|roster| {
+            (roster.servers[server].state, roster.servers[added].rack) = (ServerState::Lost, rack)
+        });
+    }
+
+    fn undrain_servers(&mut self) {
+        self.update_roster(|roster| {
+            let draining = roster.servers.iter_mut().filter(|it| it.state == ServerState::Draining);
+            draining.for_each(|entry| entry.state = ServerState::Active);
+        });
+    }
+
+    /// Returns whether R shares and k honest holders of every version outlive one more server.
+    fn may_destroy_server(&self) -> bool {
+        let (plan, quorums) = (&self.world.plan, self.world.files[0].quorums);
+        let limit = (plan.encoding.total_shares() - usize::from(quorums.read))
+            .min(usize::from(quorums.write) - plan.encoding.needed_shares())
+            // Spreading over more racks lowers W to its minimum.
+            .min(plan.encoding.tolerated_liars() * 2);
+        plan.profile != Profile::Tolerable
+            && self.destroyed_servers.len() + plan.unreliable_count < limit
+    }
+
+    /// Returns whether clients can still place new files without `server`.
+    fn may_drain_server(&self, server: usize) -> bool {
+        let (roster, encoding) = (self.world.grid.get_roster(), self.world.plan.encoding);
+        let mut active: Vec<_> = roster.servers.iter().collect();
+        active.remove(server);
+        active.retain(|entry| entry.state == ServerState::Active);
+        let selected = select_servers(&active, &[], encoding.total_shares());
+        selected.len() == encoding.total_shares()
+            && Quorums::compute(&encoding, selected.iter().map(|entry| &*entry.rack)).is_ok()
+    }
+
+    async fn run_actions(&mut self) -> std::convert::Infallible {
+        let (world, action_count) = (self.world.clone(), self.random.generate_in(2..=7) as usize);
+        let mut actions =
+            self.random.choose_subset(clap::ValueEnum::value_variants(), action_count);
+        actions.push(Action::DrainServer);
+        let (grid, network) = (&world.grid, world.grid.get_network());
+        for _ in 0..12 {
+            self.start_managers();
+            sleep(self.random.generate_delay(world.plan.max_think_ms * 2)).await;
+            let action = self.random.choose_item(&actions);
+            let server = self.random.choose_item(&world.files[0].holders);
+            let manager = self.random.find_item(&self.list_live_managers());
+            let node = manager.map(|client| client.process.get_node());
+            let is_active = grid.get_roster().servers[server].state == ServerState::Active;
+            tracing::info!(?action, server, ?node);
+            match (action, node) {
+                (Action::KillManager, Some(node)) => {
+                    network.kill_after_writes(node, self.random.generate_in(0..=200))
+                }
+                (Action::PauseManager, Some(node)) => {
+                    network.set_paused(node, true);
+                    let (network, duration) = (network.clone(), self.random.generate_delay(30_000));
+                    tokio::spawn(async move {
+                        sleep(duration).await;
+                        network.set_paused(node, false);
+                    });
+                }
+                (Action::DrainServer, _) if is_active && self.may_drain_server(server) => self
+                    .update_roster(|roster| roster.servers[server].state = ServerState::Draining),
+                (Action::UndrainServers, _) => self.undrain_servers(),
+                (Action::RerackServer, _) => self.update_roster(|roster| {
+                    roster.servers[server].rack = format!("new-rack-{server}")
+                }),
+                (Action::WipeServer, _) if self.may_destroy_server() => {
+                    self.destroyed_servers.insert(server);
+                    grid.kill_server(server);
+                    grid.get_disk(server).restore_snapshot(&DiskSnapshot::default());
+                    grid.start_server(server);
+                }
+                // The server keeps running, as one does that was only cut off.
+                (Action::LoseServer, _) if is_active && self.may_destroy_server() => {
+                    self.destroyed_servers.insert(server);
+                    self.replace_server(server);
+                }
+                _ => {}
+            }
+        }
+        self.start_managers();
+        std::future::pending().await
+    }
+
+    /// Marks lost the holders that a recovery waits for, which must all have lost their data.
+    async fn recover_files(&mut self) {
+        let (client, manager) = self.create_manager();
+        let report = manager.recover_files().await;
+        client.process.kill_process();
+        tracing::info!(?report, "recovered");
+        if report.changed_count > 0 {
+            self.world.count_event(Event::FileRecovered);
+        }
+        for (_, error) in report.failures {
+            let MoveError::NoQuorum { absent_servers, .. } = error else { continue };
+            let roster = self.world.grid.get_roster();
+            for (server, entry) in roster.servers.iter().enumerate() {
+                let has_failed = self.destroyed_servers.contains(&server)
+                    || self.world.unreliable_servers.contains(&server);
+                if has_failed
+                    && entry.state != ServerState::Lost
+                    && absent_servers.contains(&entry.name)
+                {
+                    self.replace_server(server);
+                }
+            }
+        }
+    }
+
+    /// Ends the faults, and waits until every file of the workload has N sound shares.
+    async fn repair_grid(&mut self) -> Result<()> {
+        let world = self.world.clone();
+        heal_grid(&world)?;
+        for server in &world.unreliable_servers {
+            world.grid.set_interceptor(*server, Some(world.observer.wrap_interceptor(None)));
+            world.grid.get_network().reset_connections(world.grid.get_node(*server), 100);
+        }
+        // A restart clears the quarantines of the liars, which some files need as members.
+        self.check_quarantines()?;
+        self.list_live_managers().iter().for_each(|client| client.process.kill_process());
+        self.undrain_servers();
+        self.manager_count = 1;
+        self.options.repair_delay = Duration::from_secs(8);
+        self.start_managers();
+        let (start_time, actor) = (Instant::now(), Actor::create(&world, ClientOptions::default()));
+        for index in 0..world.files.len() {
+            loop {
+                let verify = async {
+                    let file = actor.open_file(index).await?.file;
+                    // It needs a write quorum, also to learn that the file is deleted.
+                    file.settle_writes().await?;
+                    file.verify(|_, _| {}).await
+                };
+                let result = verify.await;
+                if result.as_ref().is_ok_and(|report| report.is_healthy())
+                    || matches!(result, Err(Error::Deleted))
+                {
+                    break;
+                }
+                if start_time.elapsed() >= REPAIR_TIMEOUT {
+                    bail!("file {index} is not repaired: {result:?}");
+                }
+                if start_time.elapsed() >= RECOVERY_DELAY {
+                    self.recover_files().await;
+                }
+                sleep(Duration::from_secs(4)).await;
+                restart_stopped_servers(&world)?;
+            }
+            let file = actor.open_file(index).await?;
+            let _ = file.read_range(0, 2 * world.plan.hot_bytes).await?;
+            check_progress(&world, index, &file).await?;
+        }
+        self.check_quarantines()
+    }
+
+    fn check_quarantines(&self) -> Result<()> {
+        for (_, manager) in &self.managers {
+            for (server, summary) in manager.get_status().servers.into_iter().enumerate() {
+                let Some(evidence) = summary.evidence else { continue };
+                let is_unreliable = self.world.unreliable_servers.contains(&server);
+                ensure!(is_unreliable, "the honest server {server} is quarantined: {evidence}");
+                self.world.count_event(Event::ServerQuarantined);
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn run_plan(plan: Plan) -> Result<Report> {
+    tracing::info!(?plan);
+    let world = World::create(plan).await.context("creating the files")?;
+    let mut random = world.grid.fork_generator();
+    if world.plan.profile != Profile::Unrestricted {
+        super::faults::install_liars(&world, &mut random);
+    }
+    let options = ManagerOptions {
+        repair_delay: Duration::from_millis(random.choose_item(&[0, 1000, 4000])),
+        audit_interval: Duration::from_millis(random.choose_item(&[500, 5000])),
+        ..ManagerOptions::default()
+    };
+    let mut operator = Operator {
+        world: world.clone(),
+        manager_count: random.generate_in(1..=3) as usize,
+        random,
+        options,
+        managers: Vec::new(),
+        destroyed_servers: BTreeSet::new(),
+    };
+    let workload = tokio::select! {
+        biased;
+        result = try_join_all((0..world.plan.client_count).map(|_| run_clients(&world))) => result,
+        never = operator.run_actions() => match never {},
+    };
+    let liveness = match workload {
+        Ok(_) => operator.repair_grid().await.context("repairing after the faults"),
+        Err(error) => Err(error),
+    };
+    // A safety violation is reported first, because it can explain a loss of liveness.
+    let placements = world.observer.list_placements();
+    let is_reduced = placements.iter().any(|placement| {
+        usize::from(placement.quorums.write + placement.quorums.two_rack_shares)
+            > placement.members.len()
+    });
+    let level = if is_reduced { Level::Promises } else { world.get_level() };
+    check_history(&world.recorder.take_history(), level)?;
+    world.observer.check_roots(level)?;
+    let epochs: BTreeSet<_> = placements.iter().map(|it| (it.file_id, it.epoch)).collect();
+    ensure!(epochs.len() == placements.len(), "two placements were signed for one epoch");
+    liveness?;
+    let mut coverage = world.coverage.lock().clone();
+    coverage.add_events(Event::PlacementChanged, placements.len() as u64);
+    Ok(Report { trace_digest: world.grid.get_network().get_trace_digest(), coverage })
+}
+
+/// Like [`super::run_seed`], with managers that move shares amid the faults.
+///
+/// # Panics
+///
+/// If the production code panics.
+pub fn run_managed_seed(seed: u64) -> Result<Report> {
+    run_simulation(run_plan(generate_plan(seed)))
+}
