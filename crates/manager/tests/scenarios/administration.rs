@@ -1,0 +1,199 @@
+//! Roster changes, recovery, re-signing, and the answer of `truckee status`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tokio::time::sleep;
+use truckee_manager::{MoveError, MoveReason};
+use truckee_protocol::ServerState;
+use truckee_testkit::{SimulatedGrid, run_simulation};
+
+use crate::support::*;
+
+async fn count_racks(grid: &SimulatedGrid, modeled: &ModeledFile) -> usize {
+    let shares = modeled.reopen_file(grid).await.list_shares();
+    shares.into_iter().map(|share| share.rack).collect::<BTreeSet<_>>().len()
+}
+
+#[test]
+fn draining_servers_lose_their_shares_and_free_their_disks() {
+    run_simulation(async {
+        let grid = start_grid(16, 16, 0);
+        let (files, _manager) =
+            (ModeledFile::create_many(&grid, 6, 64 * KIB).await, SimulatedManager::start(&grid));
+        // More of one file's holders than a single move may replace.
+        let servers = &grid.list_holders(&files[0].file)[..6];
+        sleep(2 * REPAIR_DELAY).await;
+        assert!(servers.iter().all(|server| count_layer_files(&grid, *server) > 0));
+        set_server_states(&grid, servers, ServerState::Draining).await;
+        let is_empty = async || servers.iter().all(|server| count_layer_files(&grid, *server) == 0);
+        wait_until("the draining servers hold no data", is_empty).await;
+        servers.iter().for_each(|server| grid.kill_server(*server));
+        for modeled in &files {
+            modeled.assert_intact(&grid).await;
+        }
+    });
+}
+
+#[test]
+fn server_that_the_roster_omits_is_replaced_as_targets_appear() {
+    run_simulation(async {
+        let grid = start_grid(11, 11, 0);
+        let (modeled, manager) =
+            (ModeledFile::create(&grid, 64 * KIB).await, SimulatedManager::start(&grid));
+        let removed: Vec<_> = grid.list_holders(&modeled.file)[..2]
+            .iter()
+            .map(|it| grid.get_server_id(*it))
+            .collect();
+        publish_roster(&grid, |roster| roster.servers.retain(|entry| !removed.contains(&entry.id)))
+            .await;
+        wait_until("one share has moved", async || manager.count_moves(MoveReason::Lost) == 1)
+            .await;
+        grid.add_server(11);
+        wait_until_healthy(&grid).await;
+        modeled.assert_intact(&grid).await;
+    });
+}
+
+#[test]
+fn re_racked_servers_get_new_placements() {
+    run_simulation(async {
+        let grid = start_grid(13, 13, 0);
+        let (modeled, manager) =
+            (ModeledFile::create(&grid, 64 * KIB).await, SimulatedManager::start(&grid));
+        let holders = grid.list_holders(&modeled.file);
+        publish_roster(&grid, |roster| roster.servers[holders[0]].rack = "renamed".into()).await;
+        let is_renamed =
+            async || modeled.reopen_file(&grid).await.list_shares()[0].rack == "renamed";
+        wait_until("the placement names the new rack", is_renamed).await;
+        assert_eq!(manager.count_all_moves(), 0);
+
+        // Four shares in one rack break the rack rule.
+        publish_roster(&grid, |roster| {
+            holders[..4].iter().for_each(|it| roster.servers[*it].rack = "merged".into())
+        })
+        .await;
+        wait_until("three shares have moved", async || {
+            manager.count_moves(MoveReason::Spread) == 3
+        })
+        .await;
+        wait_until_healthy(&grid).await;
+        assert_eq!(count_racks(&grid, &modeled).await, 10);
+        modeled.assert_intact(&grid).await;
+    });
+}
+
+#[test]
+fn shares_spread_when_racks_are_added() {
+    run_simulation(async {
+        let grid = start_grid(4, 12, 0);
+        let (modeled, manager) =
+            (ModeledFile::create(&grid, 64 * KIB).await, SimulatedManager::start(&grid));
+        let status = survey_grid(&grid).await;
+        assert!(status.data_survives_two_racks && !status.can_lose_two_racks);
+        (4..10).for_each(|rack_index| _ = grid.add_server(rack_index));
+        wait_until("two racks can fail", async || survey_grid(&grid).await.can_lose_two_racks)
+            .await;
+        sleep(10 * REPAIR_DELAY).await;
+        assert_eq!((count_racks(&grid, &modeled).await, manager.count_all_moves()), (10, 6));
+        modeled.assert_intact(&grid).await;
+    });
+}
+
+#[test]
+fn only_an_explicit_recovery_moves_a_file_with_fewer_than_w_survivors() {
+    run_simulation(async {
+        let grid = start_grid(15, 15, 0);
+        let mut modeled = ModeledFile::create(&grid, 64 * KIB).await;
+        let (manager, holders) = (SimulatedManager::start(&grid), grid.list_holders(&modeled.file));
+        // The last version is on W servers, of which only three survive.
+        let nodes: Vec<_> = holders[7..].iter().map(|server| grid.get_node(*server)).collect();
+        grid.get_network().isolate_nodes(&nodes);
+        modeled.file.write(0, "last").await.unwrap();
+        modeled.contents[..4].copy_from_slice(b"last");
+        holders[..4].iter().for_each(|server| grid.kill_server(*server));
+        nodes.iter().for_each(|node| grid.get_network().reset_connections(*node, 100));
+        grid.get_network().heal_partitions();
+        set_server_states(&grid, &holders[..3], ServerState::Lost).await;
+
+        let operator = SimulatedManager::create(&grid, build_manager_options());
+        let report = operator.recover_files().await;
+        let [(_, MoveError::NoQuorum { voter_count: 6, absent_servers, .. })] =
+            &report.failures[..]
+        else {
+            panic!("{report:?}");
+        };
+        assert_eq!(*absent_servers, [format!("server-{}", holders[3])]);
+
+        set_server_states(&grid, &holders[3..4], ServerState::Lost).await;
+        sleep(10 * REPAIR_DELAY).await;
+        assert_eq!((manager.count_all_moves(), manager.get_progress().blocked_files), (0, 1));
+        let report = operator.recover_files().await;
+        assert!(report.changed_count == 1 && report.failures.is_empty(), "{report:?}");
+        modeled.assert_intact(&grid).await;
+        modeled.file.write(0, "next").await.unwrap();
+    });
+}
+
+#[test]
+fn recovery_refuses_fewer_than_r_survivors() {
+    run_simulation(async {
+        let grid = start_grid(15, 15, 0);
+        let modeled = ModeledFile::create(&grid, 64 * KIB).await;
+        set_server_states(&grid, &grid.list_holders(&modeled.file)[..5], ServerState::Lost).await;
+        let report = SimulatedManager::create(&grid, build_manager_options()).recover_files().await;
+        assert!(
+            matches!(report.failures[..], [(_, MoveError::NoQuorum { voter_count: 5, .. })]),
+            "{report:?}"
+        );
+        assert_eq!(report.changed_count, 0);
+    });
+}
+
+#[test]
+fn re_signed_placements_outlive_the_revocation_of_their_first_signer() {
+    run_simulation(async {
+        let grid = start_grid(11, 11, 0);
+        let (files, old) =
+            (ModeledFile::create_many(&grid, 4, 16 * KIB).await, SimulatedManager::start(&grid));
+        grid.kill_server(0);
+        wait_until_healthy(&grid).await;
+        files[0].file.delete().await.unwrap();
+        old.client.process.kill_process();
+        // A holder that is down keeps the old signature.
+        grid.kill_server(1);
+        let (new, old_key) =
+            (SimulatedManager::create(&grid, build_manager_options()), old.client.credential.key);
+        let report = new.resign_placements(old_key).await;
+        assert!(report.failures.is_empty(), "{report:?}");
+        assert_eq!(report.changed_count as u64, old.count_all_moves());
+        assert_eq!(new.resign_placements(old_key).await.changed_count, 0);
+
+        publish_roster(&grid, |roster| roster.revoked_keys.push(old_key)).await;
+        grid.start_server(1);
+        wait_until_healthy(&grid).await;
+        for modeled in &files[1..] {
+            modeled.assert_intact(&grid).await;
+        }
+        let counts = survey_grid(&grid).await.files;
+        assert_eq!((counts.total, counts.deleted), (3, 1));
+    });
+}
+
+#[test]
+fn status_counts_files_by_the_failures_that_they_survive() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        ModeledFile::create_many(&grid, 3, 4 * KIB).await;
+        for down_count in 0..=10 {
+            (0..down_count).for_each(|server| grid.kill_server(server));
+            let status = survey_grid(&grid).await;
+            assert_eq!(status.can_lose_two_racks, down_count <= 1, "{down_count} are down");
+            assert_eq!(status.data_survives_two_racks, down_count < 5, "{down_count} are down");
+            if down_count < 10 {
+                let expected = BTreeMap::from([(7 - down_count as i32, 3)]);
+                assert_eq!(status.files.by_survivable_failures, expected);
+                assert_eq!(status.files.unwritable, if down_count > 3 { 3 } else { 0 });
+            }
+        }
+    });
+}

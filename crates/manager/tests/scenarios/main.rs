@@ -1,0 +1,9 @@
+//! Managers on a simulated grid of production servers.
+
+mod administration;
+mod failures;
+mod liars;
+mod load;
+mod rebalancing;
+mod reclamation;
+mod support;

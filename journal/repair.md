@@ -1,0 +1,63 @@
+# Repair: what a manager believes, remembers and moves
+
+## The problem
+
+A manager must track a million files on 1,000 untrusted servers with no durable state, and no lie may
+evict an honest server, hide a file, exhaust its memory or keep it moving data.
+
+## Decisions
+
+The alternatives below were rejected by reasoning; only the chosen designs were built.
+
+**Inventory: a streaming merge.** Listings are sorted by file, so the scan keeps about one page for
+each server, a queue of 16,384 files and a sample of 4,096. A table of all files would hold about
+1 KB of placement for each. The cost is that every scan checks every signature again. Any server can
+sign placements with keys of its own, so a listing earns further pages only with files that three
+servers confirm.
+
+**Listings race with writes.** They are read at different times, so a busy file always seems to have
+stale shares. The scan inspects such a file again, and compares each share with the version that was
+known before the inspection began.
+
+**Managers find each other through servers.** They have no listener that another manager could trust,
+and a configured list would not say who is alive. Signed announcements on nine servers need a
+majority, since one liar could otherwise replay a dead manager's and orphan its files. They also carry
+quarantines to other managers and to `truckee status`.
+
+**Load comes from placements.** A server that always claimed to be empty would attract moves without
+end. The size of a share is the (f + 1)-th highest that its members report, and capacity is the roster's
+weight. Free space is believed only for the server's own room. A file's size could not serve, because
+a sparse 1 TiB file would never fit anywhere, so listings now include each share's disk space.
+
+**Rot or lie.** A threshold on the failure rate would evict a server after one burst of rot. The audit
+instead repeats the same segment: rot heals and stays healed, and a lie either persists or returns.
+
+**W sound shares stay in every move.** Replacing six draining holders at once would leave the new
+placement without a quorum if its targets died.
+
+## Changes outside the manager
+
+- A retired share refused to become a target until it was released, and it is released only when its
+  successor holds the data. If that successor died and the retired server was the only spare, the file
+  stayed degraded. `PrepareTarget` now replaces a retired share.
+- A placement that named a server which the roster omits was invalid, so with two such members and one
+  spare server nothing could move. Managers' placements may now keep such a member.
+- Pinning a version failed with `Unavailable` if the file moved during the round. The randomized
+  simulation found it (managed seed 166). The round now restarts on the new placement.
+
+## What went wrong
+
+- The manager sent the current placement to every non-member with a copy, abandoned targets included.
+  That renewed their idle timers, so they never expired while a manager ran. Only holders of an older
+  epoch get it now.
+- Deleted files were not repaired at first. In 4 of 1,200 seeds a deleted file then lost its quorum, and
+  clients got `Unavailable` instead of `Deleted`. Their final roots now move too, at the lowest priority,
+  and all 1,200 seeds pass.
+- In managed seed 114, two wiped holders were refilled in place, and two liars voted for that placement
+  and then stalled the handover. When one of them lost its state, fewer than W shares of the previous epoch
+  remained, and the recovery named only members of the new epoch as missing. It now also names those of
+  the previous epoch. The operator must then mark a refilled server lost although it works. Treating a
+  share that was replaced in place as lost would avoid that, but it changes the quorum rule, and has
+  not been model-checked.
+- Three managers that rebalance at once see only their own moves. Each multiplies its own by the number
+  of managers; they converge with 119 moves where one manager needs 80.
