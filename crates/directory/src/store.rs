@@ -103,7 +103,7 @@ fn plan_batch(mut tree: Tree, changes: &[QueuedChange]) -> TreeResult<BatchPlan>
         }
     }
     if !missing_pages.is_empty() {
-        return Err(Interruption::MissingPages(missing_pages.into_iter().collect()));
+        return Err(Interruption::MissingPages(missing_pages));
     }
     let Tree { changed_pages, page_count, has_changed_names, .. } = tree;
     Ok(BatchPlan { outputs, changed_pages, page_count, has_changed_names })

@@ -1,7 +1,7 @@
 //! A B+tree over one version's pages. It does no I/O: an operation that needs a page that is not
 //! loaded stops with its index, and the caller loads it and runs the operation again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,7 +17,7 @@ pub(crate) type Pages = BTreeMap<PageIndex, Arc<Page>>;
 /// Why an operation on a [`Tree`] stopped.
 #[derive(Debug)]
 pub(crate) enum Interruption {
-    MissingPages(Vec<PageIndex>),
+    MissingPages(BTreeSet<PageIndex>),
     Failed(Error),
 }
 
@@ -76,7 +76,7 @@ impl<'a> Tree<'a> {
             return Err(Error::Malformed("a page index is past the end of the file").into());
         }
         let page = self.changed_pages.get(&index).or_else(|| self.loaded_pages.get(&index));
-        page.ok_or_else(|| Interruption::MissingPages(vec![index]))
+        page.ok_or_else(|| Interruption::MissingPages([index].into()))
     }
 
     fn get_page_mut(&mut self, index: PageIndex) -> TreeResult<&mut Page> {
@@ -268,5 +268,115 @@ impl<'a> Tree<'a> {
         let next_free = std::mem::replace(&mut self.get_page_mut(0)?.next_free, index);
         self.changed_pages.insert(index, Arc::new(Page { next_free, ..Page::default() }));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// The encoded pages of a file.
+    struct StoredTree(Vec<Bytes>);
+
+    impl StoredTree {
+        /// Runs `operation` as the store does, loading only the pages that it asks for.
+        fn run_operation<T>(
+            &mut self,
+            operation: impl Fn(&mut Tree) -> TreeResult<T>,
+        ) -> crate::Result<T> {
+            let mut pages = Pages::new();
+            loop {
+                let mut tree = Tree::new(&pages, self.0.len() as PageIndex);
+                match operation(&mut tree) {
+                    Ok(output) => {
+                        self.0.resize(tree.page_count as usize, Bytes::new());
+                        for (index, page) in tree.changed_pages {
+                            self.0[index as usize] = page.encode();
+                        }
+                        return Ok(output);
+                    }
+                    Err(Interruption::Failed(error)) => return Err(error),
+                    Err(Interruption::MissingPages(indexes)) => {
+                        assert!(!indexes.is_empty());
+                        for index in indexes {
+                            let bytes = self.0.get(index as usize).cloned().unwrap_or_default();
+                            assert!(pages.insert(index, Arc::new(Page::decode(bytes)?)).is_none());
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// A long common prefix makes separators long, so that a few hundred keys need three levels.
+    fn build_key(number: u16) -> Vec<u8> {
+        [&[(number % 3) as u8][..], &[b'k'; 253], &number.to_be_bytes()].concat()
+    }
+
+    fn build_full_tree() -> StoredTree {
+        let mut stored = StoredTree(vec![Page::default().encode()]);
+        for number in 0..200 {
+            stored.run_operation(|tree| tree.put_value(&build_key(number), vec![0; 700])).unwrap();
+        }
+        assert!(Page::decode(stored.0[0].clone()).unwrap().level >= 2);
+        stored
+    }
+
+    #[test]
+    fn freed_pages_are_reused() {
+        let mut stored = build_full_tree();
+        let page_count = stored.0.len();
+        for number in 200..3000 {
+            stored.run_operation(|tree| tree.remove_value(&build_key(number - 200))).unwrap();
+            stored.run_operation(|tree| tree.put_value(&build_key(number), vec![0; 700])).unwrap();
+        }
+        assert!(stored.0.len() < page_count + 20, "{page_count} pages became {}", stored.0.len());
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(48))]
+
+        #[test]
+        fn tree_matches_a_map(
+            steps in prop::collection::vec((0..400_u16, prop::option::weighted(0.7, 0..=768_usize)), 0..900),
+            limit in 1..200_usize,
+        ) {
+            let (mut stored, mut model) = (StoredTree(vec![Page::default().encode()]), BTreeMap::new());
+            let removals = (0..400).map(|number| (number * 7 % 400, None));
+            for (number, length) in steps.into_iter().chain(removals) {
+                let key = build_key(number);
+                let value = stored.run_operation(|tree| tree.get_value(&key)).unwrap();
+                prop_assert_eq!(value.map(Vec::from), model.remove(&key));
+                model.extend(length.map(|length| (key.clone(), vec![number as u8; length])));
+                stored.run_operation(|tree| match model.get(&key) {
+                    Some(value) => tree.put_value(&key, value.clone()),
+                    None => tree.remove_value(&key),
+                }).unwrap();
+                let records = stored.run_operation(|tree| tree.scan_records(&key, limit)).unwrap();
+                let expected = model.keys().filter(|other| **other > key && other[0] == key[0]);
+                prop_assert!(records.iter().map(|record| &record.key).eq(expected.take(limit)));
+            }
+            prop_assert_eq!(stored.0.len(), 1);
+        }
+
+        #[test]
+        fn corrupt_pages_cause_no_panic_or_endless_loop(
+            corruptions in prop::collection::vec((0..100_usize, prop_oneof![3..20_usize, 0..600_usize], 0..60_u8), 1..40),
+        ) {
+            let mut stored = build_full_tree();
+            for (index, offset, byte) in corruptions {
+                let index = index % stored.0.len();
+                let mut bytes = stored.0[index].to_vec();
+                bytes[offset] = byte;
+                stored.0[index] = bytes.into();
+            }
+            for number in 0..250 {
+                let _ = stored.run_operation(|tree| tree.scan_records(&[(number % 3) as u8], 100));
+                let _ = stored.run_operation(|tree| tree.remove_value(&build_key(number)));
+                let _ = stored.run_operation(|tree| tree.put_value(&build_key(number * 2), vec![0; 768]));
+            }
+        }
     }
 }

@@ -1,0 +1,7 @@
+//! Directories on a simulated grid.
+
+mod entries;
+mod faults;
+mod scale;
+mod support;
+mod trash;

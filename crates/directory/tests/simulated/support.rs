@@ -1,0 +1,90 @@
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use truckee_client::{Capability, Error as ClientError, File};
+use truckee_directory::{
+    Attributes, Directories, Directory, DirectoryOptions, FileKind, NewEntry, split_path,
+};
+use truckee_testkit::{GridOptions, SimulatedClient, SimulatedGrid};
+
+pub const LONG_RETENTION: Duration = Duration::from_secs(3600);
+
+/// A grid and a root directory, which is open on a client whose trash expires at once.
+pub struct Fixture {
+    pub grid: SimulatedGrid,
+    pub root: Directory,
+}
+
+impl Fixture {
+    pub async fn start(seed: u64) -> Self {
+        let grid = SimulatedGrid::start(GridOptions { seed, ..GridOptions::default() });
+        let directories = build_directories(&grid.create_client(), Duration::ZERO);
+        let root = directories.create_root(Attributes::new(FileKind::Directory)).await.unwrap();
+        Self { grid, root }
+    }
+
+    /// Opens the root on a new client.
+    pub async fn connect_client(&self, retention: Duration) -> (SimulatedClient, Directory) {
+        self.open_capability(self.root.get_capability(), retention).await
+    }
+
+    pub async fn open_capability(
+        &self,
+        capability: &Capability,
+        retention: Duration,
+    ) -> (SimulatedClient, Directory) {
+        let client = self.grid.create_client();
+        let root = build_directories(&client, retention).open_root(capability).await.unwrap();
+        (client, root)
+    }
+}
+
+fn build_directories(client: &SimulatedClient, trash_retention: Duration) -> Directories {
+    Directories::new((**client).clone(), DirectoryOptions { trash_retention, ..Default::default() })
+}
+
+pub async fn create_directory(parent: &Directory, name: &str) -> Directory {
+    parent.create_directory(name.as_bytes(), Attributes::new(FileKind::Directory)).await.unwrap().1
+}
+
+/// Creates a file whose contents are its name.
+pub async fn create_file(parent: &Directory, name: &str) -> File {
+    let attributes = Attributes::new(FileKind::File);
+    parent.create_file(name.as_bytes(), attributes, name.to_string()).await.unwrap().1
+}
+
+pub fn build_link(capability: &Capability, kind: FileKind) -> NewEntry {
+    NewEntry { kind, capability: capability.clone(), is_owner: false }
+}
+
+pub async fn open_path(root: &Directory, path: &str) -> Directory {
+    root.open_path(&split_path(path.as_bytes()).unwrap()).await.unwrap()
+}
+
+pub async fn list_names(directory: &Directory) -> Vec<String> {
+    let names = directory.stream_entries().map_ok(|entry| String::from_utf8(entry.name).unwrap());
+    names.try_collect().await.unwrap()
+}
+
+pub async fn is_deleted(file: &File) -> bool {
+    match file.get_status().await {
+        Err(ClientError::Deleted) => true,
+        result => result.map(|_| false).unwrap(),
+    }
+}
+
+/// Returns the number of purged entries.
+pub async fn purge_trash(root: &Directory) -> usize {
+    let report = root.purge_expired_trash().await;
+    assert!(report.first_error.is_none(), "{report:?}");
+    report.purged_count
+}
+
+/// Asserts that `$result` is an error that matches `$pattern`.
+macro_rules! assert_error {
+    ($result:expr, $pattern:pat) => {
+        let error = $result.err();
+        assert!(matches!(error, Some($pattern)), "{error:?}");
+    };
+}
+pub(crate) use assert_error;

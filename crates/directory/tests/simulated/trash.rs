@@ -1,0 +1,117 @@
+//! Retention, restores and purges.
+
+use std::time::Duration;
+
+use truckee_directory::Precondition::{Absent, Any};
+use truckee_directory::{Attributes, Error, FileKind};
+use truckee_testkit::run_simulation;
+
+use crate::support::*;
+
+#[test]
+fn a_purge_at_the_root_frees_expired_owned_files_and_nothing_else() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let root = &fixture.root;
+        let (parent, shared) =
+            (create_directory(root, "parent").await, create_file(root, "shared").await);
+        let tree = create_directory(&parent, "tree").await;
+        let inner = create_directory(&tree, "inner").await;
+        let (nested, replaced) =
+            (create_file(&inner, "nested").await, create_file(&parent, "replaced").await);
+        let (retained, held) =
+            (create_file(&parent, "retained").await, create_file(&parent, "held").await);
+        let replacement = create_file(root, "replacement").await;
+        for directory in [&parent, &inner] {
+            directory
+                .insert_entry(b"link", &build_link(shared.get_capability(), FileKind::File), Absent)
+                .await
+                .unwrap();
+        }
+        inner
+            .insert_entry(b"up", &build_link(root.get_capability(), FileKind::Directory), Absent)
+            .await
+            .unwrap();
+        parent.remove_file(b"link", Any).await.unwrap();
+        parent.remove_tree(b"tree", Any).await.unwrap();
+        assert_error!(inner.create_file(b"late", Attributes::default(), "").await, Error::Removed);
+        root.rename_entry(b"replacement", &parent, b"replaced", Any).await.unwrap();
+        let hold = root.get_directories().hold_file(held.get_capability().get_file_id());
+        parent.remove_file(b"held", Any).await.unwrap();
+        let (_client, other_root) = fixture.connect_client(LONG_RETENTION).await;
+        open_path(&other_root, "parent").await.remove_file(b"retained", Any).await.unwrap();
+
+        let report = root.purge_expired_trash().await;
+        assert!(
+            report.purged_count == 2 && matches!(report.first_error, Some(Error::InUse)),
+            "{report:?}"
+        );
+        for file in [&nested, &replaced, tree.get_file(), inner.get_file()] {
+            assert!(is_deleted(file).await);
+        }
+        for file in [&shared, &retained, &held, &replacement, root.get_file()] {
+            assert!(!is_deleted(file).await);
+        }
+        drop(hold);
+        // Expiry follows the system clock, and the retry is scheduled one millisecond later.
+        std::thread::sleep(Duration::from_millis(2));
+        assert_eq!(purge_trash(&other_root).await, 1);
+        let [trashed] = &parent.list_trash().await.unwrap()[..] else {
+            panic!("expected one entry")
+        };
+        assert!(parent.restore_entry(trashed.id, b"restored").await.unwrap().is_owner);
+        assert!(!parent.purge_entry(trashed.id).await.unwrap());
+        assert!(!is_deleted(&retained).await);
+    });
+}
+
+#[test]
+fn a_restore_that_races_with_a_purge_never_yields_a_deleted_file() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (root, (_client, other_root)) =
+            (&fixture.root, fixture.connect_client(Duration::ZERO).await);
+        let mut outcomes = std::collections::BTreeSet::new();
+        for delay_ms in 0..30 {
+            let name = format!("file-{delay_ms}");
+            let file = create_file(root, &name).await;
+            root.remove_file(name.as_bytes(), Any).await.unwrap();
+            let id = root.list_trash().await.unwrap()[0].id;
+            let restore = async {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                root.restore_entry(id, name.as_bytes()).await.is_ok()
+            };
+            let (is_restored, _) = tokio::join!(biased; restore, purge_trash(&other_root));
+            assert_ne!(is_restored, is_deleted(&file).await);
+            outcomes.insert(is_restored);
+        }
+        assert_eq!(outcomes.len(), 2, "each side wins some race");
+    });
+}
+
+#[test]
+fn another_client_resumes_a_purge_that_crashed_at_any_point() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        for write_count in (0..).step_by(11) {
+            let tree = create_directory(&fixture.root, "tree").await;
+            let inner = create_directory(&tree, "inner").await;
+            let files = [create_file(&tree, "a").await, create_file(&inner, "b").await];
+            inner.remove_file(b"b", Any).await.unwrap();
+            fixture.root.remove_tree(b"tree", Any).await.unwrap();
+            let (client, root) = fixture.connect_client(Duration::ZERO).await;
+            let purge = async move { root.purge_expired_trash().await };
+            let has_finished =
+                crate::faults::run_until_crash(&fixture, &client, write_count, purge).await;
+            purge_trash(&fixture.root).await;
+            for file in files.iter().chain([tree.get_file(), inner.get_file()]) {
+                assert!(is_deleted(file).await, "after {write_count} writes");
+            }
+            assert!(fixture.root.list_trash().await.unwrap().is_empty());
+            if has_finished {
+                assert!(write_count > 100);
+                break;
+            }
+        }
+    });
+}
