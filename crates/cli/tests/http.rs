@@ -45,7 +45,10 @@ struct Gateway {
 
 impl Gateway {
     fn start(options: &[&str]) -> Self {
-        let grid = Grid::start();
+        Self::start_on_grid(Grid::start(), options)
+    }
+
+    fn start_on_grid(grid: Grid, options: &[&str]) -> Self {
         grid.run(&["alias", "create", "main"]).expect_text();
         let mut command =
             grid.build_command(&[&["http", "--listen", "127.0.0.1:0"], options].concat());
@@ -384,4 +387,41 @@ fn an_indeterminate_write_is_504_and_can_be_resolved() {
     let resolved = gateway.send_request(&format!("POST {path}?resolve={pending}"), &[], &[]);
     let is_applied = resolved.expect_status(200).parse_json()["is_applied"].as_bool().unwrap();
     gateway.assert_contents(&path, if is_applied { b"and the third" } else { b"second" });
+}
+
+#[test]
+fn a_write_that_loses_a_race_during_its_upload_is_409_or_412() {
+    let gateway = Gateway::start(&[]);
+    let root = gateway.grid.run(&["alias", "show", "main"]).expect_text();
+    let race_upload = |name: &str, header: &str| {
+        let request = format!(
+            "PUT /cap/{root}/{name} HTTP/1.1\r\nHost: localhost\r\n{header}Connection: close\r\n\
+             Expect: 100-continue\r\nContent-Length: 4\r\n\r\n"
+        );
+        let mut socket = gateway.open_socket(request.as_bytes());
+        // The interim response shows that the gateway has evaluated the name and the conditions.
+        socket.read_exact(&mut [0; b"HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+        gateway
+            .grid
+            .run_with_input(&["put", "-", &format!("main:{name}")], b"winner")
+            .expect_text();
+        socket.write_all(b"lost").unwrap();
+        let status = read_to_end(socket)[9..12].to_string();
+        gateway.assert_contents(&format!("/alias/main/{name}"), b"winner");
+        status
+    };
+    assert_eq!(race_upload("first", ""), "409");
+    assert_eq!(race_upload("second", "If-None-Match: *\r\n"), "412");
+    let tag = gateway.send_request("HEAD /alias/main/first", &[], &[]).get_header("etag");
+    assert_eq!(race_upload("first", &format!("If-Match: {tag}\r\n")), "412");
+}
+
+#[test]
+fn an_upload_to_full_disks_is_507() {
+    let grid = Grid::start_with_options(&["--servers", "10", "--capacity", "72MiB"]);
+    let gateway = Gateway::start_on_grid(grid, &[]);
+    let path = format!("/cap/{}", gateway.grid.put_data(b"original"));
+    let reply = gateway.send_request(&format!("PUT {path}"), &[], &generate_data(64 << 20));
+    assert_eq!(reply.expect_status(507).parse_json()["error"], "no_space");
+    gateway.assert_contents(&path, b"original");
 }
