@@ -1,6 +1,7 @@
 //! The requests that create shares and decide placements.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::time::Instant;
 use truckee_format::{FileId, ShareIndex};
@@ -15,6 +16,9 @@ use crate::Server;
 use crate::control::Control;
 use crate::error::convert_store_error;
 use crate::hosted_share::{HostedShare, LockedShare};
+
+/// How long a copy belongs to the manager that last asked for it. Managers poll more often.
+const TARGET_CLAIM_TIME: Duration = Duration::from_secs(4);
 
 impl Server {
     fn check_placement(&self, file_id: FileId, placement: &SignedPlacement) -> Result<(), Refusal> {
@@ -85,7 +89,19 @@ impl Server {
             }
             match share.get_standing() {
                 Standing::Voting | Standing::Joining => return Ok(share.answer_with_report()),
-                Standing::Target => is_reusable = hosted.store_share.get_share_index() == index,
+                Standing::Target if hosted.store_share.get_share_index() == index => {
+                    is_reusable = true
+                }
+                // Two managers that want different shares here would restart each other's copy forever.
+                Standing::Target
+                    if share
+                        .state
+                        .last_request
+                        .is_some_and(|time| time.elapsed() < TARGET_CLAIM_TIME) =>
+                {
+                    return Ok(share.answer_with_report());
+                }
+                Standing::Target => {}
                 // A manager asks only once `placement` has a voting quorum, so no handover needs a
                 // retired share. Its release may never come, if its successor is the one that died.
                 Standing::Retired | Standing::Released => {}

@@ -1,10 +1,14 @@
-//! Failures that the randomized simulation found. Seeds change with the code, so each is a scenario.
+//! Failures that simulations and real machines found. Seeds change with the code, so each is a
+//! scenario.
 
 use std::time::Duration;
 
 use tokio::time::sleep;
 use truckee_client::{Edit, Encoding, Error, StreamPosition};
+use truckee_format::ShareIndex;
+use truckee_protocol::{FileRequest, Reply, Request, Role};
 use truckee_testkit::run_simulation;
+use truckee_transport::Lane;
 
 use crate::support::{
     KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, reopen_file, start_grid,
@@ -90,5 +94,49 @@ fn streamed_write_reports_a_deletion() {
         let write = file.write_stream(StreamPosition::Replace, &data[..], Edit::new());
         let (result, _) = futures::future::join(write, delete_file).await;
         assert!(matches!(result, Err(Error::Deleted)), "{result:?}");
+    });
+}
+
+/// Each request restarted the other manager's copy, so neither finished and the file stayed degraded.
+#[test]
+fn target_finishes_its_copy_while_another_manager_asks_for_another_share() {
+    run_simulation(async {
+        let grid = start_grid(40, 0);
+        let (file, _) = create_filled_file(&grid, 4 * MIB).await;
+        let (holders, manager) =
+            (grid.list_holders(&file), grid.create_client_with_role(Role::Manager));
+        let target =
+            grid.list_servers().into_iter().find(|server| !holders.contains(server)).unwrap();
+        let send_request = async |server, request| {
+            let request = Request::File(file.get_capability().get_file_id(), request);
+            manager
+                .get_pool()
+                .send(grid.get_server_id(server), Lane::Interactive, request, None)
+                .await
+        };
+        let Ok(Ok(Reply::Placement(placement))) =
+            send_request(holders[0], FileRequest::Locate).await
+        else {
+            panic!("a holder returns the placement")
+        };
+        let prepare_share = async |index| {
+            let request = FileRequest::PrepareTarget {
+                placement: placement.clone(),
+                share_index: ShareIndex(index),
+            };
+            match send_request(target, request).await {
+                Ok(Ok(Reply::Share(report))) => report,
+                other => panic!("expected a report, got {other:?}"),
+            }
+        };
+        for _ in 0..100 {
+            assert_eq!(prepare_share(0).await.share_index, ShareIndex(0));
+            assert_eq!(prepare_share(1).await.share_index, ShareIndex(0));
+            sleep(Duration::from_millis(50)).await;
+        }
+        let version = file.get_status().await.unwrap().version;
+        assert_eq!(prepare_share(0).await.acceptor.applied_version, version);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(prepare_share(1).await.share_index, ShareIndex(1));
     });
 }
