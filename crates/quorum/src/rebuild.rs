@@ -6,7 +6,9 @@ use truckee_protocol::get_max_range_segments;
 
 use crate::{FetchError, RemoteFile, TreeSource, group_leaves};
 
-/// The fetches in flight when each is as large as a request allows.
+/// A fetch covers this fraction of the largest request, so that it delays small replies less.
+const REQUEST_FRACTION: u64 = 4;
+/// The fetches in flight when each has that size.
 const MIN_CONCURRENT_FETCHES: u64 = 2;
 const MAX_CONCURRENT_FETCHES: u64 = 64;
 
@@ -31,7 +33,7 @@ impl RemoteFile {
         source: &'a TreeSource,
         batch: &[Change],
     ) -> BoxStream<'a, Result<Rebuilt, FetchError>> {
-        let max_segments = get_max_range_segments(&self.get_encoding());
+        let max_segments = get_max_range_segments(&self.get_encoding()).div_ceil(REQUEST_FRACTION);
         let groups = group_leaves(batch, max_segments);
         let longest_run = groups
             .iter()

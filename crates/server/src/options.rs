@@ -49,7 +49,7 @@ impl Default for ServerOptions {
             sweep_interval: Duration::from_secs(300),
             scrub_interval: Duration::from_secs(3600),
             scrub_bytes_per_second: 8 << 20,
-            move_bytes_per_second: 32 << 20,
+            move_bytes_per_second: 8 << 20,
             abandonment_timeout: Duration::from_secs(3600),
         }
     }
