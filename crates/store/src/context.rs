@@ -82,6 +82,8 @@ pub(crate) struct Context {
     pub data_written_bytes: Counter,
     /// Whether a write was refused for lack of space since the last round of checkpoints.
     pub was_disk_full: AtomicBool,
+    /// Whether a staging was started on a share with few spare layers since the last round began.
+    pub was_short_of_layers: AtomicBool,
     pub maintenance_requested: Notify,
 }
 
@@ -103,6 +105,7 @@ impl Context {
             share_cache_bytes: Counter::default(),
             data_written_bytes: Counter::default(),
             was_disk_full: AtomicBool::new(false),
+            was_short_of_layers: AtomicBool::new(false),
             maintenance_requested: Notify::new(),
         }
     }
@@ -143,15 +146,25 @@ impl Context {
         Ok(())
     }
 
+    /// Returns whether the overlay or the log is more than `percent` full.
+    fn exceeds_fill(&self, percent: u64) -> bool {
+        let exceeds = |used: u64, limit: u64| used * 100 > limit.saturating_mul(percent);
+        exceeds(self.overlay_bytes.get_total(), self.options.overlay_bytes)
+            || exceeds(self.log.get_used_bytes(), self.log.get_capacity_bytes())
+    }
+
     /// Returns whether checkpoints must run now, even at the expense of retention.
     pub fn needs_checkpoint(&self) -> bool {
-        self.overlay_bytes.get_total() > self.options.overlay_bytes / 2
-            || self.log.get_used_bytes() > self.log.get_capacity_bytes() / 2
+        self.exceeds_fill(50)
+    }
+
+    /// Returns whether checkpoints must run without pacing.
+    pub fn is_overlay_nearly_full(&self) -> bool {
+        self.exceeds_fill(80)
     }
 
     /// Returns whether new mutations must wait for a checkpoint.
     pub fn is_overlay_full(&self) -> bool {
-        self.overlay_bytes.get_total() > self.options.overlay_bytes
-            || self.log.get_used_bytes() > self.log.get_capacity_bytes()
+        self.exceeds_fill(100)
     }
 }

@@ -18,6 +18,24 @@ use crate::{LogPosition, Result, StoreError};
 
 /// How often active shares are checked for expiry and due checkpoints.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// A round is paced only if its oldest mutation is this old. Otherwise the log fills too fast.
+const MIN_PACED_AGE: Duration = Duration::from_secs(1);
+/// The longest time over which a round is spread.
+const MAX_PACING_WINDOW: Duration = Duration::from_millis(2500);
+/// The longest delay between two shares of a round, and so the longest that pacing can stall a
+/// sudden burst of writes.
+const MAX_PACING_DELAY: Duration = Duration::from_millis(50);
+
+/// Returns the interval between the checkpoints of `share_count` shares.
+///
+/// Half of the log took `oldest_age` to fill, so a window of half that time fills a quarter more.
+fn compute_pacing_interval(oldest_age: Duration, share_count: usize) -> Duration {
+    if oldest_age < MIN_PACED_AGE {
+        return Duration::ZERO;
+    }
+    let window = (oldest_age / 2).min(MAX_PACING_WINDOW);
+    (window / share_count.max(1) as u32).min(MAX_PACING_DELAY)
+}
 
 pub(crate) struct Maintenance {
     pub registry: Registry,
@@ -73,9 +91,10 @@ impl Maintenance {
         }
     }
 
-    /// Expires state and chooses the round's parameters and shares.
-    fn plan_round(&self) -> (Round, Vec<Arc<Share>>) {
+    /// Expires state and chooses the round's parameters, shares and pacing interval.
+    fn plan_round(&self) -> (Round, Vec<Arc<Share>>, Duration) {
         let context = &self.registry.context;
+        context.was_short_of_layers.store(false, Ordering::Relaxed);
         let (now, durable_position) = (Instant::now(), context.log.get_durable_position());
         let mut shares = self.registry.list_active();
         let mut oldest_time = now;
@@ -96,7 +115,8 @@ impl Maintenance {
         };
         let round = Round { now, durable_position, min_age, is_forced, is_disk_full };
         shares.retain(|share| share.lock().has_due_work(&round));
-        (round, shares)
+        let interval = compute_pacing_interval(now - oldest_time, shares.len());
+        (round, shares, interval)
     }
 
     /// Returns the position up to which every mutation is checkpointed.
@@ -125,17 +145,55 @@ impl Maintenance {
             || self.registry.list_active().iter().any(|share| share.lock().has_due_work(&round))
     }
 
+    /// Returns whether anything waits for the current round, or soon will.
+    fn is_round_urgent(&self, round: &Round) -> bool {
+        let context = &self.registry.context;
+        round.is_disk_full
+            || self.flush_count.get_total() > 0
+            || context.was_short_of_layers.load(Ordering::Relaxed)
+            || context.is_overlay_nearly_full()
+    }
+
+    /// Checkpoints `shares` one `interval` apart, so that their CPU time, writes and syncs do not
+    /// reach the event loop and the log's device as one burst.
+    ///
     /// Returns the first error that a later round can retry; a fatal error is returned as `Err`.
-    fn run_round(&self, round: &Round, shares: &[Arc<Share>]) -> Result<Option<StoreError>> {
-        let log = &self.registry.context.log;
-        let mut first_error = None;
+    async fn run_round(
+        self: &Arc<Self>,
+        round: Round,
+        shares: Vec<Arc<Share>>,
+        interval: Duration,
+    ) -> Result<Option<StoreError>> {
+        let context = &self.registry.context;
+        let (mut first_error, mut start_time) = (None, round.now);
+        let mut next_mark_sync = round.now + TICK_INTERVAL;
         for share in shares {
-            log.check_health()?;
-            if let Err(error) = share.run_checkpoint(round) {
-                tracing::warn!(file_id = %share.get_file_id(), %error, "checkpoint failed");
+            if start_time > Instant::now() && !self.is_round_urgent(&round) {
+                tokio::time::sleep_until(start_time).await;
+            }
+            if Instant::now() >= next_mark_sync {
+                next_mark_sync = Instant::now() + TICK_INTERVAL;
+                context.log.request_mark_sync();
+            }
+            start_time = (start_time + interval).min(Instant::now() + MAX_PACING_DELAY);
+            context.log.check_health()?;
+            // A later share also takes the mutations that have become eligible during the round.
+            let (now, durable_position) = (Instant::now(), context.log.get_durable_position());
+            let (round, file_id) = (Round { now, durable_position, ..round }, share.get_file_id());
+            let checkpoint = move || Ok(share.run_checkpoint(&round));
+            if let Err(error) = run_job(&*context.disk, checkpoint).await? {
+                tracing::warn!(%file_id, %error, "checkpoint failed");
                 first_error.get_or_insert(error);
             }
         }
+        let this = self.clone();
+        run_job(&*context.disk, move || this.finish_round()).await?;
+        Ok(first_error)
+    }
+
+    /// Releases the checkpointed part of the log and sweeps one shard. Blocks.
+    fn finish_round(&self) -> Result<()> {
+        let log = &self.registry.context.log;
         log.check_health()?;
         log.release_through(self.get_checkpointed_position())?;
         if let Some(shard) = self.find_unswept_shard() {
@@ -147,21 +205,20 @@ impl Maintenance {
             unswept_shards.remove(&shard);
             unswept_shards.extend(retry_position.map(|position| (shard, position)));
         }
-        Ok(first_error)
+        Ok(())
     }
 
     pub async fn run_rounds(self: &Arc<Self>) -> Result<Infallible> {
         let context = &self.registry.context;
         let mut next_tick = Instant::now() + TICK_INTERVAL;
         loop {
-            let (round, shares) = self.plan_round();
+            let (round, shares, interval) = self.plan_round();
             let has_work = !shares.is_empty()
                 || self.find_unswept_shard().is_some()
                 || context.log.can_release(self.get_checkpointed_position());
             let mut error = None;
             if has_work {
-                let this = self.clone();
-                error = run_job(&*context.disk, move || this.run_round(&round, &shares)).await?;
+                error = self.run_round(round, shares, interval).await?;
             }
             let has_failed = error.is_some();
             *self.round_error.lock() = error;

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -166,6 +167,18 @@ impl DiskFile for FileSystemFile {
 
     fn sync_data(&self) -> io::Result<()> {
         self.0.sync_data()
+    }
+
+    #[expect(unsafe_code, reason = "rustix has no sync_file_range")]
+    fn start_writeback(&self, offset: u64, length: u64) -> io::Result<()> {
+        // Without a wait flag, the call consumes no writeback error that `sync_data` must see.
+        let (offset, length) = (offset.cast_signed(), length.cast_signed());
+        let flags = libc::SYNC_FILE_RANGE_WRITE;
+        // SAFETY: the call takes no pointer, and `self` keeps the descriptor open.
+        match unsafe { libc::sync_file_range(self.0.as_raw_fd(), offset, length, flags) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
     }
 
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {

@@ -93,6 +93,10 @@ pub trait DiskFile: Send + Sync + 'static {
     ) -> Option<BoxFuture<'static, io::Result<()>>> {
         None
     }
+    /// Starts writing a range to the device. It does not wait and makes nothing durable.
+    fn start_writeback(&self, _offset: u64, _length: u64) -> io::Result<()> {
+        Ok(())
+    }
     /// Zeroes a range and frees its whole pages. The length does not change.
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()>;
     /// Fills an empty file with `length` zeros, so that overwriting them allocates nothing.

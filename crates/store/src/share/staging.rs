@@ -1,6 +1,7 @@
 //! Stagings: trees of any size that are built in a layer of their own, outside the log.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tokio::time::Instant;
 use truckee_format::{
@@ -158,6 +159,7 @@ impl ShareGuard<'_> {
         }
         self.activate_share();
         if self.core.is_short_of_layers() {
+            context.was_short_of_layers.store(true, Ordering::Relaxed);
             context.maintenance_requested.notify_one();
         }
         self.core.check_spare_layer(MAX_STAGING_LAYER_DEMAND)?;
@@ -196,7 +198,7 @@ impl ShareGuard<'_> {
         let update = FileUpdate::begin(&files.context, file.clone())?;
         let walker = Walker::new(files, &overlay, Some(&delta));
         let writer = TreeWriter::new(walker, *layer, &update, Relocation::default());
-        match writer.write_tree(delta.root) {
+        match writer.enable_writeback().write_tree(delta.root) {
             Ok(root) => {
                 staging.root = root;
                 staging.trims.add_list(&delta.trims);

@@ -97,6 +97,10 @@ impl<'a> FileUpdate<'a> {
         Ok(())
     }
 
+    pub fn start_writeback(&self, offset: u64, length: u64) -> io::Result<()> {
+        self.file.start_writeback(offset, length)
+    }
+
     pub fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {
         self.file.punch_hole(offset, length)
     }

@@ -15,6 +15,8 @@ use crate::{Result, StoreError};
 
 /// Contiguous records are coalesced into writes of about this size.
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
+/// Writeback is started only for a write of at least this size.
+const MIN_WRITEBACK_BYTES: usize = 128 << 10;
 
 /// Stored data to copy into the target layer as well.
 #[derive(Clone, Copy, Default)]
@@ -31,6 +33,7 @@ pub(crate) struct TreeWriter<'a> {
     relocation: Relocation,
     buffer: Vec<u8>,
     buffer_offset: u64,
+    starts_writeback: bool,
 }
 
 impl<'a> TreeWriter<'a> {
@@ -40,7 +43,13 @@ impl<'a> TreeWriter<'a> {
         file: &'a FileUpdate<'a>,
         relocation: Relocation,
     ) -> Self {
-        Self { walker, layer, file, relocation, buffer: Vec::new(), buffer_offset: 0 }
+        let (buffer, buffer_offset, starts_writeback) = Default::default();
+        Self { walker, layer, file, relocation, buffer, buffer_offset, starts_writeback }
+    }
+
+    /// Sends large writes to the device at once, so that a later sync has little left to write.
+    pub fn enable_writeback(self) -> Self {
+        Self { starts_writeback: true, ..self }
     }
 
     /// Writes the tree of `root` in ascending order, without syncing, and returns its pointer.
@@ -53,6 +62,9 @@ impl<'a> TreeWriter<'a> {
     fn flush_records(&mut self) -> Result<()> {
         if !self.buffer.is_empty() {
             self.file.write_at(self.buffer_offset, &self.buffer)?;
+            if self.starts_writeback && self.buffer.len() >= MIN_WRITEBACK_BYTES {
+                self.file.start_writeback(self.buffer_offset, self.buffer.len() as u64)?;
+            }
             self.buffer.clear();
         }
         Ok(())

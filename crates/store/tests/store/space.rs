@@ -137,3 +137,19 @@ async fn edit_writes_the_same_bytes_anywhere_in_a_file() {
         assert!(disk.get_counters().written_bytes - before.0 < 28 << 10);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn quiet_store_checkpoints_one_share_at_a_time() {
+    const SHARE_COUNT: u8 = 20;
+    let disk = MemoryDisk::new(1);
+    let running = RunningStore::open_small(&disk);
+    (0..SHARE_COUNT).for_each(|number| drop(running.create_share(build_file_id(number))));
+    let mut header_counts = Vec::new();
+    for _ in 0..1000 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        let paths = disk.list_paths();
+        header_counts.push(paths.iter().filter(|path| path.ends_with(".header")).count());
+    }
+    header_counts.dedup();
+    assert_eq!(header_counts, Vec::from_iter(0..=usize::from(SHARE_COUNT)));
+}
