@@ -1,55 +1,22 @@
 //! Measures the store's calls on one share of 1 GiB of file data, in a temporary directory.
 
+mod common;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use common::{commit_changes, generate_run};
 use truckee_format::{
-    Ballot, Change, Encoding, Entropy, FileId, Hash, NodeId, Payload, Proposal, ProposalBody,
-    PublicKey, RecordRun, SegmentRange, ShareIndex, Signature, Signed, StagingId, View, WriteId,
-    compute_changes, compute_segment_hashes, compute_subtree_hash, fold_tree, list_siblings,
+    Change, Encoding, Entropy, FileId, NodeId, Payload, PublicKey, SegmentRange, ShareIndex,
+    StagingId, View, compute_changes, compute_subtree_hash,
 };
 use truckee_store::{FileSystemDisk, Result, Share, StagingBase, Store, StoreOptions};
 
 const FILE_ID: FileId = FileId(PublicKey([1; 32]));
-const SIGNATURE: Signature = Signature([0; 64]);
 const FILE_LEVEL: u8 = 18;
 const SEGMENT_COUNT: u64 = 1 << FILE_LEVEL;
 const STAGING_RUN_SEGMENTS: u64 = 1024;
 const SAMPLE_COUNT: usize = 5000;
-
-fn generate_run(entropy: &Entropy, first_segment: u64, count: u64) -> (RecordRun, Vec<Hash>) {
-    let encoding = Encoding::default();
-    let mut records = vec![0; count as usize * encoding.record_bytes()];
-    entropy.fill_bytes(&mut records);
-    let leaves = compute_segment_hashes(&encoding, ShareIndex(0), first_segment, &records);
-    (RecordRun { first_segment, records: records.into() }, leaves)
-}
-
-/// Returns the time spent in `accept` and `record_root`.
-fn commit_changes(share: &Share, changes: Vec<Change>, payload: Payload) -> Result<Duration> {
-    let mut guard = share.lock();
-    let applied = guard.get_applied_version();
-    let sibling_nodes = list_siblings(changes.iter().map(|change| change.node));
-    let siblings = guard.get_node_hashes(View::Version(applied), &sibling_nodes)?;
-    let tree_root = fold_tree(&changes, &siblings).expect("the changes are ascending");
-    let body = ProposalBody {
-        file_id: FILE_ID,
-        version: applied.get_next(),
-        parent: guard.get_applied_root().map_or(Hash::HOLE, |root| root.compute_digest()),
-        write_id: WriteId(0),
-        size: 0,
-        deleted: false,
-        metadata: Default::default(),
-        changes,
-    };
-    let root = Signed::from_parts(body.build_root(Encoding::default(), tree_root), SIGNATURE);
-    let ballot = Signed::from_parts(Ballot { counter: 1, writer_id: 1 }, SIGNATURE);
-    let proposal = Signed::from_parts(Proposal { ballot, body }, SIGNATURE);
-    let start = Instant::now();
-    guard.accept(Arc::new(proposal), &payload)?;
-    guard.record_root(Arc::new(root))?;
-    Ok(start.elapsed())
-}
 
 fn print_percentiles(name: &str, mut samples: Vec<Duration>) {
     samples.sort();

@@ -1,0 +1,46 @@
+//! Builds and commits random edits for the measurement programs.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use truckee_format::{
+    Ballot, Change, Encoding, Entropy, Hash, Payload, Proposal, ProposalBody, RecordRun,
+    ShareIndex, Signature, Signed, View, WriteId, compute_segment_hashes, fold_tree, list_siblings,
+};
+use truckee_store::{Result, Share};
+
+const SIGNATURE: Signature = Signature([0; 64]);
+
+pub fn generate_run(entropy: &Entropy, first_segment: u64, count: u64) -> (RecordRun, Vec<Hash>) {
+    let encoding = Encoding::default();
+    let mut records = vec![0; count as usize * encoding.record_bytes()];
+    entropy.fill_bytes(&mut records);
+    let leaves = compute_segment_hashes(&encoding, ShareIndex(0), first_segment, &records);
+    (RecordRun { first_segment, records: records.into() }, leaves)
+}
+
+/// Returns the time spent in `accept` and `record_root`.
+pub fn commit_changes(share: &Share, changes: Vec<Change>, payload: Payload) -> Result<Duration> {
+    let mut guard = share.lock();
+    let applied = guard.get_applied_version();
+    let sibling_nodes = list_siblings(changes.iter().map(|change| change.node));
+    let siblings = guard.get_node_hashes(View::Version(applied), &sibling_nodes)?;
+    let tree_root = fold_tree(&changes, &siblings).expect("the changes are ascending");
+    let body = ProposalBody {
+        file_id: share.get_file_id(),
+        version: applied.get_next(),
+        parent: guard.get_applied_root().map_or(Hash::HOLE, |root| root.compute_digest()),
+        write_id: WriteId(0),
+        size: 0,
+        deleted: false,
+        metadata: Default::default(),
+        changes,
+    };
+    let root = Signed::from_parts(body.build_root(Encoding::default(), tree_root), SIGNATURE);
+    let ballot = Signed::from_parts(Ballot { counter: 1, writer_id: 1 }, SIGNATURE);
+    let proposal = Signed::from_parts(Proposal { ballot, body }, SIGNATURE);
+    let start = Instant::now();
+    guard.accept(Arc::new(proposal), &payload)?;
+    guard.record_root(Arc::new(root))?;
+    Ok(start.elapsed())
+}

@@ -1,0 +1,130 @@
+//! A disk that counts what a device under a cold page cache would see, and runs jobs inline.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use truckee_store::{DirectoryEntry, Disk, DiskFile, DiskSpace, FileSystemDisk};
+
+const PAGE_BYTES: u64 = 4096;
+
+/// Bytes are counted in whole pages. A page that is written twice between syncs counts once.
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub written_bytes: u64,
+    pub sync_count: u64,
+    pub read_bytes: u64,
+    pub read_count: u64,
+}
+
+pub struct CountingDisk {
+    pub inner: FileSystemDisk,
+    pub counts: Arc<Mutex<Counts>>,
+}
+
+struct CountingFile {
+    inner: Arc<dyn DiskFile>,
+    counts: Arc<Mutex<Counts>>,
+    dirty_pages: Mutex<BTreeSet<u64>>,
+}
+
+fn list_pages(offset: u64, length: usize) -> Range<u64> {
+    offset / PAGE_BYTES..(offset + length as u64).div_ceil(PAGE_BYTES)
+}
+
+impl CountingDisk {
+    /// Returns the counts since the previous call.
+    pub fn take_counts(&self) -> Counts {
+        std::mem::take(&mut self.counts.lock())
+    }
+
+    fn wrap_file(&self, inner: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
+        Arc::new(CountingFile { inner, counts: self.counts.clone(), dirty_pages: Mutex::default() })
+    }
+}
+
+impl Disk for CountingDisk {
+    fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(self.wrap_file(self.inner.open_file(path)?))
+    }
+
+    fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(self.wrap_file(self.inner.create_file(path)?))
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        self.inner.remove_file(path)
+    }
+
+    fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
+        self.inner.rename_file(source, destination)
+    }
+
+    fn create_directory(&self, path: &str) -> io::Result<()> {
+        self.inner.create_directory(path)
+    }
+
+    fn list_directory(&self, path: &str) -> io::Result<Vec<DirectoryEntry>> {
+        self.inner.list_directory(path)
+    }
+
+    fn sync_directory(&self, path: &str) -> io::Result<()> {
+        let mut counts = self.counts.lock();
+        counts.sync_count += 1;
+        counts.written_bytes += PAGE_BYTES;
+        self.inner.sync_directory(path)
+    }
+
+    fn get_space(&self) -> io::Result<DiskSpace> {
+        self.inner.get_space()
+    }
+
+    fn generate_salt(&self) -> u64 {
+        self.inner.generate_salt()
+    }
+
+    fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+        Box::pin(async move { job() })
+    }
+}
+
+impl DiskFile for CountingFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let mut counts = self.counts.lock();
+        counts.read_count += 1;
+        counts.read_bytes += list_pages(offset, buffer.len()).count() as u64 * PAGE_BYTES;
+        self.inner.read_at(offset, buffer)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.dirty_pages.lock().extend(list_pages(offset, bytes.len()));
+        self.inner.write_at(offset, bytes)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        let mut counts = self.counts.lock();
+        counts.sync_count += 1;
+        counts.written_bytes +=
+            std::mem::take(&mut *self.dirty_pages.lock()).len() as u64 * PAGE_BYTES;
+        self.inner.sync_data()
+    }
+
+    fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {
+        self.inner.punch_hole(offset, length)
+    }
+
+    fn preallocate_zeros(&self, length: u64) -> io::Result<()> {
+        self.inner.preallocate_zeros(length)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.inner.get_length()
+    }
+
+    fn get_allocated_bytes(&self) -> io::Result<u64> {
+        self.inner.get_allocated_bytes()
+    }
+}
