@@ -3,12 +3,14 @@
 use truckee_format::{Hash, NodeId, RangeData, SegmentRange, compute_segment_hashes};
 
 use super::layout::Layout;
-use super::tile::TILE_HEIGHT;
-use super::walker::Source;
+use super::tile::{TILE_HEIGHT, TILE_WIDTH};
+use super::walker::{Source, StoredTree};
 use super::{Link, Location, Walker};
 use crate::error::check_limit;
 use crate::{MAX_NODE_COUNT, MAX_READ_BYTES, MAX_READ_SEGMENTS, Result, StoreError};
 
+/// A merge reads at most this many record bytes at a time, or one record.
+const READ_AHEAD_BYTES: usize = 1 << 20;
 /// A scrub rehashes at most this many record bytes at a time, or one record.
 const SCRUB_CHUNK_BYTES: usize = 1 << 20;
 
@@ -16,6 +18,14 @@ const SCRUB_CHUNK_BYTES: usize = 1 << 20;
 enum Extent<'a> {
     Memory(&'a [u8]),
     Disk { location: Location, segments: SegmentRange },
+}
+
+/// Stored records that were read in one call, for a walk that copies them one at a time.
+#[derive(Default)]
+pub(super) struct ReadAhead {
+    extent: Option<(Location, SegmentRange)>,
+    /// Empty if the read failed.
+    records: Vec<u8>,
 }
 
 struct RangeWalk<'a> {
@@ -66,16 +76,70 @@ impl<'a> Walker<'a> {
         Ok(())
     }
 
+    /// Returns the segments from `leaf` on that its leaf tile stores at `location`.
+    fn find_stored_run(
+        &mut self,
+        tree: StoredTree,
+        leaf: NodeId,
+        location: Location,
+    ) -> Result<SegmentRange> {
+        let max_count = (READ_AHEAD_BYTES / self.files.encoding.record_bytes()) as u64;
+        let limit =
+            (leaf.index + 1).next_multiple_of(TILE_WIDTH as u64).min(leaf.index + max_count);
+        let mut end = leaf.index + 1;
+        while end < limit {
+            let pointer = self.get_pointer(tree, NodeId::from_segment(end))?;
+            if pointer.hash.is_hole() || pointer.location != location {
+                break;
+            }
+            end += 1;
+        }
+        Ok(SegmentRange::new(leaf.index, end))
+    }
+
     /// Appends the record of `leaf`, to which `link` refers, to `output`.
     pub(super) fn read_record(
         &mut self,
         leaf: NodeId,
         link: Link,
+        read_ahead: &mut ReadAhead,
         output: &mut Vec<u8>,
     ) -> Result<()> {
-        let mut extents = Vec::new();
-        self.add_extent(leaf, link, &mut extents)?;
-        self.read_extents(&extents, output)
+        let record_bytes = self.files.encoding.record_bytes();
+        let tree = match self.get_source(link) {
+            Source::Disk(tree) => tree,
+            Source::Memory(delta) => {
+                output.extend_from_slice(delta.get_record(link, leaf.index, record_bytes));
+                return Ok(());
+            }
+        };
+        let location = self.get_pointer(tree, leaf)?.location;
+        let segments = match read_ahead.extent {
+            Some((previous, segments))
+                if previous == location && (segments.start..segments.end).contains(&leaf.index) =>
+            {
+                segments
+            }
+            _ => {
+                let segments = self.find_stored_run(tree, leaf, location)?;
+                read_ahead.extent = Some((location, segments));
+                read_ahead.records.clear();
+                let extent = Extent::Disk { location, segments };
+                if self.read_extents(&[extent], &mut read_ahead.records).is_err() {
+                    read_ahead.records.clear();
+                }
+                segments
+            }
+        };
+        match read_ahead.records.chunks(record_bytes).nth((leaf.index - segments.start) as usize) {
+            Some(record) => output.extend_from_slice(record),
+            // One bad sector must not mark the whole run as damaged.
+            None => self.read_extents(
+                &[Extent::Disk { location, segments: leaf.get_segments() }],
+                output,
+            )?,
+        }
+        Ok(())
     }
 
     fn walk_range(&mut self, node: NodeId, link: Link, walk: &mut RangeWalk<'a>) -> Result<()> {

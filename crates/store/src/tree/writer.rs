@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use truckee_format::NodeId;
 
+use super::reader::ReadAhead;
 use super::tile::{TILE_HEIGHT, TILE_WIDTH};
 use super::walker::Source;
 use super::{FileUpdate, LayerSet, Link, Location, Pointer, Tile, Walker};
@@ -15,6 +16,9 @@ use crate::{Result, StoreError};
 
 /// Contiguous records are coalesced into writes of about this size.
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
+/// No write crosses a multiple of this. Linux sizes a folio of the page cache by the write that
+/// creates it, and a later edit of one record dirties the whole folio.
+const MAX_FOLIO_BYTES: u64 = 32 << 10;
 /// Writeback is started only for a write of at least this size.
 const MIN_WRITEBACK_BYTES: usize = 128 << 10;
 
@@ -34,6 +38,7 @@ pub(crate) struct TreeWriter<'a> {
     buffer: Vec<u8>,
     buffer_offset: u64,
     starts_writeback: bool,
+    read_ahead: ReadAhead,
 }
 
 impl<'a> TreeWriter<'a> {
@@ -43,8 +48,17 @@ impl<'a> TreeWriter<'a> {
         file: &'a FileUpdate<'a>,
         relocation: Relocation,
     ) -> Self {
-        let (buffer, buffer_offset, starts_writeback) = Default::default();
-        Self { walker, layer, file, relocation, buffer, buffer_offset, starts_writeback }
+        let (buffer, buffer_offset, starts_writeback, read_ahead) = Default::default();
+        Self {
+            walker,
+            layer,
+            file,
+            relocation,
+            buffer,
+            buffer_offset,
+            starts_writeback,
+            read_ahead,
+        }
     }
 
     /// Sends large writes to the device at once, so that a later sync has little left to write.
@@ -61,7 +75,13 @@ impl<'a> TreeWriter<'a> {
 
     fn flush_records(&mut self) -> Result<()> {
         if !self.buffer.is_empty() {
-            self.file.write_at(self.buffer_offset, &self.buffer)?;
+            let first_length = MAX_FOLIO_BYTES - self.buffer_offset % MAX_FOLIO_BYTES;
+            let (first, rest) = self.buffer.split_at(self.buffer.len().min(first_length as usize));
+            let mut offset = self.buffer_offset;
+            for chunk in std::iter::once(first).chain(rest.chunks(MAX_FOLIO_BYTES as usize)) {
+                self.file.write_at(offset, chunk)?;
+                offset += chunk.len() as u64;
+            }
             if self.starts_writeback && self.buffer.len() >= MIN_WRITEBACK_BYTES {
                 self.file.start_writeback(self.buffer_offset, self.buffer.len() as u64)?;
             }
@@ -110,7 +130,7 @@ impl<'a> TreeWriter<'a> {
             self.buffer_offset = offset;
         }
         let length = self.buffer.len();
-        let result = self.walker.read_record(leaf, link, &mut self.buffer);
+        let result = self.walker.read_record(leaf, link, &mut self.read_ahead, &mut self.buffer);
         result.inspect_err(|_| self.buffer.truncate(length))?;
         let location = Location::new(self.layer, 0);
         Ok(Pointer { hash: link.hash, location, layers: LayerSet::from_layer(self.layer) })
