@@ -31,6 +31,7 @@
 //!
 //! Dropping the future of a write does not cancel the write.
 
+mod cache;
 mod check;
 mod client;
 mod create;

@@ -11,7 +11,9 @@ mod pin;
 mod rebuild;
 mod remote_file;
 mod round;
+mod shared_round;
 mod unavailable;
+mod variants;
 mod walk;
 
 pub use collector::{RangeCollector, VerifiedRange, VerifiedRun};
@@ -22,4 +24,5 @@ pub use rebuild::Rebuilt;
 pub use remote_file::RemoteFile;
 pub use round::{Event, Round};
 pub use unavailable::{Failure, Unavailable};
+pub use variants::VARIANTS;
 pub use walk::{TreeWalk, group_leaves};
