@@ -63,7 +63,6 @@ pub(crate) struct SharedFile {
     pub(crate) remote: RemoteFile,
     pub(crate) timeout: Duration,
     pub(crate) observer: ObserverCell,
-    pub(crate) cache: Arc<Mutex<crate::cache::SegmentCache>>,
     pub(crate) writer: OnceLock<Arc<Writer>>,
 }
 
@@ -126,13 +125,7 @@ impl Client {
         let entry = cache.entries.entry(remote.get_file_id());
         entry
             .or_insert_with(|| {
-                Arc::new(SharedFile {
-                    remote,
-                    timeout,
-                    observer,
-                    cache: Arc::default(),
-                    writer: OnceLock::new(),
-                })
+                Arc::new(SharedFile { remote, timeout, observer, writer: OnceLock::new() })
             })
             .clone()
     }

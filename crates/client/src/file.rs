@@ -63,11 +63,6 @@ impl File {
         &self.capability
     }
 
-    /// Has the effect on the lease of a clock that did not advance for `duration`.
-    pub fn simulate_stopped_clock(&self, duration: std::time::Duration) {
-        self.shared.remote.simulate_stopped_clock(duration);
-    }
-
     /// Returns the file's coding parameters.
     pub fn get_encoding(&self) -> Encoding {
         self.shared.remote.get_encoding()

@@ -31,7 +31,6 @@
 //!
 //! Dropping the future of a write does not cancel the write.
 
-mod cache;
 mod check;
 mod client;
 mod create;

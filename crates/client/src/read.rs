@@ -108,10 +108,8 @@ impl File {
         let requested = clip_range(offset, length, MAX_FILE_BYTES);
         let segments = encoding.locate_bytes(requested.start, requested.end);
         let first_chunk = segments.split_into_chunks(get_max_range_segments(&encoding)).next();
-        let uses_cache = truckee_quorum::VARIANTS.cache_bytes > 0 && first_chunk == Some(segments);
-        let expects_hit = uses_cache && self.shared.cache.lock().expects_hit(segments);
         let latest = remote
-            .read_latest(first_chunk.filter(|_| !expects_hit), self.get_deadline())
+            .read_latest(first_chunk, self.get_deadline())
             .await
             .map_err(|error| (error.into(), None))?;
         let root = require_version(latest.root).map_err(|error| (error, None))?;
@@ -119,31 +117,11 @@ impl File {
             let mut bytes = clip_range(offset, length, root.size);
             let (mut first, source) = (Bytes::new(), self.build_source(&root, Lane::Interactive));
             let mut has_decrypted = false;
-            let mut collector = latest.collector;
-            if expects_hit && !bytes.is_empty() {
-                let cached = self.shared.cache.lock().read_segments(segments, root.version);
-                if let Some(plaintext) = cached {
-                    self.build_status(&root)?;
-                    return Ok(self.slice_chunk(segments, plaintext, &bytes));
-                }
-                collector =
-                    Some(truckee_quorum::RangeCollector::new(encoding, segments, root.tree_root));
-            }
-            if let Some(collector) = collector.filter(|_| !bytes.is_empty()) {
+            if let Some(collector) = latest.collector.filter(|_| !bytes.is_empty()) {
                 let chunk = collector.get_range();
                 let runs = remote.complete_range(&source, collector).await?;
                 has_decrypted = !runs.is_empty();
-                let plaintext =
-                    decode_range(remote.get_codec(), self.get_read_key()?, chunk, &runs)?;
-                if uses_cache {
-                    self.shared.cache.lock().insert_segments(
-                        root.version,
-                        chunk.start,
-                        &plaintext,
-                        encoding.segment_bytes(),
-                    );
-                }
-                first = self.slice_chunk(chunk, plaintext.into(), &bytes);
+                first = self.decode_chunk(chunk, &runs, &bytes)?;
                 bytes.start += first.len() as u64;
             }
             if !has_decrypted {
@@ -210,13 +188,9 @@ impl File {
             chunk,
             runs,
         )?);
-        Ok(self.slice_chunk(chunk, plaintext, bytes))
-    }
-
-    fn slice_chunk(&self, chunk: SegmentRange, plaintext: Bytes, bytes: &Range<u64>) -> Bytes {
         let chunk_start = chunk.start * self.get_encoding().segment_bytes() as u64;
         let end = plaintext.len().min((bytes.end - chunk_start) as usize);
-        plaintext.slice(bytes.start.saturating_sub(chunk_start) as usize..end)
+        Ok(plaintext.slice(bytes.start.saturating_sub(chunk_start) as usize..end))
     }
 
     fn stream_chunks(

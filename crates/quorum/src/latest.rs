@@ -9,23 +9,10 @@ use truckee_protocol::{Epoch, FileRequest, Refusal, Reply, ShareSet, get_root_ve
 use truckee_transport::Lane;
 
 use crate::remote_file::LATE_REPLY_PENALTY;
-use crate::shared_round::{Follower, RoundRole};
-use crate::{Event, Failure, RangeCollector, RemoteFile, Round, Unavailable, VARIANTS};
+use crate::{Event, Failure, RangeCollector, RemoteFile, Round, Unavailable};
 
 /// How long a reader waits for silent servers before it settles for a reduced write-back quorum.
 const REDUCED_QUORUM_DELAY: Duration = Duration::from_secs(1);
-
-/// How long a read waits for a shared round before it runs its own.
-const MAX_FOLLOW_DURATION: Duration = Duration::from_secs(1);
-
-/// The replies that a survey waits for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Scope {
-    /// The records of k shares, and the roots of a read quorum.
-    Quorum,
-    /// Only the records. The survey's head may be stale.
-    Data,
-}
 
 /// The result of a freshness round.
 pub struct LatestRead {
@@ -97,71 +84,21 @@ impl RemoteFile {
         range: Option<SegmentRange>,
         deadline: Instant,
     ) -> Result<LatestRead, Unavailable> {
-        let _active_read = self.0.rounds.begin_read();
-        if self.0.state.lock().lease_expiry.is_some_and(|expiry| Instant::now() < expiry)
-            && let Ok(Some(survey)) = self.survey_shares(range, Scope::Data, deadline).await
-        {
-            return self.conclude_survey(survey, range, deadline).await;
-        }
-        let leader = match VARIANTS.shares_rounds.then(|| self.0.rounds.join_round()) {
-            None => None,
-            Some(RoundRole::Leader(round)) => Some(round.admit_followers().await),
-            Some(RoundRole::Follower(follower)) => {
-                match self.follow_round(follower, range, deadline).await {
-                    Some(survey) => return self.conclude_survey(survey, range, deadline).await,
-                    None => None,
-                }
-            }
-        };
         let survey = loop {
-            if let Some(survey) = self.survey_shares(range, Scope::Quorum, deadline).await? {
+            if let Some(survey) = self.survey_shares(range, deadline).await? {
                 break survey;
             }
         };
-        {
-            let version = get_root_version(survey.head.as_ref());
-            let is_new = !self.is_readable(version);
-            let mut state = self.0.state.lock();
-            state.expects_new_version = is_new && version > state.own_version;
-        }
-        let latest = self.conclude_survey(survey, range, deadline).await?;
-        if let Some(leader) = leader {
-            leader.publish_root(latest.root.clone());
-        }
-        Ok(latest)
-    }
-
-    /// Asks k shares for `range`, and takes the freshness of its root from the leader's round.
-    /// Returns `None` if the caller must run a round of its own.
-    async fn follow_round(
-        &self,
-        follower: Follower,
-        range: Option<SegmentRange>,
-        deadline: Instant,
-    ) -> Option<Survey> {
-        // The leader's caller may stop polling it without dropping it.
-        let now = Instant::now();
-        let deadline = now + MAX_FOLLOW_DURATION.min((deadline - now) / 2);
-        let mut survey = self.survey_shares(range, Scope::Data, deadline).await.ok()??;
-        let root = timeout_at(deadline, follower.wait_for_root()).await.ok()??;
-        if root.version > get_root_version(survey.head.as_ref()) {
-            survey.head = Some(root);
-        }
-        Some(survey)
-    }
-
-    /// Makes the head of `survey` safe to return, and verifies the records against it.
-    async fn conclude_survey(
-        &self,
-        survey: Survey,
-        range: Option<SegmentRange>,
-        deadline: Instant,
-    ) -> Result<LatestRead, Unavailable> {
         let Some(root) = survey.head.clone() else {
             return Ok(LatestRead { root: None, collector: None });
         };
         let holders = survey.get_head_holders();
-        if !self.is_readable(root.version) {
+        let is_new = !self.is_readable(root.version);
+        {
+            let mut state = self.0.state.lock();
+            state.expects_new_version = is_new && root.version > state.own_version;
+        }
+        if is_new {
             self.wait_until_confirmed(&root, Some((survey.epoch, holders)), deadline).await?;
         } else {
             // Tell a share that lags by more than the commit in flight, so that it catches up.
@@ -183,11 +120,10 @@ impl RemoteFile {
         Ok(LatestRead { root: Some(root), collector })
     }
 
-    /// Collects the replies that `scope` names. Returns `None` if the file moved meanwhile.
+    /// Collects R latest roots. Returns `None` if the file moved meanwhile.
     async fn survey_shares(
         &self,
         range: Option<SegmentRange>,
-        scope: Scope,
         deadline: Instant,
     ) -> Result<Option<Survey>, Unavailable> {
         let mut round = Round::new(self, Lane::Interactive, deadline);
@@ -200,39 +136,22 @@ impl RemoteFile {
         let mut survey = Survey { epoch, head, versions: Vec::new(), answers: Vec::new() };
 
         // A new version must be on W servers before it is returned. Asking W at once saves a round.
-        let expects_new_version = match VARIANTS.write_quorum_policy {
-            0 => self.0.state.lock().expects_new_version,
-            1 => known_version == Version(0) || known_version > self.0.state.lock().own_version,
-            _ => true,
-        };
+        let expects_new_version = self.0.state.lock().expects_new_version;
         let root_target = usize::from(if expects_new_version {
             quorums.write.max(quorums.read)
         } else {
             quorums.read
         });
-        let asks_spares = self.0.rounds.count_active_reads() <= VARIANTS.max_spare_read_count;
-        let root_target = match scope {
-            Scope::Quorum if !asks_spares => root_target,
-            Scope::Quorum => root_target.max(usize::from(quorums.read) + VARIANTS.spare_root_count),
-            Scope::Data => 0,
-        };
-        let spare_count = range
-            .filter(|range| {
-                asks_spares
-                    && range.count_segments() * placement.encoding.segment_bytes() as u64
-                        <= VARIANTS.max_spare_bytes
-            })
-            .map_or(0, |_| VARIANTS.spare_data_count);
         let data_target = range.map_or(0, |_| placement.encoding.needed_shares());
         let [mut late, mut data_shares] = [ShareSet::default(); 2];
-        let mut hedge_time = Instant::now() + ranking.read_hedge_delay;
+        let mut hedge_time = Instant::now() + ranking.hedge_delay;
         loop {
             let answered = survey.select_shares(Version(0));
             loop {
                 let awaited = round.get_awaited_shares().difference(late);
                 let needs_data = survey.answers.len()
                     + awaited.intersection(data_shares).count_shares()
-                    < data_target + spare_count;
+                    < data_target;
                 let needs_root = answered.union(awaited).count_shares() < root_target;
                 let Some(index) = (needs_data || needs_root).then(|| unasked.next()).flatten()
                 else {
@@ -243,15 +162,14 @@ impl RemoteFile {
                 }
                 let range = range.filter(|_| needs_data);
                 round.send_request(index, FileRequest::ReadLatest { epoch, known_version, range });
-                hedge_time = Instant::now() + ranking.read_hedge_delay;
+                hedge_time = Instant::now() + ranking.hedge_delay;
             }
             let awaited = round.get_awaited_shares().difference(late);
-            if scope == Scope::Data || quorums.is_read_quorum(answered) {
+            if quorums.is_read_quorum(answered) {
                 let awaits_data = survey.answers.len() < data_target
                     && !awaited.intersection(data_shares).is_empty();
                 let holders = survey.get_head_holders();
-                let awaits_holders = scope == Scope::Quorum
-                    && !self.is_readable(get_root_version(survey.head.as_ref()))
+                let awaits_holders = !self.is_readable(get_root_version(survey.head.as_ref()))
                     && !quorums.is_write_quorum(holders)
                     && quorums.is_write_quorum(holders.union(awaited));
                 if !awaits_data && !awaits_holders {
@@ -358,17 +276,7 @@ impl RemoteFile {
             let known_holders = reader_holders.filter(|holders| holders.0 == epoch);
             let mut holders = known_holders.map_or(ShareSet::default(), |holders| holders.1);
             let request = FileRequest::Commit { epoch, root: root.clone() };
-            let mut deferred = ShareSet::default();
-            let mut hedge_time = None;
-            if !VARIANTS.commit_delay.is_zero() && reader_holders.is_none() {
-                let ranking = self.rank_shares(&placement, placement.get_all_shares());
-                deferred = ranking.shares.into_iter().skip(quorums.write.into()).collect();
-                hedge_time = Some(Instant::now() + ranking.hedge_delay);
-            }
-            round.send_to_shares(
-                placement.get_all_shares().difference(holders).difference(deferred),
-                &request,
-            );
+            round.send_to_shares(placement.get_all_shares().difference(holders), &request);
             let settle_time = Instant::now() + REDUCED_QUORUM_DELAY;
             let mut syncing_shares = ShareSet::default();
             while !quorums.is_write_quorum(holders) {
@@ -380,13 +288,7 @@ impl RemoteFile {
                     self.mark_readable(root);
                     return Ok(());
                 }
-                let event =
-                    round.receive_event(hedge_time.or(may_settle.then_some(settle_time))).await;
-                if matches!(event, Event::Failed(..) | Event::Timer) && hedge_time.take().is_some()
-                {
-                    round.send_to_shares(std::mem::take(&mut deferred), &request);
-                }
-                match event {
+                match round.receive_event(may_settle.then_some(settle_time)).await {
                     Event::Reply(index, _) => holders.insert(index),
                     Event::Failed(index, Failure::Refused(Refusal::Syncing)) => {
                         syncing_shares.insert(index)
@@ -403,16 +305,6 @@ impl RemoteFile {
                 }
             }
             self.mark_confirmed(root);
-            if !deferred.is_empty() {
-                let (file, version) = (self.clone(), root.version);
-                tokio::spawn(async move {
-                    tokio::time::sleep(VARIANTS.commit_delay).await;
-                    // The proposal of a later version has carried this root.
-                    if file.get_highest_version() == version {
-                        file.notify_shares(&placement, deferred, &request);
-                    }
-                });
-            }
             return Ok(());
         }
     }

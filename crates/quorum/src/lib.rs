@@ -11,9 +11,7 @@ mod pin;
 mod rebuild;
 mod remote_file;
 mod round;
-mod shared_round;
 mod unavailable;
-mod variants;
 mod walk;
 
 pub use collector::{RangeCollector, VerifiedRange, VerifiedRun};
@@ -24,5 +22,4 @@ pub use rebuild::Rebuilt;
 pub use remote_file::RemoteFile;
 pub use round::{Event, Round};
 pub use unavailable::{Failure, Unavailable};
-pub use variants::VARIANTS;
 pub use walk::{TreeWalk, group_leaves};

@@ -15,9 +15,6 @@ use truckee_protocol::{
 };
 use truckee_transport::{Lane, Pool};
 
-use crate::VARIANTS;
-use crate::shared_round::SharedRounds;
-
 /// How long a share that returned invalid data is asked last.
 pub(crate) const INVALID_REPLY_PENALTY: Duration = Duration::from_secs(60);
 /// How long a share that refused, lagged or was outrun by a hedge is asked last.
@@ -42,7 +39,6 @@ pub(crate) struct Shared {
     pub(crate) confirmation: Notify,
     /// Lets one task at a time write a root back.
     pub(crate) write_back_lock: tokio::sync::Mutex<()>,
-    pub(crate) rounds: SharedRounds,
 }
 
 pub(crate) struct State {
@@ -58,7 +54,6 @@ pub(crate) struct State {
     /// Whether the last read met a version from another process.
     pub(crate) expects_new_version: bool,
     pub(crate) last_lookup: Option<Instant>,
-    pub(crate) lease_expiry: Option<Instant>,
 }
 
 /// The shares of a placement from the most to the least promising.
@@ -66,7 +61,6 @@ pub(crate) struct Ranking {
     pub(crate) shares: Vec<ShareIndex>,
     /// How long to wait for a small reply before asking another share.
     pub(crate) hedge_delay: Duration,
-    pub(crate) read_hedge_delay: Duration,
 }
 
 impl RemoteFile {
@@ -89,11 +83,9 @@ impl RemoteFile {
                 own_version: Version(0),
                 expects_new_version: true,
                 last_lookup: None,
-                lease_expiry: None,
             }),
             confirmation: Notify::new(),
             write_back_lock: tokio::sync::Mutex::new(()),
-            rounds: SharedRounds::default(),
         }))
     }
 
@@ -165,17 +157,6 @@ impl RemoteFile {
     pub fn remember_own_root(&self, root: &Arc<SignedRoot>) {
         self.remember_root(root);
         self.0.state.lock().own_version = root.version;
-    }
-
-    /// Extends the lease, now that a write quorum has accepted a proposal sent at `send_time`.
-    /// A rival's promise completes after `send_time`, and the rival then waits for a whole lease.
-    pub fn renew_lease(&self, send_time: Instant) {
-        self.0.state.lock().lease_expiry = Some(send_time + VARIANTS.lease_duration);
-    }
-
-    /// Has the effect on the lease of a clock that did not advance for `duration`.
-    pub fn simulate_stopped_clock(&self, duration: Duration) {
-        self.0.state.lock().lease_expiry.iter_mut().for_each(|expiry| *expiry += duration);
     }
 
     /// Returns whether the file's key signed `root`, and remembers it if so.
@@ -276,11 +257,6 @@ impl RemoteFile {
             Some(median) => (3 * *median).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY),
             None => MAX_HEDGE_DELAY / 10,
         };
-        let read_hedge_delay =
-            latencies.get(latencies.len().saturating_sub(1) / 2).map_or(hedge_delay, |median| {
-                (VARIANTS.hedge_percent * *median / 100)
-                    .clamp(VARIANTS.min_hedge_delay, MAX_HEDGE_DELAY)
-            });
         let (now, total) = (Instant::now(), placement.members.len());
         let state = self.0.state.lock();
         shares.sort_by_key(|(index, latency)| {
@@ -293,10 +269,6 @@ impl RemoteFile {
                 (index.as_usize() + total - self.0.first_share) % total,
             )
         });
-        Ranking {
-            shares: shares.into_iter().map(|share| share.0).collect(),
-            hedge_delay,
-            read_hedge_delay,
-        }
+        Ranking { shares: shares.into_iter().map(|share| share.0).collect(), hedge_delay }
     }
 }

@@ -61,8 +61,6 @@ pub(super) struct Batch<'a> {
     ///
     /// Losing on an older head only shows that the writer was out of date, so it is no conflict.
     is_head_fresh: bool,
-    /// The candidate's first segments and plaintexts, for the cache.
-    written_chunks: Vec<(u64, Vec<u8>)>,
 }
 
 impl<'a> Batch<'a> {
@@ -76,7 +74,6 @@ impl<'a> Batch<'a> {
             edits,
             result: BatchResult { uncommitted_root, ..BatchResult::default() },
             is_head_fresh: false,
-            written_chunks: Vec::new(),
         }
     }
 
@@ -184,18 +181,6 @@ impl<'a> Batch<'a> {
         }
         self.result.uncommitted_root = Some(root.clone());
         if root.write_id == pending.write_id {
-            if truckee_quorum::VARIANTS.cache_bytes > 0 {
-                let mut cache = self.proposer.cache.lock();
-                cache.apply_changes(root.version, &candidate.body.changes);
-                for (first_segment, plaintext) in &self.written_chunks {
-                    cache.insert_segments(
-                        root.version,
-                        *first_segment,
-                        plaintext,
-                        root.encoding.segment_bytes(),
-                    );
-                }
-            }
             for (queued, size) in self.edits.drain(..).zip(sizes) {
                 let _ = queued.sender.send(Ok(Decision { root: root.clone(), size }));
             }
@@ -298,7 +283,6 @@ impl<'a> Batch<'a> {
             self.commit_previous_root();
         }
         let Proposer { remote, key, timeout, .. } = &*self.proposer;
-        self.written_chunks.clear();
         let mut old_segments = BTreeMap::new();
         if !partial_segments.is_empty() {
             let source = &TreeSource::from_root(session.head.as_ref(), Lane::Interactive, *timeout);
@@ -327,9 +311,6 @@ impl<'a> Batch<'a> {
                     chunk.start,
                     &plaintext,
                 );
-                if truckee_quorum::VARIANTS.cache_bytes > 0 && record_count <= 1024 {
-                    self.written_chunks.push((chunk.start, plaintext.to_vec()));
-                }
                 leaves.extend(&encoded.leaves);
                 upload.add_segments(chunk.start, encoded).await?;
             }

@@ -45,7 +45,6 @@ pub(super) struct Proposer {
     pub(super) session: Option<Session>,
     /// The highest ballot counter that this writer has used or seen.
     pub(super) highest_counter: u64,
-    pub(super) cache: Arc<parking_lot::Mutex<crate::cache::SegmentCache>>,
 }
 
 /// Returns the root of a version that is decided.
@@ -65,13 +64,8 @@ pub(crate) async fn find_root(
 }
 
 impl Proposer {
-    pub(super) fn new(
-        remote: RemoteFile,
-        key: WriteKey,
-        timeout: Duration,
-        cache: Arc<parking_lot::Mutex<crate::cache::SegmentCache>>,
-    ) -> Self {
-        Self { remote, key, timeout, cache, session: None, highest_counter: 0 }
+    pub(super) fn new(remote: RemoteFile, key: WriteKey, timeout: Duration) -> Self {
+        Self { remote, key, timeout, session: None, highest_counter: 0 }
     }
 
     /// Signs a ballot with `counter` and a new writer id.
@@ -205,7 +199,6 @@ impl Proposer {
         );
         let parent = TreeSource::from_root(session.head.as_ref(), Lane::Interactive, self.timeout);
         let mut tree_root = body.changes.is_empty().then_some(parent.tree_root);
-        let send_time = Instant::now();
         'placement: loop {
             let mut round = Round::new(&remote, Lane::Interactive, deadline).with_writer_key(&key);
             let placement = round.get_placement();
@@ -295,7 +288,6 @@ impl Proposer {
         };
         let root = Arc::new(key.sign_record(body.build_root(remote.get_encoding(), tree_root)));
         remote.remember_own_root(&root);
-        remote.renew_lease(send_time);
         session.head = Some(root.clone());
         Ok(root)
     }

@@ -75,20 +75,14 @@ impl Queue {
 
 impl Writer {
     pub(crate) fn new(shared: &SharedFile, key: WriteKey) -> Arc<Self> {
-        Self::from_proposer(Proposer::new(
-            shared.remote.clone(),
-            key,
-            shared.timeout,
-            shared.cache.clone(),
-        ))
+        Self::from_proposer(Proposer::new(shared.remote.clone(), key, shared.timeout))
     }
 
     /// Builds the writer of a file whose key was just generated.
     ///
     /// It needs no promise: only the creator uses counter 0, so no lower ballot can exist.
     pub(crate) fn for_new_file(shared: &SharedFile, key: WriteKey) -> Arc<Self> {
-        let mut proposer =
-            Proposer::new(shared.remote.clone(), key, shared.timeout, shared.cache.clone());
+        let mut proposer = Proposer::new(shared.remote.clone(), key, shared.timeout);
         proposer.session = Some(Session {
             ballot: proposer.sign_ballot(0),
             head: None,

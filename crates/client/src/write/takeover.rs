@@ -49,12 +49,7 @@ impl Proposer {
             let ballot = self.sign_ballot(self.highest_counter);
             let session = Session { ballot, head: None, full_shares: ShareSet::default() };
             match self.run_ballot(session, own, &mut deadline).await {
-                Ok(session) => {
-                    if !truckee_quorum::VARIANTS.lease_duration.is_zero() {
-                        tokio::time::sleep(truckee_quorum::VARIANTS.lease_duration).await;
-                    }
-                    return Ok(session);
-                }
+                Ok(session) => return Ok(session),
                 Err(Setback::Overtaken(_)) if Instant::now() < deadline => {}
                 Err(Setback::Overtaken(error) | Setback::Failed(error)) => return Err(error),
             }
