@@ -5,14 +5,37 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
 use truckee_format::{RangeData, SegmentRange, ShareIndex, SignedRoot, Version};
-use truckee_protocol::{Epoch, FileRequest, Refusal, Reply, ShareSet, get_root_version};
+use truckee_protocol::{Epoch, FileRequest, Quorums, Refusal, Reply, ShareSet, get_root_version};
 use truckee_transport::Lane;
 
 use crate::remote_file::LATE_REPLY_PENALTY;
+use crate::shared_round::{Follower, RoundRole};
 use crate::{Event, Failure, RangeCollector, RemoteFile, Round, Unavailable};
 
 /// How long a reader waits for silent servers before it settles for a reduced write-back quorum.
 const REDUCED_QUORUM_DELAY: Duration = Duration::from_secs(1);
+/// How long a follower waits before it runs its own round. The leader's caller may stop polling the
+/// leader without dropping it.
+const MAX_FOLLOW_DURATION: Duration = Duration::from_secs(1);
+/// With more reads of the file in flight, throughput matters more, and none asks a spare share.
+const MAX_READS_WITH_SPARE: usize = 2;
+/// The longest range that a spare share is asked for. A spare adds 1/k to the bytes of a read.
+const MAX_SPARE_RANGE_BYTES: u64 = 64 << 10;
+
+/// The replies that a survey waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Scope {
+    /// The records of k shares, and the roots of a read quorum.
+    Quorum,
+    /// Only the records. The survey's head may be stale.
+    Data,
+}
+
+/// How many shares a survey keeps asked, not counting those that fail or are late.
+struct Targets {
+    root_count: usize,
+    data_count: usize,
+}
 
 /// The result of a freshness round.
 pub struct LatestRead {
@@ -84,21 +107,60 @@ impl RemoteFile {
         range: Option<SegmentRange>,
         deadline: Instant,
     ) -> Result<LatestRead, Unavailable> {
+        let _active_read = self.0.rounds.begin_read();
+        let leader = match self.0.rounds.join_round() {
+            RoundRole::Leader(round) => Some(round.admit_followers().await),
+            RoundRole::Follower(follower) => {
+                if let Some(survey) = self.follow_round(follower, range, deadline).await {
+                    return self.conclude_survey(survey, range, deadline).await;
+                }
+                // A suspended leader would otherwise delay every later read.
+                self.0.rounds.close_round();
+                None
+            }
+        };
         let survey = loop {
-            if let Some(survey) = self.survey_shares(range, deadline).await? {
+            if let Some(survey) = self.survey_shares(range, Scope::Quorum, deadline).await? {
                 break survey;
             }
         };
+        let latest = self.conclude_survey(survey, range, deadline).await?;
+        if let Some(leader) = leader {
+            leader.publish_root(latest.root.clone());
+        }
+        Ok(latest)
+    }
+
+    /// Asks k shares for `range`, and takes the freshness of its root from the leader's round.
+    /// Returns `None` if the caller must run a round of its own.
+    async fn follow_round(
+        &self,
+        follower: Follower,
+        range: Option<SegmentRange>,
+        deadline: Instant,
+    ) -> Option<Survey> {
+        let now = Instant::now();
+        let deadline = now + MAX_FOLLOW_DURATION.min((deadline - now) / 2);
+        let mut survey = self.survey_shares(range, Scope::Data, deadline).await.ok()??;
+        let root = timeout_at(deadline, follower.wait_for_root()).await.ok()??;
+        if root.version > get_root_version(survey.head.as_ref()) {
+            survey.head = Some(root);
+        }
+        Some(survey)
+    }
+
+    /// Makes the head of `survey` safe to return, and verifies the records against it.
+    async fn conclude_survey(
+        &self,
+        survey: Survey,
+        range: Option<SegmentRange>,
+        deadline: Instant,
+    ) -> Result<LatestRead, Unavailable> {
         let Some(root) = survey.head.clone() else {
             return Ok(LatestRead { root: None, collector: None });
         };
         let holders = survey.get_head_holders();
-        let is_new = !self.is_readable(root.version);
-        {
-            let mut state = self.0.state.lock();
-            state.expects_new_version = is_new && root.version > state.own_version;
-        }
-        if is_new {
+        if !self.is_readable(root.version) {
             self.wait_until_confirmed(&root, Some((survey.epoch, holders)), deadline).await?;
         } else {
             // Tell a share that lags by more than the commit in flight, so that it catches up.
@@ -120,39 +182,62 @@ impl RemoteFile {
         Ok(LatestRead { root: Some(root), collector })
     }
 
-    /// Collects R latest roots. Returns `None` if the file moved meanwhile.
+    fn compute_targets(
+        &self,
+        quorums: Quorums,
+        range: Option<SegmentRange>,
+        scope: Scope,
+    ) -> Targets {
+        // One spare share hides the stall of any single server, with no hedge delay.
+        let spare_count = usize::from(self.0.rounds.count_active_reads() <= MAX_READS_WITH_SPARE);
+        let encoding = self.get_encoding();
+        let data_count = range.map_or(0, |range| {
+            let is_short =
+                range.count_segments() <= MAX_SPARE_RANGE_BYTES / encoding.segment_bytes() as u64;
+            encoding.needed_shares() + if is_short { spare_count } else { 0 }
+        });
+        if scope == Scope::Data {
+            return Targets { root_count: 0, data_count };
+        }
+        // Another process's version must be on W servers before it is returned, so asking W at once
+        // saves a round trip. The file's current writer expects no such version.
+        let state = self.0.state.lock();
+        let is_writer =
+            state.own_version >= get_root_version(state.readable_root.as_ref()).max(Version(1));
+        let root_count = usize::from(quorums.read) + spare_count;
+        let root_count = if is_writer { root_count } else { root_count.max(quorums.write.into()) };
+        Targets { root_count, data_count }
+    }
+
+    /// Collects the replies that `scope` names. Returns `None` if the file moved meanwhile.
     async fn survey_shares(
         &self,
         range: Option<SegmentRange>,
+        scope: Scope,
         deadline: Instant,
     ) -> Result<Option<Survey>, Unavailable> {
         let mut round = Round::new(self, Lane::Interactive, deadline);
         let placement = round.get_placement();
         let (epoch, quorums) = (placement.epoch, placement.quorums);
         let ranking = self.rank_shares(&placement, placement.get_all_shares());
+        let hedge_delay = ranking.get_read_hedge_delay();
         let mut unasked = ranking.shares.into_iter();
         let head = self.get_readable_root();
         let known_version = get_root_version(head.as_ref());
         let mut survey = Survey { epoch, head, versions: Vec::new(), answers: Vec::new() };
 
-        // A new version must be on W servers before it is returned. Asking W at once saves a round.
-        let expects_new_version = self.0.state.lock().expects_new_version;
-        let root_target = usize::from(if expects_new_version {
-            quorums.write.max(quorums.read)
-        } else {
-            quorums.read
-        });
-        let data_target = range.map_or(0, |_| placement.encoding.needed_shares());
+        let targets = self.compute_targets(quorums, range, scope);
+        let needed_data_count = range.map_or(0, |_| placement.encoding.needed_shares());
         let [mut late, mut data_shares] = [ShareSet::default(); 2];
-        let mut hedge_time = Instant::now() + ranking.hedge_delay;
+        let mut hedge_time = Instant::now() + hedge_delay;
         loop {
             let answered = survey.select_shares(Version(0));
             loop {
                 let awaited = round.get_awaited_shares().difference(late);
                 let needs_data = survey.answers.len()
                     + awaited.intersection(data_shares).count_shares()
-                    < data_target;
-                let needs_root = answered.union(awaited).count_shares() < root_target;
+                    < targets.data_count;
+                let needs_root = answered.union(awaited).count_shares() < targets.root_count;
                 let Some(index) = (needs_data || needs_root).then(|| unasked.next()).flatten()
                 else {
                     break;
@@ -162,14 +247,15 @@ impl RemoteFile {
                 }
                 let range = range.filter(|_| needs_data);
                 round.send_request(index, FileRequest::ReadLatest { epoch, known_version, range });
-                hedge_time = Instant::now() + ranking.hedge_delay;
+                hedge_time = Instant::now() + hedge_delay;
             }
             let awaited = round.get_awaited_shares().difference(late);
-            if quorums.is_read_quorum(answered) {
-                let awaits_data = survey.answers.len() < data_target
+            if scope == Scope::Data || quorums.is_read_quorum(answered) {
+                let awaits_data = survey.answers.len() < needed_data_count
                     && !awaited.intersection(data_shares).is_empty();
                 let holders = survey.get_head_holders();
-                let awaits_holders = !self.is_readable(get_root_version(survey.head.as_ref()))
+                let awaits_holders = scope == Scope::Quorum
+                    && !self.is_readable(get_root_version(survey.head.as_ref()))
                     && !quorums.is_write_quorum(holders)
                     && quorums.is_write_quorum(holders.union(awaited));
                 if !awaits_data && !awaits_holders {

@@ -11,6 +11,7 @@ mod pin;
 mod rebuild;
 mod remote_file;
 mod round;
+mod shared_round;
 mod unavailable;
 mod walk;
 

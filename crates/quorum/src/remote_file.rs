@@ -15,6 +15,8 @@ use truckee_protocol::{
 };
 use truckee_transport::{Lane, Pool};
 
+use crate::shared_round::SharedRounds;
+
 /// How long a share that returned invalid data is asked last.
 pub(crate) const INVALID_REPLY_PENALTY: Duration = Duration::from_secs(60);
 /// How long a share that refused, lagged or was outrun by a hedge is asked last.
@@ -39,6 +41,7 @@ pub(crate) struct Shared {
     pub(crate) confirmation: Notify,
     /// Lets one task at a time write a root back.
     pub(crate) write_back_lock: tokio::sync::Mutex<()>,
+    pub(crate) rounds: SharedRounds,
 }
 
 pub(crate) struct State {
@@ -51,8 +54,6 @@ pub(crate) struct State {
     penalized_until: Vec<Option<Instant>>,
     /// The highest version that this process has signed, and is therefore committing.
     pub(crate) own_version: Version,
-    /// Whether the last read met a version from another process.
-    pub(crate) expects_new_version: bool,
     pub(crate) last_lookup: Option<Instant>,
 }
 
@@ -61,6 +62,13 @@ pub(crate) struct Ranking {
     pub(crate) shares: Vec<ShareIndex>,
     /// How long to wait for a small reply before asking another share.
     pub(crate) hedge_delay: Duration,
+}
+
+impl Ranking {
+    /// Returns the shorter delay of a freshness round, whose hedges are cheap: two median round trips.
+    pub(crate) fn get_read_hedge_delay(&self) -> Duration {
+        MIN_HEDGE_DELAY.max(self.hedge_delay * 2 / 3)
+    }
 }
 
 impl RemoteFile {
@@ -81,11 +89,11 @@ impl RemoteFile {
                 confirmed_version: Version(0),
                 penalized_until: vec![None; encoding.total_shares()],
                 own_version: Version(0),
-                expects_new_version: true,
                 last_lookup: None,
             }),
             confirmation: Notify::new(),
             write_back_lock: tokio::sync::Mutex::new(()),
+            rounds: SharedRounds::default(),
         }))
     }
 

@@ -9,5 +9,7 @@ mod liars;
 mod power_loss;
 mod racing_writers;
 mod regressions;
+mod round_trips;
+mod shared_rounds;
 mod streaming_reader;
 mod support;

@@ -1,0 +1,105 @@
+//! Lets concurrent reads of one file share a freshness round.
+//!
+//! A round is fresh only for reads that were issued before it sent any request. So the leader stops
+//! admitting followers first, and sends its requests afterwards.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use truckee_format::SignedRoot;
+
+/// The round's root, once the leader may return it.
+type RoundResult = Option<Arc<SignedRoot>>;
+
+/// The freshness rounds of one file.
+#[derive(Default)]
+pub(crate) struct SharedRounds {
+    /// The round that has sent nothing yet.
+    open_round: Mutex<Option<watch::Receiver<RoundResult>>>,
+    active_read_count: AtomicUsize,
+}
+
+/// Counts one read as active until it is dropped.
+pub(crate) struct ActiveRead<'a>(&'a SharedRounds);
+
+pub(crate) enum RoundRole<'a> {
+    Leader(OpenRound<'a>),
+    Follower(Follower),
+}
+
+/// A round that admits followers until this is dropped.
+pub(crate) struct OpenRound<'a> {
+    rounds: &'a SharedRounds,
+    leader: Leader,
+}
+
+/// Dropping it without a result makes each follower run a round of its own.
+#[derive(Clone)]
+pub(crate) struct Leader(watch::Sender<RoundResult>);
+
+pub(crate) struct Follower(watch::Receiver<RoundResult>);
+
+impl SharedRounds {
+    pub(crate) fn begin_read(&self) -> ActiveRead<'_> {
+        self.active_read_count.fetch_add(1, Ordering::Relaxed);
+        ActiveRead(self)
+    }
+
+    pub(crate) fn count_active_reads(&self) -> usize {
+        self.active_read_count.load(Ordering::Relaxed)
+    }
+
+    /// Makes the next read lead a new round. That is safe at any time.
+    pub(crate) fn close_round(&self) {
+        *self.open_round.lock() = None;
+    }
+
+    /// Follows the open round, or opens one.
+    pub(crate) fn join_round(&self) -> RoundRole<'_> {
+        let mut open_round = self.open_round.lock();
+        if let Some(receiver) = &*open_round {
+            return RoundRole::Follower(Follower(receiver.clone()));
+        }
+        let (sender, receiver) = watch::channel(None);
+        *open_round = Some(receiver);
+        RoundRole::Leader(OpenRound { rounds: self, leader: Leader(sender) })
+    }
+}
+
+impl Drop for ActiveRead<'_> {
+    fn drop(&mut self) {
+        self.0.active_read_count.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl OpenRound<'_> {
+    /// Lets the reads that are runnable now join, and closes the round. It waits for no timer.
+    pub(crate) async fn admit_followers(self) -> Leader {
+        // A lone read skips the trip through the scheduler.
+        if self.rounds.count_active_reads() > 1 {
+            tokio::task::yield_now().await;
+        }
+        self.leader.clone()
+    }
+}
+
+impl Drop for OpenRound<'_> {
+    fn drop(&mut self) {
+        self.rounds.close_round();
+    }
+}
+
+impl Leader {
+    pub(crate) fn publish_root(self, root: RoundResult) {
+        self.0.send_replace(root);
+    }
+}
+
+impl Follower {
+    /// Returns `None` if the leader failed, was cancelled or found no version.
+    pub(crate) async fn wait_for_root(mut self) -> RoundResult {
+        self.0.wait_for(Option::is_some).await.ok()?.clone()
+    }
+}

@@ -1,0 +1,151 @@
+//! The round trips, requests and delays of small operations, in simulated time.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use truckee_client::File;
+use truckee_testkit::{GridOptions, Latency, SimulatedGrid, run_simulation};
+
+use crate::support::{KIB, MIB, RACK_COUNTS, create_filled_file, reopen_file, start_grid};
+
+const ROUND_TRIP: Duration = Duration::from_millis(20);
+
+/// Starts a grid in which only the network takes time.
+fn start_uniform_grid(rack_count: usize) -> SimulatedGrid {
+    SimulatedGrid::start(GridOptions {
+        latency: Latency { base: ROUND_TRIP / 2, jitter: Duration::ZERO },
+        max_disk_delay: Duration::ZERO,
+        ..GridOptions::from_rack_count(rack_count)
+    })
+}
+
+async fn count_round_trips(operation: impl Future<Output = ()>) -> u128 {
+    let start_time = Instant::now();
+    operation.await;
+    (start_time.elapsed() + ROUND_TRIP / 2).as_millis() / ROUND_TRIP.as_millis()
+}
+
+async fn write_segment(file: &File, byte: u8) {
+    file.write(8 * KIB, vec![byte; 4096]).await.unwrap();
+}
+
+async fn assert_segment(file: &File, expected_byte: u8) {
+    assert!(file.read(8 * KIB, 4096).await.unwrap().data == vec![expected_byte; 4096]);
+}
+
+#[test]
+fn aligned_edit_takes_two_round_trips_and_read_takes_one() {
+    for rack_count in RACK_COUNTS {
+        run_simulation(async {
+            let grid = start_uniform_grid(rack_count);
+            let (writer, _) = create_filled_file(&grid, MIB).await;
+            let reader = reopen_file(&grid, &writer).await;
+            // This opens the reader's connections.
+            reader.check().await.unwrap();
+            for byte in 1..=4 {
+                assert_eq!(count_round_trips(write_segment(&writer, byte)).await, 2);
+                // Each first read meets a new version, and follows reads that met none.
+                for file in [&reader, &reader, &reader, &writer] {
+                    let round_trip_count = count_round_trips(assert_segment(file, byte)).await;
+                    assert_eq!(round_trip_count, 1, "rack_count {rack_count}, byte {byte}");
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn previous_writer_reads_another_clients_version_in_one_round_trip() {
+    run_simulation(async {
+        let grid = start_uniform_grid(10);
+        let (first, _) = create_filled_file(&grid, MIB).await;
+        write_segment(&reopen_file(&grid, &first).await, 7).await;
+        assert_eq!(count_round_trips(assert_segment(&first, 7)).await, 1);
+    });
+}
+
+#[test]
+fn one_stalled_server_does_not_delay_small_read() {
+    run_simulation(async {
+        let grid = start_uniform_grid(10);
+        let (file, _) = create_filled_file(&grid, MIB).await;
+        write_segment(&file, 1).await;
+        for server in grid.list_servers() {
+            grid.get_network().set_paused(grid.get_node(server), true);
+            assert_eq!(count_round_trips(assert_segment(&file, 1)).await, 1, "server {server}");
+            grid.get_network().set_paused(grid.get_node(server), false);
+            sleep(2 * ROUND_TRIP).await;
+        }
+    });
+}
+
+#[test]
+fn readers_of_hot_file_spread_over_all_shares() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, contents) = create_filled_file(&grid, MIB).await;
+        let readers = join_all((0..100).map(|_| reopen_file(&grid, &file))).await;
+        let count_sent_bytes =
+            |server| grid.get_network().get_traffic(grid.get_node(server)).sent_bytes;
+        let holders = grid.list_holders(&file);
+        let bytes_before: Vec<_> = holders.iter().copied().map(count_sent_bytes).collect();
+        let read_repeatedly = async |reader: &File| {
+            for _ in 0..5 {
+                assert!(reader.read(0, 16 * KIB).await.unwrap().data == contents[..16 << 10]);
+            }
+        };
+        join_all(readers.iter().map(read_repeatedly)).await;
+        let bytes_after = holders.iter().copied().map(count_sent_bytes);
+        let loads: Vec<_> = bytes_after.zip(bytes_before).map(|(end, start)| end - start).collect();
+        let mean = loads.iter().sum::<u64>() / 10;
+        assert!(loads.iter().all(|load| (mean / 2..=mean * 3 / 2).contains(load)), "{loads:?}");
+    });
+}
+
+/// Returns the longest operation of a load during which the racks of two shares become silent.
+async fn measure_longest_operation(rack_count: usize, first_share: usize) -> Duration {
+    let grid = start_grid(rack_count, first_share as u64);
+    let (writer, _) = create_filled_file(&grid, 64 * KIB).await;
+    let reader = reopen_file(&grid, &writer).await;
+    // The load outlasts the stall timeout, so it also covers the attempts to reconnect.
+    let (end_time, longest) = (Instant::now() + Duration::from_secs(12), Cell::new(Duration::ZERO));
+    let run_load = async |(file, is_write, length): (&File, bool, u64)| {
+        while Instant::now() < end_time {
+            let start_time = Instant::now();
+            if is_write {
+                file.write(0, vec![1; length as usize]).await.unwrap();
+            } else {
+                file.read(0, length).await.unwrap();
+            }
+            longest.set(longest.get().max(start_time.elapsed()));
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let isolate_racks = async {
+        sleep(Duration::from_secs(1)).await;
+        let holders = &grid.list_holders(&writer)[first_share..][..2];
+        let servers = holders.iter().flat_map(|it| grid.list_rack_servers(&grid.get_rack(*it)));
+        let nodes: Vec<_> = servers.map(|server| grid.get_node(server)).collect();
+        grid.get_network().isolate_nodes(&nodes);
+    };
+    let loads = [
+        (&writer, true, 4096),
+        (&writer, true, 512),
+        (&writer, false, 4096),
+        (&reader, false, 4096),
+        (&reader, false, 16 * KIB),
+    ];
+    tokio::join!(join_all(loads.map(run_load)), isolate_racks);
+    longest.get()
+}
+
+#[test]
+fn two_silent_racks_delay_no_operation_beyond_250_ms() {
+    for (rack_count, first_share) in [(10, 0), (10, 2), (10, 4), (10, 6), (10, 8), (40, 3)] {
+        let longest = run_simulation(measure_longest_operation(rack_count, first_share));
+        println!("rack_count {rack_count}, first_share {first_share}: {longest:?}");
+        assert!(longest <= Duration::from_millis(250));
+    }
+}
