@@ -187,7 +187,12 @@ impl RecordedFile<'_> {
             return match random.generate_index(10) {
                 0..2 => self.read_pinned(random).await,
                 2 => self.read_version().await.map(drop),
-                3..7 => self.read_range(0, world.plan.hot_bytes.min(48 << 10)).await.map(drop),
+                3 => {
+                    // From the third concurrent read on, each follows another's freshness round.
+                    let reads = (0..4).map(|_| self.read_range(self.generate_offset(random), 4096));
+                    try_join_all(reads).await.map(drop)
+                }
+                4..7 => self.read_range(0, world.plan.hot_bytes.min(48 << 10)).await.map(drop),
                 _ => self
                     .read_range(self.generate_offset(random), random.generate_skewed(20_000))
                     .await
