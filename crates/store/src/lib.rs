@@ -5,6 +5,7 @@
 //! quorums, ballot order or signatures. `docs/storage.md` specifies the bytes and the crash order.
 
 mod cache;
+mod cache_miss;
 mod checksum;
 mod context;
 mod disk;
@@ -17,6 +18,7 @@ mod share;
 mod store;
 mod tree;
 
+pub use cache_miss::CacheMiss;
 pub use disk::{
     DirectoryEntry, Disk, DiskFile, DiskSpace, FileSystemDisk, LogFileOptions, LogWriteMethod,
 };
