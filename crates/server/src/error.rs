@@ -46,7 +46,7 @@ pub(crate) fn convert_store_error(error: StoreError) -> Refusal {
         StoreError::Damaged { .. } => Refusal::Damaged,
         StoreError::StateLost { .. } | StoreError::ShareRemoved => Refusal::NoSuchShare,
         StoreError::StagingNotFound => Refusal::StagingUnavailable,
-        StoreError::Busy(_) | StoreError::NotCached(_) => Refusal::Overloaded,
+        StoreError::Busy(_) => Refusal::Overloaded,
         StoreError::PayloadMismatch { .. }
         | StoreError::ShareExists
         | StoreError::InvalidArgument(_)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use truckee_format::NodeId;
 
 use crate::cache::Cache;
@@ -15,8 +15,6 @@ use crate::tree::{Location, Tile};
 use crate::{Result, StoreError, StoreOptions};
 
 pub(crate) const SHARES_DIRECTORY: &str = "shares";
-/// The most threads that wait for cold reads.
-const MAX_PREFETCH_COUNT: usize = 16;
 
 /// Returns the directory of the shares whose file id starts with the byte `shard`.
 pub(crate) fn build_shard_path(shard: u8) -> String {
@@ -87,7 +85,6 @@ pub(crate) struct Context {
     /// Whether a staging was started on a share with few spare layers since the last round began.
     pub was_short_of_layers: AtomicBool,
     pub maintenance_requested: Notify,
-    pub prefetch_permits: Semaphore,
 }
 
 impl Context {
@@ -110,7 +107,6 @@ impl Context {
             was_disk_full: AtomicBool::new(false),
             was_short_of_layers: AtomicBool::new(false),
             maintenance_requested: Notify::new(),
-            prefetch_permits: Semaphore::new(MAX_PREFETCH_COUNT),
         }
     }
 

@@ -5,8 +5,6 @@ use std::sync::Arc;
 
 use truckee_format::{FileId, NodeId, Version};
 
-use crate::CacheMiss;
-
 /// The result of a store operation.
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
 
@@ -78,9 +76,6 @@ pub enum StoreError {
     /// Too many pins or stagings exist. A later retry can succeed.
     #[error("too many {0} are in use; retry later")]
     Busy(&'static str),
-    /// `read_cached_range` would have to wait for the device.
-    #[error("the data is not in the page cache")]
-    NotCached(CacheMiss),
     /// The directory cannot be opened as a store.
     #[error("the store is corrupt or has an unsupported format: {0}")]
     Corrupt(&'static str),

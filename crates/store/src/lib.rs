@@ -5,7 +5,6 @@
 //! quorums, ballot order or signatures. `docs/storage.md` specifies the bytes and the crash order.
 
 mod cache;
-mod cache_miss;
 mod checksum;
 mod context;
 mod disk;
@@ -18,7 +17,6 @@ mod share;
 mod store;
 mod tree;
 
-pub use cache_miss::CacheMiss;
 pub use disk::{
     DirectoryEntry, Disk, DiskFile, DiskSpace, FileSystemDisk, LogFileOptions, LogWriteMethod,
 };

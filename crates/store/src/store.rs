@@ -15,9 +15,7 @@ use crate::maintenance::Maintenance;
 use crate::registry::{Registry, parse_header_name};
 use crate::share::Status;
 use crate::tree::parse_file_name;
-use crate::{
-    CacheMiss, Disk, LogPosition, MAX_CONTROL_BYTES, Result, Share, StoreError, StoreOptions,
-};
+use crate::{Disk, LogPosition, MAX_CONTROL_BYTES, Result, Share, StoreError, StoreOptions};
 
 /// A store's space and activity. The counters start at zero when it is opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -145,15 +143,6 @@ impl Store {
     pub async fn wait_until_checkpointed(&self) -> Result<()> {
         let _request = self.0.flush_count.charge_amount(1);
         self.wait_for_rounds(|| !self.0.has_pending_work()).await
-    }
-
-    /// Reads the bytes of `miss` into the page cache, off the event loop and without any lock.
-    pub async fn prefetch_bytes(&self, miss: CacheMiss) {
-        let context = self.get_context();
-        let _permit = context.prefetch_permits.acquire().await;
-        // The repeated read reports any error.
-        let read = move || drop(miss.file.read_at(miss.offset, &mut vec![0; miss.byte_count]));
-        context.disk.run_blocking(Box::new(read)).await;
     }
 
     /// Returns the store's space and counters.

@@ -74,10 +74,6 @@ impl DiskFile for Fenced<dyn DiskFile> {
         self.get_inner()?.read_at(offset, buffer)
     }
 
-    fn read_cached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-        self.get_inner()?.read_cached_at(offset, buffer)
-    }
-
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.get_inner()?.write_at(offset, bytes)
     }

@@ -15,7 +15,7 @@ use truckee_format::{FileId, SignedRoot};
 use truckee_protocol::{
     FileRequest, Refusal, Reply, Request, Response, Role, StagingStep, Standing,
 };
-use truckee_store::{CacheMiss, LogPosition};
+use truckee_store::LogPosition;
 use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::Server;
@@ -91,23 +91,7 @@ impl Handler for RequestHandler {
                 };
                 return server.defer_response(seal);
             }
-            Request::File(
-                file_id,
-                request @ (FileRequest::ReadLatest { range: Some(_), .. }
-                | FileRequest::ReadRange { .. }),
-            ) => {
-                let mut miss = None;
-                let answered =
-                    server.answer_file_request(caller, file_id, request.clone(), Some(&mut miss));
-                if let Some(miss) = miss {
-                    let response = server.clone().answer_cold_read(*caller, file_id, request, miss);
-                    return server.defer_response(response);
-                }
-                answered
-            }
-            Request::File(file_id, request) => {
-                server.answer_file_request(caller, file_id, request, None)
-            }
+            Request::File(file_id, request) => server.answer_file_request(caller, file_id, request),
         };
         match answered {
             Ok(Answer { reply, position: Some(position) })
@@ -156,7 +140,6 @@ impl Server {
         caller: &Caller,
         file_id: FileId,
         request: FileRequest,
-        cache_miss: Option<&mut Option<CacheMiss>>,
     ) -> Answered {
         check_permission(caller, &request)?;
         let hosted = self.find_share(file_id).map_err(convert_store_error)?;
@@ -207,11 +190,11 @@ impl Server {
             }
             FileRequest::Stage { staging_id, step } => share.update_staging(staging_id, step),
             FileRequest::ReadLatest { epoch, known_version, range } => {
-                share.read_latest(epoch, known_version, range, cache_miss)
+                share.read_latest(epoch, known_version, range)
             }
             FileRequest::ReadRange { view, root, range } => {
                 share.receive_root(caller, root.as_ref())?;
-                Ok(Reply::Range(share.read_range(view, range, cache_miss)?).into())
+                Ok(Reply::Range(share.read_range(view, range)?).into())
             }
             FileRequest::GetNodes { view, root, nodes } => {
                 share.receive_root(caller, root.as_ref())?;

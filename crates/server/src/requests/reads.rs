@@ -1,50 +1,12 @@
 //! The requests that return data. The server checks nothing that it returns: readers verify it.
 
-use std::sync::Arc;
-
-use truckee_format::{FileId, Hash, NodeId, RangeData, SegmentRange, Version, View};
+use truckee_format::{Hash, NodeId, RangeData, SegmentRange, Version, View};
 use truckee_protocol::{
-    Epoch, FileRequest, MAX_ROOT_COUNT, PIN_LIFETIME, Refusal, Reply, Response,
-    get_max_range_segments, get_root_version,
+    Epoch, MAX_ROOT_COUNT, PIN_LIFETIME, Refusal, Reply, get_max_range_segments, get_root_version,
 };
-use truckee_store::{CacheMiss, StoreError};
-use truckee_transport::Caller;
 
 use super::{Answer, Answered};
-use crate::Server;
-use crate::error::convert_store_error;
 use crate::hosted_share::LockedShare;
-
-/// A cold read typically misses two tiles and its records. After this many prefetches it blocks.
-const MAX_PREFETCHES_PER_READ: usize = 4;
-
-impl Server {
-    /// Prefetches `miss` and executes the read `request` again, until it needs nothing uncached.
-    pub(super) async fn answer_cold_read(
-        self: Arc<Self>,
-        caller: Caller,
-        file_id: FileId,
-        request: FileRequest,
-        mut miss: CacheMiss,
-    ) -> Response {
-        let mut prefetch_count = 0;
-        let answer = loop {
-            self.store.prefetch_bytes(miss).await;
-            prefetch_count += 1;
-            let mut next_miss = None;
-            let cache_miss = (prefetch_count < MAX_PREFETCHES_PER_READ).then_some(&mut next_miss);
-            let answered = self.answer_file_request(&caller, file_id, request.clone(), cache_miss);
-            match next_miss {
-                Some(next_miss) => miss = next_miss,
-                None => break answered?,
-            }
-        };
-        if let Some(position) = answer.position {
-            self.store.wait_until_durable(position).await.map_err(convert_store_error)?;
-        }
-        Ok(answer.reply)
-    }
-}
 
 impl LockedShare<'_> {
     fn check_range(&self, range: SegmentRange) -> Result<(), Refusal> {
@@ -73,14 +35,13 @@ impl LockedShare<'_> {
         epoch: Epoch,
         known_version: Version,
         range: Option<SegmentRange>,
-        cache_miss: Option<&mut Option<CacheMiss>>,
     ) -> Answered {
         self.check_vote(epoch)?;
         if self.is_behind() {
             self.start_repair();
         }
         let view = View::Version(self.store.get_applied_version());
-        let data = range.and_then(|range| self.read_range(view, range, cache_miss).ok());
+        let data = range.and_then(|range| self.read_range(view, range).ok());
         let latest_root = self.store.get_latest_root();
         let version = get_root_version(latest_root);
         let reply = Reply::Latest {
@@ -92,24 +53,14 @@ impl LockedShare<'_> {
         Ok(Answer { reply, position: Some(self.store.get_root_log_position()) })
     }
 
-    /// With `cache_miss`, a read that would wait for the device fails and is stored there.
     pub(super) fn read_range(
         &mut self,
         view: View,
         range: SegmentRange,
-        cache_miss: Option<&mut Option<CacheMiss>>,
     ) -> Result<RangeData, Refusal> {
         self.check_range(range)?;
         self.check_view(view)?;
-        let result = match cache_miss {
-            None => self.store.read_range(view, range, true),
-            Some(cache_miss) => self.store.read_cached_range(view, range).inspect_err(|error| {
-                if let StoreError::NotCached(miss) = error {
-                    *cache_miss = Some(miss.clone());
-                }
-            }),
-        };
-        result.map_err(|error| self.handle_store_error(error))
+        self.store.read_range(view, range, true).map_err(|error| self.handle_store_error(error))
     }
 
     pub(super) fn get_node_hashes(

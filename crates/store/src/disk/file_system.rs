@@ -1,7 +1,7 @@
 //! The production disk: a locked directory on a Linux file system.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use truckee_format::Entropy;
 
 use super::log_file::{LogFile, LogFileOptions};
@@ -160,17 +159,6 @@ impl DiskFile for FileSystemFile {
         }
         buffer[filled..].fill(0);
         Ok(())
-    }
-
-    fn read_cached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-        match preadv2(&self.0, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
-            // A short read stopped at the first page that is not cached, or at the end of the file.
-            Ok(count) => Ok(count == buffer.len()),
-            Err(Errno::AGAIN | Errno::INTR) => Ok(false),
-            // tmpfs does not support the flag.
-            Err(Errno::OPNOTSUPP) => self.read_at(offset, buffer).map(|()| true),
-            Err(error) => Err(error.into()),
-        }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

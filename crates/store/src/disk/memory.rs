@@ -400,12 +400,6 @@ impl DiskFile for MemoryFile {
         Ok(())
     }
 
-    /// Every third page is never cached, so that tests reach the retries of cold reads.
-    fn read_cached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-        self.read_at(offset, buffer)
-            .map(|()| !(offset / super::PAGE_BYTES as u64).is_multiple_of(3))
-    }
-
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.begin_operation()?;
         let growth = state.get_file(self.inode).compute_growth(offset, bytes.len());

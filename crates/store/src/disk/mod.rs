@@ -73,10 +73,6 @@ pub trait Disk: Send + Sync + 'static {
 pub trait DiskFile: Send + Sync + 'static {
     /// Fills `buffer` from `offset`. Holes and bytes past the end read as zeros.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
-    /// Works like `read_at` and returns true, or returns false if that would wait for the device.
-    fn read_cached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-        self.read_at(offset, buffer).map(|()| true)
-    }
     /// Writes all of `bytes` at `offset`.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Makes the file's bytes and length durable.

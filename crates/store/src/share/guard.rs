@@ -11,7 +11,7 @@ use truckee_format::{
 use super::history::check_root_size;
 use super::{Entry, ShareGuard};
 use crate::error::check_limit;
-use crate::tree::{Edit, Link, Overlay, ReadMode, Walker};
+use crate::tree::{Edit, Link, Overlay, Walker};
 use crate::{LogPosition, MAX_CONTROL_BYTES, MAX_INLINE_BYTES, MAX_NODE_COUNT, Result, StoreError};
 
 pub(super) fn check_node(node: NodeId) -> Result<()> {
@@ -200,15 +200,6 @@ impl ShareGuard<'_> {
         include_records: bool,
     ) -> Result<RangeData> {
         self.walk_view(view, |walker, root| walker.read_range(root, range, include_records))
-    }
-
-    /// Works like [`ShareGuard::read_range`] with records, but fails with `NotCached` instead of
-    /// waiting for the device.
-    pub fn read_cached_range(&self, view: View, range: SegmentRange) -> Result<RangeData> {
-        self.walk_view(view, |walker, root| {
-            walker.mode = ReadMode::CachedOnly;
-            walker.read_range(root, range, true)
-        })
     }
 
     /// Returns the hash of each of `nodes`. The hash of a damaged node itself is readable.

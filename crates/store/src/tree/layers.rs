@@ -12,17 +12,7 @@ use super::{Location, Pointer, Tile};
 use crate::context::{Context, build_shard_path};
 use crate::disk::{DiskFile, PAGE_BYTES};
 use crate::error::is_data_loss;
-use crate::{CacheMiss, LogPosition, Result, StoreError};
-
-/// Which caches a walk reads from.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum ReadMode {
-    Blocking,
-    /// Fails with `NotCached` instead of waiting for the device.
-    CachedOnly,
-    /// Blocking, and rereads cached tiles.
-    SkipTileCache,
-}
+use crate::{LogPosition, Result, StoreError};
 
 /// A subset of a share's 64 layers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -215,41 +205,33 @@ impl ShareFiles {
         location: Location,
         offset: u64,
         buffer: &mut [u8],
-        mode: ReadMode,
     ) -> Result<()> {
         if location == Location::LOST {
             return Err(StoreError::Damaged { node });
         }
-        let read_file = |file: Arc<dyn DiskFile>| {
-            if mode != ReadMode::CachedOnly {
-                return file.read_at(offset, buffer).map(|()| None);
-            }
-            let is_cached = file.read_cached_at(offset, buffer)?;
-            Ok((!is_cached).then_some(CacheMiss { file, offset, byte_count: buffer.len() }))
-        };
-        match self.open_layer(location.get_layer()).and_then(read_file) {
+        match self.open_layer(location.get_layer()).and_then(|file| file.read_at(offset, buffer)) {
             Err(error) if is_data_loss(&error) => Err(StoreError::Damaged { node }),
-            result => result?.map_or(Ok(()), |miss| Err(StoreError::NotCached(miss))),
+            result => Ok(result?),
         }
     }
 
-    /// Returns the tile of `node`.
+    /// Returns the tile of `node`. `skips_cache` forces a read from the disk.
     pub(super) fn load_tile(
         &self,
         node: NodeId,
         pointer: Pointer,
-        mode: ReadMode,
+        skips_cache: bool,
     ) -> Result<Arc<Tile>> {
         let key = (self.serial, node, pointer.location);
         let matches_pointer = |tile: &Arc<Tile>| tile.get_hash(1) == pointer.hash;
-        if mode == ReadMode::SkipTileCache {
+        if skips_cache {
             self.context.tiles.remove_value(key);
         } else if let Some(tile) = self.context.tiles.get_value(key).filter(matches_pointer) {
             return Ok(tile);
         }
         let offset = self.get_layout().locate_tile(node, pointer.location.get_slot());
         let mut page = [0; PAGE_BYTES];
-        self.read_bytes(node, pointer.location, offset, &mut page, mode)?;
+        self.read_bytes(node, pointer.location, offset, &mut page)?;
         let tile = Tile::decode_page(&page, offset).map(Arc::new).filter(matches_pointer);
         let tile = tile.ok_or(StoreError::Damaged { node })?;
         self.context.tiles.insert_value(key, tile.clone());

@@ -10,7 +10,7 @@ mod walker;
 mod writer;
 
 pub(crate) use delta::{Delta, Edit, Graft, Link};
-pub(crate) use layers::{FileUpdate, LayerSet, ReadMode, ShareFiles, parse_file_name};
+pub(crate) use layers::{FileUpdate, LayerSet, ShareFiles, parse_file_name};
 pub(crate) use tile::{Location, Pointer, Tile};
 pub(crate) use trim::TrimList;
 pub(crate) use walker::{Overlay, Walker};

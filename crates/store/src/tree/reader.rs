@@ -5,7 +5,7 @@ use truckee_format::{Hash, NodeId, RangeData, SegmentRange, compute_segment_hash
 use super::layout::Layout;
 use super::tile::{TILE_HEIGHT, TILE_WIDTH};
 use super::walker::{Source, StoredTree};
-use super::{Link, Location, ReadMode, Walker};
+use super::{Link, Location, Walker};
 use crate::error::check_limit;
 use crate::{MAX_NODE_COUNT, MAX_READ_BYTES, MAX_READ_SEGMENTS, Result, StoreError};
 
@@ -69,13 +69,7 @@ impl<'a> Walker<'a> {
                     let bytes = self.files.get_layout().locate_records(segments);
                     let (node, start) = (NodeId::from_segment(segments.start), output.len());
                     output.resize(start + (bytes.end - bytes.start) as usize, 0);
-                    self.files.read_bytes(
-                        node,
-                        location,
-                        bytes.start,
-                        &mut output[start..],
-                        self.mode,
-                    )?;
+                    self.files.read_bytes(node, location, bytes.start, &mut output[start..])?;
                 }
             }
         }
@@ -194,7 +188,7 @@ impl<'a> Walker<'a> {
 
     /// Returns the damaged nodes that overlap `range`, ascending and disjoint.
     pub fn find_damage(&mut self, root: Link, range: SegmentRange) -> Result<Vec<NodeId>> {
-        self.mode = ReadMode::SkipTileCache;
+        self.skips_cache = true;
         let mut damaged = Vec::new();
         self.scrub_node(NodeId::ROOT, root, range, &mut damaged)?;
         Ok(damaged)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use truckee_format::{Hash, NodeId, TREE_HEIGHT};
 
 use super::tile::{TILE_HEIGHT, TILE_WIDTH};
-use super::{Delta, Link, Pointer, ReadMode, ShareFiles, Tile};
+use super::{Delta, Link, Pointer, ShareFiles, Tile};
 use crate::{Result, StoreError};
 
 const TIER_COUNT: usize = (TREE_HEIGHT / TILE_HEIGHT) as usize;
@@ -56,14 +56,14 @@ pub(crate) struct Walker<'a> {
     pub(super) overlay: &'a Overlay,
     /// The accepted proposal's delta, which follows the overlay's last.
     accepted: Option<&'a Delta>,
-    pub mode: ReadMode,
+    pub(super) skips_cache: bool,
     /// The latest tile of each tier, which saves cache lookups on an ascending walk.
     visited: [Option<VisitedTile>; TIER_COUNT],
 }
 
 impl<'a> Walker<'a> {
     pub fn new(files: &'a ShareFiles, overlay: &'a Overlay, accepted: Option<&'a Delta>) -> Self {
-        Self { files, overlay, accepted, mode: ReadMode::Blocking, visited: Default::default() }
+        Self { files, overlay, accepted, skips_cache: false, visited: Default::default() }
     }
 
     pub(super) fn get_base(&self) -> StoredTree {
@@ -94,7 +94,7 @@ impl<'a> Walker<'a> {
             if pointer.hash.is_hole() {
                 return Ok(&Tile::EMPTY);
             }
-            let tile = self.files.load_tile(node, pointer, self.mode)?;
+            let tile = self.files.load_tile(node, pointer, self.skips_cache)?;
             self.visited[tier] = Some(VisitedTile { stamp: tree.stamp, index: node.index, tile });
         }
         Ok(&self.visited[tier].as_ref().expect("the tile was just visited").tile)
