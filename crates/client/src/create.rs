@@ -90,6 +90,14 @@ impl Client {
                             round.set_deadline(Instant::now() + PROBE_TIMEOUT);
                         }
                     }
+                    // A silent server must not use up the time of the next attempt.
+                    Event::Failed(..)
+                        if !signed
+                            .quorums
+                            .is_write_quorum(created.union(round.get_outstanding_shares())) =>
+                    {
+                        round.set_deadline(deadline.min(Instant::now() + PROBE_TIMEOUT));
+                    }
                     Event::Ended => break,
                     Event::Failed(..) | Event::Moved | Event::Timer => {}
                 }
