@@ -306,12 +306,30 @@ pub(super) fn rot_disk(world: &World, server: usize, includes_state: bool, rando
     if includes_state {
         state.lossy_servers.insert(server);
     }
-    state.rotted_servers.entry(server).or_insert(world.grid.get_start_count(server));
     for _ in 0..random.generate_in(1..=6) {
         let selects_path = |path: &str| includes_state || path.ends_with(".layer");
         let location = world.grid.get_disk(server).corrupt_random_byte(selects_path);
         tracing::info!(server, ?location, "flipping a bit");
+        if let Some((path, offset)) = location
+            && path.ends_with(".layer")
+            && is_tile_offset(offset, world.plan.encoding.record_bytes() as u64)
+        {
+            state.tile_flips.push((server, path, world.grid.get_start_count(server)));
+        }
     }
+}
+
+/// Returns whether `offset` of a layer file lies in a tile slot, by the layout in docs/storage.md.
+fn is_tile_offset(mut offset: u64, record_bytes: u64) -> bool {
+    const SLOTS_BYTES: u64 = 2 * 4096;
+    const GROUP_TILES_BYTES: u64 = 65 * SLOTS_BYTES;
+    let level_12_bytes = GROUP_TILES_BYTES + 4096 * record_bytes;
+    let level_18_bytes = SLOTS_BYTES + 64 * level_12_bytes;
+    for child_bytes in [SLOTS_BYTES + 64 * level_18_bytes, level_18_bytes, level_12_bytes] {
+        let Some(children_offset) = offset.checked_sub(SLOTS_BYTES) else { return true };
+        offset = children_offset % child_bytes;
+    }
+    offset < GROUP_TILES_BYTES
 }
 
 /// Makes the unreliable servers lie from now on.

@@ -99,7 +99,7 @@ async fn check_convergence(
         let mut states = world.files[file_index].holders.iter().zip(&report.shares);
         let Some((server, share)) = states.find(|(server, share)| match share.state {
             ShareState::Current => false,
-            ShareState::Missing => !world.may_lack_share(**server),
+            ShareState::Missing => !world.may_lack_share(**server, file.file.get_capability()),
             _ => true,
         }) else {
             return Ok(());
@@ -118,10 +118,15 @@ async fn check_convergence(
 
 async fn check_side_files(world: &World, actor: &Actor) -> Result<()> {
     // A creation may settle for a write quorum of shares, and no manager replaces a lost one here.
-    let may_lose_shares = world.plan.faults.contains(&Fault::RollBackDisk)
-        || world.unreliable_servers.iter().any(|server| world.may_lack_share(*server));
+    let may_lose_shares = |capability: &_| {
+        world.plan.faults.contains(&Fault::RollBackDisk)
+            || world
+                .unreliable_servers
+                .iter()
+                .any(|server| world.may_lack_share(*server, capability))
+    };
     let side_files = std::mem::take(&mut world.state.lock().side_files);
-    for (capability, size) in side_files.into_iter().filter(|_| !may_lose_shares) {
+    for (capability, size) in side_files.into_iter().filter(|file| !may_lose_shares(&file.0)) {
         let status = actor.client.open_file(&capability).await?.get_status().await?;
         ensure!((status.version.0, status.size) == (1, size), "{status:?}, expected size {size}");
     }

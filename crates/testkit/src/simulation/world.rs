@@ -1,6 +1,6 @@
 //! The state that the workload, the faults and the checks of one seed share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -45,8 +45,8 @@ pub(super) struct State {
     pub(super) failing_servers: BTreeSet<usize>,
     /// The servers that may have lost a share for good, through a wipe or rot in its state.
     pub(super) lossy_servers: BTreeSet<usize>,
-    /// The servers with rot, each with its start count at the first bit flip.
-    pub(super) rotted_servers: BTreeMap<usize, u64>,
+    /// Each bit flip in a hash tile: the server, the layer's path and the server's start count.
+    pub(super) tile_flips: Vec<(usize, String, u64)>,
 }
 
 pub(super) struct World {
@@ -123,16 +123,17 @@ impl World {
         counts.min().expect("there is a file")
     }
 
-    /// Returns whether `server` may have lost a share for good.
+    /// Returns whether `server` may have lost its share of `capability`'s file for good.
     ///
     /// Rot in data must heal in place, unless a restart replays the log over a rotten tile.
-    pub(super) fn may_lack_share(&self, server: usize) -> bool {
-        let state = self.state.lock();
+    pub(super) fn may_lack_share(&self, server: usize, capability: &Capability) -> bool {
+        let (state, file_id) = (self.state.lock(), capability.get_file_id().to_string());
         state.lossy_servers.contains(&server)
-            || state
-                .rotted_servers
-                .get(&server)
-                .is_some_and(|count| *count < self.grid.get_start_count(server))
+            || state.tile_flips.iter().any(|(owner, path, start_count)| {
+                *owner == server
+                    && path.contains(&file_id)
+                    && *start_count < self.grid.get_start_count(server)
+            })
     }
 
     /// Returns what the design promises for this plan.
