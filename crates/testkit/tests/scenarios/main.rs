@@ -13,3 +13,4 @@ mod round_trips;
 mod shared_rounds;
 mod streaming_reader;
 mod support;
+mod voting_rules;
