@@ -153,6 +153,15 @@ fn list_layers(server: &Server) -> Vec<std::path::PathBuf> {
     paths.map(|it| it.path()).filter(|it| it.extension().is_some_and(|it| it == "layer")).collect()
 }
 
+/// Returns whether a header is as new as its layer. Until then, replay replaces the layer.
+fn has_checkpoint(server: &Server) -> bool {
+    let get_modified_time = |path: &std::path::Path| fs::metadata(path).ok()?.modified().ok();
+    list_layers(server).iter().any(|layer| {
+        let header = layer.with_extension("").with_extension("").with_extension("header");
+        get_modified_time(layer).is_some_and(|time| get_modified_time(&header) >= Some(time))
+    })
+}
+
 fn run_fault_rounds(fault: Fault) {
     let round_count = std::env::var("TRUCKEE_PROMISE_ROUNDS").map_or(1, |it| it.parse().unwrap());
     let has_manager = !matches!(fault, Fault::Outage | Fault::CorruptRecords);
@@ -181,8 +190,7 @@ fn run_fault_rounds(fault: Fault) {
             servers = grid.list_servers();
             servers.retain(|server| targets.iter().any(|it| it.id == server.id));
         } else if fault == Fault::CorruptRecords {
-            let has_layer = |server| !list_layers(server).is_empty();
-            wait_until("a checkpoint has written layers", || servers.iter().all(has_layer));
+            wait_until("a checkpoint is complete", || servers.iter().all(has_checkpoint));
             grid.kill_servers(&servers);
             servers.iter().for_each(|server| assert!(corrupt_layers(server) > 0));
             grid.restart_servers();
