@@ -1,7 +1,10 @@
 //! Verifies shares' answers for a range until each segment has k sound records.
 
 use bytes::Bytes;
-use truckee_format::{Encoding, Hash, RangeData, SegmentRange, ShareIndex, compute_segment_hashes};
+use truckee_format::{
+    Encoding, Hash, RangeData, SegmentRange, ShareIndex, compute_segment_hashes,
+    compute_source_hashes,
+};
 use truckee_protocol::ShareSet;
 
 /// Consecutive segments and the verified records of k shares.
@@ -86,13 +89,29 @@ impl RangeCollector {
 
     /// Verifies one share's answer.
     pub fn add_answer(&mut self, index: ShareIndex, data: RangeData) {
-        if self.leaves.is_none() && data.proves_leaves(self.range, &self.tree_root) {
-            self.leaves = Some(data.leaves.clone());
+        self.add_answers([(index, data)]);
+    }
+
+    /// Verifies several answers. For a short range that is faster than one at a time.
+    pub fn add_answers(&mut self, answers: impl IntoIterator<Item = (ShareIndex, RangeData)>) {
+        for (index, data) in answers {
+            if self.leaves.is_none() && data.proves_leaves(self.range, &self.tree_root) {
+                self.leaves = Some(data.leaves.clone());
+            }
+            self.unchecked.push((index, data));
         }
-        self.unchecked.push((index, data));
         let Some(leaves) = self.leaves.take() else { return };
-        for (index, data) in std::mem::take(&mut self.unchecked) {
-            self.check_records(&leaves, index, data);
+        let unchecked = std::mem::take(&mut self.unchecked);
+        if self.are_answers_complete(&leaves, &unchecked) {
+            for (index, data) in unchecked {
+                let positions = (0..leaves.len()).map(Some).collect();
+                self.complete_shares.insert(index);
+                self.sources.push(Source { index, records: data.records.0, positions });
+            }
+        } else {
+            for (index, data) in unchecked {
+                self.check_records(&leaves, index, data);
+            }
         }
         let sound_counts = (0..leaves.len())
             .filter(|offset| !leaves[*offset].is_hole())
@@ -100,6 +119,21 @@ impl RangeCollector {
         let needed = self.encoding.needed_shares();
         self.missing_count = needed.saturating_sub(sound_counts.min().unwrap_or(needed));
         self.leaves = Some(leaves);
+    }
+
+    /// Returns whether each answer has a sound record for each of `leaves`, which is the usual
+    /// case. All records share SIMD batches.
+    fn are_answers_complete(&self, leaves: &[Hash], answers: &[(ShareIndex, RangeData)]) -> bool {
+        let byte_count = leaves.len() * self.encoding.record_bytes();
+        let is_plausible =
+            |data: &RangeData| data.leaves == leaves && data.records.len() == byte_count;
+        if leaves.is_empty() || !answers.iter().all(|(_, data)| is_plausible(data)) {
+            return false;
+        }
+        let sources: Vec<_> =
+            answers.iter().map(|(index, data)| (*index, &data.records[..])).collect();
+        let computed = compute_source_hashes(&self.encoding, self.range.start, &sources);
+        computed.chunks(leaves.len()).all(|hashes| hashes == leaves)
     }
 
     fn check_records(&mut self, leaves: &[Hash], index: ShareIndex, data: RangeData) {

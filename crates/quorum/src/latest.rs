@@ -172,7 +172,9 @@ impl RemoteFile {
         }
         let collector = range.map(|range| {
             let mut collector = RangeCollector::new(self.get_encoding(), range, root.tree_root);
-            for (index, data) in survey.answers {
+            let mut answers = survey.answers.into_iter();
+            collector.add_answers(answers.by_ref().take(collector.count_missing_shares()));
+            for (index, data) in answers {
                 if collector.count_missing_shares() > 0 {
                     collector.add_answer(index, data);
                 }
