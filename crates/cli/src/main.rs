@@ -26,7 +26,7 @@ use clap::Parser;
 use crate::commands::Command;
 use crate::options::GlobalOptions;
 
-#[cfg(feature = "mimalloc")]
+/// Large transfers use less CPU than with glibc's allocator: see journal/cpu-per-operation.md.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -1,11 +1,12 @@
 //! Runs a server on a real disk and a TLS listener.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use truckee_config::ServerConfig;
 use truckee_format::Entropy;
 use truckee_metrics::MetricsListener;
-use truckee_store::{FileSystemDisk, LogFileOptions};
+use truckee_store::FileSystemDisk;
 use truckee_transport::TlsListener;
 
 use crate::{Server, ServerError, ServerOptions};
@@ -15,7 +16,7 @@ use crate::{Server, ServerError, ServerOptions};
 /// Every reply was durable when it was sent, so stopping needs no flush.
 pub async fn run_server(
     config: ServerConfig,
-    log_options: LogFileOptions,
+    inline_sync_limit: Duration,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServerError> {
     let pool = config.connect_pool()?;
@@ -25,7 +26,7 @@ pub async fn run_server(
         .map_err(|cause| ServerError::DataDirectory { path: path.clone(), cause })?;
     let server = Server::open(
         config.get_server_id(),
-        Arc::new(disk.with_log_options(log_options)),
+        Arc::new(disk.with_inline_sync_limit(inline_sync_limit)),
         pool.clone(),
         Entropy::from_system(),
         ServerOptions::from_config(&config),

@@ -60,17 +60,12 @@ impl Maintenance {
 
     pub async fn run_group_commit(self: &Arc<Self>) -> Result<Infallible> {
         let context = &self.registry.context;
-        let is_asynchronous = context.log.is_asynchronous();
         loop {
             context.log.check_health()?;
             if !context.log.has_commit_work() {
                 // The ring may be too full for the first pending batch.
                 self.request_round_if_needed();
                 context.log.work_added.notified().await;
-                continue;
-            }
-            if is_asynchronous && context.log.submit_batch().await? {
-                self.request_round_if_needed();
                 continue;
             }
             if context.log.is_commit_short() {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use truckee_config::ServerConfig;
-use truckee_store::{LogFileOptions, LogWriteMethod};
 
 use crate::exit::UsageError;
 use crate::options::GlobalOptions;
@@ -16,13 +15,12 @@ use crate::signals::listen_for_shutdown;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The number of threads that answer requests
+    // More threads cost up to 28% more CPU and gained nothing in journal/threading-model.md. Raise it
+    // only if a server saturates one core while its disk is idle.
     #[arg(long, value_name = "COUNT", default_value = "1", env = "TRUCKEE_SERVER_THREADS")]
     threads: NonZeroUsize,
-    /// How the log is written: buffered, direct or io-uring
-    #[arg(long, value_name = "METHOD", default_value = "buffered", env = "TRUCKEE_LOG_WRITES")]
-    log_writes: LogWriteMethod,
-    /// Commits on the event loop while the log's syncs take less than this
-    #[arg(long, value_name = "DURATION", default_value = "0s", env = "TRUCKEE_INLINE_SYNC_LIMIT")]
+    /// Commits on the event loop while the log's syncs average less than this; 0s never does
+    #[arg(long, value_name = "DURATION", default_value = "1ms", env = "TRUCKEE_INLINE_SYNC_LIMIT")]
     #[arg(value_parser = humantime::parse_duration)]
     inline_sync_limit: Duration,
 }
@@ -34,13 +32,12 @@ impl Arguments {
         let config = ServerConfig::load(path)?;
         // Each client holds up to two connections, and the usual soft limit is 1,024 descriptors.
         raise_open_file_limit()?;
-        let log_options = LogFileOptions {
-            write_method: self.log_writes,
-            inline_sync_limit: self.inline_sync_limit,
-        };
         run_future(Threading::from_count(self.threads), async {
             let signal = listen_for_shutdown()?;
-            Ok(truckee_server::run_server(config, log_options, async { _ = signal.await }).await?)
+            Ok(truckee_server::run_server(config, self.inline_sync_limit, async {
+                _ = signal.await
+            })
+            .await?)
         })
     }
 }

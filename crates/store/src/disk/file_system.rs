@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use truckee_format::Entropy;
 
-use super::log_file::{LogFile, LogFileOptions};
+use super::log_file::LogFile;
 use super::{DirectoryEntry, Disk, DiskFile, DiskSpace, PAGE_BYTES};
 
 /// `st_blocks` counts units of this size on every Linux file system.
@@ -29,7 +29,7 @@ pub struct FileSystemDisk {
     root: PathBuf,
     locked_directory: File,
     space_sample: Mutex<Option<(Instant, DiskSpace)>>,
-    log_options: LogFileOptions,
+    inline_sync_limit: Duration,
 }
 
 impl FileSystemDisk {
@@ -47,7 +47,7 @@ impl FileSystemDisk {
                 root,
                 locked_directory,
                 space_sample: Mutex::default(),
-                log_options: LogFileOptions::default(),
+                inline_sync_limit: Duration::ZERO,
             }),
             Err(TryLockError::Error(error)) => Err(error),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
@@ -57,9 +57,10 @@ impl FileSystemDisk {
         }
     }
 
-    /// Replaces the default settings of the log file.
-    pub fn with_log_options(self, log_options: LogFileOptions) -> Self {
-        Self { log_options, ..self }
+    /// Commits small batches on the event loop while the log's syncs average less than
+    /// `inline_sync_limit`. That saves two thread wake-ups: see journal/threading-model.md.
+    pub fn with_inline_sync_limit(self, inline_sync_limit: Duration) -> Self {
+        Self { inline_sync_limit, ..self }
     }
 
     fn open_with(&self, path: &str, creates: bool) -> io::Result<Arc<dyn DiskFile>> {
@@ -75,7 +76,7 @@ impl Disk for FileSystemDisk {
     }
 
     fn open_log_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(LogFile::open(&self.root.join(path), self.open_file(path)?, self.log_options)?))
+        Ok(Arc::new(LogFile::new(self.open_file(path)?, self.inline_sync_limit)))
     }
 
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {

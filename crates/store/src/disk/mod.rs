@@ -12,7 +12,6 @@ use std::sync::Arc;
 
 pub use file_system::FileSystemDisk;
 use futures::future::BoxFuture;
-pub use log_file::{LogFileOptions, LogWriteMethod};
 #[cfg(feature = "memory-disk")]
 pub use memory::{DiskCounters, DiskSnapshot, MemoryDisk, PowerLoss};
 
@@ -80,18 +79,6 @@ pub trait DiskFile: Send + Sync + 'static {
     /// Returns whether recent syncs were so short that the event loop may wait for the next.
     fn is_sync_fast(&self) -> bool {
         false
-    }
-    /// Returns whether `write_at` returns without waiting for the device.
-    fn is_write_buffered(&self) -> bool {
-        true
-    }
-    /// Writes and syncs `bytes` without a thread, if the file can.
-    fn submit_synced_write(
-        &self,
-        _offset: u64,
-        _bytes: &[u8],
-    ) -> Option<BoxFuture<'static, io::Result<()>>> {
-        None
     }
     /// Starts writing a range to the device. It does not wait and makes nothing durable.
     fn start_writeback(&self, _offset: u64, _length: u64) -> io::Result<()> {

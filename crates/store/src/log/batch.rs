@@ -96,7 +96,7 @@ pub(super) struct Ring {
 
 impl Ring {
     /// Returns the file offset of `offset`, and how many of `length` bytes precede the wrap.
-    pub fn locate_bytes(&self, offset: u64, length: usize) -> (u64, usize) {
+    fn locate_bytes(&self, offset: u64, length: usize) -> (u64, usize) {
         let start = offset % self.capacity_bytes;
         (SUPERBLOCK_BYTES + start, length.min((self.capacity_bytes - start) as usize))
     }

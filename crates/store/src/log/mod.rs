@@ -9,7 +9,7 @@ use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use batch::{Batch, BatchHeader, FILE_ID_BYTES, Ring};
+use batch::{Batch, FILE_ID_BYTES, Ring};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 pub(crate) use recovery::Replayed;
@@ -53,8 +53,6 @@ struct LogState {
     /// The stream offset of the next batch.
     end_offset: u64,
     written: VecDeque<WrittenBatch>,
-    /// The position for the end mark of the last batch, until that mark is written.
-    unwritten_mark: Option<LogPosition>,
     has_unsynced_mark: bool,
     is_mark_sync_requested: bool,
 }
@@ -67,7 +65,6 @@ impl LogState {
             pending: VecDeque::new(),
             end_offset: superblock.start_offset,
             written: VecDeque::new(),
-            unwritten_mark: None,
             has_unsynced_mark: false,
             is_mark_sync_requested: false,
         }
@@ -154,81 +151,41 @@ impl Log {
         pending_bytes <= MAX_INLINE_COMMIT_BYTES && self.ring.file.is_sync_fast()
     }
 
-    /// Removes and encodes the first pending batch, if the ring has room for it.
-    fn take_batch(&self) -> Result<Option<(BatchHeader, Vec<u8>)>> {
-        self.check_health()?;
-        let mut state = self.state.lock();
-        if !state.can_write_batch() {
-            return Ok(None);
-        }
-        let batch = state.pending.pop_front().expect("can_write_batch found a batch");
-        let offset = state.end_offset;
-        drop(state);
-        Ok(Some(batch.encode_at(offset, self.ring.salt)))
-    }
-
-    fn write_batch(&self, header: &BatchHeader, bytes: &[u8]) -> Result<()> {
-        self.require_success(self.ring.write_at(header.offset, bytes))?;
-        self.require_success(self.ring.file.sync_data())
-    }
-
-    /// Reports a written and synced batch as durable.
-    fn publish_batch(&self, header: &BatchHeader) -> Result<()> {
-        let byte_count = header.get_padded_bytes() as u64;
-        let (end_offset, end_position) = (header.offset + byte_count, header.get_end_position());
-        let mut state = self.state.lock();
-        state.end_offset = end_offset;
-        state.written.push_back(WrittenBatch { end_offset, end_position });
-        state.unwritten_mark = Some(end_position);
-        state.has_unsynced_mark = true;
-        state.is_mark_sync_requested = false;
-        drop(state);
-        self.written_bytes.fetch_add(byte_count, Ordering::Relaxed);
-        self.commit_count.fetch_add(1, Ordering::Relaxed);
-        self.check_health()?;
-        self.publish_durable(end_position.get_previous());
-        Ok(())
-    }
-
-    fn write_end_mark(&self) -> Result<()> {
-        let mut state = self.state.lock();
-        let (offset, position) = (state.end_offset, state.unwritten_mark.take());
-        drop(state);
-        position.map_or(Ok(()), |next| self.require_success(self.ring.write_end_mark(offset, next)))
-    }
-
-    /// Commits one batch without a thread. Returns whether one was pending.
-    pub async fn submit_batch(&self) -> Result<bool> {
-        let Some((header, bytes)) = self.take_batch()? else { return Ok(false) };
-        let (file_offset, count) = self.ring.locate_bytes(header.offset, bytes.len());
-        let submit = || self.ring.file.submit_synced_write(file_offset, &bytes);
-        match (count == bytes.len()).then(submit).flatten() {
-            Some(write) => self.require_success(write.await)?,
-            None => self.write_batch(&header, &bytes)?,
-        }
-        self.publish_batch(&header).map(|()| true)
-    }
-
-    /// Returns whether the log file supports [`Log::submit_batch`].
-    pub fn is_asynchronous(&self) -> bool {
-        self.ring.file.submit_synced_write(0, &[]).is_some()
-    }
-
     /// Writes and syncs batches until none is pending or the ring is full. Blocks.
     ///
     /// Only one call runs at a time. `on_commit` runs after each batch has become durable.
     pub fn commit_batches(&self, on_commit: impl Fn()) -> Result<()> {
-        let mut has_committed = false;
-        while let Some((header, bytes)) = self.take_batch()? {
-            self.write_batch(&header, &bytes)?;
-            self.publish_batch(&header)?;
+        let mut mark = None;
+        loop {
+            self.check_health()?;
+            let mut state = self.state.lock();
+            if !state.can_write_batch() {
+                break;
+            }
+            let batch = state.pending.pop_front().expect("can_write_batch found a batch");
+            let offset = state.end_offset;
+            drop(state);
+            let (header, bytes) = batch.encode_at(offset, self.ring.salt);
+            self.require_success(self.ring.write_at(offset, &bytes))?;
+            self.require_success(self.ring.file.sync_data())?;
+            let (end_offset, end_position) =
+                (offset + bytes.len() as u64, header.get_end_position());
+            let mut state = self.state.lock();
+            state.end_offset = end_offset;
+            state.written.push_back(WrittenBatch { end_offset, end_position });
+            state.has_unsynced_mark = true;
+            state.is_mark_sync_requested = false;
+            drop(state);
+            self.written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            self.commit_count.fetch_add(1, Ordering::Relaxed);
+            self.check_health()?;
+            self.publish_durable(end_position.get_previous());
             on_commit();
-            has_committed = true;
+            mark = Some((end_offset, end_position));
         }
-        if has_committed {
-            return if self.ring.file.is_write_buffered() { self.write_end_mark() } else { Ok(()) };
+        if let Some((offset, position)) = mark {
+            return self.require_success(self.ring.write_end_mark(offset, position));
         }
-        self.write_end_mark()?;
         let mut state = self.state.lock();
         (state.has_unsynced_mark, state.is_mark_sync_requested) = (false, false);
         drop(state);
