@@ -1,7 +1,7 @@
 # CPU for each operation
 
-The goal is ten times the operations per CPU-second of erasure-coded Ceph. [The performance page](../docs/performance.md)
-has the result; this entry has the profile and the changes.
+The goal is ten times the operations per CPU-second of erasure-coded Ceph. That comparison has not been run side by side
+yet. This entry has the profile and the changes so far.
 
 ## The profile
 

@@ -96,3 +96,16 @@ Counted at the simulated network and disks, for 3-of-10 on ten servers, without 
 
 The two are equal because the tree has a fixed height. A restarted server that had missed 1 or 64 scattered
 4 KiB edits of an 8 MiB file received 30 kB or 564 kB; rebuilding its whole share would take over 9 MB.
+
+## A million seeds
+
+Seeds 0 to 999,999 ran on commit `d196f54`, on 200 machines, at about 35 ms each. None broke a promise. Twelve
+failed a check of availability or of the harness:
+
+| Seeds | Failure | State |
+|---|---|---|
+| 412933, 652968, 790981, 840181 | Connection resets made a creation's quorum impossible, and a silent server then held the attempt until the deadline | Fixed; the four seeds pass |
+| 483991, 615249, 986321 | A server stopped on an injected sync failure after the faults had ended. In the first, the sync failed at the instant of healing, so the harness is the suspect | Open |
+| 36235, 367746, 844693 | No quorum, with two or three members that have no share. The files may have been created with only W shares | Open |
+| 484195 | A write stayed indeterminate where W is 9, with one server down and a rival ballot | Open |
+| 574738 | A write was refused for space with two full disks | Open |
