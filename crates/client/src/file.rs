@@ -168,7 +168,13 @@ impl File {
                     Err(error) => return Err(error),
                 }
             }
-            Ok(self.get_deciding_root(pending.version).await?.write_id == pending.write_id)
+            let root = self.get_deciding_root(pending.version).await?;
+            // The answer acknowledges the write, so a reader's reduced quorum is not enough. A later
+            // version proves that a write quorum has this root.
+            if remote.get_highest_version() == root.version {
+                remote.wait_until_confirmed(&root, None, self.get_deadline()).await?;
+            }
+            Ok(root.write_id == pending.write_id)
         };
         resolve.await.map_err(|error| match error {
             Error::Unavailable(cause) | Error::Indeterminate { cause, .. } => {

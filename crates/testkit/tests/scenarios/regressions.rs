@@ -1,6 +1,7 @@
 //! Failures that simulations and real machines found. Seeds change with the code, so each is a
 //! scenario.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -8,10 +9,11 @@ use truckee_client::{Edit, Encoding, Error, StreamPosition};
 use truckee_format::ShareIndex;
 use truckee_protocol::{FileRequest, Reply, Request, Role};
 use truckee_testkit::run_simulation;
-use truckee_transport::Lane;
+use truckee_transport::{Caller, Handler, Lane};
 
 use crate::support::{
-    KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, reopen_file, start_grid,
+    KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, drop_request, reopen_file,
+    start_grid,
 };
 
 /// The read failed as unavailable, which invites the caller to try again forever.
@@ -138,5 +140,42 @@ fn target_finishes_its_copy_while_another_manager_asks_for_another_share() {
         assert_eq!(prepare_share(0).await.acceptor.applied_version, version);
         sleep(Duration::from_secs(5)).await;
         assert_eq!(prepare_share(1).await.share_index, ShareIndex(1));
+    });
+}
+
+/// Resolution used a reader's reduced write-back quorum. It reported a write as applied while only
+/// R shares had the root, and a later read from the other shares returned the previous version.
+#[test]
+fn resolution_requires_the_root_on_a_write_quorum() {
+    run_simulation(async {
+        // With 5 racks, W is 8 and R is 5.
+        let grid = start_grid(5, 0);
+        let (file, _) = create_filled_file(&grid, 4 * KIB).await;
+        let holders = grid.list_holders(&file);
+        let drop_commits = |handler: &dyn Handler, caller: &Caller, request| match request {
+            Request::File(_, FileRequest::Commit { .. }) => drop_request(),
+            request => handler.handle_request(caller, request),
+        };
+        for server in &holders[5..] {
+            grid.set_interceptor(*server, Some(Arc::new(drop_commits)));
+        }
+        let data = vec![1; 4096];
+        let Err(Error::Indeterminate { pending, .. }) = file.write(0, data.clone()).await else {
+            panic!("expected an indeterminate write with the root on 5 shares")
+        };
+        let read_without_first_shares = async || {
+            let client = grid.create_client();
+            let nodes: Vec<_> = holders[..5].iter().map(|server| grid.get_node(*server)).collect();
+            grid.get_network().block_direction(&[client.process.get_node()], &nodes);
+            client.open_file(file.get_capability()).await.unwrap().get_status().await.unwrap()
+        };
+        let resolution = file.resolve_write(pending).await;
+        assert!(read_without_first_shares().await.version < pending.version);
+        assert!(matches!(resolution, Err(Error::Indeterminate { .. })), "{resolution:?}");
+
+        holders.iter().for_each(|server| grid.set_interceptor(*server, None));
+        assert!(file.resolve_write(pending).await.unwrap());
+        assert_eq!(read_without_first_shares().await.version, pending.version);
+        assert_contents(&file, &data).await;
     });
 }
