@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use truckee_format::{FileId, NodeId, SignedRoot, encode_to_vec};
 use truckee_protocol::{
@@ -22,6 +23,8 @@ const MAX_DAMAGED_NODES: usize = 4096;
 pub(crate) struct HostedShare {
     pub(crate) store_share: Arc<Share>,
     state: Mutex<State>,
+    /// Signals that a placement of a higher epoch is installed.
+    pub(crate) placement_change: Notify,
 }
 
 pub(crate) struct State {
@@ -64,7 +67,11 @@ impl HostedShare {
             needs_resync: false,
             last_request: None,
         };
-        Some(Arc::new(Self { store_share, state: Mutex::new(state) }))
+        Some(Arc::new(Self {
+            store_share,
+            state: Mutex::new(state),
+            placement_change: Notify::new(),
+        }))
     }
 
     pub(crate) fn get_file_id(&self) -> FileId {
@@ -204,6 +211,7 @@ impl LockedShare<'_> {
         placement: &Arc<SignedPlacement>,
         previous: Option<&Arc<SignedPlacement>>,
     ) -> Result<(), StoreError> {
+        let is_newer = placement.epoch > self.state.control.placement.epoch;
         self.update_control(|control| {
             if placement.epoch > control.placement.epoch {
                 let replaced = std::mem::replace(&mut control.placement, placement.clone());
@@ -220,6 +228,9 @@ impl LockedShare<'_> {
                     .cloned();
             }
         })?;
+        if is_newer {
+            self.hosted.placement_change.notify_waiters();
+        }
         if matches!(self.get_standing(), Standing::Joining | Standing::Retired) {
             self.start_repair();
         }

@@ -128,7 +128,11 @@ impl Repair<'_> {
                 .then_some(straggler_deadline)
         };
         let peers = self.ask_peers(placement, &FileRequest::Inspect, get_deadline).await?;
-        if !placement.quorums.is_sync_quorum(peers.select_voters(placement))
+        // Members that are still joining show as well as voters that the placement is in use.
+        let members = peers.select_voters(placement).union(peers.select_shares(|_, report| {
+            report.standing == Standing::Joining && report.placement.epoch == placement.epoch
+        }));
+        if !placement.quorums.is_sync_quorum(members)
             && self.get_placement().epoch == placement.epoch
         {
             // The file may have moved on while every known peer was replaced.
@@ -139,9 +143,17 @@ impl Repair<'_> {
 
     /// Learns what the peers know. After a restart the disk may be old, so no vote precedes this.
     pub(super) async fn sync_with_peers(&self) -> RepairResult {
-        self.hosted.lock(self.server).state.needs_resync = false;
-        let placement = self.get_placement();
-        let peers = self.inspect_peers(&placement).await?;
+        let (placement, placement_change) = {
+            let mut share = self.hosted.lock(self.server);
+            share.state.needs_resync = false;
+            (share.get_control().placement.clone(), self.hosted.placement_change.notified())
+        };
+        // A new placement needs this task for its handover, which must not wait for a silent peer.
+        let peers = tokio::select! {
+            biased;
+            () = placement_change => PeerReports::default(),
+            peers = self.inspect_peers(&placement) => peers?,
+        };
         let mut share = self.hosted.lock(self.server);
         if share.get_control().placement.epoch != placement.epoch {
             share.state.needs_resync = true;

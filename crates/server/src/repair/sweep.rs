@@ -18,8 +18,8 @@ use crate::hosted_share::HostedShare;
 const PAGE_SHARES: usize = 256;
 /// The shares that the first sweep after a start works on at once.
 const CONCURRENT_SHARES: usize = 32;
-/// The pause before each share in later sweeps, which bounds their load on a server with many.
-const SHARE_PAUSE: Duration = Duration::from_millis(10);
+/// The least pause before each share in later sweeps, which bounds their load on a server with many.
+const MIN_SHARE_PAUSE: Duration = Duration::from_millis(10);
 /// The pause before the next sweep while shares are unsynced or behind. It doubles each time.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The unfinished creations and moves whose age is tracked at once.
@@ -45,13 +45,17 @@ type IdleTimes = BTreeMap<FileId, Instant>;
 
 pub(crate) async fn run_sweeps(server: &Server) {
     let (mut idle_times, mut retry_interval) = (IdleTimes::new(), FIRST_RETRY_INTERVAL);
-    let mut is_retry = true;
+    let (mut is_retry, spread_time) = (true, server.options.sweep_interval / 4);
     loop {
         let sweep =
             Sweep { server, is_retry, old_idle_times: idle_times, idle_times: Mutex::default() };
+        // Each share opens connections to its peers. Servers that started together sweep together,
+        // so a sweep of few shares is spread over `spread_time`.
+        let share_count = u32::try_from(server.get_status().share_count).unwrap_or(u32::MAX);
+        let share_pause = MIN_SHARE_PAUSE.max(spread_time / share_count.max(1));
         let file_ids = list_file_ids(server, None).then(|file_id| async move {
             if !is_retry {
-                sleep(SHARE_PAUSE).await;
+                sleep(share_pause).await;
             }
             file_id
         });

@@ -183,6 +183,11 @@ impl LockedShare<'_> {
         {
             return Err(Refusal::Forbidden);
         }
+        // Writes stall during the handover that follows, so its connections open now.
+        let members = self.get_control().placement.members.iter();
+        for member in members.filter(|member| member.server != self.server.id) {
+            drop(self.server.pool.probe(member.server));
+        }
         self.update_register(|register| register.promise_ballot(ballot))
     }
 
