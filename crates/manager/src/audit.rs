@@ -18,7 +18,7 @@ use crate::Manager;
 use crate::challenge::{Challenge, Fault, Verdict};
 use crate::file::{FileState, ShareCondition};
 
-const MAX_CONCURRENT_AUDITS: usize = 16;
+const MAX_CONCURRENT_AUDITS: usize = 128;
 /// The further audits of a segment, spread over the heal timeout, that a server must all fail.
 const RETRY_COUNT: u32 = 4;
 /// The further audits of a healed segment. Rot does not return to it, but a lie does.
@@ -26,6 +26,9 @@ const CONFIRMATION_COUNT: u32 = 24;
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
 /// The wrong blocks after a right one that rot does not explain.
 const MAX_RELAPSE_COUNT: u32 = 2;
+/// The audits of one investigation that may give no verdict, because the suspect says that it is
+/// behind or the version was replaced. A liar could otherwise end its investigation at will.
+const MAX_INCONCLUSIVE_COUNT: u32 = 24;
 const QUARANTINE_TIME: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// A member that has failed an audit.
@@ -65,7 +68,8 @@ impl Manager {
                     }
                 }
                 () = sleep_until(next_time), if audits.len() < MAX_CONCURRENT_AUDITS => {
-                    next_time = Instant::now() + self.options.audit_interval;
+                    let server_count = self.pool.get_roster().servers.len();
+                    next_time = Instant::now() + self.options.compute_audit_pause(server_count);
                     audits.push(self.audit_random_file());
                 }
             }
@@ -120,7 +124,14 @@ impl Manager {
         file: &mut FileState,
         segment: Option<u64>,
     ) -> Option<AuditRound> {
-        let inspection = self.inspect_file(remote, &[]).await;
+        let mut inspection = self.inspect_file(remote, &[]).await;
+        if !inspection.silent_shares.is_empty() {
+            // The servers of a busy file have dropped the version that they reported before the wait.
+            let silent = inspection.silent_shares.iter();
+            let silent: Vec<_> =
+                silent.map(|index| inspection.placement.get_member(index).server).collect();
+            inspection = self.inspect_file(remote, &silent).await;
+        }
         inspection.update_file(remote, file);
         let root = remote.get_highest_root().filter(|root| !root.deleted)?;
         let challenge = Challenge::choose(remote, &root, segment).await?;
@@ -159,6 +170,7 @@ impl Manager {
     async fn investigate_suspect(&self, Suspect { mut file, index, member, segment }: Suspect) {
         let (remote, start_time) = (self.open_remote_file(&file.placement), Instant::now());
         let (mut failure_count, mut confirmation_count, mut relapse_count) = (0, 0, 0);
+        let mut inconclusive_count = 0;
         while confirmation_count < CONFIRMATION_COUNT {
             let retry_interval = self.options.get_heal_timeout() / RETRY_COUNT;
             sleep(if confirmation_count > 0 { CONFIRMATION_INTERVAL } else { retry_interval })
@@ -168,14 +180,18 @@ impl Manager {
             let record = state.servers.get_record(&member.server);
             let was_down = record.last_probe_failure >= Some(start_time);
             let Some(AuditRound { challenge, verdicts }) = round else { return };
-            let Some((_, verdict)) = verdicts.into_iter().find(|(other, _)| *other == index) else {
-                return;
-            };
+            let verdict = verdicts.into_iter().find(|(other, _)| *other == index);
             let current = file.placement.get_member(index);
             if (current.server, current.incarnation) != (member.server, member.incarnation) {
                 return;
             }
-            let fault = match verdict {
+            let fault = match verdict.map_or(Verdict::Excused, |(_, verdict)| verdict) {
+                Verdict::Excused
+                    if record.is_up() && inconclusive_count < MAX_INCONCLUSIVE_COUNT =>
+                {
+                    inconclusive_count += 1;
+                    continue;
+                }
                 Verdict::Excused => return,
                 Verdict::Failed(Fault::Withheld(_)) if was_down => return,
                 Verdict::Failed(fault) if confirmation_count == 0 => {

@@ -42,7 +42,8 @@ impl Manager {
 
     /// Replaces every placement that the manager with `key` signed by one that this manager signs.
     ///
-    /// Stop that manager first, and revoke its key only after a report without failures.
+    /// Stop that manager first, and revoke its key only after a report without failures. A deleted
+    /// file without a write quorum keeps its signature, and is no failure.
     pub async fn resign_placements(&self, key: PublicKey) -> BatchReport {
         let is_selected = |file: &FileState| {
             let signer = file.placement.manager.as_ref().map(|credential| credential.key);
@@ -82,7 +83,15 @@ impl Manager {
             last_file_id = files.keys().next_back().copied();
             let process_file = |(file_id, mut file): (FileId, FileState)| async move {
                 let epoch = file.placement.epoch;
-                let result = Box::pin(self.repair_file(&mut file, goal)).await;
+                let result = match Box::pin(self.repair_file(&mut file, goal)).await {
+                    // It has no data to lose, and its deletion is already unprovable to clients.
+                    Err(MoveError::NoQuorum { .. })
+                        if goal != Goal::Recover && file.kind == FileKind::Deleted =>
+                    {
+                        Ok(())
+                    }
+                    result => result,
+                };
                 (file_id, result.map(|()| file.placement.epoch > epoch))
             };
             let mut results =

@@ -9,6 +9,8 @@ use crate::servers::{BALANCE_TOLERANCE, ServerTable};
 
 /// A share above this fraction of the mean load is too coarse to even anything out.
 const MAX_REBALANCED_FRACTION: f64 = 0.25;
+/// A share below this fraction of the mean share would move more requests than bytes.
+const MIN_REBALANCED_SHARE_FRACTION: f64 = 0.5;
 
 /// Why a share moves. The most urgent reason is the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -238,7 +240,10 @@ impl<'a> Planner<'a> {
             let (source_load, is_overfull) =
                 (servers.compute_load(source), servers.is_overfull(&source.id));
             let mean = servers.get_rebalancing_mean().filter(|mean| {
-                source_load > *mean && compute_step(source) <= mean * MAX_REBALANCED_FRACTION
+                source_load > mean.max(servers.min_rebalanced_load)
+                    && self.file.stored_bytes as f64
+                        >= servers.mean_share_bytes * MIN_REBALANCED_SHARE_FRACTION
+                    && compute_step(source) <= mean * MAX_REBALANCED_FRACTION
             });
             if !is_overfull && mean.is_none() {
                 return None;

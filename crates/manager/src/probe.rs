@@ -9,7 +9,7 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use truckee_format::PublicKey;
 use truckee_protocol::{
-    Announcement, MAX_MANAGER_COUNT, MAX_QUARANTINE_COUNT, Reply, Request, ServerId,
+    Announcement, MAX_MANAGER_COUNT, MAX_QUARANTINE_COUNT, Quarantine, Reply, Request, ServerId,
     SignedAnnouncement, VerifiedRoster,
 };
 use truckee_transport::Lane;
@@ -20,6 +20,19 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The servers that relay announcements. A majority must agree, so that a liar can neither hide a
 /// running manager nor replay a dead one's announcement.
 const RELAY_SERVER_COUNT: usize = 9;
+
+/// Returns the quarantines that over half of `reply_count` relays report in their `copies` of one
+/// manager's announcement, each with its median remaining time.
+fn select_agreed_quarantines(
+    copies: &[Arc<SignedAnnouncement>],
+    reply_count: usize,
+) -> Vec<Quarantine> {
+    let mut mentions: Vec<_> = copies.iter().flat_map(|copy| &copy.quarantines).collect();
+    mentions.sort_by_key(|quarantine| (quarantine.server, quarantine.remaining_seconds));
+    let groups = mentions.chunk_by(|a, b| a.server == b.server);
+    let agreed = groups.filter(|group| 2 * group.len() > reply_count);
+    agreed.map(|group| group[group.len() / 2].clone()).collect()
+}
 
 impl Manager {
     /// Sends one request, and returns the reply unless it is a refusal or comes after `limit`.
@@ -85,16 +98,17 @@ impl Manager {
 
     fn build_announcement(&self, roster: &VerifiedRoster) -> Arc<SignedAnnouncement> {
         let state = self.state.lock();
-        let quarantines = roster.servers.iter().filter_map(|entry| {
-            Some((entry.id, state.servers.get_record(&entry.id).get_own_evidence()?.clone()))
-        });
+        let quarantines = roster
+            .servers
+            .iter()
+            .filter_map(|entry| state.servers.get_record(&entry.id).describe_quarantine(entry.id));
         let quarantines = quarantines.take(MAX_QUARANTINE_COUNT).collect();
         Arc::new(
             self.key.sign_record(Announcement { manager: self.credential.clone(), quarantines }),
         )
     }
 
-    async fn exchange_announcements(&self, roster: &VerifiedRoster, is_announced: bool) {
+    pub(crate) async fn exchange_announcements(&self, roster: &VerifiedRoster, is_announced: bool) {
         let own = is_announced.then(|| self.build_announcement(roster));
         let relays = self.list_up_servers(roster).into_iter().take(RELAY_SERVER_COUNT);
         let replies = join_all(relays.map(|server| {
@@ -114,20 +128,23 @@ impl Manager {
         }
         copies.retain(|_, copies| 2 * copies.len() > reply_count);
 
-        let mut evidence_by_server = BTreeMap::new();
-        let is_own = |key: &PublicKey| is_announced && *key == self.credential.key;
-        for (_, copies) in copies.iter().filter(|(key, _)| !is_own(key)) {
-            let mut mentions = BTreeMap::<ServerId, (usize, &String)>::new();
-            for (server, evidence) in copies.iter().flat_map(|copy| &copy.quarantines) {
-                mentions.entry(*server).or_insert((0, evidence)).0 += 1;
+        let (mut state, mut evidence_by_server) = (self.state.lock(), BTreeMap::new());
+        for (key, copies) in &copies {
+            for Quarantine { server, remaining_seconds, evidence } in
+                select_agreed_quarantines(copies, reply_count)
+            {
+                if !is_announced || *key != self.credential.key {
+                    evidence_by_server.insert(server, evidence);
+                } else if !state.has_restored_quarantines {
+                    let duration = Duration::from_secs(remaining_seconds.into());
+                    state.servers.quarantine_server(roster, server, duration, evidence);
+                }
             }
-            let agreed = mentions.into_iter().filter(|(_, (count, _))| 2 * count > reply_count);
-            evidence_by_server.extend(agreed.map(|(server, (_, evidence))| (server, evidence)));
         }
-        let mut state = self.state.lock();
+        state.has_restored_quarantines |= is_announced && reply_count > 0;
         for entry in &roster.servers {
             state.servers.get_record_mut(entry.id).announced_evidence =
-                evidence_by_server.remove(&entry.id).cloned();
+                evidence_by_server.remove(&entry.id);
         }
         let managers = copies.iter().map(|(key, copies)| (*key, copies[0].manager.name.clone()));
         let managers: BTreeMap<_, _> = managers.collect();

@@ -49,6 +49,8 @@ impl Manager {
         let (mut repairs, mut next_start_time) = (FuturesUnordered::new(), Instant::now());
         let mut has_moved = false;
         loop {
+            let next_move_time = self.state.lock().queue.next_move_time;
+            next_start_time = next_start_time.max(next_move_time.unwrap_or(next_start_time));
             let may_start = Instant::now() >= next_start_time;
             if may_start && let Some((urgency, file)) = self.start_next_file() {
                 repairs.push(self.run_queued_repair(urgency, file));
@@ -179,6 +181,7 @@ impl Manager {
             let is_stuck = !current.quorums.is_write_quorum(file.select_voters());
             return if is_stuck { Err(MoveError::NoTarget) } else { Ok(false) };
         };
+        self.state.lock().queue.record_move_start(self.options.repair_window);
         let reservation = Reservation::new(self, file, plan);
         let candidate = self.prepare_placement(remote, &roster, &reservation).await?;
         let decided = self.decide_placement(remote, inspection, &rule, Some(&candidate)).await?;

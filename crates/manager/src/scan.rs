@@ -22,6 +22,8 @@ const ENTRIES_PER_SECOND: u64 = 10_000;
 const REQUESTED_SCAN_SPEEDUP: u32 = 10;
 const MAX_CONCURRENT_INSPECTIONS: usize = 64;
 const MAX_SAMPLED_FILES: usize = 4096;
+/// The servers that are tried as targets to learn whether a sampled file can be rebalanced.
+const REBALANCING_CANDIDATE_COUNT: usize = 64;
 
 /// The result of one complete scan.
 pub(crate) struct ScanSummary {
@@ -80,7 +82,7 @@ impl Manager {
         state.lagging_members.retain(|file_id, members| {
             lagging_files.contains(file_id) || members.values().any(|time| *time >= start_time)
         });
-        let candidates: Vec<_> = roster.servers.iter().collect();
+        let candidates = state.servers.list_emptiest_targets(&roster, REBALANCING_CANDIDATE_COUNT);
         for file in &sample {
             if Planner::new(&roster, &state.servers, file, &candidates).plan_rebalance().is_some() {
                 state.queue.push_file(Urgency::Optional, file.clone(), &self.entropy);

@@ -6,9 +6,11 @@ use std::time::Duration;
 use tokio::time::Instant;
 use truckee_format::{Entropy, FileId};
 use truckee_protocol::{
-    Incarnation, MAX_EVIDENCE_BYTES, Member, ServerEntry, ServerId, ServerState, ServerStatus,
-    VerifiedRoster,
+    Incarnation, MAX_EVIDENCE_BYTES, Member, Quarantine, ServerEntry, ServerId, ServerState,
+    ServerStatus, VerifiedRoster,
 };
+
+use crate::inventory::select_credible;
 
 /// How long a server that lost or failed to copy a share is the last choice of target.
 const DEMOTION_TIME: Duration = Duration::from_secs(24 * 3600);
@@ -30,6 +32,9 @@ const MAX_OPTIONAL_FILL_FRACTION: f64 = 0.85;
 const MAX_RESERVED_BYTES: u64 = 1 << 30;
 /// The relative distance from the mean load at which rebalancing starts.
 pub(crate) const BALANCE_TOLERANCE: f64 = 0.05;
+/// The fill below which a server sheds no share to even out the load. Space is not scarce there,
+/// and evening out bytes would make the numbers of shares, and so of requests, uneven.
+const MIN_REBALANCED_FILL_FRACTION: f64 = 0.2;
 
 #[derive(Default)]
 pub(crate) struct ServerRecord {
@@ -79,6 +84,13 @@ impl ServerRecord {
     pub(crate) fn get_own_evidence(&self) -> Option<&String> {
         let quarantine = self.quarantine.as_ref().filter(|(end, _)| is_pending(Some(*end)));
         quarantine.map(|(_, evidence)| evidence)
+    }
+
+    /// Returns this manager's quarantine of `server`, whose record this is.
+    pub(crate) fn describe_quarantine(&self, server: ServerId) -> Option<Quarantine> {
+        let (end, evidence) = self.quarantine.clone().filter(|(end, _)| is_pending(Some(*end)))?;
+        let remaining_seconds = (end - Instant::now()).as_secs().try_into().unwrap_or(u32::MAX);
+        Some(Quarantine { server, remaining_seconds, evidence })
     }
 
     /// Returns the evidence for which any running manager has quarantined the server.
@@ -132,6 +144,10 @@ pub(crate) struct ServerTable {
     /// The racks with a server that takes shares.
     pub(crate) target_racks: BTreeSet<String>,
     mean_load: f64,
+    /// The load at `MIN_REBALANCED_FILL_FRACTION` of the median capacity.
+    pub(crate) min_rebalanced_load: f64,
+    /// The mean disk space of the shares on servers that take shares.
+    pub(crate) mean_share_bytes: f64,
     imbalanced_since: Option<Instant>,
 }
 
@@ -144,6 +160,8 @@ impl ServerTable {
             manager_count: 1,
             target_racks: BTreeSet::new(),
             mean_load: 0.0,
+            min_rebalanced_load: 0.0,
+            mean_share_bytes: 0.0,
             imbalanced_since: None,
         }
     }
@@ -208,6 +226,23 @@ impl ServerTable {
         is_due.then_some(self.mean_load)
     }
 
+    /// Returns the `count` least loaded servers that take shares and are not demoted.
+    pub(crate) fn list_emptiest_targets<'a>(
+        &self,
+        roster: &'a VerifiedRoster,
+        count: usize,
+    ) -> Vec<&'a ServerEntry> {
+        let is_target = |entry: &&ServerEntry| {
+            self.is_usable_target(entry)
+                && !self.get_record(&entry.id).is_demoted()
+                && self.has_room(&entry.id, 0, true)
+        };
+        let mut targets: Vec<_> = roster.servers.iter().filter(is_target).collect();
+        targets.sort_by(|a, b| self.compute_load(a).total_cmp(&self.compute_load(b)));
+        targets.truncate(count);
+        targets
+    }
+
     /// Recomputes what depends on all servers. Call it after a round of probes and after a scan.
     pub(crate) fn update_totals(&mut self, roster: &VerifiedRoster) {
         self.records.retain(|server, _| roster.get_server(server).is_some());
@@ -216,11 +251,21 @@ impl ServerTable {
         self.target_racks = targets.iter().map(|entry| entry.rack.clone()).collect();
         let total_weight: f64 = targets.iter().map(|entry| f64::from(entry.weight)).sum();
         let get_bytes = |entry: &&ServerEntry| self.get_record(&entry.id).assigned_bytes as f64;
-        let mean_load = targets.iter().map(get_bytes).sum::<f64>() / total_weight.max(1.0);
+        let total_bytes: f64 = targets.iter().map(get_bytes).sum();
+        let mean_load = total_bytes / total_weight.max(1.0);
+        let share_count: u64 =
+            targets.iter().map(|entry| self.get_record(&entry.id).assigned_shares).sum();
+        let get_capacity = |entry: &&ServerEntry| {
+            Some(self.get_record(&entry.id).status?.capacity_bytes / u64::from(entry.weight))
+        };
+        let median_capacity =
+            select_credible(targets.iter().filter_map(get_capacity), targets.len() / 2);
         let is_imbalanced = targets.iter().any(|entry| {
             (self.compute_load(entry) - mean_load).abs() > mean_load * BALANCE_TOLERANCE
         });
         self.mean_load = mean_load;
+        self.min_rebalanced_load = median_capacity as f64 * MIN_REBALANCED_FILL_FRACTION;
+        self.mean_share_bytes = total_bytes / share_count.max(1) as f64;
         self.imbalanced_since =
             is_imbalanced.then(|| self.imbalanced_since.unwrap_or_else(Instant::now));
     }

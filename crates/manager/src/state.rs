@@ -17,6 +17,8 @@ pub(crate) struct State {
     pub(crate) servers: ServerTable,
     /// The names of the running managers.
     pub(crate) managers: BTreeMap<PublicKey, String>,
+    /// Whether the relays have returned the announcement from before this process started.
+    pub(crate) has_restored_quarantines: bool,
     pub(crate) queue: RepairQueue,
     /// A uniform sample of this manager's files, for audits and rebalancing.
     pub(crate) sample: Vec<FileState>,
@@ -31,6 +33,7 @@ impl State {
         Self {
             servers: ServerTable::new(repair_delay),
             managers: BTreeMap::new(),
+            has_restored_quarantines: false,
             queue: RepairQueue::default(),
             sample: Vec::new(),
             lagging_members: BTreeMap::new(),

@@ -19,7 +19,7 @@ mod tombstone;
 pub use acceptor::{Acceptor, AcceptorReport, get_root_version};
 pub use announcement::{
     ANNOUNCEMENT_LIFETIME, Announcement, MAX_EVIDENCE_BYTES, MAX_MANAGER_COUNT,
-    MAX_QUARANTINE_COUNT, SignedAnnouncement,
+    MAX_QUARANTINE_COUNT, Quarantine, SignedAnnouncement,
 };
 pub use credential::{Credential, CredentialError, Role, SignedCredential};
 pub use messages::*;

@@ -24,6 +24,9 @@ pub struct Arguments {
     /// How long a server may be down before its shares move [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
     repair_delay: Option<Duration>,
+    /// The time over which the moves of a backlog start; 0s starts them at once [default: 2m]
+    #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
+    repair_window: Option<Duration>,
     /// The most files that are repaired at once
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     #[arg(default_value_t = ManagerOptions::default().max_concurrent_moves as u16)]
@@ -32,7 +35,7 @@ pub struct Arguments {
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     #[arg(default_value_t = ManagerOptions::default().max_moves_per_second)]
     max_moves_per_second: u32,
-    /// The pause between audits of a random segment [default: 1s]
+    /// The pause between audits of a random segment, for each 40 servers [default: 1s]
     #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
     audit_interval: Option<Duration>,
     /// The address of the status page and of /metrics. They have no authentication
@@ -69,6 +72,7 @@ impl Arguments {
         let defaults = ManagerOptions::default();
         let options = ManagerOptions {
             repair_delay: self.repair_delay.unwrap_or(defaults.repair_delay),
+            repair_window: self.repair_window.unwrap_or(defaults.repair_window),
             max_concurrent_moves: self.max_concurrent_moves.into(),
             max_moves_per_second: self.max_moves_per_second,
             audit_interval: self.audit_interval.unwrap_or(defaults.audit_interval),

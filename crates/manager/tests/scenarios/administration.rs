@@ -1,9 +1,10 @@
 //! Roster changes, recovery, re-signing, and the answer of `truckee status`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tokio::time::sleep;
-use truckee_manager::{MoveError, MoveReason};
+use truckee_manager::{ManagerOptions, MoveError, MoveReason};
 use truckee_protocol::ServerState;
 use truckee_testkit::{SimulatedGrid, run_simulation};
 
@@ -176,6 +177,45 @@ fn re_signed_placements_outlive_the_revocation_of_their_first_signer() {
         }
         let counts = survey_grid(&grid).await.files;
         assert_eq!((counts.total, counts.deleted), (3, 1));
+    });
+}
+
+#[test]
+fn only_a_live_file_without_a_quorum_blocks_re_signing() {
+    run_simulation(async {
+        let grid = start_grid(11, 11, 0);
+        let files = ModeledFile::create_many(&grid, 2, 16 * KIB).await;
+        let [first, second] = [0, 1].map(|index| grid.list_holders(&files[index].file));
+        grid.kill_server(first.into_iter().find(|server| second.contains(server)).unwrap());
+        let old = SimulatedManager::start(&grid);
+        wait_until("both files have moved", async || old.count_all_moves() == 2).await;
+        wait_until_healthy(&grid).await;
+        files[0].file.delete().await.unwrap();
+        old.client.process.kill_process();
+        (0..5).for_each(|server| grid.kill_server(server));
+        let new = SimulatedManager::create(&grid, build_manager_options());
+        let report = new.resign_placements(old.client.credential.key).await;
+        let [(file_id, MoveError::NoQuorum { .. })] = &report.failures[..] else {
+            panic!("{report:?}");
+        };
+        assert_eq!(*file_id, files[1].file.get_capability().get_file_id());
+    });
+}
+
+#[test]
+fn moves_of_a_backlog_start_over_the_repair_window() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        ModeledFile::create_many(&grid, 60, 4 * KIB).await;
+        grid.add_server(10);
+        set_server_states(&grid, &[0], ServerState::Lost).await;
+        let repair_window = Duration::from_secs(20);
+        let options = ManagerOptions { repair_window, ..build_manager_options() };
+        let manager = SimulatedManager::start_with_options(&grid, options);
+        sleep(repair_window / 2).await;
+        assert!((25..=35).contains(&manager.count_all_moves()), "{:?}", manager.get_progress());
+        sleep(repair_window / 2 + Duration::from_secs(1)).await;
+        assert_eq!(manager.count_all_moves(), 60);
     });
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use truckee_client::{Encoding, Version};
 use truckee_format::{Entropy, FileId, SigningKey};
 use truckee_manager::{ManagerOptions, MoveReason};
@@ -61,6 +61,47 @@ fn servers_that_alter_data_are_named_with_evidence_and_replaced() {
             for modeled in &files {
                 modeled.assert_intact(&grid).await;
             }
+        });
+    }
+}
+
+#[test]
+fn quarantine_outlasts_a_restart_of_its_manager() {
+    run_simulation(async {
+        let grid = start_grid(12, 12, 0);
+        let modeled = ModeledFile::create(&grid, 32 * KIB).await;
+        let liars = &grid.list_holders(&modeled.file)[..1];
+        install_liars(&grid, liars, &Strategy::from_lie(Lie::CorruptBlocks));
+        let client = grid.create_client_with_role(Role::Manager);
+        // The second run is shorter than a probe interval.
+        for run_seconds in [60.0, 0.5, 5.0] {
+            let manager = SimulatedManager::from_client(client.clone(), build_manager_options());
+            let Err(_) = timeout(Duration::from_secs_f64(run_seconds), manager.run()).await;
+            assert_eq!(manager.list_quarantined_servers(), liars);
+            assert!(!modeled.list_holders(&grid).await.contains(&liars[0]));
+            sleep(Duration::from_secs(600)).await;
+            assert!(survey_grid(&grid).await.managers.is_empty());
+        }
+    });
+}
+
+#[test]
+fn liars_on_a_busy_file_are_named() {
+    let evasive_lies = vec![Lie::CorruptBlocks, Lie::DenyHistory, Lie::ReplayVersions];
+    for lies in [vec![Lie::WithholdReplies], evasive_lies] {
+        run_simulation(async {
+            let grid = start_grid(10, 10, 0);
+            let modeled = ModeledFile::create(&grid, 32 * KIB).await;
+            install_liars(&grid, &[9], &Strategy { lies, percent: 100, is_per_caller: false });
+            let manager = SimulatedManager::start(&grid);
+            wait_until("the liar is named", async || {
+                for _ in 0..2 {
+                    modeled.file.write(0, "take").await.unwrap();
+                    sleep(Duration::from_millis(100)).await;
+                }
+                manager.list_quarantined_servers() == [9]
+            })
+            .await;
         });
     }
 }

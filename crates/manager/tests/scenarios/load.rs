@@ -181,7 +181,11 @@ fn concurrent_managers_that_are_killed_at_random_steps_agree_and_finish() {
             set_server_states(&grid, &servers[2..], ServerState::Draining).await;
             for _ in 0..12 {
                 // Managers that start together do not know each other yet, so they compete.
-                let options = ManagerOptions { repair_delay: Duration::ZERO, ..Default::default() };
+                let options = ManagerOptions {
+                    repair_delay: Duration::ZERO,
+                    repair_window: Duration::ZERO,
+                    ..Default::default()
+                };
                 let managers =
                     [(); 3].map(|()| SimulatedManager::start_with_options(&grid, options.clone()));
                 for node in managers.iter().map(|manager| manager.client.process.get_node()) {

@@ -24,6 +24,7 @@ fn fill_converges_to_within_ten_percent_after_a_rack_is_added() {
         run_simulation(async {
             let grid = start_grid(10, 20, manager_count);
             let log_bytes = grid.get_disk(0).get_allocated_bytes();
+            (0..20).for_each(|server| grid.get_disk(server).set_capacity(16 << 20));
             let mut files = ModeledFile::create_many(&grid, 30, 400 * KIB).await;
             files.extend(ModeledFile::create_many(&grid, 50, 200 * KIB).await);
             sleep(CHECKPOINT_TIME).await;
@@ -54,6 +55,32 @@ fn fill_converges_to_within_ten_percent_after_a_rack_is_added() {
             files[0].assert_intact(&grid).await;
         });
     }
+}
+
+#[test]
+fn nearly_empty_servers_are_not_rebalanced() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        ModeledFile::create_many(&grid, 20, 64 * KIB).await;
+        grid.add_server(10);
+        let manager = SimulatedManager::start(&grid);
+        sleep(5 * CHECKPOINT_TIME).await;
+        assert_eq!(manager.count_all_moves(), 0);
+    });
+}
+
+#[test]
+fn small_shares_do_not_move_to_offset_a_large_one() {
+    run_simulation(async {
+        let grid = start_grid(15, 15, 0);
+        (0..15).for_each(|server| grid.get_disk(server).set_capacity(12 << 20));
+        ModeledFile::create_many(&grid, 10, 16 * KIB).await;
+        ModeledFile::create(&grid, 10 * 1024 * KIB).await;
+        sleep(CHECKPOINT_TIME).await;
+        let manager = SimulatedManager::start(&grid);
+        sleep(5 * CHECKPOINT_TIME).await;
+        assert_eq!(manager.count_all_moves(), 0);
+    });
 }
 
 fn compute_fill(status: &GridStatus, server: usize) -> f64 {

@@ -47,7 +47,10 @@ impl Deref for SimulatedManager {
 impl SimulatedManager {
     /// Creates a manager that does not run, for one-time operations.
     pub fn create(grid: &SimulatedGrid, options: ManagerOptions) -> Self {
-        let client = grid.create_client_with_role(Role::Manager);
+        Self::from_client(grid.create_client_with_role(Role::Manager), options)
+    }
+
+    pub fn from_client(client: SimulatedClient, options: ManagerOptions) -> Self {
         let (pool, entropy) = (client.get_pool().clone(), client.get_entropy().clone());
         let manager =
             Manager::new(pool, client.key.clone(), client.credential.clone(), entropy, options);

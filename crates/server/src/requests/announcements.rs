@@ -26,7 +26,8 @@ impl Server {
             return Err(Refusal::Forbidden);
         }
         let mut announcements = self.announcements.lock();
-        announcements.retain(|_, (time, _)| time.elapsed() < ANNOUNCEMENT_LIFETIME);
+        let is_current = |time: &Instant| time.elapsed() < ANNOUNCEMENT_LIFETIME;
+        let mut replaced = None;
         if let Some(announcement) = announcement {
             if announcement.manager.key != caller.key
                 || !self.pool.get_roster().is_valid_announcement(&announcement)
@@ -35,11 +36,18 @@ impl Server {
             }
             if announcements.len() >= MAX_MANAGER_COUNT && !announcements.contains_key(&caller.key)
             {
-                return Err(Refusal::Overloaded);
+                let oldest = announcements.iter().map(|(key, (time, _))| (*time, *key)).min();
+                let (_, key) =
+                    oldest.filter(|(time, _)| !is_current(time)).ok_or(Refusal::Overloaded)?;
+                announcements.remove(&key);
             }
-            announcements.insert(caller.key, (Instant::now(), announcement));
+            replaced = announcements.insert(caller.key, (Instant::now(), announcement));
         }
-        let current = announcements.values().map(|(_, announcement)| announcement.clone());
+        // A manager that has restarted restores its quarantines from the announcement that it replaces.
+        let current = announcements.iter().filter(|(_, (time, _))| is_current(time));
+        let current = current.map(|(key, entry)| {
+            replaced.as_ref().filter(|_| *key == caller.key).unwrap_or(entry).1.clone()
+        });
         Ok(Reply::Announcements(current.collect()).into())
     }
 }

@@ -46,7 +46,9 @@ impl Interceptor for CountingInterceptor {
             Role::Server => "server",
         };
         let name = match &request {
-            Request::File(_, file_request) => FileRequest::VARIANTS[file_request.discriminant() as usize],
+            Request::File(_, file_request) => {
+                FileRequest::VARIANTS[file_request.discriminant() as usize]
+            }
             request => Request::VARIANTS[request.discriminant() as usize],
         };
         let mut counters = self.counters.lock();

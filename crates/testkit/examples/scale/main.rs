@@ -63,8 +63,9 @@ fn start_manager(reporter: &mut Reporter) -> Arc<Manager> {
     let client = reporter.grid.create_client_with_role(Role::Manager);
     let (pool, entropy) = (client.get_pool().clone(), client.get_entropy().clone());
     let options = ManagerOptions { repair_delay: REPAIR_DELAY, ..ManagerOptions::default() };
-    let manager = Manager::new(pool, client.key.clone(), client.credential.clone(), entropy, options)
-        .expect("the credential has the manager role");
+    let manager =
+        Manager::new(pool, client.key.clone(), client.credential.clone(), entropy, options)
+            .expect("the credential has the manager role");
     let running = manager.clone();
     client.process.spawn_task(async move { running.run().await });
     reporter.node_groups.insert("manager", vec![client.process.get_node()]);
@@ -111,7 +112,8 @@ async fn measure_repair(arguments: &Arguments, reporter: &mut Reporter<'_>, mana
 
 async fn measure_grid(arguments: Arguments) {
     let (seed, server_count) = (arguments.seed, arguments.servers.into());
-    let mut options = GridOptions { seed, server_count, ..GridOptions::from_rack_count(RACK_COUNT) };
+    let mut options =
+        GridOptions { seed, server_count, ..GridOptions::from_rack_count(RACK_COUNT) };
     options.server.store.log_bytes = 1 << 20;
     options.server.store.share_cache_bytes = 8 << 20;
     let grid = SimulatedGrid::start(options);
@@ -138,7 +140,8 @@ async fn measure_grid(arguments: Arguments) {
 
     let manager = start_manager(&mut reporter);
     let start_load = |(file, contents)| {
-        let (interval, random) = (Duration::from_millis(arguments.interval_ms), grid.fork_generator());
+        let (interval, random) =
+            (Duration::from_millis(arguments.interval_ms), grid.fork_generator());
         tokio::spawn(load::run_client(file, contents, interval, random, reporter.samples.clone()))
     };
     let loads: Vec<_> = files.iter().cloned().map(start_load).collect();
@@ -163,7 +166,8 @@ async fn measure_grid(arguments: Arguments) {
         grid.cut_power(*server, PowerLoss::DropUnsynced);
     }
     servers.iter().for_each(|server| grid.start_server(*server));
-    join_all(files.iter().map(async |(file, _)| file.read(0, 1).await.expect("the read failed"))).await;
+    join_all(files.iter().map(async |(file, _)| file.read(0, 1).await.expect("the read failed")))
+        .await;
     reporter.finish_phase("all servers restart, until every client has read");
     sleep(PHASE_DURATION).await;
     reporter.finish_phase("after the restart");

@@ -98,7 +98,10 @@ impl Reporter<'_> {
         if let Some(peak_count) = install_counts.values().max() {
             let count = counters.install_times.len();
             println!("  handovers: {count}, {peak_count} in the peak second");
-            println!("  at a handover: {}", describe_latencies(samples.iter().filter(meets_handover)));
+            println!(
+                "  at a handover: {}",
+                describe_latencies(samples.iter().filter(meets_handover))
+            );
         }
     }
 }

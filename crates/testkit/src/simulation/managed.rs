@@ -277,6 +277,7 @@ async fn run_plan(plan: Plan) -> Result<Report> {
     let options = ManagerOptions {
         repair_delay: Duration::from_millis(random.choose_item(&[0, 1000, 4000])),
         audit_interval: Duration::from_millis(random.choose_item(&[500, 5000])),
+        repair_window: Duration::ZERO,
         ..ManagerOptions::default()
     };
     let mut operator = Operator {
