@@ -143,6 +143,9 @@ impl Registry {
             ..
         } = item
         {
+            if share_index.as_usize() >= encoding.total_shares() {
+                return Err(StoreError::Corrupt("a log entry has an invalid share index"));
+            }
             // The predecessor is still here only if its `Remove` entry was corrupt.
             if let Some(predecessor) = existing.filter(|share| !share.is_removed()) {
                 predecessor.lock().force_status(position.get_previous(), Status::Removed);

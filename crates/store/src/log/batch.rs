@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::FileId;
 
-use super::LogPosition;
 use super::superblock::SUPERBLOCK_BYTES;
+use super::{LogPosition, MAX_STORED_COUNTER};
 use crate::checksum::{FRAME_OVERHEAD_BYTES, compute_checksum, encode_frame};
 use crate::disk::{DiskFile, SECTOR_BYTES};
 
@@ -32,6 +32,12 @@ impl BatchHeader {
     pub fn get_padded_bytes(&self) -> usize {
         (HEADER_BYTES + self.entry_bytes as usize + self.file_id_bytes as usize)
             .next_multiple_of(SECTOR_BYTES)
+    }
+
+    /// Returns whether the batch has valid positions, and ends by the stream offset `end_offset`.
+    pub fn is_in_range(&self, end_offset: u64) -> bool {
+        (1..MAX_STORED_COUNTER).contains(&self.first_position.0)
+            && self.offset + self.get_padded_bytes() as u64 <= end_offset
     }
 
     /// Returns the position after the last entry.

@@ -26,6 +26,9 @@ const TARGET_BATCH_BYTES: usize = 4 << 20;
 /// A larger batch takes too long to commit on the event loop.
 const MAX_INLINE_COMMIT_BYTES: usize = 256 << 10;
 
+/// No log reaches this offset or position. Recovery rejects more, so that no sum overflows.
+const MAX_STORED_COUNTER: u64 = 1 << 63;
+
 /// The sequence number of a mutation. Mutations become durable in ascending order.
 ///
 /// The default position is always durable.

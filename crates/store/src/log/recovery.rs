@@ -80,7 +80,7 @@ impl Log {
             self.ring.read_at(start, &mut chunk)?;
             for sector in chunk.chunks(SECTOR_BYTES) {
                 let header = decode_frame::<BatchHeader>(sector, self.ring.salt);
-                if header.is_some_and(|header| header.offset == start) {
+                if header.is_some_and(|header| header.offset == start && header.is_in_range(end)) {
                     return Ok(header);
                 }
                 start += SECTOR_BYTES as u64;

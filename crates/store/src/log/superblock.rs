@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::LogPosition;
+use super::{LogPosition, MAX_STORED_COUNTER};
 use crate::checksum::{decode_frame, encode_frame};
 use crate::disk::{DiskFile, PAGE_BYTES, SECTOR_BYTES};
 use crate::error::is_data_loss;
@@ -27,6 +27,15 @@ pub(super) struct Superblock {
 }
 
 impl Superblock {
+    fn is_in_range(&self) -> bool {
+        let is_valid_offset =
+            |offset: u64| offset < MAX_STORED_COUNTER && offset.is_multiple_of(SECTOR_BYTES as u64);
+        self.ring_bytes > 0
+            && is_valid_offset(self.ring_bytes)
+            && is_valid_offset(self.start_offset)
+            && self.open_position.0 < MAX_STORED_COUNTER
+    }
+
     /// Returns the first valid copy.
     pub fn read_from(file: &dyn DiskFile) -> io::Result<Option<Self>> {
         for offset in COPY_OFFSETS {
@@ -35,7 +44,7 @@ impl Superblock {
                 Err(error) if is_data_loss(&error) => continue,
                 result => result?,
             }
-            if let Some(superblock) = decode_frame(&sector, 0) {
+            if let Some(superblock) = decode_frame(&sector, 0).filter(Self::is_in_range) {
                 return Ok(Some(superblock));
             }
         }

@@ -79,7 +79,12 @@ impl Header {
             Err(error) if is_data_loss(&error) => None,
             Err(error) => return Err(error.into()),
         };
-        let header = header.filter(|header| header.file_id == file_id);
+        let has_valid_index = |content: &HeaderContent| {
+            content.share_index.as_usize() < content.encoding.total_shares()
+        };
+        let header = header.filter(|header| {
+            header.file_id == file_id && header.content.iter().all(has_valid_index)
+        });
         Ok(Some(header.unwrap_or_else(|| Self::build_unknown(file_id))))
     }
 
