@@ -136,6 +136,11 @@ impl Placement {
         Ok(Self { file_id, epoch, encoding, roster_serial, members, quorums })
     }
 
+    /// Returns whether there are N distinct members, from whose racks the recorded quorums follow.
+    pub fn is_well_formed(&self) -> bool {
+        compute_quorums(&self.encoding, &self.members) == Ok(self.quorums)
+    }
+
     /// Checks the rack rule and the recorded quorums, and the racks if `roster` is the one named.
     pub fn validate(&self, roster: &VerifiedRoster) -> Result<(), PlacementError> {
         let has_roster_rack = |member: &Member| {

@@ -55,7 +55,12 @@ impl HostedShare {
     /// Returns `None` if the control record does not describe this share.
     pub(crate) fn decode(store_share: Arc<Share>) -> Option<Arc<Self>> {
         let control: Control = borsh::from_slice(store_share.lock().get_control()).ok()?;
-        if control.placement.members.len() != store_share.get_encoding().total_shares() {
+        let describes_share = |placement: &Arc<SignedPlacement>| {
+            placement.file_id == store_share.get_file_id()
+                && placement.encoding == store_share.get_encoding()
+                && placement.is_well_formed()
+        };
+        if !control.previous_placement.iter().chain([&control.placement]).all(describes_share) {
             return None;
         }
         let state = State {
