@@ -45,7 +45,7 @@ impl Proposer {
         self.session = None;
         let mut attempt_count = 0;
         loop {
-            self.highest_counter += 1;
+            self.highest_counter = self.highest_counter.saturating_add(1);
             let ballot = self.sign_ballot(self.highest_counter);
             let session = Session { ballot, head: None, full_shares: ShareSet::default() };
             match self.run_ballot(session, own, &mut deadline).await {
