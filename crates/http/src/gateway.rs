@@ -108,10 +108,8 @@ impl Gateway {
         })
     }
 
-    pub(crate) async fn handle_request(
-        self: Arc<Self>,
-        request: hyper::Request<Incoming>,
-    ) -> Response {
+    /// Answers one request of any connection.
+    pub async fn handle_request(self: Arc<Self>, request: hyper::Request<Incoming>) -> Response {
         let (request, body) = request.into_parts();
         let result = self.dispatch_request(&request, body).await;
         let mut response = result.unwrap_or_else(Failure::into_response);

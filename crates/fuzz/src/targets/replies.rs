@@ -1,0 +1,62 @@
+//! Mutated replies to the real client, manager and catch-up.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use truckee_protocol::Response;
+use truckee_testkit::Interceptor;
+
+use crate::Verdict;
+use crate::choices::Choices;
+use crate::fixture::{CONTENTS, FILES, SERVER_COUNT, intercept_responses, run_with_timeout};
+use crate::mutation::mutate_value;
+use crate::workload::{assert_servers_running, read_contents, run_operation};
+
+const OPERATION_SCRIPT_BYTES: usize = 32;
+
+/// Mutates or replaces one response in `period`, until `script` is exhausted.
+fn create_mutator(script: &[u8], period: usize) -> Arc<dyn Interceptor> {
+    let script = Arc::new(Mutex::new(script.to_vec()));
+    intercept_responses(move |_, mut response: Response| {
+        let mut script = script.lock();
+        let mut choices = Choices(&script);
+        match choices.choose_one_in(period).then(|| choices.choose_index(6)) {
+            None => {}
+            Some(0) => response = choices.choose_item(&FILES.exchanges).1,
+            Some(_) => mutate_value(&mut response, &mut choices),
+        }
+        *script = choices.0.to_vec();
+        response
+    })
+}
+
+/// Any number of servers may lie, so an operation may fail, but no read may return wrong data.
+/// Accepted if every operation succeeds.
+pub(super) fn mutate_replies(script: &[u8]) -> Verdict {
+    run_with_timeout(async {
+        let grid = FILES.image.start_grid();
+        let mut script = Choices(script);
+        let mut choices = script.split_script(OPERATION_SCRIPT_BYTES);
+        let mutator = create_mutator(script.0, choices.choose_item(&[2, 3, 8, 16]));
+        let first_liar = choices.choose_index(SERVER_COUNT);
+        for index in 0..choices.choose_item(&[1, 2, 4, SERVER_COUNT]) {
+            grid.set_interceptor((first_liar + index) % SERVER_COUNT, Some(mutator.clone()));
+        }
+        let Ok(file) = grid.create_client().open_file(&FILES.capability).await else {
+            return Verdict::Rejected;
+        };
+        let mut is_successful = true;
+        for _ in 0..3 {
+            // A server that misses an operation has to catch up, or is replaced by the manager.
+            if choices.choose_one_in(2) {
+                grid.kill_server(choices.choose_index(SERVER_COUNT));
+            }
+            is_successful &= run_operation(&grid, &file, &mut choices).await.is_ok();
+            grid.start_stopped_servers();
+        }
+        let contents = read_contents(&grid, &FILES.capability).await.ok();
+        assert!(contents.iter().all(|contents| contents == CONTENTS), "a read returned wrong data");
+        assert_servers_running(&grid);
+        (is_successful && contents.is_some()).into()
+    })
+}
