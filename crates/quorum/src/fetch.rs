@@ -12,7 +12,7 @@ use truckee_format::{
 use truckee_protocol::{FileRequest, Refusal, Reply, ShareSet, TreeProof, get_root_version};
 use truckee_transport::Lane;
 
-use crate::remote_file::{INVALID_REPLY_PENALTY, LATE_REPLY_PENALTY};
+use crate::ranking::{INVALID_REPLY_PENALTY, LATE_REPLY_PENALTY};
 use crate::{Event, Failure, RangeCollector, RemoteFile, Round, Unavailable, VerifiedRange};
 
 /// Added to the hedge delay on the bulk lane, where replies queue behind each other.
@@ -101,7 +101,7 @@ impl RemoteFile {
             let placement = round.get_placement();
             let ranking = self
                 .rank_shares(&placement, placement.get_all_shares().difference(source.excluded));
-            let hedge_delay = ranking.hedge_delay
+            let hedge_delay = ranking.get_hedge_delay()
                 + if lane == Lane::Bulk { BULK_HEDGE_DELAY } else { Duration::ZERO };
             let mut unasked = ranking.shares.into_iter();
             let [mut late, mut usable, mut denying_shares] = [ShareSet::default(); 3];

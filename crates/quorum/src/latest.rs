@@ -8,7 +8,7 @@ use truckee_format::{RangeData, SegmentRange, ShareIndex, SignedRoot, Version};
 use truckee_protocol::{Epoch, FileRequest, Quorums, Refusal, Reply, ShareSet, get_root_version};
 use truckee_transport::Lane;
 
-use crate::remote_file::LATE_REPLY_PENALTY;
+use crate::ranking::LATE_REPLY_PENALTY;
 use crate::shared_round::{Follower, RoundRole};
 use crate::{Event, Failure, RangeCollector, RemoteFile, Round, Unavailable};
 
@@ -17,10 +17,8 @@ const REDUCED_QUORUM_DELAY: Duration = Duration::from_secs(1);
 /// How long a follower waits before it runs its own round. The leader's caller may stop polling the
 /// leader without dropping it.
 const MAX_FOLLOW_DURATION: Duration = Duration::from_secs(1);
-/// With more reads of the file in flight, throughput matters more, and none asks a spare share.
-const MAX_READS_WITH_SPARE: usize = 2;
-/// The longest range that a spare share is asked for. A spare adds 1/k to the bytes of a read.
-const MAX_SPARE_RANGE_BYTES: u64 = 64 << 10;
+/// A handle that signed a version this recently expects no other client's version.
+const ACTIVE_WRITER_DURATION: Duration = Duration::from_secs(1);
 
 /// The replies that a survey waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,12 +27,6 @@ enum Scope {
     Quorum,
     /// Only the records. The survey's head may be stale.
     Data,
-}
-
-/// How many shares a survey keeps asked, not counting those that fail or are late.
-struct Targets {
-    root_count: usize,
-    data_count: usize,
 }
 
 /// The result of a freshness round.
@@ -184,31 +176,17 @@ impl RemoteFile {
         Ok(LatestRead { root: Some(root), collector })
     }
 
-    fn compute_targets(
-        &self,
-        quorums: Quorums,
-        range: Option<SegmentRange>,
-        scope: Scope,
-    ) -> Targets {
-        // One spare share hides the stall of any single server, with no hedge delay.
-        let spare_count = usize::from(self.0.rounds.count_active_reads() <= MAX_READS_WITH_SPARE);
-        let encoding = self.get_encoding();
-        let data_count = range.map_or(0, |range| {
-            let is_short =
-                range.count_segments() <= MAX_SPARE_RANGE_BYTES / encoding.segment_bytes() as u64;
-            encoding.needed_shares() + if is_short { spare_count } else { 0 }
-        });
-        if scope == Scope::Data {
-            return Targets { root_count: 0, data_count };
-        }
-        // Another process's version must be on W servers before it is returned, so asking W at once
-        // saves a round trip. The file's current writer expects no such version.
+    /// Returns how many shares a freshness round asks for their roots.
+    ///
+    /// Another process's version must be on W servers before it is returned, so asking W at once
+    /// saves a round trip. The file's active writer expects no such version.
+    fn count_root_requests(&self, quorums: Quorums) -> usize {
         let state = self.0.state.lock();
-        let is_writer =
-            state.own_version >= get_root_version(state.readable_root.as_ref()).max(Version(1));
-        let root_count = usize::from(quorums.read) + spare_count;
-        let root_count = if is_writer { root_count } else { root_count.max(quorums.write.into()) };
-        Targets { root_count, data_count }
+        let is_active_writer = state.own_commit.as_ref().is_some_and(|own| {
+            own.version >= get_root_version(state.readable_root.as_ref())
+                && own.time.elapsed() < ACTIVE_WRITER_DURATION
+        });
+        if is_active_writer { quorums.read } else { quorums.read.max(quorums.write) }.into()
     }
 
     /// Collects the replies that `scope` names. Returns `None` if the file moved meanwhile.
@@ -222,13 +200,13 @@ impl RemoteFile {
         let placement = round.get_placement();
         let (epoch, quorums) = (placement.epoch, placement.quorums);
         let ranking = self.rank_shares(&placement, placement.get_all_shares());
-        let hedge_delay = ranking.get_read_hedge_delay();
+        let hedge_delay = self.begin_hedged_round(&ranking);
         let mut unasked = ranking.shares.into_iter();
         let head = self.get_readable_root();
         let known_version = get_root_version(head.as_ref());
         let mut survey = Survey { epoch, head, versions: Vec::new(), answers: Vec::new() };
 
-        let targets = self.compute_targets(quorums, range, scope);
+        let root_count = if scope == Scope::Data { 0 } else { self.count_root_requests(quorums) };
         let needed_data_count = range.map_or(0, |_| placement.encoding.needed_shares());
         let [mut late, mut data_shares] = [ShareSet::default(); 2];
         let mut hedge_time = Instant::now() + hedge_delay;
@@ -238,8 +216,8 @@ impl RemoteFile {
                 let awaited = round.get_awaited_shares().difference(late);
                 let needs_data = survey.answers.len()
                     + awaited.intersection(data_shares).count_shares()
-                    < targets.data_count;
-                let needs_root = answered.union(awaited).count_shares() < targets.root_count;
+                    < needed_data_count;
+                let needs_root = answered.union(awaited).count_shares() < root_count;
                 let Some(index) = (needs_data || needs_root).then(|| unasked.next()).flatten()
                 else {
                     break;
@@ -288,7 +266,10 @@ impl RemoteFile {
                 }
                 Event::Reply(index, _) => round.record_failure(index, Failure::InvalidReply),
                 Event::Failed(..) => {}
-                Event::Timer => late = round.get_awaited_shares(),
+                Event::Timer => {
+                    self.record_hedge();
+                    late = round.get_awaited_shares();
+                }
                 Event::Moved => return Ok(None),
                 Event::Ended if quorums.is_read_quorum(answered) => return Ok(Some(survey)),
                 Event::Ended => {
@@ -326,7 +307,8 @@ impl RemoteFile {
         if self.is_confirmed(root.version) {
             return Ok(());
         }
-        let is_own_version = self.0.state.lock().own_version >= root.version;
+        let is_own_version =
+            self.0.state.lock().own_commit.as_ref().is_some_and(|own| own.version >= root.version);
         let write_back = async {
             if is_own_version {
                 tokio::time::sleep(2 * self.estimate_hedge_delay(&placement)).await;
@@ -357,8 +339,12 @@ impl RemoteFile {
         reader_holders: Option<(Epoch, ShareSet)>,
         deadline: Instant,
     ) -> Result<(), Unavailable> {
+        let writer_key = self.0.state.lock().own_commit.as_ref().map(|own| own.key.clone());
         'placement: loop {
             let mut round = Round::new(self, Lane::Interactive, deadline);
+            if let Some(key) = &writer_key {
+                round = round.with_writer_key(key);
+            }
             let placement = round.get_placement();
             let (epoch, quorums) = (placement.epoch, placement.quorums);
             let known_holders = reader_holders.filter(|holders| holders.0 == epoch);

@@ -8,6 +8,7 @@ mod fetch;
 mod latest;
 mod lookup;
 mod pin;
+mod ranking;
 mod rebuild;
 mod remote_file;
 mod round;

@@ -1,13 +1,12 @@
 //! What one process knows of a file: its placement, its highest root and its servers' conduct.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use truckee_format::{
-    Encoding, Entropy, FileId, SegmentCodec, ShareIndex, SignedBallot, SignedProposal, SignedRoot,
+    Encoding, Entropy, FileId, SegmentCodec, SignedBallot, SignedProposal, SignedRoot, SigningKey,
     Version,
 };
 use truckee_protocol::{
@@ -15,14 +14,8 @@ use truckee_protocol::{
 };
 use truckee_transport::{Lane, Pool};
 
+use crate::ranking::Conduct;
 use crate::shared_round::SharedRounds;
-
-/// How long a share that returned invalid data is asked last.
-pub(crate) const INVALID_REPLY_PENALTY: Duration = Duration::from_secs(60);
-/// How long a share that refused, lagged or was outrun by a hedge is asked last.
-pub(crate) const LATE_REPLY_PENALTY: Duration = Duration::from_secs(1);
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(3);
-const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
 
 /// A handle to the servers of one file. Clones share what they learn.
 #[derive(Clone)]
@@ -35,7 +28,7 @@ pub(crate) struct Shared {
     encoding: Encoding,
     codec: SegmentCodec,
     /// The share that this handle prefers, so that readers spread over all N.
-    first_share: usize,
+    pub(crate) first_share: usize,
     pub(crate) state: Mutex<State>,
     /// Signals that `confirmed_version` has risen.
     pub(crate) confirmation: Notify,
@@ -51,24 +44,17 @@ pub(crate) struct State {
     pub(crate) readable_root: Option<Arc<SignedRoot>>,
     /// The highest version whose root is known to be on a write quorum.
     pub(crate) confirmed_version: Version,
-    penalized_until: Vec<Option<Instant>>,
-    /// The highest version that this process has signed, and is therefore committing.
-    pub(crate) own_version: Version,
+    pub(crate) conduct: Conduct,
+    pub(crate) own_commit: Option<OwnCommit>,
     pub(crate) last_lookup: Option<Instant>,
 }
 
-/// The shares of a placement from the most to the least promising.
-pub(crate) struct Ranking {
-    pub(crate) shares: Vec<ShareIndex>,
-    /// How long to wait for a small reply before asking another share.
-    pub(crate) hedge_delay: Duration,
-}
-
-impl Ranking {
-    /// Returns the shorter delay of a freshness round, whose hedges are cheap: two median round trips.
-    pub(crate) fn get_read_hedge_delay(&self) -> Duration {
-        MIN_HEDGE_DELAY.max(self.hedge_delay * 2 / 3)
-    }
+/// The highest version that this process has signed, and is therefore committing.
+pub(crate) struct OwnCommit {
+    pub(crate) version: Version,
+    pub(crate) time: Instant,
+    /// A commit that proves the file's key spares each server a signature check.
+    pub(crate) key: Arc<SigningKey>,
 }
 
 impl RemoteFile {
@@ -87,8 +73,8 @@ impl RemoteFile {
                 highest_root: None,
                 readable_root: None,
                 confirmed_version: Version(0),
-                penalized_until: vec![None; encoding.total_shares()],
-                own_version: Version(0),
+                conduct: Conduct::new(encoding.total_shares()),
+                own_commit: None,
                 last_lookup: None,
             }),
             confirmation: Notify::new(),
@@ -138,7 +124,7 @@ impl RemoteFile {
         let mut state = self.0.state.lock();
         if placement.epoch > state.placement.epoch {
             state.placement = placement.clone();
-            state.penalized_until.fill(None);
+            state.conduct = Conduct::new(placement.members.len());
         }
         true
     }
@@ -162,9 +148,10 @@ impl RemoteFile {
     }
 
     /// Remembers a root that this process has just signed and is about to commit.
-    pub fn remember_own_root(&self, root: &Arc<SignedRoot>) {
+    pub fn remember_own_root(&self, root: &Arc<SignedRoot>, key: &Arc<SigningKey>) {
         self.remember_root(root);
-        self.0.state.lock().own_version = root.version;
+        self.0.state.lock().own_commit =
+            Some(OwnCommit { version: root.version, time: Instant::now(), key: key.clone() });
     }
 
     /// Returns whether the file's key signed `root`, and remembers it if so.
@@ -220,63 +207,5 @@ impl RemoteFile {
                 None,
             ));
         }
-    }
-
-    /// Returns the shares whose servers are not known to be unreachable.
-    pub fn get_reachable_shares(&self, placement: &Placement) -> ShareSet {
-        let is_reachable = |index: &ShareIndex| {
-            self.0.pool.estimate_latency(placement.get_member(*index).server).is_some()
-        };
-        placement.encoding.list_share_indexes().filter(is_reachable).collect()
-    }
-
-    /// Returns the `count` shares that are most likely to answer quickly and honestly.
-    pub fn select_best_shares(&self, placement: &Placement, count: usize) -> ShareSet {
-        self.rank_shares(placement, placement.get_all_shares())
-            .shares
-            .into_iter()
-            .take(count)
-            .collect()
-    }
-
-    /// Returns how long to wait for a small reply before treating it as late.
-    pub fn estimate_hedge_delay(&self, placement: &Placement) -> Duration {
-        self.rank_shares(placement, placement.get_all_shares()).hedge_delay
-    }
-
-    pub(crate) fn penalize_share(&self, index: ShareIndex, duration: Duration) {
-        let until = &mut self.0.state.lock().penalized_until[index.as_usize()];
-        *until = (*until).max(Some(Instant::now() + duration));
-    }
-
-    pub(crate) fn rank_shares(&self, placement: &Placement, candidates: ShareSet) -> Ranking {
-        let estimate_latency =
-            |index: ShareIndex| self.0.pool.estimate_latency(placement.get_member(index).server);
-        let mut shares: Vec<_> =
-            candidates.iter().map(|index| (index, estimate_latency(index))).collect();
-        // A server that was never contacted reports zero, which says nothing about the network.
-        let mut latencies: Vec<_> = shares
-            .iter()
-            .filter_map(|share| share.1)
-            .filter(|latency| !latency.is_zero())
-            .collect();
-        latencies.sort_unstable();
-        let hedge_delay = match latencies.get(latencies.len().saturating_sub(1) / 2) {
-            Some(median) => (3 * *median).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY),
-            None => MAX_HEDGE_DELAY / 10,
-        };
-        let (now, total) = (Instant::now(), placement.members.len());
-        let state = self.0.state.lock();
-        shares.sort_by_key(|(index, latency)| {
-            let penalty = state.penalized_until[index.as_usize()].filter(|until| *until > now);
-            let lateness = latency.filter(|latency| *latency > hedge_delay);
-            (
-                latency.is_none(),
-                lateness,
-                penalty,
-                (index.as_usize() + total - self.0.first_share) % total,
-            )
-        });
-        Ranking { shares: shares.into_iter().map(|share| share.0).collect(), hedge_delay }
     }
 }

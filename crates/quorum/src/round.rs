@@ -14,7 +14,7 @@ use truckee_format::{ShareIndex, SigningKey};
 use truckee_protocol::{FileRequest, Refusal, Reply, Request, Response, ShareSet, SignedPlacement};
 use truckee_transport::{CallError, Lane, PendingResponse};
 
-use crate::remote_file::{INVALID_REPLY_PENALTY, LATE_REPLY_PENALTY};
+use crate::ranking::{INVALID_REPLY_PENALTY, LATE_REPLY_PENALTY};
 use crate::{Failure, RemoteFile, Unavailable};
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(4);

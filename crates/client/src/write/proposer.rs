@@ -203,10 +203,10 @@ impl Proposer {
             let mut round = Round::new(&remote, Lane::Interactive, deadline).with_writer_key(&key);
             let placement = round.get_placement();
             let (epoch, quorums) = (placement.epoch, placement.quorums);
-            let provers = remote
-                .select_best_shares(&placement, if tree_root.is_some() { 0 } else { PROVER_COUNT });
-            let send_order =
-                provers.iter().chain(placement.get_all_shares().difference(provers).iter());
+            // The client's link may be the limit, so the fastest servers get their records first.
+            let send_order = remote.list_ranked_shares(&placement);
+            let prover_count = if tree_root.is_some() { 0 } else { PROVER_COUNT };
+            let provers: ShareSet = send_order.iter().copied().take(prover_count).collect();
             for index in send_order {
                 let (parent, proposal, payload) =
                     (parent.root.clone(), proposal.clone(), records.build_payload(index));
@@ -287,7 +287,7 @@ impl Proposer {
             }
         };
         let root = Arc::new(key.sign_record(body.build_root(remote.get_encoding(), tree_root)));
-        remote.remember_own_root(&root);
+        remote.remember_own_root(&root, &key);
         session.head = Some(root.clone());
         Ok(root)
     }

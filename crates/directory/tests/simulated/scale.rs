@@ -11,8 +11,7 @@ const ENTRY_COUNT: usize = 100_000;
 /// One segment as three and as ten records, with an allowance for proofs and signed roots.
 const SEGMENT_READ_BYTES: u64 = 8 << 10;
 const SEGMENT_WRITE_BYTES: u64 = 16 << 10;
-/// The record and proof of the spare share in a lookup's one freshness round.
-const SPARE_SHARE_BYTES: u64 = SEGMENT_READ_BYTES / 3;
+
 /// The signed messages of one write to ten servers, and of a writer's first promise.
 const WRITE_OVERHEAD_BYTES: u64 = 20 << 10;
 
@@ -54,7 +53,7 @@ fn a_lookup_or_change_among_100_000_entries_touches_a_few_segments() {
         println!(
             "a lookup received {lookup_bytes} bytes; a change sent {sent_bytes} and received {received_bytes}"
         );
-        assert!(lookup_bytes < 3 * SEGMENT_READ_BYTES + SPARE_SHARE_BYTES);
+        assert!(lookup_bytes < 3 * SEGMENT_READ_BYTES);
         assert!(sent_bytes < SEGMENT_WRITE_BYTES + WRITE_OVERHEAD_BYTES);
         assert!(received_bytes < 2 * SEGMENT_READ_BYTES + WRITE_OVERHEAD_BYTES);
 

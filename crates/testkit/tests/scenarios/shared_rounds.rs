@@ -44,7 +44,7 @@ fn followers_ask_only_k_shares() {
             assert!(read.unwrap().data == expected);
         }
         // The first read is alone and does not wait. The second leads the other 14.
-        assert_eq!(client.get_pool().get_traffic().request_count - count_before, 7 + 6 + 14 * 3);
+        assert_eq!(client.get_pool().get_traffic().request_count - count_before, 7 + 7 + 14 * 3);
     });
 }
 

@@ -1,0 +1,132 @@
+//! Which shares to ask first, and how long to wait before asking others.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use truckee_format::ShareIndex;
+use truckee_protocol::{Placement, ShareSet};
+
+use crate::RemoteFile;
+
+/// How long a share that returned invalid data is asked last.
+pub(crate) const INVALID_REPLY_PENALTY: Duration = Duration::from_secs(60);
+/// How long a share that refused, lagged or was outrun by a hedge is asked last.
+pub(crate) const LATE_REPLY_PENALTY: Duration = Duration::from_secs(1);
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(3);
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// The longest hedge delay of a handle that has used up its budget.
+const MAX_THROTTLED_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// On average, one freshness round in this many may hedge after the normal delay.
+const ROUNDS_PER_HEDGE: u32 = 5;
+/// The hedges that may follow each other after a quiet period.
+const MAX_HEDGE_BURST: u32 = 16;
+
+/// What a handle has learned of its shares' conduct.
+pub(crate) struct Conduct {
+    penalized_until: Vec<Option<Instant>>,
+    /// Each hedge adds [`ROUNDS_PER_HEDGE`], and each freshness round subtracts 1.
+    hedge_debt: u32,
+}
+
+impl Conduct {
+    pub(crate) fn new(share_count: usize) -> Self {
+        Self { penalized_until: vec![None; share_count], hedge_debt: 0 }
+    }
+}
+
+/// The shares of a placement from the most to the least promising.
+pub(crate) struct Ranking {
+    pub(crate) shares: Vec<ShareIndex>,
+    /// The median round trip of the servers that have been contacted.
+    median_latency: Option<Duration>,
+}
+
+impl Ranking {
+    /// Returns how long to wait for a small reply before asking another share.
+    pub(crate) fn get_hedge_delay(&self) -> Duration {
+        (self.median_latency).map_or(MAX_HEDGE_DELAY / 10, |median| {
+            (3 * median).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
+        })
+    }
+}
+
+impl RemoteFile {
+    /// Returns the shares whose servers are not known to be unreachable.
+    pub fn get_reachable_shares(&self, placement: &Placement) -> ShareSet {
+        let is_reachable = |index: &ShareIndex| {
+            self.0.pool.estimate_latency(placement.get_member(*index).server).is_some()
+        };
+        placement.encoding.list_share_indexes().filter(is_reachable).collect()
+    }
+
+    /// Returns all shares, from the one that is most likely to answer quickly and honestly.
+    pub fn list_ranked_shares(&self, placement: &Placement) -> Vec<ShareIndex> {
+        self.rank_shares(placement, placement.get_all_shares()).shares
+    }
+
+    /// Returns how long to wait for a small reply before treating it as late.
+    pub fn estimate_hedge_delay(&self, placement: &Placement) -> Duration {
+        self.rank_shares(placement, placement.get_all_shares()).get_hedge_delay()
+    }
+
+    /// Returns the hedge delay of a new freshness round.
+    ///
+    /// It is 1.5 median round trips while few rounds hedge. If many do, the grid or the client is
+    /// overloaded and hedges only add to that, so it is much longer.
+    pub(crate) fn begin_hedged_round(&self, ranking: &Ranking) -> Duration {
+        let delay = MIN_HEDGE_DELAY.max(ranking.get_hedge_delay() / 2);
+        let hedge_debt = &mut self.0.state.lock().conduct.hedge_debt;
+        *hedge_debt = hedge_debt.saturating_sub(1);
+        if *hedge_debt < MAX_HEDGE_BURST * ROUNDS_PER_HEDGE {
+            return delay;
+        }
+        let median = ranking.median_latency.unwrap_or_default();
+        (4 * delay).max(8 * median).min(MAX_THROTTLED_HEDGE_DELAY)
+    }
+
+    /// Charges one hedge to the budget of [`Self::begin_hedged_round`].
+    pub(crate) fn record_hedge(&self) {
+        let hedge_debt = &mut self.0.state.lock().conduct.hedge_debt;
+        *hedge_debt = (*hedge_debt + ROUNDS_PER_HEDGE).min(2 * MAX_HEDGE_BURST * ROUNDS_PER_HEDGE);
+    }
+
+    pub(crate) fn penalize_share(&self, index: ShareIndex, duration: Duration) {
+        let until = &mut self.0.state.lock().conduct.penalized_until[index.as_usize()];
+        *until = (*until).max(Some(Instant::now() + duration));
+    }
+
+    pub(crate) fn rank_shares(&self, placement: &Placement, candidates: ShareSet) -> Ranking {
+        let estimate_latency =
+            |index: ShareIndex| self.0.pool.estimate_latency(placement.get_member(index).server);
+        let mut shares: Vec<_> =
+            candidates.iter().map(|index| (index, estimate_latency(index))).collect();
+        // A server that was never contacted reports zero, which says nothing about the network.
+        let mut latencies: Vec<_> = shares
+            .iter()
+            .filter_map(|share| share.1)
+            .filter(|latency| !latency.is_zero())
+            .collect();
+        latencies.sort_unstable();
+        let median_latency = latencies.get(latencies.len().saturating_sub(1) / 2).copied();
+        let mut ranking = Ranking { shares: Vec::new(), median_latency };
+        let hedge_delay = ranking.get_hedge_delay();
+        // Shares within a fifth of the median keep a fixed order, so that requests coalesce and
+        // caches stay warm. Slower ones go last, which takes reads off a busy server.
+        let slow_latency = hedge_delay * 2 / 5;
+        let (now, total) = (Instant::now(), placement.members.len());
+        let state = self.0.state.lock();
+        shares.sort_by_key(|(index, latency)| {
+            let penalty =
+                state.conduct.penalized_until[index.as_usize()].filter(|until| *until > now);
+            (
+                latency.is_none(),
+                latency.filter(|latency| *latency > hedge_delay),
+                penalty,
+                latency.filter(|latency| *latency > slow_latency),
+                (index.as_usize() + total - self.0.first_share) % total,
+            )
+        });
+        ranking.shares = shares.into_iter().map(|share| share.0).collect();
+        ranking
+    }
+}
