@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -15,6 +16,14 @@ use crate::tree::{Location, Tile};
 use crate::{Result, StoreError, StoreOptions};
 
 pub(crate) const SHARES_DIRECTORY: &str = "shares";
+
+/// Checkpoints start when this fraction of the overlay or the log is used.
+const CHECKPOINT_FILL: f64 = 0.5;
+/// Above this fraction, checkpoints are not keeping up: they run unpaced, and writers are delayed.
+const THROTTLE_FILL: f64 = 0.8;
+/// A writer's delay halfway between [`THROTTLE_FILL`] and a full log.
+const WRITE_DELAY_SCALE: Duration = Duration::from_millis(30);
+const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
 
 /// Returns the directory of the shares whose file id starts with the byte `shard`.
 pub(crate) fn build_shard_path(shard: u8) -> String {
@@ -146,25 +155,48 @@ impl Context {
         Ok(())
     }
 
-    /// Returns whether the overlay or the log is more than `percent` full.
-    fn exceeds_fill(&self, percent: u64) -> bool {
-        let exceeds = |used: u64, limit: u64| used * 100 > limit.saturating_mul(percent);
-        exceeds(self.overlay_bytes.get_total(), self.options.overlay_bytes)
-            || exceeds(self.log.get_used_bytes(), self.log.get_capacity_bytes())
+    /// Returns the used fraction of the overlay or the log, whichever is higher.
+    fn get_fill(&self) -> f64 {
+        let overlay = self.overlay_bytes.get_total() as f64 / self.options.overlay_bytes as f64;
+        overlay.max(self.log.get_used_bytes() as f64 / self.log.get_capacity_bytes() as f64)
     }
 
     /// Returns whether checkpoints must run now, even at the expense of retention.
     pub fn needs_checkpoint(&self) -> bool {
-        self.exceeds_fill(50)
+        self.get_fill() > CHECKPOINT_FILL
     }
 
     /// Returns whether checkpoints must run without pacing.
     pub fn is_overlay_nearly_full(&self) -> bool {
-        self.exceeds_fill(80)
+        self.get_fill() > THROTTLE_FILL
     }
 
     /// Returns whether new mutations must wait for a checkpoint.
     pub fn is_overlay_full(&self) -> bool {
-        self.exceeds_fill(100)
+        self.get_fill() > 1.0
+    }
+
+    /// Returns how long to hold back a writer, so that the free space lasts for the current round.
+    pub fn get_write_delay(&self) -> Duration {
+        compute_write_delay(self.get_fill())
+    }
+}
+
+/// The delay grows without bound toward a full log, up to [`MAX_WRITE_DELAY`].
+fn compute_write_delay(fill: f64) -> Duration {
+    let ratio = (fill - THROTTLE_FILL).max(0.0) / (1.0 - fill).max(0.01);
+    WRITE_DELAY_SCALE.mul_f64(ratio.min(100.0)).min(MAX_WRITE_DELAY)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn write_delay_starts_at_throttle_fill_and_is_bounded() {
+        let delays = [0.0, 0.8, 0.85, 0.9, 0.95, 1.0, 1.5].map(compute_write_delay);
+        assert_eq!(delays[..2], [Duration::ZERO; 2]);
+        assert!(delays[1..6].is_sorted_by(|first, second| first < second), "{delays:?}");
+        assert_eq!(delays[5..], [MAX_WRITE_DELAY; 2]);
     }
 }

@@ -103,8 +103,8 @@ impl Maintenance {
         let (is_forced, min_age) = if self.flush_count.get_total() > 0 {
             (true, Duration::ZERO)
         } else if context.needs_checkpoint() {
-            // The younger half stays in memory, so that readers of recent versions succeed.
-            (true, context.options.retention.min((now - oldest_time) / 2))
+            // The youngest quarter stays in memory, so that readers of recent versions succeed.
+            (true, context.options.retention.min((now - oldest_time) / 4))
         } else {
             (is_disk_full, context.options.retention)
         };

@@ -78,7 +78,7 @@ impl Handler for InterceptedHandler {
         }
     }
 
-    fn wait_for_capacity(&self) -> Option<BoxFuture<'static, ()>> {
-        self.inner.wait_for_capacity()
+    fn wait_for_capacity(&self, request: &Request) -> Option<BoxFuture<'static, ()>> {
+        self.inner.wait_for_capacity(request)
     }
 }

@@ -100,6 +100,9 @@ impl Handler for RequestHandler {
                 let store = server.store.clone();
                 server.defer_response(async move {
                     let result = store.wait_until_durable(position).await;
+                    if matches!(reply, Reply::Accepted { .. }) {
+                        store.throttle_writer().await;
+                    }
                     result.map(|()| reply).map_err(convert_store_error)
                 })
             }
@@ -111,8 +114,10 @@ impl Handler for RequestHandler {
         }
     }
 
-    fn wait_for_capacity(&self) -> Option<BoxFuture<'static, ()>> {
-        if self.0.store.has_log_space() {
+    fn wait_for_capacity(&self, request: &Request) -> Option<BoxFuture<'static, ()>> {
+        // A freshness round logs nothing, so it need not wait for a checkpoint.
+        let is_read_only = matches!(request, Request::File(_, FileRequest::ReadLatest { .. }));
+        if is_read_only || self.0.store.has_log_space() {
             return None;
         }
         let store = self.0.store.clone();

@@ -201,7 +201,7 @@ impl Connection {
     ) -> Result<(), CloseReason> {
         let reserve = || self.budget.reserve_read(received.estimated_reply_bytes);
         let memory = received.is_large_read().then(reserve);
-        let capacity = self.handler.wait_for_capacity();
+        let capacity = self.handler.wait_for_capacity(&received.request);
         if memory.is_none() && capacity.is_none() {
             return self.dispatch_request(context, received, None);
         }

@@ -42,8 +42,9 @@ pub trait Handler: Send + Sync + 'static {
     /// Starts `request`. The requests of one connection arrive in the order in which they were sent.
     fn handle_request(&self, caller: &Caller, request: Request) -> Outcome;
 
-    /// Returns a future that must complete before the connection's next request is dispatched.
-    fn wait_for_capacity(&self) -> Option<BoxFuture<'static, ()>> {
+    /// Returns a future that must complete before `request`, or any later request of its
+    /// connection, is dispatched.
+    fn wait_for_capacity(&self, _request: &Request) -> Option<BoxFuture<'static, ()>> {
         None
     }
 }

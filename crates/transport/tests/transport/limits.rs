@@ -251,7 +251,7 @@ async fn each_dispatch_waits_for_capacity() {
             echo_request(&request)
         }
 
-        fn wait_for_capacity(&self) -> Option<BoxFuture<'static, ()>> {
+        fn wait_for_capacity(&self, _request: &Request) -> Option<BoxFuture<'static, ()>> {
             Some(sleep(40 * SECOND).boxed())
         }
     }
