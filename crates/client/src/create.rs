@@ -12,8 +12,8 @@ use truckee_protocol::{
     Reply, Request, ServerEntry, ServerId, ServerState, ServerStatus, ShareSet, VerifiedRoster,
     rank_servers, select_servers,
 };
-use truckee_quorum::{Event, RemoteFile, Round};
-use truckee_transport::Lane;
+use truckee_quorum::{Event, Failure, RemoteFile, Round};
+use truckee_transport::{CallError, Lane};
 
 use crate::write::Writer;
 use crate::{Client, Edit, Error, File, Operation, Result};
@@ -23,8 +23,10 @@ const STATUS_LIFETIME: Duration = Duration::from_secs(5);
 /// How long a creation waits for one server before it picks another.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The keys that a creation tries before it settles for a write quorum of shares.
-const MAX_PARTIAL_ATTEMPTS: usize = 2;
+const MAX_PARTIAL_ATTEMPTS: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The pause before a probe is sent again on a new connection.
+const RESEND_DELAY: Duration = Duration::from_millis(10);
 
 fn build_placement(
     roster: &VerifiedRoster,
@@ -62,11 +64,14 @@ impl Client {
 
     async fn place_file(&self, encoding: Encoding) -> Result<File> {
         let deadline = Instant::now() + self.0.options.timeout;
-        let mut attempt_count = 0;
+        // The servers that have reported free space at any time during this creation.
+        let (mut attempt_count, mut usable_servers) = (0, BTreeSet::new());
         loop {
             // A key signs one epoch-0 placement, so each attempt has a new key.
             let key = WriteKey::generate(&self.0.entropy);
             let placement = self.choose_placement(key.get_file_id(), encoding, deadline).await?;
+            let servers = placement.members.iter().map(|member| member.server);
+            usable_servers.extend(servers.filter(|server| self.has_room(server)));
             let signed = Arc::new(
                 key.get_signing_key()
                     .sign_record(PlacementCertificate { placement, manager: None }),
@@ -81,9 +86,15 @@ impl Client {
             let mut round =
                 round.with_writer_key(key.get_signing_key()).with_single_attempt(&signed);
             round.send_to_shares(signed.get_all_shares(), &FileRequest::Create(signed.clone()));
-            let mut created = ShareSet::default();
+            let (mut created, mut has_lost_connection) = (ShareSet::default(), false);
             loop {
-                match round.receive_event(None).await {
+                let event = round.receive_event(None).await;
+                // The request is not sent again: a second copy could recreate a share that was wiped.
+                if let Event::Failed(index, Failure::Call(CallError::ConnectionLost)) = event {
+                    has_lost_connection |=
+                        usable_servers.contains(&signed.get_member(index).server);
+                }
+                match event {
                     Event::Reply(index, _) => {
                         created.insert(index);
                         if created.count_shares() == usize::from(signed.quorums.write) {
@@ -108,25 +119,34 @@ impl Client {
                 .iter()
                 .map(|index| signed.get_member(index).server)
                 .collect();
-            let were_expected = missing.iter().any(|server| self.has_room(server));
+            let may_improve =
+                has_lost_connection || missing.iter().any(|server| self.has_room(server));
             missing.iter().for_each(|server| self.remember_status(*server, None));
             attempt_count += 1;
             let is_last_attempt = Instant::now() + 2 * RETRY_DELAY >= deadline;
             if signed.quorums.is_write_quorum(created) {
-                if !were_expected || is_last_attempt || attempt_count > MAX_PARTIAL_ATTEMPTS {
+                if !may_improve || is_last_attempt || attempt_count > MAX_PARTIAL_ATTEMPTS {
                     let shared = self.register_file(remote);
                     shared.writer.get_or_init(|| Writer::for_new_file(&shared, key.clone()));
                     return Ok(File::new(shared, Capability::Write(key)));
+                }
+                if has_lost_connection {
+                    // The pool fails requests at once while it backs off from a failed handshake.
+                    sleep(RESEND_DELAY * (1 << attempt_count)).await;
                 }
                 continue;
             }
             let cause =
                 round.build_error("creating the file", signed.quorums.write.into(), created);
-            let full_count = cause.count_full_disks();
-            if created.count_shares() + full_count >= usize::from(signed.quorums.write) {
+            let (full_count, write) = (cause.count_full_disks(), usize::from(signed.quorums.write));
+            let is_final = is_last_attempt || !cause.may_be_transient();
+            // Full disks end the creation early only if they deny a quorum by themselves.
+            if created.count_shares() + full_count >= write
+                && (is_final || encoding.total_shares() - full_count < write)
+            {
                 return Err(Error::DiskFull { full_count });
             }
-            if is_last_attempt || !cause.may_be_transient() {
+            if is_final {
                 return Err(cause.into());
             }
             sleep(RETRY_DELAY).await;
@@ -202,7 +222,15 @@ impl Client {
         {
             return;
         }
-        let response = self.0.pool.send(server, Lane::Interactive, Request::GetStatus, None);
+        let response = async {
+            loop {
+                match self.0.pool.send(server, Lane::Interactive, Request::GetStatus, None).await {
+                    // Unlike a refused connection, a lost one does not show that the server is down.
+                    Err(CallError::ConnectionLost) => sleep(RESEND_DELAY).await,
+                    result => return result,
+                }
+            }
+        };
         match timeout_at(deadline.min(now + PROBE_TIMEOUT), response).await {
             Ok(Ok(Ok(Reply::Status(status)))) => self.remember_status(server, Some(status)),
             _ => self.remember_status(server, None),

@@ -3,6 +3,7 @@
 mod byte_model;
 mod capabilities;
 mod catch_up;
+mod creation;
 mod dead_writer;
 mod edit_cost;
 mod liars;

@@ -1,0 +1,91 @@
+//! A lost connection costs a new file neither a share nor its creation.
+
+use std::time::Duration;
+
+use futures::future::join;
+use tokio::time::sleep;
+use truckee_client::{Encoding, Error, File, ShareState};
+use truckee_testkit::{SimulatedGrid, run_simulation};
+
+use crate::support::start_grid;
+
+/// Longer than a creation on the default simulated network.
+const CREATION_MS: u64 = 24;
+
+/// Creates a file through a new client, while the connections of `servers` are reset after each of
+/// `delays_ms` in turn.
+async fn create_under_resets(
+    grid: &SimulatedGrid,
+    servers: &[usize],
+    delays_ms: &[u64],
+) -> Result<File, Error> {
+    let client = grid.create_client();
+    let reset_connections = async {
+        for delay_ms in delays_ms {
+            sleep(Duration::from_millis(*delay_ms)).await;
+            for server in servers {
+                grid.get_network().reset_connections(grid.get_node(*server), 100);
+            }
+        }
+    };
+    join(client.create_file(Encoding::default(), 0), reset_connections).await.0
+}
+
+async fn list_missing_servers(grid: &SimulatedGrid, file: &File) -> Vec<usize> {
+    let shares = grid.list_holders(file).into_iter().zip(file.check().await.unwrap().shares);
+    let missing = shares.filter(|(_, share)| share.state == ShareState::Missing);
+    let mut servers: Vec<_> = missing.map(|(server, _)| server).collect();
+    servers.sort_unstable();
+    servers
+}
+
+fn fill_disks(grid: &SimulatedGrid, servers: &[usize]) {
+    for disk in servers.iter().map(|server| grid.get_disk(*server)) {
+        disk.set_capacity(disk.get_allocated_bytes());
+    }
+}
+
+/// One reset during the handshake marked a server as down, and the file was created without it.
+#[test]
+fn connection_resets_cost_no_share() {
+    for first_delay_ms in 0..CREATION_MS {
+        for second_delay_ms in 0..CREATION_MS / 2 {
+            run_simulation(async {
+                let (grid, delays_ms) = (start_grid(10, 0), [first_delay_ms, second_delay_ms]);
+                let file = create_under_resets(&grid, &[0, 1, 2], &delays_ms).await.unwrap();
+                let missing_servers = list_missing_servers(&grid, &file).await;
+                assert!(missing_servers.is_empty(), "{delays_ms:?}: {missing_servers:?}");
+            });
+        }
+    }
+}
+
+/// Two full disks and two lost connections failed as `DiskFull`, although eight servers had space.
+#[test]
+fn connection_resets_are_not_reported_as_full_disks() {
+    for delay_ms in 0..CREATION_MS {
+        run_simulation(async {
+            let grid = start_grid(10, 0);
+            fill_disks(&grid, &[8, 9]);
+            let file = create_under_resets(&grid, &[0, 1], &[delay_ms]).await.unwrap();
+            assert_eq!(list_missing_servers(&grid, &file).await, [8, 9], "{delay_ms}");
+        });
+    }
+}
+
+#[test]
+fn creation_fails_if_fewer_than_a_write_quorum_have_space() {
+    for (full_servers, stopped_servers) in [(&[0, 1, 2, 3][..], &[][..]), (&[0, 1, 2], &[3])] {
+        run_simulation(async {
+            let grid = start_grid(10, 0);
+            fill_disks(&grid, full_servers);
+            stopped_servers.iter().for_each(|server| grid.kill_server(*server));
+            let error = create_under_resets(&grid, &[], &[]).await.err();
+            let expected_count = full_servers.len();
+            assert!(
+                matches!(error, Some(Error::DiskFull { full_count }) if full_count == expected_count),
+                "{error:?}"
+            );
+        });
+    }
+}
