@@ -172,6 +172,9 @@ impl Proposer {
             if self.remote.get_highest_version() < version {
                 match Box::pin(self.take_over(Some(candidate), deadline)).await {
                     Ok(new_session) => session = new_session,
+                    Err(_) if self.remote.get_highest_version() >= version => {
+                        return find_root(&self.remote, version, self.timeout).await;
+                    }
                     Err(Error::Unavailable(cause)) if cause.usable_count > 0 => return Err(cause),
                     Err(_) => return Err(cause),
                 }

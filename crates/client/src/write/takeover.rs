@@ -20,6 +20,8 @@ use crate::{Error, Result};
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long the holders of an unfinished proposal get to accept it again before it is fetched.
 const REACCEPT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The base-2 logarithm of the largest step between the counters of two consecutive ballots.
+const MAX_COUNTER_STEP_EXPONENT: u32 = 16;
 
 /// Why a ballot did not lead to a session.
 enum Setback {
@@ -37,25 +39,35 @@ impl Proposer {
     /// Returns a session whose next version is free, on a write quorum that can accept it.
     ///
     /// `own` is this writer's undecided candidate. It needs no fetch if it must be proposed again.
+    /// The takeover also fails once the version of `own` has a root, which the caller must check.
     pub(super) async fn take_over(
         &mut self,
         own: Option<&Candidate>,
         mut deadline: Instant,
     ) -> Result<Session> {
         self.session = None;
-        let mut attempt_count = 0;
+        let mut attempt_count = 0_u32;
         loop {
-            self.highest_counter = self.highest_counter.saturating_add(1);
+            // Rivals raise the counter during a backoff, so a step of 1 would be preempted forever.
+            let counter_step = 1 << attempt_count.min(MAX_COUNTER_STEP_EXPONENT);
+            self.highest_counter = self.highest_counter.saturating_add(counter_step);
             let ballot = self.sign_ballot(self.highest_counter);
             let session = Session { ballot, head: None, full_shares: ShareSet::default() };
-            match self.run_ballot(session, own, &mut deadline).await {
+            let error = match self.run_ballot(session, own, &mut deadline).await {
                 Ok(session) => return Ok(session),
-                Err(Setback::Overtaken(_)) if Instant::now() < deadline => {}
+                Err(Setback::Overtaken(error)) if Instant::now() < deadline => error,
                 Err(Setback::Overtaken(error) | Setback::Failed(error)) => return Err(error),
-            }
+            };
             // The first ballot is a guess that usually meets only a writer who has left.
             if attempt_count > 0 {
                 self.back_off(attempt_count, deadline).await;
+                if own.is_some() {
+                    // A preemption carries no root. If this read fails, the next ballot reports why.
+                    let _ = Box::pin(self.remote.read_latest(None, deadline)).await;
+                }
+            }
+            if own.is_some_and(|own| self.remote.get_highest_version() >= own.body.version) {
+                return Err(error);
             }
             attempt_count += 1;
         }

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use truckee_client::{Edit, Encoding, Error, Version};
-use truckee_testkit::run_simulation;
+use truckee_testkit::{GridOptions, Latency, SimulatedGrid, run_simulation};
 
 use crate::support::{RACK_COUNTS, assert_contents, assert_shares_sound, reopen_file, start_grid};
 
@@ -96,5 +97,34 @@ fn failed_writes_never_appear_when_writers_die_and_pause() {
     for rack_count in RACK_COUNTS {
         let conflict_counts = (0..16).map(|seed| run_simulation(race_appenders(rack_count, seed)));
         assert!(conflict_counts.sum::<usize>() > 0, "no race on {rack_count} racks");
+    }
+}
+
+/// After a backoff, a writer's ballot was always below those that its rivals had used meanwhile, so
+/// one of four busy writers timed out about once in 100 writes.
+#[test]
+fn busy_rivals_starve_no_writer() {
+    for (seed, rack_count) in RACK_COUNTS.into_iter().cycle().take(8).enumerate() {
+        run_simulation(async {
+            let grid = SimulatedGrid::start(GridOptions {
+                seed: seed as u64,
+                latency: Latency { jitter: Duration::from_millis(30), ..Latency::default() },
+                max_disk_delay: Duration::from_millis(20),
+                ..GridOptions::from_rack_count(rack_count)
+            });
+            let file = grid.create_client().create_file(Encoding::default(), 0).await.unwrap();
+            grid.kill_server(grid.list_holders(&file)[0]);
+            let end_time = Instant::now() + Duration::from_secs(20);
+            let run_writer = async |_| {
+                let handle = reopen_file(&grid, &file).await;
+                while Instant::now() < end_time {
+                    let result = handle.write(0, "edit").await;
+                    let is_decided = matches!(result, Ok(_) | Err(Error::Conflict { .. }));
+                    assert!(is_decided, "seed {seed}: {result:?}");
+                    handle.get_status().await.unwrap();
+                }
+            };
+            join_all((0..4).map(run_writer)).await;
+        });
     }
 }
