@@ -8,12 +8,16 @@ use futures::future::BoxFuture;
 use truckee_store::{DirectoryEntry, Disk, DiskFile, DiskSpace};
 
 use crate::Process;
+use crate::rot::RotTracker;
 
 /// Fails every operation once `process` is dead, so that no destructor or leftover task changes
 /// the disk after a kill.
 pub(crate) struct Fenced<T: ?Sized> {
     pub(crate) process: Process,
     pub(crate) inner: Arc<T>,
+    /// The path of a file. It is empty for the disk.
+    pub(crate) path: String,
+    pub(crate) rot: RotTracker,
 }
 
 impl<T: ?Sized> Fenced<T> {
@@ -22,18 +26,19 @@ impl<T: ?Sized> Fenced<T> {
         inner.ok_or_else(|| io::Error::other("the simulated process is dead"))
     }
 
-    fn fence_file(&self, inner: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
-        Arc::new(Fenced { process: self.process.clone(), inner })
+    fn fence_file(&self, path: &str, inner: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
+        let (process, rot) = (self.process.clone(), self.rot.clone());
+        Arc::new(Fenced { process, inner, path: path.into(), rot })
     }
 }
 
 impl Disk for Fenced<dyn Disk> {
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(self.fence_file(self.get_inner()?.open_file(path)?))
+        Ok(self.fence_file(path, self.get_inner()?.open_file(path)?))
     }
 
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(self.fence_file(self.get_inner()?.create_file(path)?))
+        Ok(self.fence_file(path, self.get_inner()?.create_file(path)?))
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
@@ -71,7 +76,9 @@ impl Disk for Fenced<dyn Disk> {
 
 impl DiskFile for Fenced<dyn DiskFile> {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.get_inner()?.read_at(offset, buffer)
+        self.get_inner()?.read_at(offset, buffer)?;
+        self.rot.observe_read(&self.path, offset, buffer);
+        Ok(())
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use truckee_client::{Client, ClientOptions, File};
 use truckee_format::{Entropy, SigningKey};
 use truckee_protocol::{
@@ -16,6 +17,7 @@ use truckee_store::{Disk, MemoryDisk, PowerLoss, StoreOptions};
 use truckee_transport::{Pool, PoolOptions, RosterCell, ServeBudget, serve_link};
 
 use crate::disk::Fenced;
+use crate::rot::RotTracker;
 use crate::{Interceptor, InterceptorSlot, Latency, Node, Process, Random, SimulatedNetwork};
 
 /// The shape of a [`SimulatedGrid`].
@@ -87,7 +89,8 @@ struct Machine {
     interceptor: InterceptorSlot,
     /// The pool of its last process.
     pool: Option<Pool>,
-    start_count: u64,
+    start_time: Instant,
+    rot: RotTracker,
 }
 
 struct State {
@@ -139,7 +142,8 @@ impl SimulatedGrid {
             disk,
             interceptor: Default::default(),
             pool: None,
-            start_count: 0,
+            start_time: Instant::now(),
+            rot: RotTracker::default(),
         });
         let (address, rack) = (format!("{name}.invalid:1"), format!("rack-{rack_index}"));
         ServerEntry { id, name, address, rack, state: ServerState::Active, weight: 1 }
@@ -264,9 +268,13 @@ impl SimulatedGrid {
         self.get_machine(server).pool.filter(|_| self.is_running(server))
     }
 
-    /// Returns how often `server` has been started.
-    pub fn get_start_count(&self, server: usize) -> u64 {
-        self.get_machine(server).start_count
+    /// Returns when `server` was last started.
+    pub(crate) fn get_start_time(&self, server: usize) -> Instant {
+        self.get_machine(server).start_time
+    }
+
+    pub(crate) fn get_rot_tracker(&self, server: usize) -> RotTracker {
+        self.get_machine(server).rot
     }
 
     /// Returns whether `server` has a process.
@@ -279,12 +287,13 @@ impl SimulatedGrid {
     /// A server that fails to open its store, or stops by itself, is listed by
     /// [`SimulatedGrid::take_exit_errors`].
     pub fn start_server(&self, server: usize) {
-        let Machine { id, node, disk, interceptor, .. } = self.get_machine(server);
+        let Machine { id, node, disk, interceptor, rot, .. } = self.get_machine(server);
         let process = self.network.start_process(node);
         let pool = self.create_pool(&process, None);
         self.state.lock().machines[server].pool = Some(pool.clone());
-        self.state.lock().machines[server].start_count += 1;
-        let disk = Fenced::<dyn Disk> { process: process.clone(), inner: Arc::new(disk) };
+        self.state.lock().machines[server].start_time = Instant::now();
+        let (inner, path) = (Arc::new(disk), String::new());
+        let disk = Fenced::<dyn Disk> { process: process.clone(), inner, path, rot };
         let (roster, options) = (pool.get_roster_cell(), self.options.server.clone());
         let (state, exiting_process) = (self.state.clone(), process.clone());
         let record_exit = move |error: String| {

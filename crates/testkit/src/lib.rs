@@ -21,6 +21,7 @@ mod interceptor;
 mod liar;
 mod network;
 mod random;
+mod rot;
 mod runtime;
 mod simulation;
 

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::observer::Phase;
 use super::workload::probe_version;
+use super::world::TimedSnapshot;
 use super::{Event, Profile, World};
-use crate::{Coalition, DiskSnapshot, Liar, Lie, Node, PowerLoss, Random, Strategy};
+use crate::{Coalition, Liar, Lie, Node, PowerLoss, Random, Strategy};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub(super) enum Fault {
@@ -130,6 +131,7 @@ impl Injection {
                 self.crash_servers(fault, &servers, duration).await;
             }
             Fault::FillDisks => {
+                world.state.lock().filled_servers.extend(&servers);
                 for disk in servers.iter().map(|server| grid.get_disk(*server)) {
                     disk.set_capacity(
                         disk.get_allocated_bytes() + self.random.generate_skewed(1 << 20),
@@ -169,10 +171,7 @@ impl Injection {
                     grid.start_server(servers[0]);
                 }
             }
-            Fault::WipeDisk => {
-                world.state.lock().lossy_servers.insert(servers[0]);
-                self.restore_disk(servers[0], &DiskSnapshot::default());
-            }
+            Fault::WipeDisk => world.restore_disk(servers[0], None),
         }
     }
 
@@ -282,54 +281,25 @@ impl Injection {
         }
     }
 
-    fn restore_disk(&self, server: usize, snapshot: &DiskSnapshot) {
-        tracing::info!(server, "restoring a disk");
-        self.world.grid.kill_server(server);
-        self.world.grid.get_disk(server).restore_snapshot(snapshot);
-        self.world.grid.start_server(server);
-    }
-
     async fn roll_back_disk(&mut self, server: usize, duration: Duration) {
-        let snapshot = self.world.grid.get_disk(server).take_snapshot();
-        self.world.state.lock().snapshots.push((server, snapshot));
+        let content = self.world.grid.get_disk(server).take_snapshot();
+        let snapshot = TimedSnapshot { server, time: Instant::now(), content };
+        self.world.state.lock().snapshots.push(snapshot);
         sleep(duration).await;
         let mut snapshots = self.world.state.lock().snapshots.clone();
-        snapshots.retain(|(owner, _)| *owner == server);
-        let (_, snapshot) = self.random.choose_item(&snapshots);
-        self.restore_disk(server, &snapshot);
+        snapshots.retain(|snapshot| snapshot.server == server);
+        self.world.restore_disk(server, Some(&self.random.choose_item(&snapshots)));
     }
 }
 
 /// Flips a few bits in the records and hash tiles of `server`, or anywhere on its disk.
 pub(super) fn rot_disk(world: &World, server: usize, includes_state: bool, random: &mut Random) {
-    let mut state = world.state.lock();
-    if includes_state {
-        state.lossy_servers.insert(server);
-    }
+    let (disk, tracker) = (world.grid.get_disk(server), world.grid.get_rot_tracker(server));
     for _ in 0..random.generate_in(1..=6) {
-        let selects_path = |path: &str| includes_state || path.ends_with(".layer");
-        let location = world.grid.get_disk(server).corrupt_random_byte(selects_path);
-        tracing::info!(server, ?location, "flipping a bit");
-        if let Some((path, offset)) = location
-            && path.ends_with(".layer")
-            && is_tile_offset(offset, world.plan.encoding.record_bytes() as u64)
-        {
-            state.tile_flips.push((server, path, world.grid.get_start_count(server)));
-        }
+        let flip =
+            tracker.flip_random_bit(&disk, |path| includes_state || path.ends_with(".layer"));
+        tracing::info!(server, ?flip, "flipping a bit");
     }
-}
-
-/// Returns whether `offset` of a layer file lies in a tile slot, by the layout in docs/storage.md.
-fn is_tile_offset(mut offset: u64, record_bytes: u64) -> bool {
-    const SLOTS_BYTES: u64 = 2 * 4096;
-    const GROUP_TILES_BYTES: u64 = 65 * SLOTS_BYTES;
-    let level_12_bytes = GROUP_TILES_BYTES + 4096 * record_bytes;
-    let level_18_bytes = SLOTS_BYTES + 64 * level_12_bytes;
-    for child_bytes in [SLOTS_BYTES + 64 * level_18_bytes, level_18_bytes, level_12_bytes] {
-        let Some(children_offset) = offset.checked_sub(SLOTS_BYTES) else { return true };
-        offset = children_offset % child_bytes;
-    }
-    offset < GROUP_TILES_BYTES
 }
 
 /// Makes the unreliable servers lie from now on.

@@ -19,7 +19,7 @@ use super::faults::Fault;
 use super::recovery::{check_progress, heal_grid, restart_stopped_servers};
 use super::workload::{Actor, run_clients};
 use super::{Event, Plan, Profile, Report, World};
-use crate::{DiskSnapshot, Random, SimulatedClient, run_simulation};
+use crate::{Random, SimulatedClient, run_simulation};
 
 /// The servers beyond those of the plan, which give moves their targets.
 const SPARE_SERVER_COUNT: usize = 5;
@@ -167,9 +167,7 @@ impl Operator {
                 }),
                 (Action::WipeServer, _) if self.may_destroy_server() => {
                     self.destroyed_servers.insert(server);
-                    grid.kill_server(server);
-                    grid.get_disk(server).restore_snapshot(&DiskSnapshot::default());
-                    grid.start_server(server);
+                    world.restore_disk(server, None);
                 }
                 // The server keeps running, as one does that was only cut off.
                 (Action::LoseServer, _) if is_active && self.may_destroy_server() => {

@@ -5,6 +5,7 @@
 
 mod coverage;
 mod faults;
+mod losses;
 mod managed;
 mod observer;
 mod plan;

@@ -7,11 +7,13 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::time::{Instant, sleep};
 use truckee_checker::{Level, Step, generate_bytes};
 use truckee_client::{ClientOptions, Edit, Error, ShareState};
+use truckee_protocol::{FileRequest, Refusal, Request};
+use truckee_transport::Lane;
 
 use super::faults::{Fault, rot_disk};
 use super::workload::{Actor, RecordedFile};
-use super::{Event, World};
-use crate::DiskSnapshot;
+use super::world::SimulatedFile;
+use super::{Event, Profile, World};
 
 /// The time that servers get after the faults, in which stalled connections time out.
 const SETTLING_TIME: Duration = Duration::from_secs(6);
@@ -32,25 +34,24 @@ pub(super) fn heal_grid(world: &World) -> Result<()> {
         grid.get_disk(server).cancel_faults();
         grid.get_disk(server).set_capacity(1 << 40);
     }
-    for (server, error) in grid.take_exit_errors() {
-        tracing::info!(server, error, "had stopped");
-        world.count_event(Event::ServerStopped);
-        let is_expected = state.failing_servers.contains(&server)
-            || state.lossy_servers.contains(&server)
-            || error.contains("full");
-        ensure!(is_expected, "server {server} stopped: {error}");
-    }
     drop(state);
     restart_stopped_servers(world)
 }
 
-/// Replaces a disk that has rotted so badly that its store does not open, as an operator would.
+/// Restarts the servers that a fault has stopped, and fails if one has stopped for another reason.
+///
+/// A store stops only at its next disk job after a failure, which can be after the healing.
 pub(super) fn restart_stopped_servers(world: &World) -> Result<()> {
+    for (server, error) in world.grid.take_exit_errors() {
+        tracing::info!(server, error, "had stopped");
+        world.count_event(Event::ServerStopped);
+        ensure!(world.is_expected_exit(server, &error), "server {server} stopped: {error}");
+    }
     world.grid.start_stopped_servers();
     for (server, error) in world.grid.take_exit_errors() {
-        ensure!(world.state.lock().lossy_servers.contains(&server), "server {server}: {error}");
-        world.grid.get_disk(server).restore_snapshot(&DiskSnapshot::default());
-        world.grid.start_server(server);
+        ensure!(world.has_lost_superblocks(server), "server {server} does not start: {error}");
+        // An operator replaces a disk whose store does not open.
+        world.restore_disk(server, None);
     }
     Ok(())
 }
@@ -99,7 +100,7 @@ async fn check_convergence(
         let mut states = world.files[file_index].holders.iter().zip(&report.shares);
         let Some((server, share)) = states.find(|(server, share)| match share.state {
             ShareState::Current => false,
-            ShareState::Missing => !world.may_lack_share(**server, file.file.get_capability()),
+            ShareState::Missing => !world.may_lack_share(**server, &world.files[file_index]),
             _ => true,
         }) else {
             return Ok(());
@@ -116,19 +117,49 @@ async fn check_convergence(
     }
 }
 
-async fn check_side_files(world: &World, actor: &Actor) -> Result<()> {
-    // A creation may settle for a write quorum of shares, and no manager replaces a lost one here.
-    let may_lose_shares = |capability: &_| {
-        world.plan.faults.contains(&Fault::RollBackDisk)
-            || world
-                .unreliable_servers
-                .iter()
-                .any(|server| world.may_lack_share(*server, capability))
-    };
+/// Returns the holders of `file` that say that they have no share.
+async fn list_missing_holders(
+    world: &World,
+    actor: &Actor,
+    file: &SimulatedFile,
+) -> Result<Vec<usize>> {
+    let mut missing_holders = Vec::new();
+    for server in &file.holders {
+        let request = Request::File(file.capability.get_file_id(), FileRequest::Locate);
+        let server_id = world.grid.get_server_id(*server);
+        match actor.client.get_pool().send(server_id, Lane::Interactive, request, None).await? {
+            Ok(_) => {}
+            Err(Refusal::NoSuchShare) => missing_holders.push(*server),
+            Err(refusal) => bail!("server {server} {refusal}"),
+        }
+    }
+    Ok(missing_holders)
+}
+
+/// Checks that each creation has left a write quorum of shares, and that the file is readable
+/// unless faults have removed some of them since. No manager replaces a share here.
+async fn check_side_files(world: &Arc<World>) -> Result<()> {
     let side_files = std::mem::take(&mut world.state.lock().side_files);
-    for (capability, size) in side_files.into_iter().filter(|file| !may_lose_shares(&file.0)) {
-        let status = actor.client.open_file(&capability).await?.get_status().await?;
-        ensure!((status.version.0, status.size) == (1, size), "{status:?}, expected size {size}");
+    // An earlier client may still be backing off from a former liar, which the quorum can need.
+    let actor = Actor::create(world, ClientOptions::default());
+    for (file, size) in side_files {
+        let mut missing_holders = list_missing_holders(world, &actor, &file).await?;
+        let spare_count = file.holders.len() - usize::from(file.quorums.write);
+        if missing_holders.len() <= spare_count {
+            let status = actor.client.open_file(&file.capability).await?.get_status().await?;
+            ensure!(
+                (status.version.0, status.size) == (1, size),
+                "{status:?}, expected size {size}"
+            );
+        }
+        missing_holders.retain(|server| !world.may_lack_share(*server, &file));
+        // Only the unreliable servers fail under tolerable faults, so all others must have a share.
+        let is_complete = world.plan.profile != Profile::Tolerable
+            || missing_holders.iter().all(|server| world.unreliable_servers.contains(server));
+        ensure!(
+            missing_holders.len() <= spare_count && is_complete,
+            "the servers {missing_holders:?} have no share"
+        );
     }
     Ok(())
 }
@@ -166,5 +197,5 @@ pub(super) async fn check_recovery(world: &Arc<World>) -> Result<()> {
         let file = actor.open_file(index).await?;
         check_convergence(world, index, &file).await.context("converging after the faults")?;
     }
-    check_side_files(world, &actor).await.context("reading a file created amid the faults")
+    check_side_files(world).await.context("reading a file created amid the faults")
 }

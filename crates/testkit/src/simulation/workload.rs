@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::{try_join, try_join_all};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use truckee_checker::{ReadOutcome, Resolution, Step, WriteOutcome, generate_bytes};
 use truckee_client::{
     ClientOptions, Edit, Error, File, ReadResult, StreamPosition, Version, WriteReceipt,
@@ -13,7 +13,7 @@ use truckee_client::{
 use truckee_protocol::Role;
 
 use super::faults::{Fault, restrict_client, trigger_fault};
-use super::world::{OpenWrite, build_acknowledgement};
+use super::world::{OpenWrite, SimulatedFile, build_acknowledgement};
 use super::{Event, Profile, World};
 use crate::{Random, SimulatedClient};
 
@@ -98,11 +98,12 @@ impl Actor {
 
     /// Creates a file amid the faults. The recovery reads it back.
     async fn create_side_file(&self, random: &mut Random) -> Result<()> {
-        let size = random.generate_skewed(1 << 40);
+        let (size, start_time) = (random.generate_skewed(1 << 40), Instant::now());
         match self.client.create_file(self.world.plan.encoding, size).await {
             Ok(file) => {
                 self.world.count_event(Event::FileCreated);
-                self.world.state.lock().side_files.push((file.get_capability().clone(), size));
+                let file = SimulatedFile::new(&self.world.grid, &file, start_time);
+                self.world.state.lock().side_files.push((file, size));
                 Ok(())
             }
             result @ Err(Error::Unavailable(_) | Error::DiskFull { .. }) => {

@@ -1,16 +1,19 @@
 //! The state that the workload, the faults and the checks of one seed share.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 use truckee_checker::{Level, Recorder, Step, WriteHandle, WriteOutcome};
-use truckee_client::{Capability, ClientOptions, Error, PendingWrite, WriteReceipt};
+use truckee_client::{Capability, ClientOptions, Error, File, PendingWrite, WriteReceipt};
 use truckee_protocol::Quorums;
 
+use super::losses::Restoration;
 use super::observer::Observer;
 use super::{Coverage, Event, Plan, Profile};
 use crate::{Coalition, DiskSnapshot, Node, Random, SimulatedGrid};
@@ -19,6 +22,29 @@ pub(super) struct SimulatedFile {
     pub(super) capability: Capability,
     pub(super) holders: Vec<usize>,
     pub(super) quorums: Quorums,
+    /// The times between which its shares were created.
+    pub(super) creation: RangeInclusive<Instant>,
+}
+
+impl SimulatedFile {
+    /// Describes `file`, whose creation began at `start_time` and has just returned.
+    pub(super) fn new(grid: &SimulatedGrid, file: &File, start_time: Instant) -> Self {
+        let shares = file.list_shares();
+        let racks = shares.iter().map(|share| &*share.rack);
+        Self {
+            capability: file.get_capability().clone(),
+            holders: grid.list_holders(file),
+            quorums: Quorums::compute(&file.get_encoding(), racks).expect("the placement is valid"),
+            creation: start_time..=Instant::now(),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct TimedSnapshot {
+    pub(super) server: usize,
+    pub(super) time: Instant,
+    pub(super) content: DiskSnapshot,
 }
 
 /// An indeterminate write.
@@ -38,15 +64,14 @@ pub(super) struct State {
     pub(super) clients: Vec<(u64, Node)>,
     pub(super) open_writes: Vec<OpenWrite>,
     /// The files that were created amid the faults, with their sizes.
-    pub(super) side_files: Vec<(Capability, u64)>,
+    pub(super) side_files: Vec<(SimulatedFile, u64)>,
     pub(super) fault_tasks: Vec<AbortHandle>,
-    pub(super) snapshots: Vec<(usize, DiskSnapshot)>,
+    pub(super) snapshots: Vec<TimedSnapshot>,
+    pub(super) restorations: Vec<Restoration>,
     /// The servers whose disks were told to return errors.
     pub(super) failing_servers: BTreeSet<usize>,
-    /// The servers that may have lost a share for good, through a wipe or rot in its state.
-    pub(super) lossy_servers: BTreeSet<usize>,
-    /// Each bit flip in a hash tile: the server, the layer's path and the server's start count.
-    pub(super) tile_flips: Vec<(usize, String, u64)>,
+    /// The servers whose disks were filled.
+    pub(super) filled_servers: BTreeSet<usize>,
 }
 
 pub(super) struct World {
@@ -80,14 +105,10 @@ impl World {
         for file_index in 0..plan.file_count as u64 {
             let size = random.choose_item(&[0, plan.hot_bytes, 60 << 30]);
             let handle = recorder.begin_write(0, file_index, 0, vec![Step::SetSize { size }], None);
+            let start_time = Instant::now();
             let file = creator.create_file(plan.encoding, size).await?;
             recorder.finish_write(handle, 0, WriteOutcome::Acknowledged { version: 1, size });
-            let shares = file.list_shares();
-            files.push(SimulatedFile {
-                capability: file.get_capability().clone(),
-                holders: grid.list_holders(&file),
-                quorums: Quorums::compute(&plan.encoding, shares.iter().map(|share| &*share.rack))?,
-            });
+            files.push(SimulatedFile::new(&grid, &file, start_time));
         }
         let mut world = Self {
             unreliable_servers: random.choose_subset(&files[0].holders, plan.unreliable_count),
@@ -123,17 +144,15 @@ impl World {
         counts.min().expect("there is a file")
     }
 
-    /// Returns whether `server` may have lost its share of `capability`'s file for good.
-    ///
-    /// Rot in data must heal in place, unless a restart replays the log over a rotten tile.
-    pub(super) fn may_lack_share(&self, server: usize, capability: &Capability) -> bool {
-        let (state, file_id) = (self.state.lock(), capability.get_file_id().to_string());
-        state.lossy_servers.contains(&server)
-            || state.tile_flips.iter().any(|(owner, path, start_count)| {
-                *owner == server
-                    && path.contains(&file_id)
-                    && *start_count < self.grid.get_start_count(server)
-            })
+    /// Replaces the disk of `server` with `snapshot`, or with an empty one, and restarts it.
+    pub(super) fn restore_disk(&self, server: usize, snapshot: Option<&TimedSnapshot>) {
+        tracing::info!(server, "restoring a disk");
+        let (snapshot_time, time) = (snapshot.map(|snapshot| snapshot.time), Instant::now());
+        self.state.lock().restorations.push(Restoration { server, snapshot_time, time });
+        let empty = DiskSnapshot::default();
+        self.grid.kill_server(server);
+        self.grid.get_disk(server).restore_snapshot(snapshot.map_or(&empty, |it| &it.content));
+        self.grid.start_server(server);
     }
 
     /// Returns what the design promises for this plan.
