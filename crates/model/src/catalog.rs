@@ -202,6 +202,7 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
         ReleaseAtAppliedVersion => add_moves(vec![build_move(1, &[0])], smallest),
         TargetCountsItself
         | TargetCountsOtherTarget
+        | AbstainerCountsAsVoter
         | HandoverSkipsProposal
         | HandoverSkipsBallot
         | HandoverBeforeInstallation

@@ -43,6 +43,8 @@ pub enum Mutation {
     TargetCountsItself,
     /// A handover counts the report of another target.
     TargetCountsOtherTarget,
+    /// A handover counts a member that has no vote to report toward R.
+    AbstainerCountsAsVoter,
     /// A handover waits for only R installations.
     HandoverAtReadQuorum,
     /// A handover does not adopt the accepted proposal.

@@ -32,10 +32,15 @@ impl Transition<'_> {
         let nodes = self.state.nodes.iter().zip(&self.model.servers);
         let fault_count =
             nodes.filter(|(node, server)| server.is_liar || node.was_wiped || node.is_lost).count();
+        let installers = self.select_members(previous, |server| {
+            self.model.servers[server].is_liar || self.state.nodes[server].share.incarnation != 0
+        });
+        let installers = installers.intersection(live);
         let has_quorum = quorums.is_write_quorum(voters)
+            || (quorums.is_read_quorum(voters) && quorums.is_write_quorum(installers))
             || (!quorums.is_write_quorum(live)
                 && quorums.is_read_quorum(voters)
-                && voters.count_shares() + lost_count >= quorums.write.into());
+                && installers.count_shares() + lost_count >= quorums.write.into());
         let write_quorums =
             self.state.list_decided_placements().map(|id| usize::from(self.get_quorums(id).write));
         // Fewer than R + k - 1 reports may be unable to settle an unfinished write.

@@ -140,11 +140,31 @@ impl Transition<'_> {
             && report.has_voted_in(placement, report.share_index)
     }
 
+    /// Returns the honest members of `source` that have installed `joined` and have no vote to report.
+    ///
+    /// An installation is permanent, so the model reads it at the decision and keeps no reply.
+    pub(crate) fn select_abstainers(&self, source: PlacementId, joined: PlacementId) -> ShareSet {
+        self.select_members(source, |server| {
+            let installed = self.state.nodes[server].share.placement;
+            !self.model.servers[server].is_liar
+                && self.get_epoch(installed) >= self.get_epoch(joined)
+                && !self.has_voted_in(server, source)
+        })
+    }
+
     /// Applies the takeover rule to the replies of `actor`. Returns `None` if it must wait.
     pub(crate) fn decide_takeover(&self, actor: usize) -> Option<Verdict> {
         let id = self.state.actors[actor].placement;
         let signed = &self.model.get_placement(id).signed;
-        let reporters = self.select_repliers(actor);
+        let (mut reporters, mut abstainers) = (self.select_repliers(actor), ShareSet::default());
+        if self.model.roles[actor] == scenario::Role::Joiner {
+            abstainers =
+                self.select_abstainers(id, self.state.actors[actor].value).difference(reporters);
+        }
+        let counts_abstainers = self.model.has_mutation(Mutation::AbstainerCountsAsVoter);
+        if counts_abstainers {
+            reporters = reporters.union(abstainers);
+        }
         if !signed.quorums.is_read_quorum(reporters) && !signed.quorums.is_write_quorum(reporters) {
             return None;
         }
@@ -164,6 +184,10 @@ impl Transition<'_> {
             }
             _ => Takeover::new(signed, self.get_live_shares(id)),
         };
+        takeover.add_abstainers(abstainers);
+        for index in abstainers.iter().filter(|_| counts_abstainers) {
+            takeover.add_report(index, AcceptorReport::default());
+        }
         for (node, server) in self.state.nodes.iter().zip(&self.model.servers) {
             let mut reply = node.replies[actor];
             if !reply.is_present {

@@ -40,6 +40,8 @@ pub enum Milestone {
     LateHandover,
     /// A handover used fewer than W survivors.
     SurvivorHandover,
+    /// A handover reached W only with members that had no vote to report.
+    AbstainerHandover,
     /// A share voted in the third epoch.
     SecondMove,
     /// A wiped server voted with a new incarnation.

@@ -186,4 +186,20 @@ impl Quorums {
                 && self.is_read_quorum(voters.intersection(live))
                 && self.is_write_quorum(voters.union(lost)))
     }
+
+    /// Like [`Self::is_recovery_quorum`], where `abstainers` count toward W and not toward R.
+    ///
+    /// A handover needs W installations, so that no read quorum remains in the old epoch. It needs
+    /// the votes of only R members, because they share an honest server with every write quorum.
+    pub fn is_handover_quorum(
+        &self,
+        encoding: &Encoding,
+        voters: ShareSet,
+        abstainers: ShareSet,
+        live: ShareSet,
+    ) -> bool {
+        self.is_write_quorum(voters)
+            || (self.is_read_quorum(voters.intersection(live))
+                && self.is_recovery_quorum(encoding, voters.union(abstainers), live))
+    }
 }

@@ -36,6 +36,7 @@ pub struct Takeover {
     encoding: Encoding,
     live: ShareSet,
     reports: BTreeMap<ShareIndex, AcceptorReport>,
+    abstainers: ShareSet,
     /// For each proposal digest, the shares that claimed it and failed to prove it.
     false_holders: BTreeMap<Hash, ShareSet>,
 }
@@ -48,6 +49,7 @@ impl Takeover {
             encoding: placement.encoding,
             live,
             reports: BTreeMap::new(),
+            abstainers: ShareSet::default(),
             false_holders: BTreeMap::new(),
         }
     }
@@ -57,6 +59,12 @@ impl Takeover {
         if self.live.contains(index) {
             self.reports.insert(index, report);
         }
+    }
+
+    /// Adds members that have installed the placement of a handover, and have no votes to report:
+    /// they never voted in the epoch, or have freed their state. A writer has no use for them.
+    pub fn add_abstainers(&mut self, shares: ShareSet) {
+        self.abstainers = self.abstainers.union(shares.intersection(self.live));
     }
 
     /// Records that `shares` answered a request for the candidate's blocks with invalid ones.
@@ -104,7 +112,7 @@ impl Takeover {
     /// Applies the rule to the reports so far.
     pub fn decide_step(&self) -> TakeoverStep {
         let reporters = self.get_reporters();
-        if !self.quorums.is_recovery_quorum(&self.encoding, reporters, self.live) {
+        if !self.quorums.is_handover_quorum(&self.encoding, reporters, self.abstainers, self.live) {
             return TakeoverStep::Wait;
         }
         let open_version = get_root_version(self.get_head()).get_next();

@@ -39,9 +39,10 @@ impl Transition<'_> {
             let reporters = self.select_members(source, |peer| {
                 self.model.servers[peer].is_liar || self.can_report(actor, server, peer)
             });
-            let can_finish = self.get_quorums(source).is_recovery_quorum(
+            let can_finish = self.get_quorums(source).is_handover_quorum(
                 &self.model.encoding,
                 reporters,
+                self.select_abstainers(source, self.state.nodes[server].share.placement),
                 self.get_live_shares(source),
             );
             return require(can_finish || !self.model.scenario.has_atomic_handover);
@@ -104,7 +105,12 @@ impl Transition<'_> {
         let epoch = self.get_epoch(own.value);
         self.get_share(joiner).voted_epoch_end = epoch + 1;
         self.mark_milestone(Milestone::LateHandover, own.placement == own.value);
-        self.mark_milestone(Milestone::SurvivorHandover, !self.has_write_quorum(actor));
+        let (quorums, live) =
+            (self.get_quorums(own.placement), self.get_live_shares(own.placement));
+        let (lacks_voters, has_live_quorum) =
+            (!self.has_write_quorum(actor), quorums.is_write_quorum(live));
+        self.mark_milestone(Milestone::SurvivorHandover, lacks_voters && !has_live_quorum);
+        self.mark_milestone(Milestone::AbstainerHandover, lacks_voters && has_live_quorum);
         self.mark_milestone(Milestone::SecondMove, epoch == 2);
         self.mark_milestone(
             Milestone::Reincarnation,

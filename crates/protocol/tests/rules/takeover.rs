@@ -115,3 +115,26 @@ fn lost_servers_do_not_vote_and_are_not_awaited() {
     add_reports(&mut takeover, 2..3, None);
     assert_eq!(takeover.decide_step(), TakeoverStep::Proceed);
 }
+
+#[test]
+fn abstainers_count_toward_the_write_quorum_only() {
+    for voter_count in 0..=10 {
+        for installer_count in voter_count..=10 {
+            let mut takeover = start_takeover(0..10);
+            add_reports(&mut takeover, 0..voter_count, None);
+            takeover.add_abstainers(collect_shares(voter_count..installer_count));
+            let is_decided = takeover.decide_step() == TakeoverStep::Proceed;
+            let expected = voter_count >= 6 && installer_count >= 7;
+            assert_eq!(is_decided, expected, "{voter_count} of {installer_count} have voted");
+        }
+    }
+}
+
+#[test]
+fn abstainer_is_neither_a_non_holder_nor_lost() {
+    let (mut takeover, proposal) = (start_takeover(0..10), sign_proposal(1, build_body(None, 1)));
+    add_reports(&mut takeover, 0..2, Some(&proposal));
+    add_reports(&mut takeover, 2..7, None);
+    takeover.add_abstainers(collect_shares(7..10));
+    assert_eq!(takeover.decide_step(), TakeoverStep::Wait);
+}

@@ -53,8 +53,9 @@ impl Repair<'_> {
         voters: &Arc<SignedPlacement>,
         own: &ShareReport,
     ) -> RepairResult {
+        let has_installed = |report: &ShareReport| report.placement.epoch >= own.placement.epoch;
         let counts = |index: ShareIndex, report: &ShareReport| {
-            report.has_voted_in(voters, index) && report.placement.epoch >= own.placement.epoch
+            report.has_voted_in(voters, index) && has_installed(report)
         };
         let mut own_takeover =
             Takeover::new(voters, voters.get_live_shares(&self.server.pool.get_roster()));
@@ -89,7 +90,12 @@ impl Repair<'_> {
             placement: own.placement.clone(),
             previous: own.previous_placement.clone(),
         };
-        let mut takeover = build_takeover(&self.ask_peers(voters, &request, get_deadline).await?);
+        let peers = self.ask_peers(voters, &request, get_deadline).await?;
+        let mut takeover = build_takeover(&peers);
+        // They count only now, so that every voter that answers in time has been heard.
+        let own_share = voters.find_share_index(&self.server.id).into_iter().collect();
+        let installers = peers.select_shares(|_, report| has_installed(report)).union(own_share);
+        takeover.add_abstainers(installers.difference(takeover.get_reporters()));
         loop {
             match takeover.decide_step() {
                 TakeoverStep::Wait => return Err(RepairError::TooFewPeers),
