@@ -171,38 +171,44 @@ fn read_whole_disk(disk: &truckee_testkit::MemoryDisk) -> Vec<u8> {
     disk.list_paths().into_iter().flat_map(read_file).collect()
 }
 
+async fn search_servers_for_secrets(rack_count: usize) {
+    const MARKER: &[u8] = b"secret plaintext";
+    let grid = start_grid(rack_count, 0);
+    let log = record_requests(&grid);
+    let file = grid.create_client().create_file(Encoding::default(), 0).await.unwrap();
+    let plaintext = MARKER.repeat(4 * MIB as usize / MARKER.len());
+    file.write_stream(StreamPosition::Replace, &plaintext[..], Edit::new()).await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    file.commit(Edit::new().write(5, MARKER.repeat(999)).set_metadata(MARKER)).await.unwrap();
+    assert_shares_sound(&file).await;
+
+    let capability = file.get_capability();
+    let Capability::Write(key) = capability else { panic!("expected a write capability") };
+    let read_key = blake3::derive_key("truckee/1/read-key", key.expose_secret());
+    let texts = [capability.expose_text(), capability.to_read().unwrap().expose_text()];
+    let secrets: [&[u8]; 6] = [
+        MARKER,
+        key.expose_secret(),
+        key.get_signing_key().expose_seed(),
+        &read_key,
+        texts[0].as_bytes(),
+        texts[1].as_bytes(),
+    ];
+    let received = log.lock().iter().flat_map(|(_, request)| encode_to_vec(request)).collect();
+    let holders = grid.list_holders(&file);
+    let read_disk = |server| (read_whole_disk(&grid.get_disk(server)), holders.contains(&server));
+    for (bytes, has_share) in
+        grid.list_servers().into_iter().map(read_disk).chain([(received, true)])
+    {
+        let contains = |needle: &[u8]| memchr::memmem::find(&bytes, needle).is_some();
+        assert_eq!(contains(&key.get_file_id().0.0), has_share, "the public file id");
+        assert_eq!(secrets.iter().position(|secret| contains(secret)), None);
+    }
+}
+
 #[test]
 fn no_plaintext_or_key_reaches_a_server() {
-    const MARKER: &[u8] = b"secret plaintext";
-    run_simulation(async {
-        let grid = start_grid(10, 0);
-        let log = record_requests(&grid);
-        let file = grid.create_client().create_file(Encoding::default(), 0).await.unwrap();
-        let plaintext = MARKER.repeat(4 * MIB as usize / MARKER.len());
-        file.write_stream(StreamPosition::Replace, &plaintext[..], Edit::new()).await.unwrap();
-        sleep(Duration::from_secs(20)).await;
-        file.commit(Edit::new().write(5, MARKER.repeat(999)).set_metadata(MARKER)).await.unwrap();
-        assert_shares_sound(&file).await;
-
-        let capability = file.get_capability();
-        let Capability::Write(key) = capability else { panic!("expected a write capability") };
-        let read_key = blake3::derive_key("truckee/1/read-key", key.expose_secret());
-        let texts = [capability.expose_text(), capability.to_read().unwrap().expose_text()];
-        let secrets: [&[u8]; 6] = [
-            MARKER,
-            key.expose_secret(),
-            key.get_signing_key().expose_seed(),
-            &read_key,
-            texts[0].as_bytes(),
-            texts[1].as_bytes(),
-        ];
-        let received = log.lock().iter().flat_map(|(_, request)| encode_to_vec(request)).collect();
-        let disks =
-            grid.list_servers().into_iter().map(|server| read_whole_disk(&grid.get_disk(server)));
-        for bytes in disks.chain([received]) {
-            let contains = |needle: &[u8]| memchr::memmem::find(&bytes, needle).is_some();
-            assert!(contains(&key.get_file_id().0.0), "the search misses the public file id");
-            assert_eq!(secrets.iter().position(|secret| contains(secret)), None);
-        }
-    });
+    for rack_count in RACK_COUNTS {
+        run_simulation(search_servers_for_secrets(rack_count));
+    }
 }

@@ -5,20 +5,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use truckee_client::{Error, File, Version};
-use truckee_protocol::{FileRequest, Quorums, Request};
-use truckee_testkit::{PowerLoss, SimulatedGrid, run_simulation};
+use truckee_client::{Edit, Error, File, StreamPosition, Version};
+use truckee_format::{ShareIndex, View};
+use truckee_protocol::{FileRequest, Quorums, Request, StagingStep};
+use truckee_testkit::{
+    Coalition, DiskSnapshot, Liar, Lie, PowerLoss, SimulatedGrid, Strategy, run_simulation,
+};
 use truckee_transport::{Caller, Handler};
 
 use crate::support::{
-    KIB, assert_contents, assert_shares_sound, create_filled_file, drop_request, reopen_file,
-    start_grid,
+    KIB, MIB, RawManager, assert_contents, assert_shares_sound, create_filled_file, drop_request,
+    drop_requests, reopen_file, start_grid,
 };
 
 const FILE_BYTES: u64 = 12 * KIB;
+/// A stream of this length goes to a staging.
+const STAGED_BYTES: u64 = 4 * MIB + FILE_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Phase {
+    Seal,
     Promise,
     Propose,
     Commit,
@@ -26,9 +32,13 @@ enum Phase {
 
 fn find_phase(request: &Request) -> Option<Phase> {
     match request {
+        Request::File(_, FileRequest::Stage { step: StagingStep::Seal, .. }) => Some(Phase::Seal),
         Request::File(_, FileRequest::Promise { .. }) => Some(Phase::Promise),
         Request::File(_, FileRequest::Propose { .. }) => Some(Phase::Propose),
-        Request::File(_, FileRequest::Commit { .. }) => Some(Phase::Commit),
+        // Before it stages, a writer may write the root of version 1 back.
+        Request::File(_, FileRequest::Commit { root, .. }) if root.version > Version(1) => {
+            Some(Phase::Commit)
+        }
         _ => None,
     }
 }
@@ -55,17 +65,24 @@ async fn run_dying_writer(
         grid.set_interceptor(server, Some(Arc::new(filter)));
     }
     let handle = writer.open_file(file.get_capability()).await.unwrap();
-    writer.process.spawn_task(async move { handle.write(0, data).await });
-    sleep(Duration::from_millis(100)).await;
+    let is_staged = data.len() as u64 >= STAGED_BYTES;
+    writer.process.spawn_task(async move {
+        match is_staged {
+            true => handle.write_stream(StreamPosition::Offset(0), &data[..], Edit::new()).await,
+            false => handle.write(0, data).await,
+        }
+    });
+    sleep(Duration::from_millis(if is_staged { 500 } else { 100 })).await;
     writer.process.kill_process();
 }
 
-/// Returns the number of rack pairs, which is where `pair_index` ends.
+/// Returns the number of rack pairs, modulo which `pair_index` is taken.
 async fn run_case(
     rack_count: usize,
     phase: Phase,
     reached_count: usize,
     pair_index: usize,
+    write_bytes: u64,
 ) -> usize {
     let grid = start_grid(rack_count, (100 * reached_count + pair_index) as u64);
     let mut random = grid.fork_generator();
@@ -79,11 +96,16 @@ async fn run_case(
     let pairs = racks
         .iter()
         .flat_map(|first| racks.range::<&String, _>(..*first).map(move |second| [*first, *second]));
-    let down: Vec<_> =
-        pairs.clone().nth(pair_index).unwrap().map(|rack| grid.list_rack_servers(rack)).concat();
+    let down: Vec<_> = pairs
+        .clone()
+        .cycle()
+        .nth(pair_index)
+        .unwrap()
+        .map(|rack| grid.list_rack_servers(rack))
+        .concat();
     let survivors: Vec<_> = holders.iter().filter(|server| !down.contains(server)).collect();
 
-    let new_contents = random.generate_bytes(FILE_BYTES as usize);
+    let new_contents = random.generate_bytes(write_bytes as usize);
     let reached = random.choose_subset(&holders, reached_count);
     run_dying_writer(&grid, &file, new_contents.clone(), phase, &reached).await;
     for server in &down {
@@ -94,7 +116,7 @@ async fn run_case(
     }
 
     // A version is visible exactly if its root was sent, and certainly if a write quorum has it.
-    let read = reopen_file(&grid, &file).await.read(0, FILE_BYTES).await.unwrap();
+    let read = reopen_file(&grid, &file).await.read(0, write_bytes).await.unwrap();
     let is_visible = read.version == Version(2);
     assert!(read.data == if is_visible { &new_contents } else { &old_contents }[..]);
     assert!(!is_visible || (phase == Phase::Commit && reached_count > 0));
@@ -130,10 +152,82 @@ fn run_all_cases(rack_count: usize, phase: Phase) {
         let (mut pair_index, mut pair_count) = (0, 1);
         while pair_index < pair_count {
             println!("reached_count {reached_count}, pair_index {pair_index}");
-            pair_count = run_simulation(run_case(rack_count, phase, reached_count, pair_index));
+            pair_count =
+                run_simulation(run_case(rack_count, phase, reached_count, pair_index, FILE_BYTES));
             pair_index += 1;
         }
     }
+}
+
+/// A staged write is too large for every pair of racks, so each case takes another pair.
+fn run_staged_cases(rack_count: usize) {
+    for reached_count in 0..=10 {
+        for phase in [Phase::Seal, Phase::Propose] {
+            println!("reached_count {reached_count}, {phase:?}");
+            run_simulation(run_case(rack_count, phase, reached_count, reached_count, STAGED_BYTES));
+        }
+    }
+}
+
+#[test]
+fn dies_in_staged_write_on_4_and_5_racks() {
+    [4, 5].into_iter().for_each(run_staged_cases);
+}
+
+#[test]
+fn dies_in_staged_write_on_10_and_40_racks() {
+    [10, 40].into_iter().for_each(run_staged_cases);
+}
+
+/// Seven shares accept a proposal, and two of them later hide it. With the three others, one more
+/// non-holder makes R. A holder is wiped after its promise, and may then become a move's target.
+async fn wipe_holder_during_takeover(becomes_target: bool) {
+    let grid = start_grid(10, 0);
+    let (file, _) = create_filled_file(&grid, FILE_BYTES).await;
+    let (network, holders) = (grid.get_network(), grid.list_holders(&file));
+    let contents = grid.fork_generator().generate_bytes(FILE_BYTES as usize);
+    run_dying_writer(&grid, &file, contents.clone(), Phase::Propose, &holders[..7]).await;
+    for server in &holders[5..7] {
+        let strategy = Strategy::from_lie(Lie::PromiseEveryWriter);
+        let liar = Liar::new(strategy, &Coalition::default(), grid.fork_generator());
+        grid.set_interceptor(*server, Some(liar));
+    }
+    // Only two holders return blocks, so the fetch fails.
+    drop_requests(&grid, &holders[..3], |request| {
+        matches!(request, FileRequest::ReadRange { view: View::Accepted(_), .. })
+    });
+    let client = grid.create_client();
+    let successor = client.open_file(file.get_capability()).await.unwrap();
+    let wipe_holder = async {
+        let (wiped, manager) = (holders[0], RawManager::create(&grid, &file));
+        sleep(Duration::from_secs(1)).await;
+        network.block_direction(&[client.process.get_node()], &[grid.get_node(wiped)]);
+        grid.kill_server(wiped);
+        grid.get_disk(wiped).restore_snapshot(&DiskSnapshot::default());
+        grid.set_interceptor(wiped, None);
+        grid.start_server(wiped);
+        if becomes_target {
+            let placement = manager.inspect_share(&grid, holders[1]).await.placement;
+            manager.prepare_target(&grid, wiped, &placement, ShareIndex(0)).await;
+        }
+        network.heal_partitions();
+    };
+    let (result, ()) = futures::future::join(successor.append("next"), wipe_holder).await;
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+
+    holders[1..3].iter().for_each(|server| grid.set_interceptor(*server, None));
+    assert_eq!(successor.append("next").await.unwrap().version, Version(3));
+    assert_contents(&file, &[&contents[..], b"next"].concat()).await;
+}
+
+#[test]
+fn wiped_holder_does_not_deny_a_complete_proposal() {
+    run_simulation(wipe_holder_during_takeover(false));
+}
+
+#[test]
+fn target_on_a_wiped_holder_does_not_deny_a_complete_proposal() {
+    run_simulation(wipe_holder_during_takeover(true));
 }
 
 macro_rules! define_tests {

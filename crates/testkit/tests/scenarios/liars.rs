@@ -96,8 +96,13 @@ fn acknowledged_write_survives_two_racks_and_two_liars() {
 }
 
 /// Returns the numbers of reads that succeeded and that failed.
-async fn run_with_many_liars(seed: u64, liar_count: usize, strategy: &Strategy) -> (u64, u64) {
-    let grid = start_grid(RACK_COUNTS[seed as usize % 3], seed);
+async fn run_with_many_liars(
+    rack_count: usize,
+    seed: u64,
+    liar_count: usize,
+    strategy: &Strategy,
+) -> (u64, u64) {
+    let grid = start_grid(rack_count, seed);
     let mut random = grid.fork_generator();
     let (file, contents) = create_filled_file(&grid, FILE_BYTES).await;
     let (other_file, _) = create_filled_file(&grid, FILE_BYTES).await;
@@ -139,11 +144,15 @@ fn any_number_of_liars_forge_no_byte() {
     let (mut success_count, mut failure_count) = (0, 0);
     for (seed, strategy) in strategies.enumerate() {
         for liar_count in 3..=10 {
-            println!("{liar_count} liars, {strategy:?}");
-            let seed = (10 * seed + liar_count) as u64;
-            let counts = run_simulation(run_with_many_liars(seed, liar_count, &strategy));
-            (success_count, failure_count) = (success_count + counts.0, failure_count + counts.1);
+            for rack_count in RACK_COUNTS {
+                println!("{liar_count} liars on {rack_count} racks, {strategy:?}");
+                let seed = (10 * seed + liar_count) as u64;
+                let counts =
+                    run_simulation(run_with_many_liars(rack_count, seed, liar_count, &strategy));
+                (success_count, failure_count) =
+                    (success_count + counts.0, failure_count + counts.1);
+            }
         }
     }
-    assert!(success_count > 100 && failure_count > 100, "{success_count}, {failure_count}");
+    assert!(success_count > 400 && failure_count > 400, "{success_count}, {failure_count}");
 }

@@ -6,6 +6,7 @@ mod catch_up;
 mod creation;
 mod dead_writer;
 mod edit_cost;
+mod handover;
 mod liars;
 mod power_loss;
 mod racing_writers;

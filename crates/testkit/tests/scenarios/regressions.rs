@@ -7,13 +7,13 @@ use std::time::Duration;
 use tokio::time::sleep;
 use truckee_client::{Edit, Encoding, Error, StreamPosition};
 use truckee_format::ShareIndex;
-use truckee_protocol::{FileRequest, Reply, Request, Role};
+use truckee_protocol::{FileRequest, Request};
 use truckee_testkit::run_simulation;
-use truckee_transport::{Caller, Handler, Lane};
+use truckee_transport::{Caller, Handler};
 
 use crate::support::{
-    KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, drop_request, reopen_file,
-    start_grid,
+    KIB, MIB, RawManager, assert_contents, assert_shares_sound, create_filled_file, drop_request,
+    reopen_file, start_grid,
 };
 
 /// The read failed as unavailable, which invites the caller to try again forever.
@@ -105,32 +105,12 @@ fn target_finishes_its_copy_while_another_manager_asks_for_another_share() {
     run_simulation(async {
         let grid = start_grid(40, 0);
         let (file, _) = create_filled_file(&grid, 4 * MIB).await;
-        let (holders, manager) =
-            (grid.list_holders(&file), grid.create_client_with_role(Role::Manager));
+        let (holders, manager) = (grid.list_holders(&file), RawManager::create(&grid, &file));
         let target =
             grid.list_servers().into_iter().find(|server| !holders.contains(server)).unwrap();
-        let send_request = async |server, request| {
-            let request = Request::File(file.get_capability().get_file_id(), request);
-            manager
-                .get_pool()
-                .send(grid.get_server_id(server), Lane::Interactive, request, None)
-                .await
-        };
-        let Ok(Ok(Reply::Placement(placement))) =
-            send_request(holders[0], FileRequest::Locate).await
-        else {
-            panic!("a holder returns the placement")
-        };
-        let prepare_share = async |index| {
-            let request = FileRequest::PrepareTarget {
-                placement: placement.clone(),
-                share_index: ShareIndex(index),
-            };
-            match send_request(target, request).await {
-                Ok(Ok(Reply::Share(report))) => report,
-                other => panic!("expected a report, got {other:?}"),
-            }
-        };
+        let placement = manager.inspect_share(&grid, holders[0]).await.placement;
+        let prepare_share =
+            |index| manager.prepare_target(&grid, target, &placement, ShareIndex(index));
         for _ in 0..100 {
             assert_eq!(prepare_share(0).await.share_index, ShareIndex(0));
             assert_eq!(prepare_share(1).await.share_index, ShareIndex(0));

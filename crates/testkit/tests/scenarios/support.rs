@@ -1,12 +1,15 @@
 //! Helpers that several scenarios share.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::time::{Instant, sleep};
 use truckee_client::{Encoding, File};
-use truckee_testkit::{GridOptions, SimulatedGrid};
-use truckee_transport::Outcome;
+use truckee_format::{FileId, ShareIndex};
+use truckee_protocol::{FileRequest, Reply, Request, Role, ShareReport, SignedPlacement};
+use truckee_testkit::{GridOptions, SimulatedClient, SimulatedGrid};
+use truckee_transport::{Caller, Handler, Lane, Outcome};
 
 pub const KIB: u64 = 1 << 10;
 pub const MIB: u64 = 1 << 20;
@@ -73,4 +76,56 @@ pub async fn assert_shares_sound(file: &File) {
 /// Returns the outcome of a request that never arrived.
 pub fn drop_request() -> Outcome {
     Outcome::Pending(std::future::pending().boxed())
+}
+
+/// Makes `servers` drop the requests that `predicate` selects, in place of any other interceptor.
+pub fn drop_requests(grid: &SimulatedGrid, servers: &[usize], predicate: fn(&FileRequest) -> bool) {
+    let filter = move |handler: &dyn Handler, caller: &Caller, request: Request| match &request {
+        Request::File(_, request) if predicate(request) => drop_request(),
+        _ => handler.handle_request(caller, request),
+    };
+    servers.iter().for_each(|server| grid.set_interceptor(*server, Some(Arc::new(filter))));
+}
+
+/// Sends single requests about one file with a manager's credential.
+pub struct RawManager {
+    pub client: SimulatedClient,
+    file_id: FileId,
+}
+
+impl RawManager {
+    pub fn create(grid: &SimulatedGrid, file: &File) -> Self {
+        let client = grid.create_client_with_role(Role::Manager);
+        Self { client, file_id: file.get_capability().get_file_id() }
+    }
+
+    /// Sends `request`, which `server` must answer with a report.
+    pub async fn request_report(
+        &self,
+        grid: &SimulatedGrid,
+        server: usize,
+        request: FileRequest,
+    ) -> ShareReport {
+        let (server_id, request) =
+            (grid.get_server_id(server), Request::File(self.file_id, request));
+        match self.client.get_pool().send(server_id, Lane::Interactive, request, None).await {
+            Ok(Ok(Reply::Share(report))) => *report,
+            other => panic!("expected a report from server {server}, got {other:?}"),
+        }
+    }
+
+    pub async fn inspect_share(&self, grid: &SimulatedGrid, server: usize) -> ShareReport {
+        self.request_report(grid, server, FileRequest::Inspect).await
+    }
+
+    pub async fn prepare_target(
+        &self,
+        grid: &SimulatedGrid,
+        server: usize,
+        placement: &Arc<SignedPlacement>,
+        share_index: ShareIndex,
+    ) -> ShareReport {
+        let request = FileRequest::PrepareTarget { placement: placement.clone(), share_index };
+        self.request_report(grid, server, request).await
+    }
 }

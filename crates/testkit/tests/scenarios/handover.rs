@@ -1,0 +1,153 @@
+//! Moves of shares, driven step by step with a manager's raw requests.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use truckee_client::File;
+use truckee_format::ShareIndex;
+use truckee_protocol::{
+    FileRequest, Member, Placement, PlacementCertificate, ServerState, SignedPlacement, Standing,
+};
+use truckee_testkit::{SimulatedGrid, run_simulation};
+
+use crate::support::{
+    KIB, RawManager, assert_contents, assert_shares_sound, create_filled_file, drop_requests,
+    reopen_file, start_grid, wait_until_current, write_random_bytes,
+};
+
+const FILE_BYTES: u64 = 64 * KIB;
+/// Longer than a handover and a release, even if each waits for a silent peer.
+const SETTLING_TIME: Duration = Duration::from_secs(10);
+
+/// A file whose first shares have been copied to targets, and the placement that names the copies.
+struct Fixture {
+    grid: SimulatedGrid,
+    manager: RawManager,
+    file: File,
+    model: Vec<u8>,
+    holders: Vec<usize>,
+    targets: Vec<usize>,
+    previous: Arc<SignedPlacement>,
+    next: Arc<SignedPlacement>,
+}
+
+impl Fixture {
+    async fn prepare_move(moved_count: usize) -> Self {
+        let grid = start_grid(40, 0);
+        let (file, model) = create_filled_file(&grid, FILE_BYTES).await;
+        wait_until_current(&file).await;
+        let (manager, holders) = (RawManager::create(&grid, &file), grid.list_holders(&file));
+        let others = grid.list_servers().into_iter().filter(|server| !holders.contains(server));
+        let targets: Vec<_> = others.take(moved_count).collect();
+        let previous = manager.inspect_share(&grid, holders[0]).await.placement;
+        let (roster, mut members) = (grid.get_roster(), previous.members.clone());
+        for (index, target) in targets.iter().enumerate() {
+            let report = manager.prepare_target(&grid, *target, &previous, ShareIndex(index as u8));
+            members[index] = Member::new(&roster.servers[*target], report.await.incarnation);
+        }
+        sleep(SETTLING_TIME).await;
+        let (file_id, epoch) = (previous.file_id, previous.epoch.get_next());
+        let placement = Placement::new(file_id, epoch, previous.encoding, roster.serial, members);
+        let next = Arc::new(manager.client.key.sign_record(PlacementCertificate {
+            placement: placement.unwrap(),
+            manager: Some(manager.client.credential.clone()),
+        }));
+        Self { grid, manager, file, model, holders, targets, previous, next }
+    }
+
+    async fn install_placement(&self, servers: &[usize]) {
+        let (placement, previous) = (self.next.clone(), Some(self.previous.clone()));
+        let request = FileRequest::InstallPlacement { placement, previous };
+        let installations = servers
+            .iter()
+            .map(|server| self.manager.request_report(&self.grid, *server, request.clone()));
+        futures::future::join_all(installations).await;
+        sleep(SETTLING_TIME).await;
+    }
+
+    async fn overwrite_file(&mut self) {
+        write_random_bytes(&self.grid, &self.file, &mut self.model, 0, FILE_BYTES).await;
+    }
+
+    async fn get_standing(&self, server: usize) -> Standing {
+        self.manager.inspect_share(&self.grid, server).await.standing
+    }
+}
+
+/// The new placement had two holders of an acknowledged version, and never asked the five others.
+#[test]
+fn members_catch_up_from_former_members() {
+    run_simulation(async {
+        let mut fixture = Fixture::prepare_move(5).await;
+        drop_requests(&fixture.grid, &fixture.holders[7..], |request| {
+            matches!(request, FileRequest::Propose { .. } | FileRequest::Commit { .. })
+        });
+        fixture.overwrite_file().await;
+        fixture.install_placement(&[&fixture.holders[..], &fixture.targets].concat()).await;
+
+        let file = reopen_file(&fixture.grid, &fixture.file).await;
+        assert_contents(&file, &fixture.model).await;
+        assert_shares_sound(&file).await;
+        assert_eq!(fixture.grid.list_holders(&file)[..5], fixture.targets);
+    });
+}
+
+/// The former member compared its successor with its applied version, and so freed the blocks of an
+/// acknowledged version that it held as its accepted proposal.
+#[test]
+fn former_member_keeps_an_accepted_version_until_its_successor_has_it() {
+    run_simulation(async {
+        let mut fixture = Fixture::prepare_move(1).await;
+        let former = fixture.holders[0];
+        drop_requests(&fixture.grid, &[former], |request| {
+            matches!(request, FileRequest::Commit { .. })
+        });
+        fixture.overwrite_file().await;
+        let (grid, holders) = (&fixture.grid, &fixture.holders);
+        // The successor joins, but cannot catch up.
+        drop_requests(grid, holders, |request| matches!(request, FileRequest::ReadRange { .. }));
+        drop_requests(grid, &[former], |_| true);
+        fixture.install_placement(&[&holders[1..], &fixture.targets].concat()).await;
+        assert_eq!(fixture.get_standing(fixture.targets[0]).await, Standing::Voting);
+
+        drop_requests(grid, &[former], |request| {
+            !matches!(request, FileRequest::InstallPlacement { .. } | FileRequest::Inspect)
+        });
+        let acceptor = fixture.manager.inspect_share(grid, former).await.acceptor;
+        assert_eq!((acceptor.applied_version.0, acceptor.accepted.is_some()), (1, true));
+        fixture.install_placement(&[former]).await;
+        assert_eq!(fixture.get_standing(former).await, Standing::Retired);
+
+        holders.iter().for_each(|server| grid.set_interceptor(*server, None));
+        assert_shares_sound(&reopen_file(grid, &fixture.file).await).await;
+        sleep(6 * SETTLING_TIME).await;
+        assert_eq!(fixture.get_standing(former).await, Standing::Released);
+    });
+}
+
+/// Each placement had W - 1 live voters, so the member could not join, and the file had no write
+/// quorum until an administrator marked a healthy server lost.
+#[test]
+fn late_member_joins_after_a_release_and_three_losses() {
+    run_simulation(async {
+        let mut fixture = Fixture::prepare_move(1).await;
+        let (former, late_member) = (fixture.holders[0], fixture.holders[1]);
+        fixture.grid.kill_server(late_member);
+        fixture.install_placement(&fixture.targets).await;
+        assert_eq!(fixture.get_standing(former).await, Standing::Released);
+        fixture.overwrite_file().await;
+
+        let (grid, lost_servers) = (&fixture.grid, &fixture.holders[7..]);
+        lost_servers.iter().for_each(|server| grid.kill_server(*server));
+        grid.update_roster(|roster| {
+            lost_servers.iter().for_each(|server| roster.servers[*server].state = ServerState::Lost)
+        });
+        grid.start_server(late_member);
+        sleep(SETTLING_TIME).await;
+        assert_eq!(fixture.get_standing(late_member).await, Standing::Voting);
+        let file = reopen_file(grid, &fixture.file).await;
+        write_random_bytes(grid, &file, &mut fixture.model, 0, KIB).await;
+        assert_contents(&file, &fixture.model).await;
+    });
+}
