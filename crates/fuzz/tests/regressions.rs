@@ -137,3 +137,17 @@ fn write_ends_after_a_promise_of_the_highest_ballot() {
         assert!(result.unwrap().is_err());
     });
 }
+
+#[test]
+fn entity_tag_with_white_space_is_malformed() {
+    for (headers, expected) in [
+        ("If-Match: \"1 2\"", Verdict::Rejected),
+        ("If-None-Match: \"1\r\nIf-None-Match: 2\"", Verdict::Rejected),
+        ("Range: bytes=99999-\r\nIf-Range: \"1\t2\"", Verdict::Accepted),
+    ] {
+        let common = "GET /alias/f HTTP/1.1\r\nHost: [::1]\r\nAuthorization: Bearer t";
+        let request = format!("{common}\r\n{headers}\r\n\r\n");
+        let result = find_target("http").unwrap().check_input(request.as_bytes(), None);
+        assert_eq!(result.unwrap().0, expected, "{headers}");
+    }
+}

@@ -2,7 +2,7 @@
 //! conditions on dates do not apply.
 
 use headers::{ETag, Header, HeaderMapExt, IfMatch, IfNoneMatch, IfRange};
-use hyper::header::{HeaderName, IF_RANGE};
+use hyper::header::{HeaderName, HeaderValue, IF_RANGE};
 use truckee_client::{File, Version};
 
 use crate::failure::{Failure, set_header};
@@ -38,9 +38,17 @@ pub(crate) struct Conditions {
     if_none_match: Option<IfNoneMatch>,
 }
 
+/// Returns whether the quotes in `value` are paired and enclose no white space. In a debug build,
+/// the `headers` crate panics otherwise.
+fn has_valid_quotes(value: &HeaderValue) -> bool {
+    let parts = || value.as_bytes().split(|byte| *byte == b'"');
+    parts().count() % 2 == 1 && !parts().skip(1).step_by(2).flatten().any(u8::is_ascii_whitespace)
+}
+
 fn parse_header<H: Header>(request: &Request) -> Result<Option<H>> {
-    let build_error = |_| Failure::from_bad_request(format!("{} is malformed", H::name()));
-    request.headers.typed_try_get().map_err(build_error)
+    let is_valid = request.headers.get_all(H::name()).iter().all(has_valid_quotes);
+    let header = is_valid.then(|| request.headers.typed_try_get().ok()).flatten();
+    header.ok_or_else(|| Failure::from_bad_request(format!("{} is malformed", H::name())))
 }
 
 impl Conditions {
@@ -89,8 +97,7 @@ impl Conditions {
 /// Evaluates `If-Range`. A date or a malformed value never matches.
 pub(crate) fn allows_range(request: &Request, tag: &ETag) -> bool {
     !request.headers.contains_key(IF_RANGE)
-        || request
-            .headers
-            .typed_get()
+        || parse_header(request)
+            .unwrap_or_default()
             .is_some_and(|header: IfRange| !header.is_modified(Some(tag), None))
 }
