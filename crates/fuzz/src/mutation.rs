@@ -10,6 +10,8 @@ use crate::choices::Choices;
 const TOKENS: &str = "0|-1|255|65536|4294967296|4398046511104|9223372036854775808|\
     18446744073709551615|99999999999999999999999|1e999|1.5|nan|\"|'|\\|,|;|\t|\n|\r\n|\r| |=|-|/|*|\
     #|%|%00|%2F|..|:|[|]|{|}|\0|\u{feff}|é|ß|İ|\u{a0}|\u{2028}|🦀|W/|years|EiB";
+/// Enough of a script for one call of [`mutate_value`].
+pub(crate) const MUTATION_SCRIPT_BYTES: usize = 48;
 /// The most fields in one element of a list.
 const MAX_ELEMENT_FIELDS: usize = 80;
 

@@ -17,9 +17,7 @@ use truckee_testkit::{SimulatedClient, SimulatedGrid};
 use truckee_transport::Lane;
 
 use crate::choices::Choices;
-use crate::mutation::mutate_value;
-
-const MUTATION_SCRIPT_BYTES: usize = 48;
+use crate::mutation::{MUTATION_SCRIPT_BYTES, mutate_value};
 
 pub(crate) struct Sender<'a> {
     grid: &'a SimulatedGrid,

@@ -41,7 +41,7 @@ async fn run_manager(grid: &SimulatedGrid) {
         Manager::new(pool, client.key.clone(), client.credential.clone(), entropy, options)
             .unwrap();
     let _elapsed = timeout(MANAGER_RUN_TIME, manager.run()).await;
-    manager.survey_grid().await;
+    manager.visit_files(drop).await;
     client.process.kill_process();
 }
 
@@ -52,7 +52,7 @@ pub(crate) async fn run_operation(
     choices: &mut Choices<'_>,
 ) -> Result<(), Error> {
     let offset = choices.choose_item(&[30_000, 300 << 10, 4 << 20, 20 << 20]);
-    match choices.choose_index(12) {
+    match choices.choose_index(14) {
         0 | 1 => drop(file.write(offset, &CONTENTS[..6000]).await?),
         2 => drop(file.append(&CONTENTS[..100]).await?),
         3 => drop(file.commit(Edit::new().zero(offset, 1 << 20).set_size(offset + 1)).await?),
@@ -70,6 +70,7 @@ pub(crate) async fn run_operation(
         }
         9 => drop(grid.create_client().create_file(file.get_encoding(), offset).await?),
         10 => drop(file.settle_writes().await?),
+        11 => _ = grid.create_client().measure_capacity().await,
         _ => run_manager(grid).await,
     }
     Ok(())
