@@ -129,6 +129,7 @@ impl Connection {
                     self.deliver_response(id, response)?;
                 }
                 Frame::Roster(signed) => self.channel.receive_roster(signed)?,
+                Frame::RosterSerial(serial) => self.channel.receive_serial(serial),
                 Frame::Heartbeat => {}
                 Frame::Rejected(rejection) => return Err(CallError::Rejected(rejection)),
                 _ => return Err(CallError::MalformedReply),
@@ -174,9 +175,7 @@ impl Connection {
                 None => lane_state.waker = Some(context.waker().clone()),
             }
             drop(state);
-            // The serial is read after the dequeue, so a request never overtakes a roster that its
-            // caller had seen.
-            self.channel.share_roster();
+            self.channel.announce_roster(self.guard.peer.shared.credential.is_none());
             match queued {
                 Some(queued) => self.encode_request(queued),
                 None if is_blocked => return Ok(is_pool_dropped),
@@ -188,6 +187,9 @@ impl Connection {
     }
 
     fn encode_request(&mut self, QueuedCall { call, request, writer_key, .. }: QueuedCall) {
+        // The serial is read after the dequeue, so a request never overtakes a roster that its caller
+        // had seen.
+        self.channel.share_roster();
         let id = self.next_request_id;
         self.next_request_id += 1;
         let writer_proof = writer_key.map(|key| self.proofs.sign_proof(&key));

@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, Sleep, sleep, timeout};
-use truckee_protocol::{MAX_MESSAGE_BYTES, Refusal, Request, Response};
+use truckee_protocol::{MAX_MESSAGE_BYTES, Refusal, Request, Response, Role};
 
 use super::admission::{check_revocation, reject_caller};
 use super::budget::{ConnectionBudget, Reservation};
@@ -144,13 +144,13 @@ impl Connection {
         Ok(())
     }
 
-    /// Checks for a revocation, and queues a newer roster ahead of later replies.
+    /// Checks for a revocation, and tells the caller of a newer roster.
     fn check_roster(&mut self) -> Result<(), Rejection> {
         if self.checked_serial != Some(self.channel.roster.get_serial()) {
             let roster = self.channel.roster.get();
             check_revocation(&roster, self.caller.role, self.caller.key)?;
             self.checked_serial = Some(roster.serial);
-            self.channel.share_roster();
+            self.channel.announce_roster(self.caller.role == Role::Server);
         }
         Ok(())
     }
@@ -170,6 +170,7 @@ impl Connection {
                     self.start_request(context, ReceivedRequest::new(id, writer_proof, request))?;
                 }
                 Frame::Roster(signed) => self.channel.receive_roster(signed)?,
+                Frame::RosterSerial(serial) => self.channel.receive_serial(serial),
                 _ => Err(create_format_error("expected a request or roster frame"))?,
             }
         }
@@ -242,6 +243,7 @@ impl Connection {
         mut response: Response,
     ) -> Result<(), CloseReason> {
         self.check_roster()?;
+        self.channel.share_roster();
         let response_bytes = measure_bytes(&response);
         if response_bytes > MAX_MESSAGE_BYTES {
             let text = format!("reply of {response_bytes} bytes, limit {MAX_MESSAGE_BYTES}");

@@ -20,12 +20,23 @@ pub(crate) struct Channel {
     pub(crate) peer_serial: u64,
     /// The serial of the last roster that the peer sent.
     received_serial: Option<u64>,
+    /// The serial in the last `RosterSerial` frame, or else the one when the channel opened.
+    announced_serial: u64,
 }
 
 impl Channel {
     pub(crate) fn new(stream: Box<dyn Stream>, roster: RosterCell) -> Self {
         let (reader, writer) = Default::default();
-        Self { stream, reader, writer, roster, peer_serial: 0, received_serial: None }
+        let announced_serial = roster.get_serial();
+        Self {
+            stream,
+            reader,
+            writer,
+            roster,
+            peer_serial: 0,
+            received_serial: None,
+            announced_serial,
+        }
     }
 
     /// Queues the roster if the peer's is older. Call it before queueing any later frame.
@@ -33,6 +44,25 @@ impl Channel {
         if self.roster.get_serial() > self.peer_serial {
             self.push_roster();
         }
+    }
+
+    /// Tells the peer of a roster change while no request or response is due.
+    ///
+    /// Servers send each other only the serial. Each has connections to most others, so the whole
+    /// roster would cost it bytes in proportion to the square of the grid's size.
+    pub(crate) fn announce_roster(&mut self, is_between_servers: bool) {
+        let serial = self.roster.get_serial();
+        if !is_between_servers {
+            self.share_roster();
+        } else if serial > self.announced_serial {
+            self.announced_serial = serial;
+            self.writer.push_frame(&Frame::RosterSerial(serial));
+        }
+    }
+
+    /// Records that the peer has the roster with `serial`.
+    pub(crate) fn receive_serial(&mut self, serial: u64) {
+        self.peer_serial = self.peer_serial.max(serial);
     }
 
     pub(crate) fn push_roster(&mut self) {
@@ -46,7 +76,7 @@ impl Channel {
         if self.received_serial.replace(signed.serial) >= Some(signed.serial) {
             return Err(create_format_error("the roster serial did not increase"));
         }
-        self.peer_serial = self.peer_serial.max(signed.serial);
+        self.receive_serial(signed.serial);
         self.roster.offer(signed).map(drop).map_err(create_format_error)
     }
 

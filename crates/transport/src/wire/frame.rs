@@ -63,6 +63,8 @@ pub(crate) enum Frame {
     Request { id: u64, writer_proof: Option<Signature>, request: Request },
     /// The answer to request `id`.
     Response { id: u64, response: Response },
+    /// The sender has the roster with this serial, and needs no copy of it.
+    RosterSerial(u64),
 }
 
 /// Returns the largest frame, header included, with variant `tag`.

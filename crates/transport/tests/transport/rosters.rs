@@ -75,6 +75,32 @@ async fn large_roster_spreads_over_idle_connections() {
     assert_eq!(pools[1].get_roster().serial, 2);
 }
 
+#[tokio::test(start_paused = true)]
+async fn server_sends_another_the_roster_only_if_it_is_needed_for_a_request() {
+    let grid = Grid::new(echo_request);
+    let pool = grid.create_pool_for(SERVER, None);
+    pool.probe(get_server_id()).await.unwrap().unwrap();
+    let cells = [pool.get_roster_cell(), grid.roster.clone()];
+    let sign_large_roster = |serial| {
+        sign_roster(serial, |roster| {
+            roster.revoked_keys = vec![create_key(OTHER).get_public_key(); 100]
+        })
+    };
+    for cell in &cells {
+        cell.offer(sign_large_roster(2)).unwrap();
+        sleep(Duration::from_millis(1)).await;
+    }
+    pool.probe(get_server_id()).await.unwrap().unwrap();
+    let traffic = pool.get_traffic();
+    assert!(traffic.bytes_sent + traffic.bytes_received < 1000, "{traffic:?}");
+    for (serial, cell) in (3..).zip(&cells) {
+        cell.offer(sign_large_roster(serial)).unwrap();
+        sleep(Duration::from_millis(1)).await;
+        pool.probe(get_server_id()).await.unwrap().unwrap();
+        assert_eq!(cells.each_ref().map(RosterCell::get_serial), [serial; 2]);
+    }
+}
+
 fn create_largest_entry(index: u16) -> ServerEntry {
     let entry = create_entry(OTHER, &format!("{index:0258}:1"));
     ServerEntry { name: format!("{index:064}"), rack: "r".repeat(64), ..entry }
