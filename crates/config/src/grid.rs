@@ -121,6 +121,7 @@ impl GridDirectory {
             data_directory: template.data_directory.clone().unwrap_or_else(|| "data".into()),
             listen_address: parse_loopback_address(&entry.address),
             capacity_bytes: template.capacity_bytes,
+            log_bytes: None,
             metrics_address: template.metrics_address,
             maintenance: MaintenanceConfig::default(),
         };

@@ -19,6 +19,8 @@ use crate::{ConfigError, load_roster, open_roster};
 
 const INTERVAL_RANGE: RangeInclusive<Duration> =
     Duration::from_millis(100)..=Duration::from_secs(365 * 24 * 60 * 60);
+/// Half of the smallest log holds the largest mutation.
+const LOG_SIZE_RANGE: RangeInclusive<ByteSize> = ByteSize::mib(9)..=ByteSize::gib(1);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,6 +32,8 @@ struct ServerFile {
     listen_address: Option<SocketAddr>,
     #[serde(serialize_with = "serialize_exact_size")]
     capacity: Option<ByteSize>,
+    #[serde(serialize_with = "serialize_exact_size")]
+    log_size: Option<ByteSize>,
     metrics_address: Option<SocketAddr>,
     #[serde(default, with = "humantime_serde")]
     sweep_interval: Option<Duration>,
@@ -51,6 +55,9 @@ impl ServerFile {
             if size == Some(ByteSize(0)) {
                 return Err(format!("{key} must be above 0"));
             }
+        }
+        if self.log_size.is_some_and(|size| !LOG_SIZE_RANGE.contains(&size)) {
+            return Err("log_size must be from 9 MiB to 1 GiB".into());
         }
         for (key, interval) in
             [("sweep_interval", self.sweep_interval), ("scrub_interval", self.scrub_interval)]
@@ -99,6 +106,8 @@ pub struct ServerConfig {
     pub listen_address: Option<SocketAddr>,
     /// The most bytes to store.
     pub capacity_bytes: Option<u64>,
+    /// The size of the log of a new store.
+    pub log_bytes: Option<u64>,
     /// The address at which to serve metrics.
     pub metrics_address: Option<SocketAddr>,
     /// The pace of background work.
@@ -117,6 +126,7 @@ impl ServerConfig {
             data_directory: resolve_path(path, &file.data_directory)?,
             listen_address: file.listen_address,
             capacity_bytes: file.capacity.map(|size| size.0),
+            log_bytes: file.log_size.map(|size| size.0),
             metrics_address: file.metrics_address,
             maintenance: MaintenanceConfig {
                 sweep_interval: file.sweep_interval,
@@ -136,6 +146,7 @@ impl ServerConfig {
             data_directory: relativize_path(path, &self.data_directory)?,
             listen_address: self.listen_address,
             capacity: self.capacity_bytes.map(ByteSize),
+            log_size: self.log_bytes.map(ByteSize),
             metrics_address: self.metrics_address,
             sweep_interval: self.maintenance.sweep_interval,
             scrub_interval: self.maintenance.scrub_interval,

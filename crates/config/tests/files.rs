@@ -98,6 +98,7 @@ fn errors_name_the_path_and_cause_but_not_the_key() {
         (format!("{original}capacity = -1"), "line 6"),
         (format!("{original}capacity = 0"), "capacity must be above 0"),
         (format!("{original}move_rate = 0"), "move_rate must be above 0"),
+        (format!("{original}log_size = \"1 MiB\""), "log_size must be from 9 MiB"),
         (format!("{original}sweep_interval = \"0s\""), "sweep_interval must be from 100ms"),
         (format!("{original}scrub_interval = 60"), "line 6"),
         (format!("{original}listen_address = \"7000\""), "line 6: invalid socket address"),
@@ -119,7 +120,9 @@ fn server_settings_survive_a_save() {
     let path = grid.get_server_path("named");
     edit_file(&path, |text| text + "capacity = \"9 TiB\"\nmetrics_address = \"127.0.0.1:9100\"");
     edit_file(&path, |text| text + "\nscrub_interval = \"7days\"\nmove_rate = \"50 MiB\"");
+    edit_file(&path, |text| text + "\nlog_size = \"9 MiB\"");
     let mut config = ServerConfig::load(&path).unwrap();
+    assert_eq!(config.log_bytes, Some(9 << 20));
     assert_eq!(config.maintenance.scrub_interval, Some(Duration::from_secs(7 * 86400)));
     assert_eq!(config.maintenance.move_bytes_per_second, Some(50 << 20));
     assert_eq!(config.capacity_bytes, Some(9 << 40));

@@ -28,7 +28,11 @@ impl ServerOptions {
     pub fn from_config(config: &ServerConfig) -> Self {
         let (defaults, overrides) = (Self::default(), config.maintenance);
         Self {
-            store: StoreOptions { capacity_bytes: config.capacity_bytes, ..defaults.store },
+            store: StoreOptions {
+                capacity_bytes: config.capacity_bytes,
+                log_bytes: config.log_bytes.unwrap_or(defaults.store.log_bytes),
+                ..defaults.store
+            },
             sweep_interval: overrides.sweep_interval.unwrap_or(defaults.sweep_interval),
             scrub_interval: overrides.scrub_interval.unwrap_or(defaults.scrub_interval),
             scrub_bytes_per_second: overrides
