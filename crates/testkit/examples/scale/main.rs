@@ -40,7 +40,7 @@ struct Arguments {
     #[arg(long, default_value_t = 3)]
     clients_per_server: usize,
     /// The number of 4 KiB segments in a file.
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=256))]
     segments: u16,
     /// The mean time between the operations of one client, in milliseconds.
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u64).range(1..))]
@@ -54,6 +54,9 @@ struct Arguments {
     /// Ends the run after the repair.
     #[arg(long)]
     repair_only: bool,
+    /// Logs what the manager and the servers do.
+    #[arg(long)]
+    verbose: bool,
     /// Decides every key, delay and lie.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -98,6 +101,7 @@ async fn measure_repair(arguments: &Arguments, reporter: &mut Reporter<'_>, mana
             assert!(liars.contains(&server), "the honest server {server} is quarantined");
             naming_times.entry(server).or_insert(start_time.elapsed().as_secs());
         }
+        tracing::info!(elapsed = ?start_time.elapsed(), status.files.degraded, "repairing");
         let is_settled = naming_times.len() == liars.len()
             && liars.iter().all(|server| status.servers[*server].assigned_shares == 0);
         if (is_settled && status.files.degraded == 0) || start_time.elapsed() >= REPAIR_TIMEOUT {
@@ -174,5 +178,9 @@ async fn measure_grid(arguments: Arguments) {
 }
 
 fn main() {
-    run_simulation(measure_grid(Arguments::parse()));
+    let arguments = Arguments::parse();
+    if arguments.verbose {
+        tracing_subscriber::fmt().without_time().with_max_level(tracing::Level::DEBUG).init();
+    }
+    run_simulation(measure_grid(arguments));
 }
