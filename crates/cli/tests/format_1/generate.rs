@@ -1,0 +1,117 @@
+//! Writes the archive with the current code. `docs/contributing.md` says when that is allowed.
+
+use std::fs;
+use std::time::Duration;
+
+use serde_json::Value;
+use truckee_server::ServerOptions;
+
+use crate::common::Grid;
+use crate::contents::*;
+use crate::{ARCHIVE_PATH, move_share, run_script, start_empty_grid, wait_until_verified};
+
+const MAX_ARCHIVE_BYTES: u64 = 400_000;
+/// Above the duration of a checkpoint round.
+const CHECKPOINT_MARGIN: Duration = Duration::from_secs(10);
+
+/// The logs are preallocated, so their zeros become holes first.
+const ARCHIVE_SCRIPT: &str = r#"
+    for log in servers/*/data/log; do fallocate --dig-holes "$log"; done
+    rm -f manager.address manager.log manager.pid manager.repair-delay servers/*/server.log \
+        servers/*/server.pid
+    XZ_OPT=-9e tar --create --xz --sparse --sort=name --owner=0 --group=0 --numeric-owner --file "$1" *
+"#;
+
+fn save_output(grid: &Grid, path: &str, arguments: &[&str]) {
+    fs::write(grid.get_path(path), grid.run(arguments).expect_bytes()).unwrap();
+}
+
+fn create_file(grid: &Grid, file: &StoredFile) {
+    let (size, target) = (file.size.to_string(), file.get_target());
+    let arguments = [&["create", "--size", &size], file.encoding_options].concat();
+    save_output(grid, &file.get_capability_path("write"), &arguments);
+    save_output(grid, &file.get_capability_path("read"), &["cap", &target, "--read"]);
+    save_output(grid, &file.get_capability_path("verify"), &["cap", &target, "--verify"]);
+    for write in file.checkpointed_writes {
+        write.apply(grid, &target);
+    }
+    wait_until_verified(grid, &target);
+}
+
+fn run_commands(grid: &Grid, commands: &[&[&str]]) {
+    for arguments in commands {
+        grid.run(arguments).expect_text();
+    }
+}
+
+/// Returns whether any server has a file of its own for the share of `file`.
+fn has_share_files(grid: &Grid, file: &StoredFile) -> bool {
+    let status = fs::read(grid.get_path(&file.get_status_path())).unwrap();
+    let status: Value = serde_json::from_slice(&status).unwrap();
+    let file_id = status["file_id"].as_str().unwrap();
+    let share_directories = (grid.list_servers().into_iter()).filter_map(|server| {
+        fs::read_dir(server.data_directory.join("shares").join(&file_id[..2])).ok()
+    });
+    share_directories
+        .flatten()
+        .any(|entry| entry.unwrap().file_name().to_string_lossy().starts_with(file_id))
+}
+
+#[test]
+#[ignore = "overwrites the archive"]
+fn generate_archive() {
+    let grid = start_empty_grid();
+    fs::create_dir(grid.get_path("files")).unwrap();
+    create_file(&grid, &MOVED_FILE);
+    let drained_server = move_share(&grid, &MOVED_FILE.get_target());
+    run_commands(
+        &grid,
+        &[
+            &["admin", "undrain", &drained_server],
+            &["local", "down", "."],
+            &["local", "up", ".", "--no-manager"],
+        ],
+    );
+    let (logged_files, checkpointed_files): (Vec<_>, Vec<_>) =
+        FILES.iter().partition(|file| file.checkpointed_writes.is_empty());
+    for file in checkpointed_files.iter().filter(|file| file.name != MOVED_FILE.name) {
+        create_file(&grid, file);
+    }
+    run_commands(&grid, &[&["alias", "create", "main"], &["mkdir", "main:shots"]]);
+    grid.run_with_input(&["put", "-", "main:shots/notes.txt"], NOTES_TEXT).expect_text();
+    grid.run_with_input(&["put", "-", "main:trashed.txt"], TRASHED_TEXT).expect_text();
+    save_output(&grid, DELETED_CAPABILITY_PATH, &["create"]);
+    save_output(&grid, TOMBSTONED_CAPABILITY_PATH, &["create"]);
+    let tombstoned = grid.run(&["cap", &format!("@{TOMBSTONED_CAPABILITY_PATH}"), "--verify"]);
+    run_commands(
+        &grid,
+        &[
+            &["ln", "--read-only", "main:shots/notes.txt", "main:link"],
+            &["ln", "-s", SYMLINK_TARGET, "main:symlink"],
+            &["delete", &format!("@{DELETED_CAPABILITY_PATH}")],
+            &["admin", "tombstone", &tombstoned.expect_text(), "--force"],
+            &["admin", "credential", "issue", "former-client"],
+            &["admin", "credential", "revoke", "former-client"],
+        ],
+    );
+    std::thread::sleep(ServerOptions::default().store.checkpoint_interval + CHECKPOINT_MARGIN);
+
+    // With the default retention, a later `ls` would purge the entry.
+    grid.run(&["rm", "main:trashed.txt", "--trash-retention=100years"]).expect_text();
+    logged_files.iter().for_each(|file| create_file(&grid, file));
+    for file in &FILES {
+        for write in file.logged_writes {
+            write.apply(&grid, &file.get_target());
+        }
+        wait_until_verified(&grid, &file.get_target());
+        save_output(&grid, &file.get_status_path(), &["stat", &file.get_target(), "--json"]);
+    }
+    grid.kill_servers(&grid.list_servers());
+    for file in &FILES {
+        let is_checkpointed = !file.checkpointed_writes.is_empty();
+        assert_eq!(has_share_files(&grid, file), is_checkpointed, "{}", file.name);
+    }
+    run_script(&grid, ARCHIVE_SCRIPT);
+    let archive_bytes = fs::metadata(ARCHIVE_PATH).unwrap().len();
+    assert!(archive_bytes <= MAX_ARCHIVE_BYTES, "the archive has {archive_bytes} bytes");
+}

@@ -1,0 +1,147 @@
+//! Opens `grid.tar.xz`, a stopped grid in format version 1. Every later release must pass this test
+//! with the same archive and the same `contents` module.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod contents;
+mod generate;
+
+use std::fs;
+use std::process::Command;
+
+use common::{Grid, wait_until};
+use contents::*;
+use serde_json::Value;
+use truckee_client::Capability;
+use truckee_config::{Authority, GridDirectory, load_roster, save_roster};
+
+const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format_1/grid.tar.xz");
+
+/// Starts an empty grid of the archive's size, without a manager.
+fn start_empty_grid() -> Grid {
+    Grid::start_with_options(&["--servers", &SERVER_COUNT.to_string(), "--no-manager"])
+}
+
+/// Runs the shell `script` in the grid's directory, with the archive's path as `$1`.
+fn run_script(grid: &Grid, script: &str) {
+    let mut command = Command::new("sh");
+    command.args(["-ec", script, "sh", ARCHIVE_PATH]).current_dir(grid.get_directory());
+    assert!(command.status().unwrap().success(), "the script failed: {script}");
+}
+
+fn wait_until_verified(grid: &Grid, target: &str) {
+    wait_until("all shares are current and intact", || {
+        grid.run(&["check", target, "--verify"]).exit_code == Some(0)
+    });
+}
+
+fn list_holder_names(grid: &Grid, target: &str) -> Vec<String> {
+    grid.list_share_servers(target).into_iter().map(|server| server.id).collect()
+}
+
+/// Has a manager move the last share of `target`, and returns the name of its former server.
+fn move_share(grid: &Grid, target: &str) -> String {
+    let source = list_holder_names(grid, target).pop().unwrap();
+    grid.run(&["local", "up", ".", "--repair-delay=1s"]).expect_text();
+    grid.run(&["admin", "drain", &source]).expect_text();
+    wait_until("the share has moved", || !list_holder_names(grid, target).contains(&source));
+    wait_until_verified(grid, target);
+    source
+}
+
+/// Starts servers on a copy of the archive. The archive's ports may be in use, so the copy takes
+/// over the ports that an empty grid has reserved.
+fn start_archived_grid() -> Grid {
+    let grid = start_empty_grid();
+    let reserved_servers = grid.list_servers();
+    grid.stop_servers();
+    run_script(&grid, r#"rm -r servers ./*.toml; tar --extract --no-same-owner --file "$1""#);
+
+    let layout = GridDirectory::new(grid.get_directory());
+    let authority = Authority::load(&layout.get_authority_path()).unwrap();
+    let stored_roster = load_roster(&layout.get_roster_path(), authority.get_public_key()).unwrap();
+    let mut roster = stored_roster.get_signed().content.clone();
+    roster.serial += 1;
+    for (entry, server) in roster.servers.iter_mut().zip(reserved_servers) {
+        layout.update_listen_address(&entry.name, &entry.address, &server.address).unwrap();
+        entry.address = server.address;
+    }
+    let roster = authority.sign_roster(roster).unwrap();
+    let server_paths =
+        roster.servers.iter().map(|entry| layout.get_server_roster_path(&entry.name));
+    let revoked_path = grid.get_path(REVOKED_CONFIG_PATH).with_file_name("roster.toml");
+    for path in server_paths.chain([layout.get_roster_path(), revoked_path]) {
+        save_roster(&path, &roster).unwrap();
+    }
+    grid.run(&["local", "up", ".", "--no-manager"]).expect_text();
+    grid
+}
+
+/// Asserts that the file's verified holes and data equal `writes` applied to `file.size` zeros.
+fn assert_file_contents(grid: &Grid, file: &StoredFile, writes: &[Write]) {
+    let text = fs::read_to_string(grid.get_path(&file.get_capability_path("read"))).unwrap();
+    let capability: Capability = text.parse().unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = grid.connect_client();
+        let reader = client.open_file(&capability).await.unwrap().pin_latest().await.unwrap();
+        assert_eq!(reader.get_status().size, file.size, "the size of {}", file.name);
+        let data_ranges = reader.list_data_ranges(0, file.size, 100).await.unwrap();
+        for range in data_ranges.into_iter().chain(writes.iter().map(Write::get_range)) {
+            let actual = reader.read(range.start, range.end - range.start).await.unwrap();
+            let expected = range.clone().map(|offset| compute_byte(writes, offset));
+            assert!(actual.into_iter().eq(expected), "bytes {range:?} of {} differ", file.name);
+        }
+    });
+}
+
+fn check_file(grid: &Grid, file: &StoredFile) {
+    let target = file.get_target();
+    for (access, option) in [("read", "--read"), ("verify", "--verify")] {
+        let stored = fs::read(grid.get_path(&file.get_capability_path(access))).unwrap();
+        assert!(
+            grid.run(&["cap", &target, option]).expect_bytes() == stored,
+            "{access} capability"
+        );
+    }
+    wait_until_verified(grid, &format!("@{}", file.get_capability_path("verify")));
+    let stored_status = fs::read(grid.get_path(&file.get_status_path())).unwrap();
+    let stored_status: Value = serde_json::from_slice(&stored_status).unwrap();
+    let status: Value = grid.run(&["stat", &target, "--json"]).expect_json();
+    for (key, expected) in stored_status.as_object().unwrap() {
+        assert_eq!(&status[key], expected, "{key} of {}", file.name);
+    }
+    let mut writes = [file.checkpointed_writes, file.logged_writes].concat();
+    assert_file_contents(grid, file, &writes);
+
+    let edit = Write { offset: 2000, length: 200, seed: 99 };
+    assert_eq!(edit.apply(grid, &target), status["version"].as_u64().unwrap() + 1);
+    writes.push(edit);
+    assert_file_contents(grid, file, &writes);
+}
+
+fn check_directories(grid: &Grid) {
+    assert_eq!(grid.run(&["ls", "main:"]).expect_text(), "link\nshots\nsymlink");
+    assert_eq!(grid.run(&["ls", "main:shots"]).expect_text(), "notes.txt");
+    grid.assert_contents("main:shots/notes.txt", NOTES_TEXT);
+    grid.assert_contents("main:link", NOTES_TEXT);
+    grid.run_with_input(&["write", "main:link", "--offset=0"], b"x")
+        .expect_failure(1, "write capability");
+    grid.run(&["cp", "-r", "main:", "copy"]).expect_text();
+    assert_eq!(fs::read_link(grid.get_path("copy/symlink")).unwrap(), *SYMLINK_TARGET);
+    grid.run(&["trash", "restore", "main:trashed.txt"]).expect_text();
+    grid.assert_contents("main:trashed.txt", TRASHED_TEXT);
+}
+
+#[test]
+fn format_1_grid_is_readable_and_writable() {
+    let grid = start_archived_grid();
+    FILES.iter().for_each(|file| check_file(&grid, file));
+    check_directories(&grid);
+    for path in [DELETED_CAPABILITY_PATH, TOMBSTONED_CAPABILITY_PATH] {
+        grid.run(&["get", &format!("@{path}"), "-"]).expect_failure(1, "deleted");
+    }
+    grid.run(&["--config", REVOKED_CONFIG_PATH, "stat", &MOVED_FILE.get_target()])
+        .expect_failure(4, "revoked");
+    assert!(grid.run(&["admin", "credential", "list"]).expect_text().contains("revoked"));
+    move_share(&grid, &MOVED_FILE.get_target());
+}
