@@ -8,9 +8,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use truckee_client::{Capability, Client};
-use truckee_directory::{Directories, Directory, DirectoryOptions, split_path};
+use truckee_directory::{Directories, Directory, split_path};
 
 use crate::aliases::{AliasStore, is_alias_name};
+use crate::directories::build_directories;
+use crate::exit::UsageError;
 
 /// Far above the longest capability with surrounding white space.
 const MAX_CAPABILITY_FILE_BYTES: u64 = 64 << 10;
@@ -88,8 +90,7 @@ impl Target {
 
     /// Returns the capability at the end of the path.
     pub async fn resolve_capability(&self, client: &Client) -> Result<Capability> {
-        let directories = Directories::new(client.clone(), DirectoryOptions::default());
-        match self.open_parent(&directories).await? {
+        match self.open_parent(&build_directories(client)).await? {
             Some((parent, name)) => Ok(parent.get_entry(&name).await?.get_capability()?),
             None => self.split_origin().0.load_capability(Some(client)),
         }
@@ -113,7 +114,7 @@ impl Target {
     /// Like [`Target::open_parent`], for a command that needs a path.
     pub async fn require_parent(&self, directories: &Directories) -> Result<(Directory, Vec<u8>)> {
         let message = "expected a target with a path, such as ALIAS:path/name";
-        self.open_parent(directories).await?.ok_or(crate::exit::UsageError(message.into()).into())
+        self.open_parent(directories).await?.ok_or(UsageError(message.into()).into())
     }
 
     /// Opens the directory that `names` lead to from the target's origin.
@@ -130,6 +131,9 @@ impl Target {
 impl Origin<'_> {
     fn load_capability(&self, client: Option<&Client>) -> Result<Capability> {
         match self {
+            Self::Literal(text) if !text.starts_with(b"tk1") => String::from_utf8_lossy(text)
+                .parse()
+                .context("the target is not a capability, @FILE or ALIAS:path"),
             Self::Literal(text) => Ok(String::from_utf8_lossy(text).parse()?),
             Self::File(path) => read_capability(path)
                 .with_context(|| format!("cannot read a capability from {}", path.display())),

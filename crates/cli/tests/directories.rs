@@ -62,6 +62,9 @@ fn paths_are_targets_of_every_file_command() {
     for line in ["put - main:shots", "write main:shots --offset 0", "truncate main: --size 0"] {
         expect_failure(&grid, line, 1, "the target is a directory");
     }
+    expect_failure(&grid, "get main:shots shots", 1, "the target is a directory");
+    assert!(!grid.get_path("shots").exists());
+    expect_failure(&grid, "ls main", 1, "not a capability, @FILE or ALIAS:path");
     expect_failure(&grid, "delete main:", 1, "has entries");
     expect_failure(&grid, "get main:shots/missing -", 1, "no such file or directory: 'missing'");
     expect_failure(&grid, "put - main:missing/", 1, "no such file or directory");

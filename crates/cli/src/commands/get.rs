@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use truckee_directory::{Attributes, FileKind};
 
 use crate::options::GlobalOptions;
 use crate::session::{Workload, open_target, run_client};
@@ -23,6 +24,11 @@ impl Arguments {
         run_client(options, Workload::Transfer, async |client| {
             let destination = Destination::open(&self.file).await?;
             let reader = open_target(client, &self.target).await?.pin_latest().await?;
+            ensure!(
+                Attributes::from_metadata(&reader.get_status().metadata).kind
+                    != FileKind::Directory,
+                "the target is a directory; copy it with `truckee cp -r`"
+            );
             destination.write_range(&reader, 0, u64::MAX).await?;
             destination.finish().await
         })
