@@ -21,15 +21,9 @@ pub struct ReadHandle(usize);
 #[derive(Clone, Debug, Default)]
 pub struct Recorder {
     operations: Arc<Mutex<Vec<Operation>>>,
-    clock_error_ns: u64,
 }
 
 impl Recorder {
-    /// Returns a recorder for a machine whose clock is within `clock_error_ns` of the common one.
-    pub fn with_clock_error(clock_error_ns: u64) -> Self {
-        Self { clock_error_ns, ..Self::default() }
-    }
-
     fn add_operation(
         &self,
         client: u64,
@@ -38,9 +32,8 @@ impl Recorder {
         end_ns: u64,
         action: Action,
     ) -> usize {
-        let clock_error_ns = self.clock_error_ns;
         let mut operations = self.operations.lock();
-        operations.push(Operation { client, file, start_ns, end_ns, clock_error_ns, action });
+        operations.push(Operation { client, file, start_ns, end_ns, clock_error_ns: 0, action });
         operations.len() - 1
     }
 

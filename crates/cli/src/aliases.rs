@@ -1,13 +1,12 @@
 //! The user's aliases: one private file for each, in a directory for each grid.
 
-use std::fs::{self, DirBuilder, File};
-use std::io::{ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::io::ErrorKind;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use tempfile::NamedTempFile;
 use truckee_client::{Capability, Client};
+use truckee_config::{create_secret_file, get_user_directory};
 
 use crate::exit::UsageError;
 use crate::target::read_capability;
@@ -20,26 +19,6 @@ pub fn is_alias_name(name: &str) -> bool {
         && name.starts_with(|character: char| character.is_ascii_alphanumeric())
         && !name.starts_with("tk1")
         && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte))
-}
-
-/// Returns `truckee` in the user's configuration directory.
-pub fn get_user_directory() -> Result<PathBuf> {
-    Ok(dirs::config_dir().context("the user has no configuration directory")?.join("truckee"))
-}
-
-/// Writes `text` durably to a file of mode 0600 at `path`, which must not exist.
-pub fn create_private_file(path: &Path, text: &str) -> Result<()> {
-    let create_file = || {
-        let path = std::path::absolute(path)?;
-        let directory = path.parent().ok_or(ErrorKind::IsADirectory)?;
-        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-        let mut file = NamedTempFile::new_in(directory)?;
-        writeln!(file, "{text}")?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(&path)?;
-        File::open(directory)?.sync_all()
-    };
-    create_file().with_context(|| format!("cannot create {}", path.display()))
 }
 
 /// The aliases of one grid.
@@ -80,7 +59,7 @@ impl AliasStore {
 
     pub fn add_alias(&self, name: &str, capability: &Capability) -> Result<()> {
         self.check_vacancy(name)?;
-        create_private_file(&self.get_path(name)?, &capability.expose_text())
+        Ok(create_secret_file(&self.get_path(name)?, &capability.expose_text())?)
     }
 
     pub fn remove_alias(&self, name: &str) -> Result<()> {

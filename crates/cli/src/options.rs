@@ -12,6 +12,7 @@ use crate::logging::LogFormat;
 use crate::units::{parse_duration, parse_size};
 
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
+const MAX_INTERVAL: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 /// The options of every command.
 #[derive(Args)]
@@ -46,6 +47,15 @@ pub fn parse_timeout(text: &str) -> Result<Duration, String> {
         return Err("expected a duration above 0s and up to 24h".into());
     }
     Ok(timeout)
+}
+
+/// Parses a duration of up to a year.
+pub fn parse_interval(text: &str) -> Result<Duration, String> {
+    let interval = parse_duration(text)?;
+    if interval > MAX_INTERVAL {
+        return Err("expected a duration of up to 365 days".into());
+    }
+    Ok(interval)
 }
 
 /// The coding parameters of a new file.

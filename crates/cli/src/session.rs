@@ -1,18 +1,20 @@
 //! A command's connection to its grid, from the configuration file to the last request.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::future::join_all;
 use tokio::time::timeout;
 use truckee_client::{Client, File};
 use truckee_config::ClientConfig;
 use truckee_format::Entropy;
+use truckee_manager::{Manager, ManagerOptions};
 use truckee_transport::Pool;
 
 use crate::options::GlobalOptions;
-use crate::runtime::{Threading, run_future};
+use crate::runtime::{Threading, raise_open_file_limit, run_future};
 use crate::signals::cancel_on_signal;
 use crate::target::Target;
 
@@ -62,6 +64,17 @@ pub fn connect_client(options: &GlobalOptions) -> Result<Client> {
 pub fn load_client(config_path: &Path, options: &GlobalOptions) -> Result<Client> {
     let pool = ClientConfig::load(config_path)?.connect_pool()?;
     Ok(Client::new(pool, Entropy::from_system(), options.get_client_options()))
+}
+
+/// Builds a manager from the configuration at `path`. It needs a runtime.
+pub fn connect_manager(path: &Path, options: ManagerOptions) -> Result<Arc<Manager>> {
+    // A manager holds two connections to every server.
+    raise_open_file_limit()?;
+    let config = ClientConfig::load(path)?;
+    let (pool, entropy) = (config.connect_pool()?, Entropy::from_system());
+    Manager::new(pool, config.private_key, config.credential, entropy, options).with_context(|| {
+        format!("cannot use {}; pass --config with a manager's configuration", path.display())
+    })
 }
 
 /// Finds the servers of the file that `target` names.

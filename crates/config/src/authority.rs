@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use truckee_format::{Entropy, PublicKey, SigningKey};
 use truckee_protocol::{Credential, Role, Roster, RosterError, SignedCredential, SignedRoster};
 
-use crate::file::{FileKind, PrivateKey, read_toml, write_toml};
+use crate::atomic_write::FileKind;
+use crate::file::{PrivateKey, read_toml, write_toml};
 use crate::{ClientConfig, ConfigError};
 
 #[derive(Serialize, Deserialize)]

@@ -9,9 +9,8 @@ use truckee_format::{PublicKey, Signature, Signed, SigningKey};
 use truckee_protocol::{Credential, Role, SignedCredential, VerifiedRoster};
 use truckee_transport::{Pool, PoolOptions, TlsNetwork};
 
-use crate::file::{
-    FileKind, PrivateKey, Text, read_toml, relativize_path, resolve_path, write_toml,
-};
+use crate::atomic_write::FileKind;
+use crate::file::{PrivateKey, Text, read_toml, relativize_path, resolve_path, write_toml};
 use crate::{ConfigError, load_roster, open_roster};
 
 /// Keeps the credential well within the transport's limit for a hello.
@@ -44,6 +43,11 @@ pub(crate) enum RoleName {
     Server,
 }
 
+/// Returns `truckee` in the user's configuration directory.
+pub fn get_user_directory() -> Result<PathBuf, ConfigError> {
+    Ok(dirs::config_dir().ok_or(ConfigError::NoUserDirectory)?.join("truckee"))
+}
+
 /// What a client or a manager needs to use a grid.
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
@@ -65,8 +69,8 @@ impl ClientConfig {
         if let Some(path) = explicit.map(PathBuf::from).or(variable.map(PathBuf::from)) {
             return Ok(path);
         }
-        let directory = dirs::config_dir().unwrap_or_else(|| "~/.config".into());
-        let default_path = directory.join("truckee/client.toml");
+        let directory = get_user_directory().unwrap_or_else(|_| "~/.config/truckee".into());
+        let default_path = directory.join("client.toml");
         match default_path.try_exists() {
             Ok(false) => Err(ConfigError::NotConfigured { default_path }),
             // `load` reports why an inaccessible file cannot be read.

@@ -7,8 +7,9 @@ use truckee_format::PublicKey;
 use truckee_protocol::{Credential, Role};
 
 use crate::ConfigError;
+use crate::atomic_write::FileKind;
 use crate::client::RoleName;
-use crate::file::{FileKind, Text, read_toml, write_toml};
+use crate::file::{Text, read_toml, write_toml};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

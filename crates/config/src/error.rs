@@ -30,6 +30,9 @@ pub enum ConfigError {
         /// What is wrong.
         cause: String,
     },
+    /// Neither `XDG_CONFIG_HOME` nor a home directory is known.
+    #[error("the user has no configuration directory: set HOME or XDG_CONFIG_HOME")]
+    NoUserDirectory,
     /// No path was given, and the default file does not exist.
     #[error(
         "no client configuration: pass --config FILE, set TRUCKEE_CONFIG, or create {}",

@@ -1,10 +1,9 @@
 //! Reads and writes TOML files.
 
 use std::fmt::Display;
-use std::fs::{self, File, Permissions};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::PermissionsExt;
-use std::path::{self, Path, PathBuf};
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -14,6 +13,7 @@ use truckee_format::SigningKey;
 use zeroize::Zeroizing;
 
 use crate::ConfigError;
+use crate::atomic_write::{FileKind, get_directory, write_atomically};
 
 /// Above the text of a roster at its limits.
 const MAX_FILE_BYTES: u64 = 16 << 20;
@@ -51,15 +51,6 @@ impl<'de> Deserialize<'de> for PrivateKey {
     }
 }
 
-/// Decides a file's permissions, and whether it may replace another.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum FileKind {
-    Public,
-    Secret,
-    /// A secret that cannot be reissued. It never replaces a file.
-    Irreplaceable,
-}
-
 pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     let mut text = Zeroizing::new(String::new());
     File::open(path)
@@ -94,37 +85,9 @@ pub(crate) fn write_toml(
     value: &impl Serialize,
     kind: FileKind,
 ) -> Result<(), ConfigError> {
-    let write_file = || {
-        let text = Zeroizing::new(toml::to_string_pretty(value).map_err(io::Error::other)?);
-        let directory = get_directory(path)?;
-        create_synced_directory(&directory)?;
-        let mode = if kind == FileKind::Public { 0o644 } else { 0o600 };
-        let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(mode))
-            .tempfile_in(&directory)?;
-        write!(file, "# {title}\n{}", *text)?;
-        file.as_file().sync_all()?;
-        match kind {
-            FileKind::Irreplaceable => file.persist_noclobber(path)?,
-            FileKind::Public | FileKind::Secret => file.persist(path)?,
-        };
-        File::open(directory)?.sync_all()
-    };
-    write_file().map_err(|cause| ConfigError::from_write(path, cause))
-}
-
-fn create_synced_directory(directory: &Path) -> io::Result<()> {
-    let missing_count = directory.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    fs::create_dir_all(directory)?;
-    let mut parents = directory.ancestors().skip(1).take(missing_count);
-    parents.try_for_each(|parent| File::open(parent)?.sync_all())
-}
-
-/// Returns the absolute directory of the file at `path`.
-pub(crate) fn get_directory(path: &Path) -> io::Result<PathBuf> {
-    let mut directory = path::absolute(path)?;
-    directory.pop();
-    Ok(directory)
+    let text = toml::to_string_pretty(value).map(Zeroizing::new);
+    let text = text.map_err(|error| ConfigError::from_write(path, io::Error::other(error)))?;
+    write_atomically(path, format_args!("# {title}\n{}", *text), kind)
 }
 
 /// Resolves `value`, which the file at `path` contains, against that file's directory.

@@ -2,6 +2,7 @@
 //!
 //! Writes are atomic and synced, files with a private key have mode 0600, and no error repeats a key.
 
+mod atomic_write;
 mod authority;
 mod client;
 mod credentials;
@@ -11,8 +12,9 @@ mod grid;
 mod roster;
 mod server;
 
+pub use atomic_write::create_secret_file;
 pub use authority::Authority;
-pub use client::ClientConfig;
+pub use client::{ClientConfig, get_user_directory};
 pub use credentials::{load_credentials, save_credentials};
 pub use error::ConfigError;
 pub use grid::{GridDirectory, ServerSpec, ServerTemplate, create_grid};

@@ -9,7 +9,8 @@ use truckee_protocol::{Roster, ServerEntry, ServerId, ServerState, SignedRoster,
 use truckee_transport::RosterCell;
 
 use crate::ConfigError;
-use crate::file::{FileKind, Text, get_directory, read_toml, write_toml};
+use crate::atomic_write::{FileKind, get_directory};
+use crate::file::{Text, read_toml, write_toml};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

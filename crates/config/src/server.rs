@@ -12,9 +12,8 @@ use truckee_format::{PublicKey, SigningKey};
 use truckee_protocol::{ServerId, VerifiedRoster};
 use truckee_transport::{Pool, PoolOptions, TlsNetwork};
 
-use crate::file::{
-    FileKind, PrivateKey, Text, read_toml, relativize_path, resolve_path, write_toml,
-};
+use crate::atomic_write::FileKind;
+use crate::file::{PrivateKey, Text, read_toml, relativize_path, resolve_path, write_toml};
 use crate::{ConfigError, load_roster, open_roster};
 
 const INTERVAL_RANGE: RangeInclusive<Duration> =

@@ -8,9 +8,10 @@ use anyhow::{Context, Result, ensure};
 use tempfile::TempPath;
 use tokio::net::TcpListener;
 use truckee_client::Client;
+use truckee_config::{create_secret_file, get_user_directory};
 use truckee_http::{Gateway, GatewayOptions, Limits};
 
-use crate::aliases::{AliasStore, create_private_file, get_user_directory};
+use crate::aliases::AliasStore;
 use crate::directories::TrashOptions;
 use crate::metrics::MetricsOptions;
 use crate::options::{GlobalOptions, parse_timeout};
@@ -60,7 +61,7 @@ pub struct Arguments {
 fn load_token(path: &Path, client: &Client) -> Result<String> {
     if !path.try_exists()? {
         let token = client.get_entropy().generate_u128();
-        create_private_file(path, &format!("{TOKEN_PREFIX}{token:032x}"))?;
+        create_secret_file(path, &format!("{TOKEN_PREFIX}{token:032x}"))?;
     }
     let text =
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;

@@ -10,10 +10,9 @@ use clap::builder::RangedU64ValueParser;
 use serde_json::json;
 use truckee_server::ServerOptions;
 
-use super::manager::parse_interval;
 use crate::exit::UsageError;
 use crate::local::{LocalGrid, ServerStatus};
-use crate::options::GlobalOptions;
+use crate::options::{GlobalOptions, parse_interval};
 use crate::output::{print_json, print_message, print_table};
 use crate::runtime::{Threading, run_future};
 use crate::units::{format_size, parse_size};

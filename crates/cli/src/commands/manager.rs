@@ -2,21 +2,17 @@
 
 use std::fs;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use truckee_config::ClientConfig;
-use truckee_format::Entropy;
-use truckee_manager::{Manager, ManagerOptions};
+use truckee_manager::ManagerOptions;
 
-use crate::options::GlobalOptions;
-use crate::runtime::{Threading, raise_open_file_limit, run_future};
+use crate::options::{GlobalOptions, parse_interval};
+use crate::runtime::{Threading, run_future};
+use crate::session::connect_manager;
 use crate::signals::listen_for_shutdown;
-use crate::units::parse_duration;
-
-const MAX_INTERVAL: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Repairs, rebalances and audits the grid, in the foreground. --config needs a manager's credential
 #[derive(clap::Args)]
@@ -44,26 +40,6 @@ pub struct Arguments {
     /// Writes the bound address to this file once the manager has started
     #[arg(long, value_name = "FILE")]
     address_file: Option<PathBuf>,
-}
-
-/// Parses a duration of up to a year.
-pub fn parse_interval(text: &str) -> Result<Duration, String> {
-    let interval = parse_duration(text)?;
-    if interval > MAX_INTERVAL {
-        return Err("expected a duration of up to 365 days".into());
-    }
-    Ok(interval)
-}
-
-/// Builds a manager from the configuration at `path`. It needs a runtime.
-pub fn connect_manager(path: &Path, options: ManagerOptions) -> Result<Arc<Manager>> {
-    // A manager holds two connections to every server.
-    raise_open_file_limit()?;
-    let config = ClientConfig::load(path)?;
-    let (pool, entropy) = (config.connect_pool()?, Entropy::from_system());
-    Manager::new(pool, config.private_key, config.credential, entropy, options).with_context(|| {
-        format!("cannot use {}; pass --config with a manager's configuration", path.display())
-    })
 }
 
 impl Arguments {

@@ -10,6 +10,7 @@ use crate::exit::UsageError;
 use crate::options::GlobalOptions;
 use crate::runtime::{Threading, raise_open_file_limit, run_future};
 use crate::signals::listen_for_shutdown;
+use crate::units::parse_duration;
 
 /// Runs the storage server that --config describes, in the foreground
 #[derive(clap::Args)]
@@ -21,7 +22,7 @@ pub struct Arguments {
     threads: NonZeroUsize,
     /// Commits on the event loop while the log's syncs average less than this; 0s never does
     #[arg(long, value_name = "DURATION", default_value = "1ms", env = "TRUCKEE_INLINE_SYNC_LIMIT")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = parse_duration)]
     inline_sync_limit: Duration,
 }
 

@@ -8,10 +8,10 @@ use truckee_config::{ClientConfig, GridDirectory};
 use truckee_manager::{GridStatus, ManagerOptions, ServerHealth};
 use truckee_protocol::Role;
 
-use super::manager::connect_manager;
 use crate::options::GlobalOptions;
 use crate::output::{print_json, print_line, print_table};
 use crate::runtime::{Threading, run_future};
+use crate::session::connect_manager;
 
 /// Answers "can I lose two racks right now?", and exits with 1 if the answer is no
 ///

@@ -1,5 +1,6 @@
 //! `admin files` and `admin tombstone`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -7,17 +8,32 @@ use futures::future::join_all;
 use serde_json::json;
 use tokio::time::timeout;
 use truckee_format::{Capability, FileId};
-use truckee_manager::ListedFile;
+use truckee_manager::{GridStatus, ListedFile, ServerHealth};
 use truckee_protocol::{FileRequest, Refusal, Reply, Request, ServerEntry, ServerState, Tombstone};
 use truckee_transport::Lane;
 
-use super::session::{AdminSession, describe_listing_gap};
+use super::session::AdminSession;
 use crate::output::{print_json, print_message, print_table};
 use crate::units::format_size;
 
 /// Returns the disk space of all shares of `file`.
 fn compute_total_bytes(file: &ListedFile) -> u64 {
     file.stored_bytes.saturating_mul(file.placement.members.len() as u64)
+}
+
+/// Says why the scan behind `status` may have missed files, if it may have.
+///
+/// Every file has a current share outside any two racks.
+pub fn describe_listing_gap(status: &GridStatus) -> Option<String> {
+    let down_servers = (status.servers.iter())
+        .filter(|server| matches!(server.health, ServerHealth::Down | ServerHealth::Dead));
+    let down_racks: BTreeSet<_> = down_servers.map(|server| &server.rack).collect();
+    (down_racks.len() > 2 || !status.is_inventory_complete).then(|| {
+        format!(
+            "{} servers did not list their shares, so files that only they hold are not counted",
+            status.unlisted_server_count
+        )
+    })
 }
 
 /// Prints the files that have a version and are not deleted, as the servers report them.

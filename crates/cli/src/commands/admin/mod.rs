@@ -5,6 +5,7 @@ mod files;
 mod inventory;
 mod placements;
 mod provision;
+mod racks;
 mod retire;
 mod servers;
 mod session;

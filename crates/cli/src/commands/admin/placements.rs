@@ -4,7 +4,8 @@ use anyhow::{Result, ensure};
 use truckee_format::PublicKey;
 use truckee_manager::BatchReport;
 
-use super::session::{AdminSession, describe_listing_gap};
+use super::files::describe_listing_gap;
+use super::session::AdminSession;
 use crate::output::print_message;
 
 /// The failed files that a report names.

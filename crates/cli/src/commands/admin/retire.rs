@@ -6,9 +6,10 @@ use anyhow::{Result, ensure};
 use truckee_manager::ListedFile;
 use truckee_protocol::{Roster, ServerId, ServerState, ShareSet, VerifiedRoster};
 
-use super::provision::print_rack_report;
+use super::files::describe_listing_gap;
+use super::racks::print_rack_report;
 use super::servers::Selection;
-use super::session::{AdminSession, describe_listing_gap};
+use super::session::AdminSession;
 use crate::output::print_message;
 
 #[derive(clap::Args)]

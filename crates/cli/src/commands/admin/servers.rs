@@ -7,7 +7,7 @@ use serde_json::json;
 use truckee_protocol::{Roster, ServerEntry, ServerId, ServerState};
 
 use super::inventory::parse_address;
-use super::provision::{check_rack_spelling, print_rack_report};
+use super::racks::{check_rack_spelling, print_rack_report};
 use super::session::AdminSession;
 use crate::output::{print_json, print_message, print_table};
 use crate::units::format_size;

@@ -1,6 +1,6 @@
 //! Exclusive access to a grid's directory, and the steps of a roster change.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 use truckee_config::{Authority, ClientConfig, GridDirectory, load_roster, save_roster_if_newer};
 use truckee_format::Entropy;
-use truckee_manager::{GridStatus, Manager, ManagerOptions, ServerHealth};
+use truckee_manager::{Manager, ManagerOptions};
 use truckee_protocol::{
     Reply, Role, Roster, ServerEntry, ServerId, ServerState, ServerStatus, VerifiedRoster,
 };
@@ -199,19 +199,4 @@ impl AdminSession {
         }
         Ok(())
     }
-}
-
-/// Says why the scan behind `status` may have missed files, if it may have.
-///
-/// Every file has a current share outside any two racks.
-pub fn describe_listing_gap(status: &GridStatus) -> Option<String> {
-    let down_servers = (status.servers.iter())
-        .filter(|server| matches!(server.health, ServerHealth::Down | ServerHealth::Dead));
-    let down_racks: BTreeSet<_> = down_servers.map(|server| &server.rack).collect();
-    (down_racks.len() > 2 || !status.is_inventory_complete).then(|| {
-        format!(
-            "{} servers did not list their shares, so files that only they hold are not counted",
-            status.unlisted_server_count
-        )
-    })
 }
