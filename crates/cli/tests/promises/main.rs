@@ -1,0 +1,85 @@
+//! The independent promise check: records what clients send and receive while server processes fail
+//! under load, and checks the record against each promise. See `journal/promise-check.md`.
+//!
+//! Each test injects its listed faults once. With `TRUCKEE_PROMISE_DURATION`, such as `3m`, it
+//! injects every fault in random order, and continues until that time has passed.
+
+mod availability;
+mod checker;
+#[path = "../common/mod.rs"]
+mod common;
+mod faults;
+mod grid;
+mod history;
+mod interfaces;
+mod process;
+mod proxy;
+mod scenario;
+mod workload;
+
+use std::time::Instant;
+
+use faults::Fault;
+use rand::seq::SliceRandom;
+use scenario::{Scenario, Topology};
+use strum::VariantArray;
+
+/// The writes that race on one file at once. On an overloaded machine, their latency grows steeply
+/// with this number.
+const SHORT_FORM_RACER_COUNT: usize = 2;
+const LONG_FORM_RACER_COUNT: usize = 4;
+
+fn check_promises(topology: Topology, short_form_faults: &[Fault]) {
+    let Ok(text) = std::env::var("TRUCKEE_PROMISE_DURATION") else {
+        let mut scenario = Scenario::start(topology, SHORT_FORM_RACER_COUNT);
+        short_form_faults.iter().for_each(|fault| scenario.run_round(*fault));
+        return scenario.finish_and_check();
+    };
+    let duration =
+        humantime::parse_duration(&text).expect("TRUCKEE_PROMISE_DURATION is a duration");
+    let end_time = Instant::now() + duration;
+    let mut scenario = Scenario::start(topology, LONG_FORM_RACER_COUNT);
+    let shuffle_faults = || {
+        let mut faults = Fault::VARIANTS.to_vec();
+        faults.shuffle(&mut rand::rng());
+        faults
+    };
+    let further_faults = std::iter::repeat_with(shuffle_faults).flatten();
+    let further_faults = further_faults.take_while(|_| Instant::now() < end_time);
+    shuffle_faults().into_iter().chain(further_faults).for_each(|fault| scenario.run_round(fault));
+    scenario.finish_and_check();
+}
+
+#[test]
+fn promises_hold_on_twelve_racks() {
+    use Fault::*;
+    let topology =
+        Topology { rack_count: 12, write_quorum: 7, read_quorum: 6, is_linearizable: true };
+    let faults = [
+        KilledServers,
+        OneWayPartitions,
+        BlockedReplies,
+        MixedFaults,
+        SplitNetwork,
+        LiarsAndDestroyedServers,
+        KilledGrid,
+    ];
+    check_promises(topology, &faults);
+}
+
+#[test]
+fn promises_hold_on_six_racks() {
+    use Fault::*;
+    let topology =
+        Topology { rack_count: 6, write_quorum: 8, read_quorum: 5, is_linearizable: false };
+    let faults = [
+        KilledRacks,
+        NoWriteQuorum,
+        PausedServers,
+        CorruptDisks,
+        BlockedReplies,
+        KilledNbdExport,
+        EmptyDisks,
+    ];
+    check_promises(topology, &faults);
+}
