@@ -203,8 +203,10 @@ impl Round {
             }
             if self.retries_enabled {
                 if now >= self.relocation_time {
-                    self.relocation_time = now + 2 * RELOCATION_DELAY;
-                    self.relocation = Some(self.file.clone().refresh_placement().boxed());
+                    self.relocation_time = now + RELOCATION_DELAY / 4;
+                    if self.relocation.is_none() && self.may_miss_redirect() {
+                        self.relocation = Some(self.file.clone().refresh_placement().boxed());
+                    }
                 }
                 wake_time = wake_time.min(self.relocation_time);
                 self.relocation.take_if(|lookup| lookup.poll_unpin(context).is_ready());
@@ -223,6 +225,16 @@ impl Round {
             }
             std::task::ready!(self.timer.as_mut().poll(context));
         }
+    }
+
+    /// Returns whether the members that know of a move may all be gone. Otherwise a slow round means
+    /// overload, which a search of up to 128 servers over new connections would make worse.
+    fn may_miss_redirect(&self) -> bool {
+        let is_holder = |index: &ShareIndex| {
+            !matches!(self.failures.get(index), Some(Failure::Refused(Refusal::NoSuchShare)))
+        };
+        let holders = self.file.get_reachable_shares(&self.placement).iter().filter(is_holder);
+        !self.placement.quorums.is_read_quorum(holders.collect())
     }
 
     fn handle_result(&mut self, position: usize, result: Result<Response, CallError>) -> Event {
@@ -251,7 +263,10 @@ impl Round {
         }
         if self.retries_enabled && failure.is_transient() {
             call.state = CallState::Scheduled(Instant::now() + call.retry_delay);
-            call.retry_delay = MAX_RETRY_DELAY.min(2 * call.retry_delay);
+            // A handover ends within a few round trips, and a doubled delay would overshoot it.
+            let is_syncing = matches!(failure, Failure::Refused(Refusal::Syncing));
+            let increase = if is_syncing { call.retry_delay / 4 } else { call.retry_delay };
+            call.retry_delay = MAX_RETRY_DELAY.min(call.retry_delay + increase);
             self.calls.push(call);
         }
         self.record_failure(index, failure.clone());
