@@ -3,9 +3,11 @@
 //! The cost follows the difference: only subtrees whose hashes differ from the peers' are visited.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use tokio::time::Instant;
 use truckee_format::{Change, NodeId, SignedRoot, Version, View};
-use truckee_protocol::MAX_ROOT_COUNT;
+use truckee_protocol::{MAX_ROOT_COUNT, Standing};
 use truckee_quorum::{RemoteFile, TreeSource, TreeWalk, VersionPin};
 use truckee_store::{StagingBase, StoreError};
 use truckee_transport::Lane;
@@ -13,9 +15,13 @@ use truckee_transport::Lane;
 use super::sink::Sink;
 use super::{FETCH_TIMEOUT, Repair, RepairError, RepairResult};
 
+const MAX_PIN_ATTEMPT_COUNT: usize = 8;
+const PIN_TIMEOUT: Duration = Duration::from_millis(500);
+
 impl Repair<'_> {
     pub(super) async fn catch_up(&self) -> RepairResult {
         let sink = Sink::new(self, StagingBase::Applied).await;
+        let _pin = self.pin_version_for_move().await?;
         let (root, applied_version, damaged_nodes) = {
             let mut share = self.hosted.lock(self.server);
             let Some(root) = share.store.get_latest_root().filter(|root| !root.deleted).cloned()
@@ -64,6 +70,27 @@ impl Repair<'_> {
             let _ = self.fill_history(root.version).await;
         }
         Ok(())
+    }
+
+    /// Advances a move's target to a root that the members have pinned. A target receives no commits,
+    /// so the members of a busy file may have dropped the version that it knows.
+    async fn pin_version_for_move(&self) -> RepairResult<Option<VersionPin>> {
+        for _ in 0..MAX_PIN_ATTEMPT_COUNT {
+            let root = {
+                let share = self.hosted.lock(self.server);
+                let is_target = share.get_standing() == Standing::Target;
+                share.store.get_latest_root().filter(|root| is_target && !root.deleted).cloned()
+            };
+            let Some(root) = root else { break };
+            match VersionPin::acquire(&self.remote, &root, Instant::now() + PIN_TIMEOUT).await {
+                Ok(pin) => return Ok(Some(pin)),
+                Err(_) if self.remote.get_highest_version() > root.version => {
+                    self.adopt_findings()?
+                }
+                Err(_) => break,
+            }
+        }
+        Ok(None)
     }
 
     async fn copy_version(
