@@ -145,7 +145,8 @@ impl<'a> Planner<'a> {
         for entry in holder.into_iter().chain(others) {
             let record = self.servers.get_record(&entry.id);
             let rack_size = count_rack_shares(other_racks, &entry.rack);
-            let cost = (rack_size, record.is_demoted(), record.is_busy());
+            let is_flapping = record.is_flapping() && entry.id != self.file.get_server(index);
+            let cost = (rack_size, record.is_demoted() || is_flapping, record.is_busy());
             if cost == (0, false, false) {
                 return Some(entry);
             }

@@ -14,6 +14,8 @@ use crate::inventory::select_credible;
 
 /// How long a server that lost or failed to copy a share is the last choice of target.
 const DEMOTION_TIME: Duration = Duration::from_secs(24 * 3600);
+/// How long a server that missed a probe is a later choice of target.
+const FLAPPING_TIME: Duration = Duration::from_secs(600);
 /// How long a target that failed gets no share. It doubles with each consecutive failure.
 const FIRST_TARGET_BACKOFF: Duration = Duration::from_secs(4);
 const MAX_BACKOFF_DOUBLINGS: u32 = 10;
@@ -100,6 +102,10 @@ impl ServerRecord {
 
     pub(crate) fn is_demoted(&self) -> bool {
         is_pending(self.demoted_until)
+    }
+
+    pub(crate) fn is_flapping(&self) -> bool {
+        self.last_probe_failure.is_some_and(|time| time.elapsed() < FLAPPING_TIME)
     }
 
     pub(crate) fn is_busy(&self) -> bool {

@@ -2,6 +2,7 @@
 
 mod administration;
 mod failures;
+mod handover;
 mod liars;
 mod load;
 mod rebalancing;

@@ -1,0 +1,107 @@
+//! What a move costs a busy file and the servers around it, in simulated time.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use truckee_protocol::{FileRequest, Request, ServerState};
+use truckee_testkit::{PowerLoss, SimulatedGrid, run_simulation};
+use truckee_transport::{Caller, Handler};
+
+use crate::support::*;
+
+/// Ten of the longest round trips. An undisturbed edit takes two.
+const MAX_EDIT_LATENCY: Duration = Duration::from_millis(40);
+const MAX_MOVE_DURATION: Duration = Duration::from_secs(3);
+
+fn count_lookups(grid: &SimulatedGrid) -> Arc<AtomicU64> {
+    let lookup_count = Arc::new(AtomicU64::new(0));
+    for server in grid.list_servers() {
+        let lookup_count = lookup_count.clone();
+        let observe = move |handler: &dyn Handler, caller: &Caller, request: Request| {
+            let is_lookup = matches!(request, Request::File(_, FileRequest::Locate));
+            lookup_count.fetch_add(is_lookup.into(), Ordering::Relaxed);
+            handler.handle_request(caller, request)
+        };
+        grid.set_interceptor(server, Some(Arc::new(observe)));
+    }
+    lookup_count
+}
+
+#[test]
+fn slow_holders_cause_no_lookup() {
+    run_simulation(async {
+        let grid = start_grid(14, 14, 0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        let lookup_count = count_lookups(&grid);
+        for server in grid.list_servers() {
+            grid.get_network().set_extra_delay(grid.get_node(server), Duration::from_secs(1));
+        }
+        assert!(modeled.file.read(0, 4 * KIB).await.unwrap().data == modeled.contents);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(lookup_count.load(Ordering::Relaxed), 0);
+    });
+}
+
+#[test]
+fn client_finds_a_file_whose_known_holders_are_all_silent() {
+    run_simulation(async {
+        let grid = start_grid(20, 20, 0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        let (manager, holders) = (SimulatedManager::start(&grid), grid.list_holders(&modeled.file));
+        set_server_states(&grid, &holders, ServerState::Draining).await;
+        wait_until("all shares have moved", async || manager.count_all_moves() == 10).await;
+        wait_until_healthy(&grid).await;
+        holders.iter().for_each(|server| grid.cut_power(*server, PowerLoss::DropUnsynced));
+        assert!(modeled.file.read(0, 4 * KIB).await.unwrap().data == modeled.contents);
+    });
+}
+
+#[test]
+fn busy_file_with_silent_holders_moves_without_a_stall_or_a_lookup() {
+    for seed in 0..8 {
+        run_simulation(async {
+            let mut options = build_grid_options(14, 14, seed);
+            // A server whose overlay is half full keeps no replaced version either.
+            options.server.store.retention = Duration::ZERO;
+            options.server.store.checkpoint_interval = Duration::from_millis(100);
+            let grid = SimulatedGrid::start(options);
+            let modeled = ModeledFile::create(&grid, 64 * KIB).await;
+            let holders = grid.list_holders(&modeled.file);
+            holders[..2].iter().for_each(|it| grid.cut_power(*it, PowerLoss::DropUnsynced));
+            let manager = SimulatedManager::start(&grid);
+            let lookup_count = count_lookups(&grid);
+            let (start_time, mut max_latency) = (Instant::now(), Duration::ZERO);
+            let mut edit_until = async |move_count: u64| {
+                let mut end_time = None;
+                while end_time.is_none_or(|time| Instant::now() < time) {
+                    let edit_time = Instant::now();
+                    modeled.file.write(0, vec![0; 4096]).await.unwrap();
+                    max_latency = max_latency.max(edit_time.elapsed());
+                    if manager.count_all_moves() == move_count {
+                        end_time.get_or_insert(Instant::now() + Duration::from_millis(200));
+                    }
+                    sleep(Duration::from_millis(5)).await;
+                }
+            };
+            // The first probe times out after 3 s, and a later probe ends the repair delay.
+            let detection_time = Duration::from_secs(4) + REPAIR_DELAY;
+            let drain = async {
+                while manager.count_all_moves() < 2 {
+                    sleep(Duration::from_millis(100)).await;
+                }
+                assert!(
+                    start_time.elapsed() < detection_time + MAX_MOVE_DURATION,
+                    "seed {seed}: {:?}",
+                    start_time.elapsed()
+                );
+                set_server_states(&grid, &holders[2..3], ServerState::Draining).await;
+            };
+            tokio::join!(edit_until(3), drain);
+            println!("seed {seed}: the slowest edit took {max_latency:?}");
+            assert!(max_latency <= MAX_EDIT_LATENCY, "seed {seed}: {max_latency:?}");
+            assert_eq!(lookup_count.load(Ordering::Relaxed), 0, "seed {seed}");
+        });
+    }
+}
