@@ -6,13 +6,13 @@
 use std::sync::Arc;
 
 use truckee_format::{
-    Ballot, FileId, Hash, Proposal, ProposalBody, PublicKey, Signable, Signature, Signed,
-    SignedBallot, SignedProposal, SignedRoot, Version,
+    Ballot, FileId, Hash, Proposal, ProposalBody, PublicKey, ShareIndex, Signable, Signature,
+    Signed, SignedBallot, SignedProposal, SignedRoot, Version,
 };
 use truckee_protocol::{
-    Acceptor, AcceptorReport, Credential, Epoch, Incarnation, ManagerBallot, PlacementProposal,
-    PlacementRegister, Refusal, Role, ShareReport, ShareSet, SignedManagerBallot,
-    SignedPlacementProposal, Standing, Takeover, TakeoverStep,
+    Acceptor, AcceptorReport, Credential, Epoch, Incarnation, ManagerBallot, Placement,
+    PlacementProposal, PlacementRegister, Refusal, Role, ShareReport, ShareSet,
+    SignedManagerBallot, SignedPlacementProposal, Standing, Takeover, TakeoverStep,
 };
 
 use crate::Mutation;
@@ -122,8 +122,13 @@ impl Transition<'_> {
         }
     }
 
-    /// Returns whether the share of `server` counts toward a quorum of the placement `id`.
-    pub(crate) fn has_voted_in(&self, server: usize, id: PlacementId) -> bool {
+    /// Applies `rule` to the report of `server`, if it is a member of the placement `id`.
+    fn check_report(
+        &self,
+        server: usize,
+        id: PlacementId,
+        rule: fn(&ShareReport, &Placement, ShareIndex) -> bool,
+    ) -> bool {
         let (share, placement) =
             (&self.state.nodes[server].share, &self.model.get_placement(id).signed);
         let report = ShareReport {
@@ -131,13 +136,18 @@ impl Transition<'_> {
             previous_placement: None,
             share_index: self.model.servers[server].index,
             incarnation: Incarnation(share.incarnation.into()),
-            standing: Standing::Voting,
+            standing: if share.is_released { Standing::Released } else { Standing::Voting },
             voted_epoch: share.voted_epoch_end.checked_sub(1).map(|epoch| Epoch(epoch.into())),
             acceptor: AcceptorReport::default(),
             register: PlacementRegister::default(),
         };
         self.model.find_incarnation(id, server).is_some()
-            && report.has_voted_in(placement, report.share_index)
+            && rule(&report, placement, report.share_index)
+    }
+
+    /// Returns whether the share of `server` counts toward a quorum of the placement `id`.
+    pub(crate) fn has_voted_in(&self, server: usize, id: PlacementId) -> bool {
+        self.check_report(server, id, ShareReport::has_voted_in)
     }
 
     /// Returns the honest members of `source` that have installed `joined` and have no vote to report.
@@ -184,7 +194,11 @@ impl Transition<'_> {
             }
             _ => Takeover::new(signed, self.get_live_shares(id)),
         };
-        takeover.add_abstainers(abstainers);
+        let non_voters = self.select_members(id, |server| {
+            abstainers.contains(self.model.servers[server].index)
+                && self.check_report(server, id, ShareReport::is_non_voter_in)
+        });
+        takeover.set_abstainers(abstainers, non_voters);
         for index in abstainers.iter().filter(|_| counts_abstainers) {
             takeover.add_report(index, AcceptorReport::default());
         }

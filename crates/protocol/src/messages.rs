@@ -326,4 +326,11 @@ impl ShareReport {
         self.incarnation == placement.get_member(index).incarnation
             && self.voted_epoch >= Some(placement.epoch)
     }
+
+    /// Returns whether this is the intact share `index` of `placement`, and has not voted in it.
+    pub fn is_non_voter_in(&self, placement: &Placement, index: ShareIndex) -> bool {
+        self.incarnation == placement.get_member(index).incarnation
+            && self.standing != Standing::Released
+            && self.voted_epoch < Some(placement.epoch)
+    }
 }

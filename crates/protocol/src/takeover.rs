@@ -37,6 +37,8 @@ pub struct Takeover {
     live: ShareSet,
     reports: BTreeMap<ShareIndex, AcceptorReport>,
     abstainers: ShareSet,
+    /// The abstainers whose state is intact, and shows that they never voted in the epoch.
+    non_voters: ShareSet,
     /// For each proposal digest, the shares that claimed it and failed to prove it.
     false_holders: BTreeMap<Hash, ShareSet>,
 }
@@ -50,6 +52,7 @@ impl Takeover {
             live,
             reports: BTreeMap::new(),
             abstainers: ShareSet::default(),
+            non_voters: ShareSet::default(),
             false_holders: BTreeMap::new(),
         }
     }
@@ -61,10 +64,11 @@ impl Takeover {
         }
     }
 
-    /// Adds members that have installed the placement of a handover, and have no votes to report:
-    /// they never voted in the epoch, or have freed their state. A writer has no use for them.
-    pub fn add_abstainers(&mut self, shares: ShareSet) {
-        self.abstainers = self.abstainers.union(shares.intersection(self.live));
+    /// Sets the members that have installed the placement of a handover, and have no votes to report:
+    /// the `non_voters` among them never voted in the epoch, and the others no longer have their state.
+    pub fn set_abstainers(&mut self, shares: ShareSet, non_voters: ShareSet) {
+        self.abstainers = shares.intersection(self.live);
+        self.non_voters = non_voters.intersection(self.abstainers);
     }
 
     /// Records that `shares` answered a request for the candidate's blocks with invalid ones.
@@ -130,12 +134,18 @@ impl Takeover {
                 report.accepted.as_ref().is_some_and(|held| held.body == candidate.body)
             })
             .difference(rejected.copied().unwrap_or_default());
-        if self.quorums.is_read_quorum(reporters.difference(holders)) {
+        let mut non_holders = reporters.difference(holders);
+        // Every honest voter holds what an earlier epoch has completed. So over f non-holders leave
+        // only this epoch, in which a non-voter has accepted nothing.
+        if non_holders.count_shares() > self.encoding.tolerated_liars() {
+            non_holders = non_holders.union(self.non_voters);
+        }
+        if self.quorums.is_read_quorum(non_holders) {
             // One of them would be an honest member of the write quorum that completed it.
             TakeoverStep::Proceed
         } else if holders.count_shares() >= self.encoding.needed_shares() {
             TakeoverStep::Recover { candidate: candidate.clone(), holders }
-        } else if self.live.difference(reporters).is_empty() {
+        } else if self.live.difference(holders.union(non_holders)).is_empty() {
             // A complete proposal keeps k holders while lost plus lying servers are at most W - k.
             TakeoverStep::Proceed
         } else {

@@ -122,7 +122,8 @@ fn abstainers_count_toward_the_write_quorum_only() {
         for installer_count in voter_count..=10 {
             let mut takeover = start_takeover(0..10);
             add_reports(&mut takeover, 0..voter_count, None);
-            takeover.add_abstainers(collect_shares(voter_count..installer_count));
+            takeover
+                .set_abstainers(collect_shares(voter_count..installer_count), collect_shares(0..0));
             let is_decided = takeover.decide_step() == TakeoverStep::Proceed;
             let expected = voter_count >= 6 && installer_count >= 7;
             assert_eq!(is_decided, expected, "{voter_count} of {installer_count} have voted");
@@ -131,10 +132,22 @@ fn abstainers_count_toward_the_write_quorum_only() {
 }
 
 #[test]
-fn abstainer_is_neither_a_non_holder_nor_lost() {
+fn abstainer_is_a_non_holder_only_if_it_never_voted() {
     let (mut takeover, proposal) = (start_takeover(0..10), sign_proposal(1, build_body(None, 1)));
     add_reports(&mut takeover, 0..2, Some(&proposal));
     add_reports(&mut takeover, 2..7, None);
-    takeover.add_abstainers(collect_shares(7..10));
+    takeover.set_abstainers(collect_shares(7..10), collect_shares(0..0));
     assert_eq!(takeover.decide_step(), TakeoverStep::Wait);
+    takeover.set_abstainers(collect_shares(7..10), collect_shares(7..8));
+    assert_eq!(takeover.decide_step(), TakeoverStep::Proceed);
+}
+
+/// The previous epoch may have completed it, which a non-voter cannot know.
+#[test]
+fn non_voters_and_two_liars_do_not_discard_a_proposal() {
+    let (mut takeover, proposal) = (start_takeover(0..10), sign_proposal(1, build_body(None, 1)));
+    add_reports(&mut takeover, 0..4, Some(&proposal));
+    add_reports(&mut takeover, 4..6, None);
+    takeover.set_abstainers(collect_shares(6..10), collect_shares(6..10));
+    assert_eq!(takeover.decide_step(), build_recovery(&proposal, 0..4));
 }

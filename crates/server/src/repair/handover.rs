@@ -90,12 +90,16 @@ impl Repair<'_> {
             placement: own.placement.clone(),
             previous: own.previous_placement.clone(),
         };
-        let peers = self.ask_peers(voters, &request, get_deadline).await?;
+        let mut peers = self.ask_peers(voters, &request, get_deadline).await?;
         let mut takeover = build_takeover(&peers);
-        // They count only now, so that every voter that answers in time has been heard.
-        let own_share = voters.find_share_index(&self.server.id).into_iter().collect();
-        let installers = peers.select_shares(|_, report| has_installed(report)).union(own_share);
-        takeover.add_abstainers(installers.difference(takeover.get_reporters()));
+        // Abstainers count only now, so that every voter that answers in time has been heard.
+        let own_index = voters.find_share_index(&self.server.id);
+        peers.reports.extend(own_index.map(|index| (index, own.clone())));
+        let installers = peers.select_shares(|_, report| has_installed(report));
+        takeover.set_abstainers(
+            installers.difference(takeover.get_reporters()),
+            peers.select_shares(|index, report| report.is_non_voter_in(voters, index)),
+        );
         loop {
             match takeover.decide_step() {
                 TakeoverStep::Wait => return Err(RepairError::TooFewPeers),
