@@ -4,6 +4,7 @@
 use std::any::Any;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -36,6 +37,10 @@ struct Snapshot {
 impl Snapshot {
     fn get_version(&self) -> Version {
         self.view.get_status().version
+    }
+
+    fn is_reusable(&self, version: Version) -> bool {
+        self.get_version() == version && self.pages.lock().len() <= MAX_CACHED_PAGES
     }
 
     /// Runs `operation` until it has all the pages that it needs.
@@ -120,20 +125,25 @@ pub(crate) struct PageStore {
     pub(crate) file: File,
     entropy: Entropy,
     snapshot: Mutex<Option<Arc<Snapshot>>>,
+    /// Whether the last read found a newer version than the cached one.
+    was_cache_stale: AtomicBool,
     queue: Mutex<Queue>,
 }
 
 impl PageStore {
     pub(crate) fn new(file: File, entropy: Entropy) -> Arc<Self> {
-        Arc::new(Self { file, entropy, snapshot: Mutex::default(), queue: Mutex::default() })
+        let (snapshot, was_cache_stale, queue) = Default::default();
+        Arc::new(Self { file, entropy, snapshot, was_cache_stale, queue })
+    }
+
+    fn get_cached_version(&self) -> Option<Version> {
+        self.snapshot.lock().as_ref().map(|snapshot| snapshot.get_version())
     }
 
     /// Caches `pages` of the version of `view`, and returns the snapshot of that version.
     fn cache_snapshot(&self, view: VersionView, pages: Pages) -> Arc<Snapshot> {
         let (version, mut cached) = (view.get_status().version, self.snapshot.lock());
-        if let Some(cached) = cached.as_ref().filter(|cached| {
-            cached.get_version() == version && cached.pages.lock().len() <= MAX_CACHED_PAGES
-        }) {
+        if let Some(cached) = cached.as_ref().filter(|cached| cached.is_reusable(version)) {
             return cached.clone();
         }
         let snapshot = Arc::new(Snapshot { view, pages: Mutex::new(pages) });
@@ -153,8 +163,23 @@ impl PageStore {
         }
     }
 
+    /// Like [`Self::fetch_latest_snapshot`], but moves no page while the cache stays current.
+    async fn validate_snapshot(&self) -> Result<Arc<Snapshot>> {
+        if self.get_cached_version().is_some() && !self.was_cache_stale.load(Ordering::Relaxed) {
+            let version = self.file.get_status().await?.version;
+            let cached = self.snapshot.lock().clone();
+            if let Some(snapshot) = cached.filter(|cached| cached.is_reusable(version)) {
+                return Ok(snapshot);
+            }
+        }
+        self.fetch_latest_snapshot().await
+    }
+
     async fn fetch_latest_snapshot(&self) -> Result<Arc<Snapshot>> {
         let (view, bytes) = self.file.read_with_view(0, PAGE_BYTES as u64).await?;
+        let is_stale =
+            self.get_cached_version().is_some_and(|cached| cached < view.get_status().version);
+        self.was_cache_stale.store(is_stale, Ordering::Relaxed);
         if Attributes::from_metadata(&view.get_status().metadata).kind != FileKind::Directory {
             return Err(Error::NotDirectory);
         }
@@ -174,7 +199,7 @@ impl PageStore {
     ) -> Result<T> {
         let mut may_retry = true;
         loop {
-            let snapshot = self.fetch_latest_snapshot().await?;
+            let snapshot = self.validate_snapshot().await?;
             match snapshot.run_operation(|tree| operation(&tree)).await {
                 Err(error) if may_retry && self.is_superseded(&error, snapshot.get_version()) => {}
                 result => return result,
