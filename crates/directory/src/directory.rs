@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use truckee_client::{Capability, File, FileId};
 use truckee_format::Entropy;
 
-use crate::entry::{KeySpace, Sealer, decode_value};
+use crate::entry::{KeySpace, Sealer, StoredEntry, decode_value};
 use crate::store::PageStore;
 use crate::{Directories, Entry, Error, FileKind, Result, validate_name};
 
@@ -106,15 +106,16 @@ impl Directory {
         self.shared.sealer.as_ref().ok_or(error.into())
     }
 
-    /// Returns the entry with `name`. It takes one round trip if the directory has not changed, and
-    /// one for each level of its tree otherwise.
+    /// Returns the entry with `name`. It takes one round trip if the directory has not changed.
     pub async fn find_entry(&self, name: &[u8]) -> Result<Option<Entry>> {
         validate_name(name)?;
         let stored = self.shared.store.read_tree(|tree| tree.get_entry(name)).await?;
-        let Some(stored) = stored else { return Ok(None) };
-        let entry = Entry::new(name, stored, self.shared.sealer.clone())?;
-        self.record_location(&entry);
-        Ok(Some(entry))
+        stored.map(|stored| self.build_found_entry(name, stored)).transpose()
+    }
+
+    pub(crate) fn build_found_entry(&self, name: &[u8], stored: StoredEntry) -> Result<Entry> {
+        Entry::new(name, stored, self.shared.sealer.clone())
+            .inspect(|entry| self.record_location(entry))
     }
 
     /// Like [`Directory::find_entry`], but a missing entry is [`Error::NotFound`].
@@ -160,15 +161,6 @@ impl Directory {
         let child = self.directories.open_below_root(&capability, Some(&self.root)).await?;
         self.record_location(entry);
         Ok(child)
-    }
-
-    /// Opens the directory that `names` lead to. Symbolic links are not followed.
-    pub async fn open_path(&self, names: &[Vec<u8>]) -> Result<Self> {
-        let mut directory = self.clone();
-        for name in names {
-            directory = directory.open_directory(&directory.get_entry(name).await?).await?;
-        }
-        Ok(directory)
     }
 
     /// Remembers that `entry` is in this directory, if it is an open subdirectory.

@@ -26,6 +26,7 @@ mod entry;
 mod error;
 mod name;
 mod page;
+mod path;
 mod purge;
 mod rename;
 mod store;

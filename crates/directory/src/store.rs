@@ -43,11 +43,16 @@ impl Snapshot {
         self.get_version() == version && self.pages.lock().len() <= MAX_CACHED_PAGES
     }
 
+    /// Runs `operation` on the pages that are loaded.
+    fn try_operation<T>(&self, operation: impl Fn(Tree) -> TreeResult<T>) -> TreeResult<T> {
+        let page_count = (self.view.get_status().size / PAGE_BYTES as u64) as PageIndex;
+        operation(Tree::new(&self.pages.lock(), page_count))
+    }
+
     /// Runs `operation` until it has all the pages that it needs.
     async fn run_operation<T>(&self, operation: impl Fn(Tree) -> TreeResult<T>) -> Result<T> {
-        let page_count = (self.view.get_status().size / PAGE_BYTES as u64) as PageIndex;
         loop {
-            let missing_pages = match operation(Tree::new(&self.pages.lock(), page_count)) {
+            let missing_pages = match self.try_operation(&operation) {
                 Ok(output) => return Ok(output),
                 Err(Interruption::Failed(error)) => return Err(error),
                 Err(Interruption::MissingPages(indexes)) => indexes,
@@ -192,17 +197,34 @@ impl PageStore {
             && self.file.get_newest_view().is_some_and(|view| view.get_status().version > version)
     }
 
+    /// Runs `operation` on the cached version, if its pages suffice. That version may be stale.
+    pub(crate) fn read_cached_tree<T>(
+        &self,
+        operation: impl Fn(&Tree) -> TreeResult<T>,
+    ) -> Option<(Version, T)> {
+        let snapshot = self.snapshot.lock().clone()?;
+        Some((snapshot.get_version(), snapshot.try_operation(|tree| operation(&tree)).ok()?))
+    }
+
     /// Runs `operation` on the latest version.
     pub(crate) async fn read_tree<T>(
         &self,
         operation: impl Fn(&Tree) -> TreeResult<T>,
     ) -> Result<T> {
+        Ok(self.read_versioned_tree(operation).await?.1)
+    }
+
+    /// Like [`Self::read_tree`], and also returns the version.
+    pub(crate) async fn read_versioned_tree<T>(
+        &self,
+        operation: impl Fn(&Tree) -> TreeResult<T>,
+    ) -> Result<(Version, T)> {
         let mut may_retry = true;
         loop {
             let snapshot = self.validate_snapshot().await?;
             match snapshot.run_operation(|tree| operation(&tree)).await {
                 Err(error) if may_retry && self.is_superseded(&error, snapshot.get_version()) => {}
-                result => return result,
+                result => return Ok((snapshot.get_version(), result?)),
             }
             may_retry = false;
         }

@@ -133,9 +133,11 @@ impl Gateway {
                 ((self.options.resolve_alias)(&alias).ok_or_else(failure)?, names)
             }
         };
+        if matches!(request.method, Method::GET | Method::HEAD) {
+            return self.read_path(request, capability, &names).await;
+        }
         let target = self.resolve_target(capability, names);
         match request.method.as_str() {
-            "GET" | "HEAD" => self.read_target(request, target.await?).await,
             "PUT" => self.put_target(request, body, target.await?).await,
             "PATCH" => self.patch_target(request, body, target.await?).await,
             "DELETE" => self.delete_target(request, target.await?).await,

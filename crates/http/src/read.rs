@@ -8,7 +8,7 @@ use hyper::body::Frame;
 use hyper::header::{self, HeaderName};
 use hyper::{Method, StatusCode};
 use serde_json::json;
-use truckee_client::{Error, FileStatus};
+use truckee_client::{Capability, Error, FileStatus};
 use truckee_directory::{Attributes, Entry, FileKind, MAX_LIST_ENTRIES, encode_name};
 
 use crate::conditions::{Conditions, Resource, allows_range};
@@ -65,9 +65,27 @@ fn plan_response(
 }
 
 impl Gateway {
-    pub(crate) async fn read_target(&self, request: &Request, target: Target) -> Result<Response> {
-        let (resource, is_get) =
-            (self.open_resource(&target).await?, request.method == Method::GET);
+    /// Serves `names` below `capability`. A cached path adds no round trip to the read.
+    pub(crate) async fn read_path(
+        &self,
+        request: &Request,
+        capability: Capability,
+        names: &[Vec<u8>],
+    ) -> Result<Response> {
+        let Some((name, parent_names)) = names.split_last() else {
+            let resource = self.open_resource(&Target::Root(capability)).await?;
+            return self.read_resource(request, resource).await;
+        };
+        let root = &self.directories.open_root(&capability).await?;
+        let read_file = |file| {
+            self.start_trash_collector(root);
+            self.read_resource(request, Resource { file, has_path: true })
+        };
+        root.follow_file((parent_names, name), read_file).await
+    }
+
+    async fn read_resource(&self, request: &Request, resource: Resource) -> Result<Response> {
+        let is_get = request.method == Method::GET;
         let range = request.headers.get(header::RANGE).filter(|_| is_get);
         let range = range.and_then(|value| RangeRequest::parse(value.to_str().ok()?));
         // A small read takes one round trip: the likely bytes come with the status.

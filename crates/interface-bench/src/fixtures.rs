@@ -13,6 +13,7 @@ use crate::process::Environment;
 
 /// A sector count that is no multiple of the segment size.
 pub const LARGE_FILE_BYTES: usize = (200 << 20) + 3 * 512;
+pub const MAX_SMALL_FILE_BYTES: usize = 64 << 10;
 pub const LARGE_FILE_PATH: &str = "large";
 pub const FLAT_DIRECTORY_PATH: &str = "flat";
 const FLAT_FILE_COUNT: usize = 1000;
@@ -29,7 +30,7 @@ pub fn generate_data(length: usize) -> Vec<u8> {
 
 /// Returns 64 B to 64 KiB, with a log-uniform length.
 pub fn generate_small_file() -> Vec<u8> {
-    generate_data(random_range(6.0..16.0_f64).exp2() as usize)
+    generate_data(random_range(6.0..(MAX_SMALL_FILE_BYTES as f64).log2()).exp2() as usize)
 }
 
 pub struct Fixtures {

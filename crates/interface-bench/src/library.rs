@@ -6,11 +6,12 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::{Builder, Runtime};
-use truckee_client::{Client, Edit, File, MAX_READ_BYTES, StreamPosition};
+use truckee_client::{Client, Edit, File, StreamPosition};
 use truckee_directory::{
-    Attributes, Directories, Directory, DirectoryOptions, Entry, FileKind, Precondition,
+    Attributes, Directories, Directory, DirectoryOptions, Entry, FileKind, Precondition, split_path,
 };
 
+use crate::fixtures::MAX_SMALL_FILE_BYTES;
 use crate::interface::Interface;
 use crate::process::Environment;
 
@@ -70,6 +71,16 @@ impl Library {
         })
     }
 
+    fn follow_file<T: Send, F: Future<Output = Result<T>> + Send>(
+        &self,
+        path: &str,
+        read: impl Fn(File) -> F + Sync,
+    ) -> Result<T> {
+        let names = split_path(path.as_bytes())?;
+        let (name, parent_names) = names.split_last().context("the path is empty")?;
+        self.runtime.block_on(self.root.follow_file((parent_names, name), read))
+    }
+
     fn get_open_file(&self) -> Result<&File> {
         self.file.as_ref().context("no file is open")
     }
@@ -116,14 +127,13 @@ impl Interface for Library {
     }
 
     fn read_file(&mut self, path: &str) -> Result<Vec<u8>> {
-        self.runtime.block_on(async {
-            Ok(open_file(&self.root, path).await?.read(0, MAX_READ_BYTES).await?.data.into())
+        self.follow_file(path, |file| async move {
+            Ok(file.read(0, MAX_SMALL_FILE_BYTES as u64).await?.data.into())
         })
     }
 
     fn get_size(&mut self, path: &str) -> Result<u64> {
-        self.runtime
-            .block_on(async { Ok(open_file(&self.root, path).await?.get_status().await?.size) })
+        self.follow_file(path, |file| async move { Ok(file.get_status().await?.size) })
     }
 
     fn create_directory(&mut self, path: &str) -> Result<()> {

@@ -49,12 +49,15 @@ impl Volume {
     pub(crate) async fn look_up_entry(&self, parent: INodeNo, name: &[u8]) -> Result<FileAttr> {
         let parent = self.get_node(parent)?;
         let directory = parent.get_directory()?;
-        let entry = directory.get_entry(name).await?;
-        let content = match entry.kind {
-            FileKind::Directory => Content::Directory(directory.open_directory(&entry).await?),
-            kind => Content::File(kind, directory.open_file(&entry).await?),
+        let fetch_entry = |entry: Entry| async move {
+            let content = match entry.kind {
+                FileKind::Directory => Content::Directory(directory.open_directory(&entry).await?),
+                kind => Content::File(kind, directory.open_file(&entry).await?),
+            };
+            let snapshot = self.fetch_snapshot(content.get_file()).await?;
+            Ok::<_, Error>((content, snapshot))
         };
-        let snapshot = self.fetch_snapshot(content.get_file()).await?;
+        let (content, snapshot) = directory.follow_entry(name, fetch_entry).await?;
         Ok(self.register_node(content, parent.locate_child(name), snapshot).1)
     }
 

@@ -1,0 +1,111 @@
+//! Follows names, with all round trips of a cached path in parallel.
+//!
+//! A read below a cached entry starts while its directory is validated. If the directory still has
+//! the cached version, the entry was current from before that read began, so the result is the one
+//! that a lookup followed by the read could have had. Any other version discards the result.
+
+use std::future::ready;
+use std::pin::pin;
+
+use futures::future::{BoxFuture, maybe_done};
+use truckee_client::File;
+
+use crate::{Directory, Entry, Error, Result, validate_name};
+
+/// The names that are followed at once, which bounds the recursion.
+const MAX_PARALLEL_NAMES: usize = 16;
+
+impl Directory {
+    /// Returns the result of `read` for the entry with `name`, or [`Error::NotFound`].
+    ///
+    /// `read` must change nothing: it may first run on a stale entry, and be cancelled.
+    pub async fn follow_entry<T, E, F>(
+        &self,
+        name: &[u8],
+        read: impl Fn(Entry) -> F,
+    ) -> Result<T, E>
+    where
+        E: From<Error>,
+        F: Future<Output = Result<T, E>>,
+    {
+        validate_name(name)?;
+        let store = &self.shared.store;
+        let mut lookup = pin!(store.read_versioned_tree(|tree| tree.get_entry(name)));
+        let stored = match store.read_cached_tree(|tree| tree.get_entry(name)) {
+            Some((cached_version, Some(cached))) => {
+                let entry = self.build_found_entry(name, cached)?;
+                let mut speculation = Box::pin(maybe_done(read(entry)));
+                let (version, stored) = tokio::select! {
+                    biased;
+                    result = &mut lookup => result?,
+                    () = &mut speculation => lookup.await?,
+                };
+                if version == cached_version {
+                    speculation.as_mut().await;
+                    return speculation.as_mut().take_output().expect("the read has finished");
+                }
+                stored
+            }
+            _ => lookup.await?.1,
+        };
+        let stored = stored.ok_or_else(|| Error::NotFound(name.to_vec()))?;
+        Box::pin(read(self.build_found_entry(name, stored)?)).await
+    }
+
+    /// Returns the result of `read` for the directory that `names` lead to. Symbolic links are not
+    /// followed. `read` has the restrictions of [`Directory::follow_entry`].
+    fn follow_path<'a, T, E, F>(
+        &'a self,
+        names: &'a [Vec<u8>],
+        read: &'a (impl Fn(Self) -> F + Sync),
+    ) -> BoxFuture<'a, Result<T, E>>
+    where
+        T: Send,
+        E: From<Error> + Send,
+        F: Future<Output = Result<T, E>> + Send,
+    {
+        Box::pin(async move {
+            let (prefix, names) = names.split_at(names.len().saturating_sub(MAX_PARALLEL_NAMES));
+            let directory = self.open_path(prefix).await?;
+            let Some((name, rest)) = names.split_first() else { return read(directory).await };
+            let parent = &directory;
+            let follow_rest = |entry| async move {
+                parent.open_directory(&entry).await?.follow_path(rest, read).await
+            };
+            parent.follow_entry(name, follow_rest).await
+        })
+    }
+
+    /// Returns the result of `read` for the file `name` in the directory at `parent_names`.
+    /// `read` has the restrictions of [`Directory::follow_entry`].
+    pub async fn follow_file<T, E, F>(
+        &self,
+        (parent_names, name): (&[Vec<u8>], &[u8]),
+        read: impl Fn(File) -> F + Sync,
+    ) -> Result<T, E>
+    where
+        T: Send,
+        E: From<Error> + Send,
+        F: Future<Output = Result<T, E>> + Send,
+    {
+        let read_file = &|entry| {
+            let read = &read;
+            async move { read(self.open_file(&entry).await?).await }
+        };
+        let read_entry = |parent: Self| async move { parent.follow_entry(name, read_file).await };
+        self.follow_path(parent_names, &read_entry).await
+    }
+
+    /// Opens the directory that `names` lead to. Symbolic links are not followed.
+    pub async fn open_path(&self, names: &[Vec<u8>]) -> Result<Self> {
+        let mut directory = self.clone();
+        for chunk in names.chunks(MAX_PARALLEL_NAMES) {
+            directory = directory.follow_path(chunk, &accept_directory).await?;
+        }
+        Ok(directory)
+    }
+}
+
+fn accept_directory(directory: Directory) -> impl Future<Output = Result<Directory>> {
+    ready(Ok(directory))
+}
