@@ -1,4 +1,4 @@
-//! Answers the kernel's requests, and chooses what the kernel may cache.
+//! Answers the kernel's requests.
 
 use std::ffi::OsStr;
 use std::io;
@@ -19,11 +19,10 @@ use tokio::runtime::Handle;
 use truckee_directory::{FileKind, MAX_NAME_BYTES};
 
 use crate::errno::{Failure, Result};
+use crate::kernel_cache::{Ttls, choose_attribute_ttl};
 use crate::namespace::Creation;
 use crate::volume::Volume;
 
-/// How long the kernel caches a directory's name and attributes. Those of files are never cached.
-const DIRECTORY_TTL: Duration = Duration::from_secs(1);
 const MAX_REQUEST_BYTES: u32 = 1 << 20;
 const MAX_BACKGROUND_REQUESTS: u16 = 64;
 const STATFS_BLOCK_BYTES: u32 = 4096;
@@ -38,20 +37,19 @@ pub(crate) struct Dispatcher {
     runtime: Handle,
 }
 
-fn get_ttl(file_attr: &FileAttr) -> Duration {
-    if file_attr.kind == FileType::Directory { DIRECTORY_TTL } else { Duration::ZERO }
-}
-
-fn send_entry(reply: ReplyEntry, result: Result<FileAttr>) {
+fn send_entry(reply: ReplyEntry, volume: &Volume, result: Result<FileAttr>) {
     match result {
-        Ok(file_attr) => reply.entry(&get_ttl(&file_attr), &file_attr, GENERATION),
+        Ok(file_attr) => {
+            let Ttls { name, attributes } = volume.choose_lookup_ttls(&file_attr);
+            reply.entry_with_ttls(&attributes, &name, &file_attr, GENERATION);
+        }
         Err(Failure(errno)) => reply.error(errno),
     }
 }
 
 fn send_attributes(reply: ReplyAttr, result: Result<FileAttr>) {
     match result {
-        Ok(file_attr) => reply.attr(&get_ttl(&file_attr), &file_attr),
+        Ok(file_attr) => reply.attr(&choose_attribute_ttl(&file_attr), &file_attr),
         Err(Failure(errno)) => reply.error(errno),
     }
 }
@@ -103,7 +101,7 @@ impl Dispatcher {
     fn create_node(&self, creation: Creation, kind: FileKind, data: Bytes, reply: ReplyEntry) {
         self.run_request(async move |volume| {
             let result = volume.create_file(&creation, kind, data).await;
-            send_entry(reply, result.map(|(_, file_attr, _)| file_attr));
+            send_entry(reply, &volume, result.map(|(_, file_attr, _)| file_attr));
         });
     }
 
@@ -134,7 +132,7 @@ impl Filesystem for Dispatcher {
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = name.as_bytes().to_vec();
         self.run_request(async move |volume| {
-            send_entry(reply, volume.look_up_entry(parent, &name).await);
+            send_entry(reply, &volume, volume.look_up_entry(parent, &name).await);
         });
     }
 
@@ -200,7 +198,7 @@ impl Filesystem for Dispatcher {
     ) {
         let creation = build_creation(parent, name, mode, owner);
         self.run_request(async move |volume| {
-            send_entry(reply, volume.create_directory(&creation).await);
+            send_entry(reply, &volume, volume.create_directory(&creation).await);
         });
     }
 
@@ -273,7 +271,7 @@ impl Filesystem for Dispatcher {
         self.run_request(async move |volume| {
             match volume.create_open_file(&creation, flags).await {
                 Ok((file_attr, handle)) => {
-                    reply.created(&get_ttl(&file_attr), &file_attr, GENERATION, handle, OPEN_FLAGS);
+                    reply.created(&Duration::ZERO, &file_attr, GENERATION, handle, OPEN_FLAGS);
                 }
                 Err(Failure(errno)) => reply.error(errno),
             }

@@ -8,6 +8,7 @@ mod attributes;
 mod changes;
 mod dispatch;
 mod errno;
+mod kernel_cache;
 mod listing;
 mod namespace;
 mod nodes;
@@ -23,7 +24,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use fuser::{Config, MountOption, Notifier, Session, SessionACL, SessionUnmounter};
+use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use tokio::task::{JoinHandle, spawn_blocking};
 use truckee_directory::Directory;
 
@@ -80,7 +81,6 @@ pub struct Mount {
     volume: Arc<Volume>,
     mount_point: PathBuf,
     unmounter: SessionUnmounter,
-    notifier: Notifier,
     request_loop: JoinHandle<io::Result<()>>,
 }
 
@@ -130,9 +130,10 @@ impl Mount {
         let volume = Arc::new(Volume::new(root, mount_point.clone(), options));
         let dispatcher = Dispatcher::new(volume.clone());
         let mut session = Session::new(dispatcher, &mount_point, &config).map_err(to_error)?;
-        let (unmounter, notifier) = (session.unmount_callable(), session.notifier());
+        let unmounter = session.unmount_callable();
+        volume.notifier.get_or_init(|| session.notifier());
         let request_loop = spawn_blocking(|| session.run());
-        Ok(Self { volume, mount_point, unmounter, notifier, request_loop })
+        Ok(Self { volume, mount_point, unmounter, request_loop })
     }
 
     /// Serves until `shutdown` completes or someone unmounts. Then it unmounts and commits all
@@ -149,7 +150,7 @@ impl Mount {
                     // Invalidation writes back the dirty pages of shared mappings and waits for
                     // those writes. `syncfs` only starts them.
                     for number in volume.list_written_inodes() {
-                        if let Err(error) = self.notifier.inval_inode(number, 0, 0) {
+                        if let Err(error) = volume.notifier.wait().inval_inode(number, 0, 0) {
                             tracing::debug!("cannot invalidate inode {number}: {error}");
                         }
                     }

@@ -29,6 +29,8 @@ pub(crate) struct NodeState {
     /// The attributes that the kernel was last told.
     pub(crate) attributes: Attributes,
     pub(crate) is_unlinked: bool,
+    /// The open descriptors of a regular file.
+    pub(crate) open_count: usize,
     /// The version that the node's attributes and page cache show while pinned descriptors are open.
     pub(crate) pin: Weak<PinnedReader>,
 }
@@ -147,7 +149,8 @@ impl NodeTable {
             }
         };
         let (attributes, pin) = Default::default();
-        let state = Mutex::new(NodeState { location, attributes, is_unlinked: false, pin });
+        let state =
+            Mutex::new(NodeState { location, attributes, is_unlinked: false, open_count: 0, pin });
         let open_lock = Default::default();
         let node = Arc::new(Node { number, kind, file, directory, state, open_lock });
         self.by_number.insert(number, (node.clone(), 1));

@@ -36,6 +36,7 @@ impl OpenFile {
 
 impl Drop for OpenFile {
     fn drop(&mut self) {
+        self.node.state.lock().open_count -= 1;
         if let Some(session) = &self.session {
             session.writer_count.fetch_sub(1, Ordering::Relaxed);
         }
@@ -61,7 +62,7 @@ impl Volume {
         version: Version,
         pin: Option<Arc<PinnedReader>>,
         session: Option<Arc<WriteSession>>,
-    ) -> FileHandle {
+    ) -> Result<FileHandle> {
         let file_id = node.get_file_id();
         self.write_back.open_history.record_open(node.get_location().entry, file_id, version);
         if let Some(session) = &session {
@@ -70,7 +71,10 @@ impl Volume {
         let source = pin.map_or_else(|| Source::Latest(node.file.clone()), Source::Pinned);
         let reader = Prefetcher::new(source, self.prefetch_budget.clone());
         let hold = self.directories.hold_file(file_id);
-        self.open_files.insert_handle(OpenFile { node, reader, session, _hold: hold })
+        node.state.lock().open_count += 1;
+        let open_file = OpenFile { node, reader, session, _hold: hold };
+        self.invalidate_attributes(&open_file.node)?;
+        Ok(self.open_files.insert_handle(open_file))
     }
 
     /// Returns the pin of `node`, whose lookup has just found it current, or else a new one.
@@ -106,13 +110,13 @@ impl Volume {
                 });
                 result.await?;
             }
-            Ok(self.register_open_file(node, version, None, Some(session)))
+            self.register_open_file(node, version, None, Some(session))
         } else if self.options.pins_open_files {
             let pin = self.join_pin(&node).await?;
-            Ok(self.register_open_file(node, pin.get_status().version, Some(pin), None))
+            self.register_open_file(node, pin.get_status().version, Some(pin), None)
         } else {
             let version = node.file.get_status().await?.version;
-            Ok(self.register_open_file(node, version, None, None))
+            self.register_open_file(node, version, None, None)
         }
     }
 
@@ -137,7 +141,7 @@ impl Volume {
             true => Some(self.join_pin(&node).await?),
             false => None,
         };
-        Ok((file_attr, self.register_open_file(node, status.version, pin, session)))
+        Ok((file_attr, self.register_open_file(node, status.version, pin, session)?))
     }
 
     pub(crate) async fn read_file(

@@ -2,10 +2,10 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
-use fuser::{Errno, FileHandle, INodeNo};
+use fuser::{Errno, FileHandle, INodeNo, Notifier};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use truckee_directory::{Directories, Directory};
@@ -57,6 +57,8 @@ pub(crate) struct Volume {
     pub(crate) listings: HandleTable<Listing>,
     pub(crate) write_back: Arc<WriteBack>,
     pub(crate) prefetch_budget: Arc<Semaphore>,
+    /// It is set before the first request is read.
+    pub(crate) notifier: OnceLock<Notifier>,
     /// The mounting user, who appears as the owner of files that have none.
     pub(crate) user_id: u32,
     pub(crate) group_id: u32,
@@ -78,6 +80,7 @@ impl Volume {
             listings: HandleTable::new(),
             write_back: Arc::new(WriteBack::new(options.recovery_directory.clone())),
             prefetch_budget: Arc::new(Semaphore::new(MAX_CHUNK_COUNT)),
+            notifier: OnceLock::new(),
             user_id: rustix::process::geteuid().as_raw(),
             group_id: rustix::process::getegid().as_raw(),
             options,
