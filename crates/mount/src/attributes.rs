@@ -77,8 +77,8 @@ impl Volume {
     }
 
     pub(crate) fn build_file_attr(&self, node: &Node, snapshot: Snapshot) -> FileAttr {
-        let (Snapshot { size, attributes, .. }, mut state) = (snapshot, node.state.lock());
-        state.attributes = attributes;
+        let (Snapshot { version, size, attributes }, mut state) = (snapshot, node.state.lock());
+        (state.attributes, state.version) = (attributes, version.and(version.max(state.version)));
         FileAttr {
             ino: node.number,
             size,

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
-use truckee_client::{File, FileId, PinnedReader};
+use truckee_client::{File, FileId, PinnedReader, Version};
 use truckee_directory::{Attributes, Directory, FileKind, escape_name};
 
 use crate::errno::Result;
@@ -28,6 +28,8 @@ pub(crate) struct NodeState {
     pub(crate) location: Location,
     /// The attributes that the kernel was last told.
     pub(crate) attributes: Attributes,
+    /// The newest version that the kernel was told, or `None` if its last attributes had none.
+    pub(crate) version: Option<Version>,
     pub(crate) is_unlinked: bool,
     /// The open descriptors of a regular file.
     pub(crate) open_count: usize,
@@ -148,9 +150,15 @@ impl NodeTable {
                 (FileKind::Directory, directory.get_file().clone(), Some(directory))
             }
         };
-        let (attributes, pin) = Default::default();
-        let state =
-            Mutex::new(NodeState { location, attributes, is_unlinked: false, open_count: 0, pin });
+        let (attributes, version, pin) = Default::default();
+        let state = Mutex::new(NodeState {
+            location,
+            attributes,
+            version,
+            is_unlinked: false,
+            open_count: 0,
+            pin,
+        });
         let open_lock = Default::default();
         let node = Arc::new(Node { number, kind, file, directory, state, open_lock });
         self.by_number.insert(number, (node.clone(), 1));

@@ -115,7 +115,14 @@ impl Volume {
             let pin = self.join_pin(&node).await?;
             self.register_open_file(node, pin.get_status().version, Some(pin), None)
         } else {
-            let version = node.file.get_status().await?.version;
+            // The lookup or the permission check of this `open` call has fetched the version.
+            let reported_version = node.state.lock().version;
+            let version = match reported_version {
+                Some(version) if self.write_back.find_session(node.get_file_id()).is_none() => {
+                    version
+                }
+                _ => node.file.get_status().await?.version,
+            };
             self.register_open_file(node, version, None, None)
         }
     }
