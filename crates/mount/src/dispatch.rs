@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 use truckee_directory::{FileKind, MAX_NAME_BYTES};
 
 use crate::errno::{Failure, Result};
-use crate::kernel_cache::{Ttls, choose_attribute_ttl};
+use crate::kernel_cache::{Ttls, add_attribute_ttl};
 use crate::namespace::Creation;
 use crate::volume::Volume;
 
@@ -47,9 +47,9 @@ fn send_entry(reply: ReplyEntry, volume: &Volume, result: Result<FileAttr>) {
     }
 }
 
-fn send_attributes(reply: ReplyAttr, result: Result<FileAttr>) {
+fn send_attributes(reply: ReplyAttr, result: Result<(FileAttr, Duration)>) {
     match result {
-        Ok(file_attr) => reply.attr(&choose_attribute_ttl(&file_attr), &file_attr),
+        Ok((file_attr, ttl)) => reply.attr(&ttl, &file_attr),
         Err(Failure(errno)) => reply.error(errno),
     }
 }
@@ -143,7 +143,7 @@ impl Filesystem for Dispatcher {
 
     fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         self.run_request(async move |volume| {
-            send_attributes(reply, volume.get_attributes(number).await);
+            send_attributes(reply, volume.get_cacheable_attributes(number).await);
         });
     }
 
@@ -157,7 +157,8 @@ impl Filesystem for Dispatcher {
         reply: ReplyAttr,
     ) {
         self.run_request(async move |volume| {
-            send_attributes(reply, volume.set_attributes(number, request, handle).await);
+            let result = volume.set_attributes(number, request, handle).await;
+            send_attributes(reply, result.map(add_attribute_ttl));
         });
     }
 

@@ -4,10 +4,11 @@
 //! latest attributes. They stay valid just long enough for the rest of that call. While the file is
 //! open they are not cached at all, because `fstat` has no lookup.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use fuser::{FileAttr, FileType};
+use fuser::{FileAttr, FileType, INodeNo};
 
+use crate::attributes::Snapshot;
 use crate::errno::Result;
 use crate::nodes::Node;
 use crate::volume::Volume;
@@ -22,12 +23,39 @@ pub(crate) struct Ttls {
     pub(crate) attributes: Duration,
 }
 
-/// Returns the TTL of attributes that come without a lookup.
-pub(crate) fn choose_attribute_ttl(file_attr: &FileAttr) -> Duration {
-    if file_attr.kind == FileType::Directory { DIRECTORY_TTL } else { Duration::ZERO }
+/// Pairs attributes that come without a lookup with their TTL.
+pub(crate) fn add_attribute_ttl(file_attr: FileAttr) -> (FileAttr, Duration) {
+    (file_attr, if file_attr.kind == FileType::Directory { DIRECTORY_TTL } else { Duration::ZERO })
+}
+
+impl Node {
+    /// Records that a lookup in this directory, which began at `start_time`, found its latest version.
+    pub(crate) fn record_validation(&self, start_time: Instant) {
+        self.state.lock().validation_time = Some(start_time);
+    }
+
+    /// Returns a directory's attributes and their remaining TTL, if a recent lookup validated them.
+    ///
+    /// The kernel drops them at each change in the directory, which this client already knows.
+    fn find_recent_snapshot(&self) -> Option<(Snapshot, Duration)> {
+        let ttl = DIRECTORY_TTL.checked_sub(self.state.lock().validation_time?.elapsed())?;
+        Some((self.file.get_newest_view()?.get_status().into(), ttl))
+    }
 }
 
 impl Volume {
+    /// Serves `getattr`. Returns the attributes and their TTL.
+    pub(crate) async fn get_cacheable_attributes(
+        &self,
+        number: INodeNo,
+    ) -> Result<(FileAttr, Duration)> {
+        let node = self.get_node(number)?;
+        if let Some((snapshot, ttl)) = node.find_recent_snapshot() {
+            return Ok((self.build_file_attr(&node, snapshot), ttl));
+        }
+        self.get_attributes(number).await.map(add_attribute_ttl)
+    }
+
     pub(crate) fn choose_lookup_ttls(&self, file_attr: &FileAttr) -> Ttls {
         if file_attr.kind == FileType::Directory {
             return Ttls { name: DIRECTORY_TTL, attributes: DIRECTORY_TTL };

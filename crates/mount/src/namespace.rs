@@ -1,6 +1,7 @@
 //! Looks up, creates, removes and renames entries.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::{Errno, FileAttr, INodeNo, Owner, RenameFlags};
@@ -57,7 +58,12 @@ impl Volume {
             let snapshot = self.fetch_snapshot(content.get_file()).await?;
             Ok::<_, Error>((content, snapshot))
         };
-        let (content, snapshot) = directory.follow_entry(name, fetch_entry).await?;
+        let start_time = Instant::now();
+        let result = directory.follow_entry(name, fetch_entry).await;
+        if matches!(result, Ok(_) | Err(Error::NotFound(_))) {
+            parent.record_validation(start_time);
+        }
+        let (content, snapshot) = result?;
         Ok(self.register_node(content, parent.locate_child(name), snapshot).1)
     }
 

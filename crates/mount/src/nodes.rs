@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
@@ -30,6 +31,8 @@ pub(crate) struct NodeState {
     pub(crate) attributes: Attributes,
     /// The newest version that the kernel was told, or `None` if its last attributes had none.
     pub(crate) version: Option<Version>,
+    /// When the last answered lookup in this directory began.
+    pub(crate) validation_time: Option<Instant>,
     pub(crate) is_unlinked: bool,
     /// The open descriptors of a regular file.
     pub(crate) open_count: usize,
@@ -150,14 +153,14 @@ impl NodeTable {
                 (FileKind::Directory, directory.get_file().clone(), Some(directory))
             }
         };
-        let (attributes, version, pin) = Default::default();
         let state = Mutex::new(NodeState {
             location,
-            attributes,
-            version,
+            attributes: Attributes::default(),
+            version: None,
+            validation_time: None,
             is_unlinked: false,
             open_count: 0,
-            pin,
+            pin: Weak::new(),
         });
         let open_lock = Default::default();
         let node = Arc::new(Node { number, kind, file, directory, state, open_lock });
