@@ -206,13 +206,17 @@ impl Directory {
         inserted.inspect(|entry| self.record_location(entry))
     }
 
-    /// Removes a file or a symbolic link. An owning entry goes to the trash.
-    pub async fn remove_file(&self, name: &[u8], precondition: Precondition) -> Result<()> {
+    /// Removes a file or a symbolic link. An owning entry goes to the trash, and is returned.
+    pub async fn remove_file(
+        &self,
+        name: &[u8],
+        precondition: Precondition,
+    ) -> Result<Option<Entry>> {
         self.remove_checked_entry(name, precondition, false).await
     }
 
-    /// Removes a subdirectory if it is empty.
-    pub async fn remove_directory(&self, name: &[u8]) -> Result<()> {
+    /// Removes a subdirectory if it is empty. Returns the entry if it was the owner.
+    pub async fn remove_directory(&self, name: &[u8]) -> Result<Option<Entry>> {
         self.remove_checked_entry(name, Precondition::Any, true).await
     }
 
@@ -242,18 +246,20 @@ impl Directory {
         name: &[u8],
         precondition: Precondition,
         is_directory: bool,
-    ) -> Result<()> {
+    ) -> Result<Option<Entry>> {
         let displacement =
             self.prepare_displacement(name, precondition, Some(is_directory)).await?;
         let displaced = self.apply_change(move |tree| displacement.remove_entry(tree)).await?;
-        if matches!(displaced, Displaced::Nothing) {
-            return Err(Error::NotFound(name.to_vec()));
-        }
+        let owner = match &displaced {
+            Displaced::Nothing => return Err(Error::NotFound(name.to_vec())),
+            Displaced::Link => None,
+            Displaced::Owner(trashed) => Some(trashed.entry.clone()),
+        };
         if let Err((error, trash_id)) = self.confirm_displacement(displaced, precondition).await {
             self.undo_displacement(trash_id, name, Precondition::Absent).await?;
             return Err(error);
         }
-        Ok(())
+        Ok(owner)
     }
 
     /// Checks the conditions that depend on the displaced file: its version, or that it is empty.

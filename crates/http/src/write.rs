@@ -232,8 +232,8 @@ impl Gateway {
             FileKind::Directory if is_recursive || entry.is_link() => {
                 parent.remove_tree(name, precondition).await
             }
-            FileKind::Directory => parent.remove_directory(name).await,
-            _ => parent.remove_file(name, precondition).await,
+            FileKind::Directory => parent.remove_directory(name).await.map(drop),
+            _ => parent.remove_file(name, precondition).await.map(drop),
         };
         match result {
             Err(error @ DirectoryError::EntryChanged(_)) if conditions.has_expected_tags() => {

@@ -155,7 +155,8 @@ impl Interface for Library {
     fn remove_file(&mut self, path: &str) -> Result<()> {
         self.runtime.block_on(async {
             let (parent, name) = open_parent(&self.root, path).await?;
-            Ok(parent.remove_file(name, Precondition::Any).await?)
+            parent.remove_file(name, Precondition::Any).await?;
+            Ok(())
         })
     }
 

@@ -114,14 +114,12 @@ impl Volume {
         is_directory: bool,
     ) -> Result<()> {
         let directory = self.get_node(parent)?.get_directory()?.clone();
-        let entry = directory.get_entry(name).await?;
-        if is_directory {
-            directory.remove_directory(name).await?;
-        } else {
-            directory.remove_file(name, Precondition::Any).await?;
-        }
+        let owner = match is_directory {
+            true => directory.remove_directory(name).await?,
+            false => directory.remove_file(name, Precondition::Any).await?,
+        };
         self.write_back.open_history.record_removal(&(directory.get_file_id(), name.to_vec()));
-        self.mark_unlinked(&entry);
+        owner.inspect(|entry| self.mark_unlinked(entry));
         Ok(())
     }
 
