@@ -245,9 +245,18 @@ impl VersionView {
 
     /// Reads up to `length` bytes at `offset`.
     pub async fn read(&self, offset: u64, length: u64) -> Result<Bytes> {
+        self.read_on_lane(offset, length, Lane::Interactive).await
+    }
+
+    /// Like [`VersionView::read`], but on the bulk connections, so it delays no small request.
+    pub async fn prefetch_range(&self, offset: u64, length: u64) -> Result<Bytes> {
+        self.read_on_lane(offset, length, Lane::Bulk).await
+    }
+
+    async fn read_on_lane(&self, offset: u64, length: u64, lane: Lane) -> Result<Bytes> {
         let bytes = clip_range(offset, length, self.status.size);
         Error::check_limit("the read's byte count", bytes.end - bytes.start, MAX_UNPINNED_BYTES)?;
-        let source = self.file.build_source(&self.root, Lane::Interactive);
+        let source = self.file.build_source(&self.root, lane);
         concatenate_chunks(Bytes::new(), self.file.stream_chunks(source, bytes)).await
     }
 }

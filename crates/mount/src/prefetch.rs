@@ -11,8 +11,9 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::{JoinHandle, spawn};
 use tokio_util::task::AbortOnDropHandle;
-use truckee_client::{File, PinnedReader, ReadResult, Result};
+use truckee_client::{File, PinnedReader, ReadResult, Result, Version};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 const MAX_WINDOW_BYTES: u64 = 24 << 20;
@@ -39,12 +40,29 @@ impl Source {
             }
         }
     }
+
+    /// Starts to read a chunk of the newest known version, with no freshness round. It uses the
+    /// bulk connections, because the reader's own rounds would otherwise queue behind it.
+    fn spawn_prefetch(&self, start: u64) -> Option<(Version, JoinHandle<Result<Bytes>>)> {
+        Some(match self.clone() {
+            Self::Latest(file) => {
+                let view = file.get_newest_view()?;
+                let version = view.get_status().version;
+                (version, spawn(async move { view.prefetch_range(start, CHUNK_BYTES).await }))
+            }
+            Self::Pinned(reader) => {
+                let version = reader.get_status().version;
+                (version, spawn(async move { reader.read(start, CHUNK_BYTES).await }))
+            }
+        })
+    }
 }
 
 #[derive(Clone)]
 struct Chunk {
     start: u64,
-    result: Shared<BoxFuture<'static, Option<ReadResult>>>,
+    version: Version,
+    data: Shared<BoxFuture<'static, Option<Bytes>>>,
     _permit: Arc<OwnedSemaphorePermit>,
 }
 
@@ -117,13 +135,11 @@ impl Prefetcher {
         let mut start = window.chunks.back().map_or(first_start, |last| last.start + CHUNK_BYTES);
         while start < end
             && let Ok(permit) = self.budget.clone().try_acquire_owned()
+            && let Some((version, task)) = self.source.spawn_prefetch(start)
         {
-            let source = self.source.clone();
-            let task = AbortOnDropHandle::new(tokio::spawn(async move {
-                source.read_range(start..start + CHUNK_BYTES).await
-            }));
-            let result = async { task.await.ok()?.ok() }.boxed().shared();
-            window.chunks.push_back(Chunk { start, result, _permit: Arc::new(permit) });
+            let task = AbortOnDropHandle::new(task);
+            let data = async { task.await.ok()?.ok() }.boxed().shared();
+            window.chunks.push_back(Chunk { start, version, data, _permit: Arc::new(permit) });
             start += CHUNK_BYTES;
         }
         if start < bytes.end.min(window.size) {
@@ -144,12 +160,10 @@ impl Prefetcher {
         };
         let mut slices = Vec::new();
         for chunk in chunks {
-            let result = chunk.result.clone().await;
-            let Some(ReadResult { data, .. }) =
-                result.filter(|result| result.version == status.version)
-            else {
+            if chunk.version != status.version {
                 return Ok(None);
-            };
+            }
+            let Some(data) = chunk.data.clone().await else { return Ok(None) };
             let get_index =
                 |offset: u64| data.len().min(offset.saturating_sub(chunk.start) as usize);
             slices.push(data.slice(get_index(bytes.start)..get_index(bytes.end)));
