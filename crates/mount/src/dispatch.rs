@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 use truckee_directory::{FileKind, MAX_NAME_BYTES};
 
 use crate::errno::{Failure, Result};
-use crate::kernel_cache::{Ttls, add_attribute_ttl};
+use crate::kernel_cache::{Ttls, add_attribute_ttl, add_entry_ttls};
 use crate::namespace::Creation;
 use crate::volume::Volume;
 
@@ -37,11 +37,10 @@ pub(crate) struct Dispatcher {
     runtime: Handle,
 }
 
-fn send_entry(reply: ReplyEntry, volume: &Volume, result: Result<FileAttr>) {
+fn send_entry(reply: ReplyEntry, result: Result<(FileAttr, Ttls)>) {
     match result {
-        Ok(file_attr) => {
-            let Ttls { name, attributes } = volume.choose_lookup_ttls(&file_attr);
-            reply.entry_with_ttls(&attributes, &name, &file_attr, GENERATION);
+        Ok((file_attr, ttls)) => {
+            reply.entry_with_ttls(&ttls.attributes, &ttls.name, &file_attr, GENERATION);
         }
         Err(Failure(errno)) => reply.error(errno),
     }
@@ -101,7 +100,7 @@ impl Dispatcher {
     fn create_node(&self, creation: Creation, kind: FileKind, data: Bytes, reply: ReplyEntry) {
         self.run_request(async move |volume| {
             let result = volume.create_file(&creation, kind, data).await;
-            send_entry(reply, &volume, result.map(|(_, file_attr, _)| file_attr));
+            send_entry(reply, result.map(|(_, file_attr, _)| add_entry_ttls(file_attr)));
         });
     }
 
@@ -129,10 +128,14 @@ impl Filesystem for Dispatcher {
         Ok(())
     }
 
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let name = name.as_bytes().to_vec();
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let (name, thread_id) = (name.as_bytes().to_vec(), request.pid());
         self.run_request(async move |volume| {
-            send_entry(reply, &volume, volume.look_up_entry(parent, &name).await);
+            let result = volume.look_up_entry(parent, &name).await;
+            send_entry(
+                reply,
+                result.and_then(|file_attr| volume.add_lookup_ttls(file_attr, thread_id)),
+            );
         });
     }
 
@@ -199,7 +202,7 @@ impl Filesystem for Dispatcher {
     ) {
         let creation = build_creation(parent, name, mode, owner);
         self.run_request(async move |volume| {
-            send_entry(reply, &volume, volume.create_directory(&creation).await);
+            send_entry(reply, volume.create_directory(&creation).await.map(add_entry_ttls));
         });
     }
 

@@ -16,6 +16,8 @@ use crate::volume::Volume;
 const DIRECTORY_TTL: Duration = Duration::from_secs(1);
 /// One tick of the slowest kernel timer.
 const LOOKUP_ATTRIBUTE_TTL: Duration = Duration::from_millis(10);
+/// How long after a reply the calling thread is assumed to have processed it.
+const MAX_REPLY_DELAY: Duration = Duration::from_secs(1);
 
 /// How long the kernel caches each part of a lookup's reply.
 pub(crate) struct Ttls {
@@ -26,6 +28,12 @@ pub(crate) struct Ttls {
 /// Pairs attributes that come without a lookup with their TTL.
 pub(crate) fn add_attribute_ttl(file_attr: FileAttr) -> (FileAttr, Duration) {
     (file_attr, if file_attr.kind == FileType::Directory { DIRECTORY_TTL } else { Duration::ZERO })
+}
+
+/// Pairs the attributes of a new entry with their TTLs.
+pub(crate) fn add_entry_ttls(file_attr: FileAttr) -> (FileAttr, Ttls) {
+    let (file_attr, ttl) = add_attribute_ttl(file_attr);
+    (file_attr, Ttls { name: ttl, attributes: ttl })
 }
 
 impl Node {
@@ -56,18 +64,34 @@ impl Volume {
         self.get_attributes(number).await.map(add_attribute_ttl)
     }
 
-    pub(crate) fn choose_lookup_ttls(&self, file_attr: &FileAttr) -> Ttls {
+    /// Pairs the result of a lookup with its TTLs. `thread_id` is the caller, or 0 if that is unknown.
+    pub(crate) fn add_lookup_ttls(
+        &self,
+        file_attr: FileAttr,
+        thread_id: u32,
+    ) -> Result<(FileAttr, Ttls)> {
         if file_attr.kind == FileType::Directory {
-            return Ttls { name: DIRECTORY_TTL, attributes: DIRECTORY_TTL };
+            return Ok(add_entry_ttls(file_attr));
         }
-        let is_closed =
-            self.get_node(file_attr.ino).is_ok_and(|node| node.state.lock().open_count == 0);
-        let attributes = if is_closed { LOOKUP_ATTRIBUTE_TTL } else { Duration::ZERO };
-        Ttls { name: Duration::ZERO, attributes }
+        let (node, mut attributes) = (self.get_node(file_attr.ino)?, Duration::ZERO);
+        let mut state = node.state.lock();
+        match state.cached_lookup.take() {
+            // Of two overlapping lookups the kernel keeps the first reply, which may be older than
+            // the second call. The lookups of one thread cannot overlap.
+            Some((other_id, time)) if other_id != thread_id && time.elapsed() < MAX_REPLY_DELAY => {
+                self.invalidate_attributes(&node)?;
+            }
+            _ if state.open_count == 0 && thread_id != 0 => {
+                state.cached_lookup = Some((thread_id, Instant::now()));
+                attributes = LOOKUP_ATTRIBUTE_TTL;
+            }
+            _ => {}
+        }
+        Ok((file_attr, Ttls { name: Duration::ZERO, attributes }))
     }
 
-    /// Drops the cached attributes of `node`, whose `open_count` must already be above 0. The kernel
-    /// then also ignores the attributes of each lookup that is in flight.
+    /// Drops the cached attributes of `node`. The kernel then also ignores the attributes of each
+    /// lookup that is in flight.
     pub(crate) fn invalidate_attributes(&self, node: &Node) -> Result<()> {
         // A negative offset leaves the page cache alone, so the call does not block.
         let result = self.notifier.wait().inval_inode(node.number, -1, 0);

@@ -33,6 +33,8 @@ pub(crate) struct NodeState {
     pub(crate) version: Option<Version>,
     /// When the last answered lookup in this directory began.
     pub(crate) validation_time: Option<Instant>,
+    /// The thread whose lookup the kernel may have cached, and the time of that reply.
+    pub(crate) cached_lookup: Option<(u32, Instant)>,
     pub(crate) is_unlinked: bool,
     /// The open descriptors of a regular file.
     pub(crate) open_count: usize,
@@ -158,6 +160,7 @@ impl NodeTable {
             attributes: Attributes::default(),
             version: None,
             validation_time: None,
+            cached_lookup: None,
             is_unlinked: false,
             open_count: 0,
             pin: Weak::new(),
