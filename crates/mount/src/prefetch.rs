@@ -21,6 +21,8 @@ const MAX_WINDOW_BYTES: u64 = 24 << 20;
 pub(crate) const MAX_CHUNK_COUNT: usize = 256;
 /// Prefetch starts after this many consecutive bytes, not counting the current request.
 const MIN_SEQUENTIAL_BYTES: u64 = 128 << 10;
+/// How far past the known end of the file a read asks at first. More growth costs a second round.
+const GROWTH_ALLOWANCE_BYTES: u64 = 16 << 10;
 
 /// The version that an open file reads.
 #[derive(Clone)]
@@ -33,7 +35,18 @@ impl Source {
     async fn read_range(&self, bytes: Range<u64>) -> Result<ReadResult> {
         let length = bytes.end - bytes.start;
         match self {
-            Self::Latest(file) => file.read(bytes.start, length).await,
+            Self::Latest(file) => {
+                // Servers send and prove a hash for each requested segment, also past the end.
+                let size = file.get_newest_view().map_or(u64::MAX, |view| view.get_status().size);
+                let likely_end = size.max(bytes.start).saturating_add(GROWTH_ALLOWANCE_BYTES);
+                if likely_end < bytes.end {
+                    let result = file.read(bytes.start, likely_end - bytes.start).await?;
+                    if result.size <= likely_end {
+                        return Ok(result);
+                    }
+                }
+                file.read(bytes.start, length).await
+            }
             Self::Pinned(reader) => {
                 let (status, data) = (reader.get_status(), reader.read(bytes.start, length).await?);
                 Ok(ReadResult { version: status.version, size: status.size, data })
