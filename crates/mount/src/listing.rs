@@ -5,6 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
 use fuser::{FileHandle, FileType, INodeNo, ReplyDirectory};
+use futures::stream::{self, StreamExt};
 use tokio::sync::Mutex;
 use truckee_directory::MAX_LIST_ENTRIES;
 
@@ -15,6 +16,15 @@ use crate::volume::Volume;
 
 /// The number of entries before the first stored one: `.` and `..`.
 const DOT_ENTRY_COUNT: usize = 2;
+/// The lookups after a listing that show a program such as `ls -l`, `cp -r` or `rm -r`.
+const SCAN_LOOKUP_COUNT: usize = 3;
+const MAX_CONCURRENT_LOCATIONS: usize = 16;
+
+/// The last page that was listed, whose files are not located yet.
+pub(crate) struct ListedPage {
+    after: Vec<u8>,
+    lookup_count: usize,
+}
 
 #[derive(Default)]
 struct Entries {
@@ -29,6 +39,30 @@ pub(crate) struct Listing {
 }
 
 impl Volume {
+    /// Counts a lookup in `parent`. During a scan, it finds the servers of the listed files in the
+    /// background, which saves each of their lookups a round trip. One such task runs at a time.
+    pub(crate) fn locate_listed_files(&self, parent: &Node) {
+        let listed_page = &mut parent.state.lock().listed_page;
+        let (Some(page), Ok(directory)) = (listed_page.as_mut(), parent.get_directory()) else {
+            return;
+        };
+        page.lookup_count += 1;
+        if page.lookup_count < SCAN_LOOKUP_COUNT {
+            return;
+        }
+        let Ok(guard) = self.location_lock.clone().try_lock_owned() else { return };
+        let (after, directory) = (std::mem::take(&mut page.after), directory.clone());
+        *listed_page = None;
+        tokio::spawn(async move {
+            let (_guard, directory) = (guard, &directory);
+            // The lookups report any error.
+            let entries =
+                directory.list_entries(&after, MAX_LIST_ENTRIES).await.unwrap_or_default();
+            let locate_file = |entry| async move { drop(directory.open_file(&entry).await) };
+            stream::iter(entries).for_each_concurrent(MAX_CONCURRENT_LOCATIONS, locate_file).await;
+        });
+    }
+
     pub(crate) fn open_listing(&self, number: INodeNo) -> Result<FileHandle> {
         let node = self.get_node(number)?;
         Ok(self.listings.insert_handle(Listing { node, entries: Mutex::default() }))
@@ -52,6 +86,8 @@ impl Volume {
         while !*is_complete && entries.len() <= offset.max(DOT_ENTRY_COUNT) {
             let after = entries[DOT_ENTRY_COUNT..].last().map_or(&[][..], |(_, _, name)| name);
             let page = node.get_directory()?.list_entries(after, MAX_LIST_ENTRIES).await?;
+            node.state.lock().listed_page =
+                Some(ListedPage { after: after.into(), lookup_count: 0 });
             *is_complete = page.len() < MAX_LIST_ENTRIES;
             let nodes = self.nodes.lock();
             entries.extend(page.into_iter().map(|entry| {

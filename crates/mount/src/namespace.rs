@@ -58,6 +58,7 @@ impl Volume {
             let snapshot = self.fetch_snapshot(content.get_file()).await?;
             Ok::<_, Error>((content, snapshot))
         };
+        self.locate_listed_files(&parent);
         let start_time = Instant::now();
         let result = directory.follow_entry(name, fetch_entry).await;
         if matches!(result, Ok(_) | Err(Error::NotFound(_))) {

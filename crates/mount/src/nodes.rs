@@ -11,6 +11,7 @@ use truckee_client::{File, FileId, PinnedReader, Version};
 use truckee_directory::{Attributes, Directory, FileKind, escape_name};
 
 use crate::errno::Result;
+use crate::listing::ListedPage;
 use crate::open_history::EntryKey;
 
 /// A file, and whether its capability can write. Links of different authority are different inodes.
@@ -35,6 +36,7 @@ pub(crate) struct NodeState {
     pub(crate) validation_time: Option<Instant>,
     /// The thread whose lookup the kernel may have cached, and the time of that reply.
     pub(crate) cached_lookup: Option<(u32, Instant)>,
+    pub(crate) listed_page: Option<ListedPage>,
     pub(crate) is_unlinked: bool,
     /// The open descriptors of a regular file.
     pub(crate) open_count: usize,
@@ -161,6 +163,7 @@ impl NodeTable {
             version: None,
             validation_time: None,
             cached_lookup: None,
+            listed_page: None,
             is_unlinked: false,
             open_count: 0,
             pin: Weak::new(),

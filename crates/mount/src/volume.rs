@@ -57,6 +57,8 @@ pub(crate) struct Volume {
     pub(crate) listings: HandleTable<Listing>,
     pub(crate) write_back: Arc<WriteBack>,
     pub(crate) prefetch_budget: Arc<Semaphore>,
+    /// Held by the task that locates listed files.
+    pub(crate) location_lock: Arc<tokio::sync::Mutex<()>>,
     /// It is set before the first request is read.
     pub(crate) notifier: OnceLock<Notifier>,
     /// The mounting user, who appears as the owner of files that have none.
@@ -80,6 +82,7 @@ impl Volume {
             listings: HandleTable::new(),
             write_back: Arc::new(WriteBack::new(options.recovery_directory.clone())),
             prefetch_budget: Arc::new(Semaphore::new(MAX_CHUNK_COUNT)),
+            location_lock: Arc::default(),
             notifier: OnceLock::new(),
             user_id: rustix::process::geteuid().as_raw(),
             group_id: rustix::process::getegid().as_raw(),
