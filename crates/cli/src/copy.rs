@@ -20,7 +20,7 @@ use truckee_directory::{
 
 use crate::commands::ensure_directory;
 use crate::target::Target;
-use crate::transfer::Destination;
+use crate::transfer::{Destination, LatestVersion};
 
 const MAX_CONCURRENT_FILES: usize = 32;
 /// A file over [`MAX_SMALL_FILE_BYTES`] buffers tens of MiB, so fewer are copied at once.
@@ -239,25 +239,29 @@ impl Copier {
                     .await;
             }
         };
-        let reader =
-            self.directories.get_client().open_file(capability).await?.pin_latest().await?;
+        let file = self.directories.get_client().open_file(capability).await?;
+        let version = LatestVersion::open(&file).await?;
         let (attributes, size) =
-            (Attributes::from_metadata(&reader.get_status().metadata), reader.get_status().size);
+            (Attributes::from_metadata(&version.get_status().metadata), version.get_status().size);
         ensure!(
             attributes.kind != FileKind::Directory,
             "its entry and its attributes differ in type"
         );
         let _permit = acquire_permit(size).await;
         let Slot::Local(path) = slot else {
-            let chunks = reader.stream_range(0, size).map_err(io::Error::other);
+            let chunks = version.stream_bytes().map_err(io::Error::other);
             return self.upload_file(StreamReader::new(chunks), attributes, slot).await;
         };
         if attributes.kind == FileKind::Symlink {
-            let text = reader.read(0, MAX_SYMLINK_BYTES).await?;
+            ensure!(
+                size <= MAX_SYMLINK_BYTES,
+                "the link's target is over {MAX_SYMLINK_BYTES} bytes"
+            );
+            let text = version.stream_bytes().try_collect::<Vec<_>>().await?.concat();
             return Ok(symlink(OsStr::from_bytes(&text), &path)?);
         }
         let destination = Destination::open(&path).await?;
-        destination.write_range(&reader, 0, size).await?;
+        destination.write_version(&version).await?;
         destination.finish().await?;
         if path.is_file() && !path.is_symlink() {
             apply_local_attributes(&path, &attributes)?;

@@ -8,7 +8,7 @@ use truckee_directory::{Attributes, FileKind};
 use crate::options::GlobalOptions;
 use crate::session::{Workload, open_target, run_client};
 use crate::target::Target;
-use crate::transfer::Destination;
+use crate::transfer::{Destination, LatestVersion};
 
 /// Downloads one version of a file
 #[derive(clap::Args)]
@@ -23,13 +23,13 @@ impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         run_client(options, Workload::Transfer, async |client| {
             let destination = Destination::open(&self.file).await?;
-            let reader = open_target(client, &self.target).await?.pin_latest().await?;
+            let version = LatestVersion::open(&open_target(client, &self.target).await?).await?;
             ensure!(
-                Attributes::from_metadata(&reader.get_status().metadata).kind
+                Attributes::from_metadata(&version.get_status().metadata).kind
                     != FileKind::Directory,
                 "the target is a directory; copy it with `truckee cp -r`"
             );
-            destination.write_range(&reader, 0, u64::MAX).await?;
+            destination.write_version(&version).await?;
             destination.finish().await
         })
     }

@@ -14,7 +14,7 @@ use tempfile::TempPath;
 use tokio::task::spawn_blocking;
 use truckee_client::PinnedReader;
 
-use super::STANDARD_STREAM_PATH;
+use super::{LatestVersion, STANDARD_STREAM_PATH};
 use crate::progress::Progress;
 
 /// Paths of open descriptors. They may lead to a regular file, which a rename must not replace.
@@ -104,6 +104,14 @@ impl Destination {
             false => file.write_all(&bytes),
         })
         .await
+    }
+
+    /// Appends all of `version`.
+    pub async fn write_version(&self, version: &LatestVersion) -> Result<()> {
+        match version {
+            LatestVersion::Buffered(_, data) => self.write_bytes(data.clone()).await,
+            LatestVersion::Pinned(reader) => self.write_range(reader, 0, u64::MAX).await,
+        }
     }
 
     /// Appends up to `length` bytes from `offset` of the pinned version.
