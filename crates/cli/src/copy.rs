@@ -9,9 +9,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use tokio::io::AsyncRead;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use tokio_util::io::StreamReader;
 use truckee_client::{Capability, Edit, File, FileId, StreamPosition};
 use truckee_directory::{
@@ -22,7 +21,10 @@ use crate::commands::ensure_directory;
 use crate::target::Target;
 use crate::transfer::{Destination, LatestVersion};
 
-const MAX_CONCURRENT_FILES: usize = 32;
+/// The files that are copied at once, in all directories together.
+const MAX_CONCURRENT_FILES: usize = 64;
+/// The subdirectories that are copied at once, besides one for each directory in progress.
+const MAX_EXTRA_DIRECTORIES: usize = 32;
 /// A file over [`MAX_SMALL_FILE_BYTES`] buffers tens of MiB, so fewer are copied at once.
 const MAX_CONCURRENT_LARGE_FILES: usize = 2;
 const MAX_SMALL_FILE_BYTES: u64 = 1 << 20;
@@ -104,23 +106,34 @@ fn apply_local_attributes(path: &Path, attributes: &Attributes) -> io::Result<()
 /// Runs one `cp` command.
 pub struct Copier {
     directories: Directories,
+    file_permits: Semaphore,
     large_file_permits: Semaphore,
-    /// The top directory of the copy, and the source directories that are being copied.
-    active_directories: Mutex<Vec<FileId>>,
+    directory_permits: Semaphore,
 }
 
 impl Copier {
     pub fn new(directories: Directories) -> Self {
-        let large_file_permits = Semaphore::new(MAX_CONCURRENT_LARGE_FILES);
-        Self { directories, large_file_permits, active_directories: Mutex::default() }
+        Self {
+            directories,
+            file_permits: Semaphore::new(MAX_CONCURRENT_FILES),
+            large_file_permits: Semaphore::new(MAX_CONCURRENT_LARGE_FILES),
+            directory_permits: Semaphore::new(MAX_EXTRA_DIRECTORIES),
+        }
     }
 
     /// Copies `source` to `slot`. Each file is replaced atomically, but not a tree as a whole.
     pub async fn copy_node(&self, source: Node, slot: Slot) -> Result<()> {
-        self.copy_at_depth(source, slot, 0).await
+        self.copy_at_depth(source, slot, 0, &[]).await
     }
 
-    async fn copy_at_depth(&self, source: Node, slot: Slot, depth: usize) -> Result<()> {
+    /// `ancestors` has the top directory of the copy, and the source directories above `source`.
+    async fn copy_at_depth(
+        &self,
+        source: Node,
+        slot: Slot,
+        depth: usize,
+        ancestors: &[FileId],
+    ) -> Result<()> {
         ensure!(depth <= MAX_DEPTH, "the tree is over {MAX_DEPTH} directories deep");
         // A link from an earlier copy must not redirect this one out of its destination.
         if let Slot::Local(path) = &slot
@@ -130,8 +143,13 @@ impl Copier {
             fs::remove_file(path)?;
         }
         match source.get_kind() {
-            FileKind::Directory => Box::pin(self.copy_directory(source, slot, depth)).await,
-            _ => Box::pin(self.copy_file(source, slot)).await,
+            FileKind::Directory => {
+                Box::pin(self.copy_directory(source, slot, depth, ancestors)).await
+            }
+            _ => {
+                let _permit = self.file_permits.acquire().await?;
+                Box::pin(self.copy_file(source, slot)).await
+            }
         }
     }
 
@@ -165,7 +183,13 @@ impl Copier {
         }
     }
 
-    async fn copy_directory(&self, source: Node, slot: Slot, depth: usize) -> Result<()> {
+    async fn copy_directory(
+        &self,
+        source: Node,
+        slot: Slot,
+        depth: usize,
+        ancestors: &[FileId],
+    ) -> Result<()> {
         let (attributes, children) = self.list_children(&source).await?;
         let is_merge = matches!(&slot, Slot::Root(_))
             || matches!(&slot, Slot::Local(path) if depth == 0 && path.is_dir());
@@ -176,16 +200,12 @@ impl Copier {
             }
             slot => slot,
         };
-        let active_count = self.active_directories.lock().len();
-        {
-            let mut active = self.active_directories.lock();
-            active
-                .extend(target.get_directory().filter(|_| depth == 0).map(Directory::get_file_id));
-            if let Node::Grid(capability, _) = &source {
-                let file_id = capability.get_file_id();
-                ensure!(!active.contains(&file_id), "the directory contains itself or its copy");
-                active.push(file_id);
-            }
+        let mut ancestors = ancestors.to_vec();
+        ancestors.extend(target.get_directory().filter(|_| depth == 0).map(Directory::get_file_id));
+        if let Node::Grid(capability, _) = &source {
+            let file_id = capability.get_file_id();
+            ensure!(!ancestors.contains(&file_id), "the directory contains itself or its copy");
+            ancestors.push(file_id);
         }
         let copy_child = async |(name, child): (Vec<u8>, Node)| {
             let slot = match &target {
@@ -194,17 +214,27 @@ impl Copier {
                     Slot::Entry(directory.clone(), name.clone())
                 }
             };
-            let result = self.copy_at_depth(child, slot, depth + 1).await;
+            let result = self.copy_at_depth(child, slot, depth + 1, &ancestors).await;
             result.with_context(|| format!("cannot copy '{}'", escape_name(&name)))
         };
         let (subdirectories, files): (Vec<_>, Vec<_>) =
             children.into_iter().partition(|(_, child)| child.get_kind() == FileKind::Directory);
-        let copies = stream::iter(files).map(&copy_child).buffer_unordered(MAX_CONCURRENT_FILES);
-        copies.try_collect::<()>().await?;
-        for subdirectory in subdirectories {
-            copy_child(subdirectory).await?;
-        }
-        self.active_directories.lock().truncate(active_count);
+        // A parent holds its permit while it waits, so one child must be able to run without any.
+        let reserved_slot = Mutex::new(());
+        let copy_subdirectory = async |subdirectory| {
+            let _guards = tokio::select! {
+                biased;
+                guard = reserved_slot.lock() => (Some(guard), None),
+                permit = self.directory_permits.acquire() => (None, Some(permit?)),
+            };
+            copy_child(subdirectory).await
+        };
+        let file_copies =
+            stream::iter(files).map(&copy_child).buffer_unordered(MAX_CONCURRENT_FILES);
+        let directory_copies = stream::iter(subdirectories)
+            .map(copy_subdirectory)
+            .buffer_unordered(MAX_EXTRA_DIRECTORIES);
+        tokio::try_join!(file_copies.try_collect::<()>(), directory_copies.try_collect::<()>())?;
         match target {
             _ if is_merge => {}
             Slot::Local(path) => apply_local_attributes(&path, &attributes)?,
