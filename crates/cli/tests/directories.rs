@@ -212,6 +212,22 @@ fn trees_survive_copies_with_two_racks_killed() {
 }
 
 #[test]
+fn tree_with_more_directories_than_permits_is_copied() {
+    let grid = start_grid();
+    let source = grid.get_path("tree");
+    for index in 0..40 {
+        fs::create_dir_all(source.join(format!("{index}/inner"))).unwrap();
+    }
+    // A download is pinned above 256 KiB.
+    for length in [256 << 10, (256 << 10) + 1] {
+        fs::write(source.join(format!("7/inner/{length}")), generate_data(length)).unwrap();
+    }
+    run_line(&grid, "cp -r tree main:");
+    run_line(&grid, "cp -r main:tree copy");
+    assert!(describe_tree(&grid.get_path("copy")) == describe_tree(&source));
+}
+
+#[test]
 fn concurrent_processes_all_add_their_entries() {
     let grid = start_grid();
     std::thread::scope(|scope| {

@@ -4,6 +4,7 @@
 mod common;
 
 mod benchmark;
+mod caching;
 mod conflicts;
 mod faults;
 mod files;

@@ -2,6 +2,7 @@
 
 mod entries;
 mod faults;
+mod paths;
 mod scale;
 mod support;
 mod trash;

@@ -17,7 +17,11 @@ pub struct Fixture {
 
 impl Fixture {
     pub async fn start(seed: u64) -> Self {
-        let grid = SimulatedGrid::start(GridOptions { seed, ..GridOptions::default() });
+        Self::from_options(GridOptions { seed, ..GridOptions::default() }).await
+    }
+
+    pub async fn from_options(options: GridOptions) -> Self {
+        let grid = SimulatedGrid::start(options);
         let directories = build_directories(&grid.create_client(), Duration::ZERO);
         let root = directories.create_root(Attributes::new(FileKind::Directory)).await.unwrap();
         Self { grid, root }

@@ -1,0 +1,84 @@
+//! Reads through cached paths: their round trips, and their results after another client's change.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::{Instant, sleep};
+use truckee_client::File;
+use truckee_directory::Precondition::{Absent, Any};
+use truckee_directory::{Directory, Error, FileKind, Result, split_path};
+use truckee_testkit::{GridOptions, Latency, run_simulation};
+
+use crate::support::*;
+
+const ROUND_TRIP: Duration = Duration::from_millis(20);
+
+async fn read_file(file: File) -> Result<Bytes> {
+    Ok(file.read(0, 100).await?.data)
+}
+
+async fn read_path(root: &Directory, path: &str) -> Result<Bytes> {
+    let names = split_path(path.as_bytes())?;
+    let (name, parent_names) = names.split_last().unwrap();
+    root.follow_file((parent_names, name), read_file).await
+}
+
+async fn start_uniform_fixture() -> Fixture {
+    let latency = Latency { base: ROUND_TRIP / 2, jitter: Duration::ZERO };
+    Fixture::from_options(GridOptions { latency, ..GridOptions::default() }).await
+}
+
+#[test]
+fn read_through_a_cached_path_takes_one_round_trip_and_is_never_stale() {
+    run_simulation(async {
+        let fixture = start_uniform_fixture().await;
+        let outer = create_directory(&fixture.root, "outer").await;
+        let inner = create_directory(&outer, "inner").await;
+        create_file(&inner, "old").await;
+        create_file(&inner, "new").await;
+        let (_client, reader) = fixture.connect_client(LONG_RETENTION).await;
+        // The first reads fill the caches and open the connections.
+        for _ in 0..3 {
+            read_path(&reader, "outer/inner/old").await.unwrap();
+        }
+        let start_time = Instant::now();
+        assert_eq!(read_path(&reader, "outer/inner/old").await.unwrap(), "old");
+        assert!(start_time.elapsed() < 2 * ROUND_TRIP, "{:?}", start_time.elapsed());
+
+        inner.rename_entry(b"new", &inner, b"old", Any).await.unwrap();
+        assert_eq!(read_path(&reader, "outer/inner/old").await.unwrap(), "new");
+        outer.rename_entry(b"inner", &outer, b"moved", Absent).await.unwrap();
+        assert_error!(read_path(&reader, "outer/inner/old").await, Error::NotFound(_));
+        assert_eq!(read_path(&reader, "outer/moved/old").await.unwrap(), "new");
+    });
+}
+
+#[test]
+fn early_read_is_discarded_if_its_file_left_the_name_and_returned() {
+    run_simulation(async {
+        let fixture = start_uniform_fixture().await;
+        let root = &fixture.root;
+        create_file(root, "scene").await;
+        let (_client, reader) = fixture.connect_client(LONG_RETENTION).await;
+        read_path(&reader, "scene").await.unwrap();
+        root.rename_entry(b"scene", root, b"draft", Absent).await.unwrap();
+        root.rename_entry(b"draft", root, b"scene", Absent).await.unwrap();
+        sleep(ROUND_TRIP).await;
+
+        let start_time = Instant::now();
+        let read_delay = |_| async move { Ok::<_, Error>(start_time.elapsed()) };
+        assert!(reader.follow_entry(b"scene", read_delay).await.unwrap() >= ROUND_TRIP);
+    });
+}
+
+#[test]
+fn long_path_through_a_cycle_needs_no_deep_recursion() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let link = build_link(fixture.root.get_capability(), FileKind::Directory);
+        fixture.root.insert_entry(b"a", &link, Absent).await.unwrap();
+        create_file(&fixture.root, "file").await;
+        let path = "a/".repeat(5000) + "file";
+        assert_eq!(read_path(&fixture.root, &path).await.unwrap(), "file");
+    });
+}
