@@ -46,8 +46,8 @@ fn send_entry(reply: ReplyEntry, result: Result<(FileAttr, Ttls)>) {
     }
 }
 
-fn send_attributes(reply: ReplyAttr, result: Result<(FileAttr, Duration)>) {
-    match result {
+fn send_attributes(reply: ReplyAttr, result: Result<FileAttr>) {
+    match result.map(add_attribute_ttl) {
         Ok((file_attr, ttl)) => reply.attr(&ttl, &file_attr),
         Err(Failure(errno)) => reply.error(errno),
     }
@@ -146,7 +146,7 @@ impl Filesystem for Dispatcher {
 
     fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         self.run_request(async move |volume| {
-            send_attributes(reply, volume.get_cacheable_attributes(number).await);
+            send_attributes(reply, volume.get_attributes(number).await);
         });
     }
 
@@ -160,8 +160,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyAttr,
     ) {
         self.run_request(async move |volume| {
-            let result = volume.set_attributes(number, request, handle).await;
-            send_attributes(reply, result.map(add_attribute_ttl));
+            send_attributes(reply, volume.set_attributes(number, request, handle).await);
         });
     }
 

@@ -6,9 +6,8 @@
 
 use std::time::{Duration, Instant};
 
-use fuser::{FileAttr, FileType, INodeNo};
+use fuser::{FileAttr, FileType};
 
-use crate::attributes::Snapshot;
 use crate::errno::Result;
 use crate::nodes::Node;
 use crate::volume::Volume;
@@ -36,34 +35,7 @@ pub(crate) fn add_entry_ttls(file_attr: FileAttr) -> (FileAttr, Ttls) {
     (file_attr, Ttls { name: ttl, attributes: ttl })
 }
 
-impl Node {
-    /// Records that a lookup in this directory, which began at `start_time`, found its latest version.
-    pub(crate) fn record_validation(&self, start_time: Instant) {
-        self.state.lock().validation_time = Some(start_time);
-    }
-
-    /// Returns a directory's attributes and their remaining TTL, if a recent lookup validated them.
-    ///
-    /// The kernel drops them at each change in the directory, which this client already knows.
-    fn find_recent_snapshot(&self) -> Option<(Snapshot, Duration)> {
-        let ttl = DIRECTORY_TTL.checked_sub(self.state.lock().validation_time?.elapsed())?;
-        Some((self.file.get_newest_view()?.get_status().into(), ttl))
-    }
-}
-
 impl Volume {
-    /// Serves `getattr`. Returns the attributes and their TTL.
-    pub(crate) async fn get_cacheable_attributes(
-        &self,
-        number: INodeNo,
-    ) -> Result<(FileAttr, Duration)> {
-        let node = self.get_node(number)?;
-        if let Some((snapshot, ttl)) = node.find_recent_snapshot() {
-            return Ok((self.build_file_attr(&node, snapshot), ttl));
-        }
-        self.get_attributes(number).await.map(add_attribute_ttl)
-    }
-
     /// Pairs the result of a lookup with its TTLs. `thread_id` is the caller, or 0 if that is unknown.
     pub(crate) fn add_lookup_ttls(
         &self,

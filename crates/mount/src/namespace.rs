@@ -1,7 +1,6 @@
 //! Looks up, creates, removes and renames entries.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::{Errno, FileAttr, INodeNo, Owner, RenameFlags};
@@ -59,12 +58,7 @@ impl Volume {
             Ok::<_, Error>((content, snapshot))
         };
         self.locate_listed_files(&parent);
-        let start_time = Instant::now();
-        let result = directory.follow_entry(name, fetch_entry).await;
-        if matches!(result, Ok(_) | Err(Error::NotFound(_))) {
-            parent.record_validation(start_time);
-        }
-        let (content, snapshot) = result?;
+        let (content, snapshot) = directory.follow_entry(name, fetch_entry).await?;
         Ok(self.register_node(content, parent.locate_child(name), snapshot).1)
     }
 

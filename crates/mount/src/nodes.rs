@@ -32,8 +32,6 @@ pub(crate) struct NodeState {
     pub(crate) attributes: Attributes,
     /// The newest version that the kernel was told, or `None` if its last attributes had none.
     pub(crate) version: Option<Version>,
-    /// When the last answered lookup in this directory began.
-    pub(crate) validation_time: Option<Instant>,
     /// The thread whose lookup the kernel may have cached, and the time of that reply.
     pub(crate) cached_lookup: Option<(u32, Instant)>,
     pub(crate) listed_page: Option<ListedPage>,
@@ -161,7 +159,6 @@ impl NodeTable {
             location,
             attributes: Attributes::default(),
             version: None,
-            validation_time: None,
             cached_lookup: None,
             listed_page: None,
             is_unlinked: false,
