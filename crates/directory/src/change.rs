@@ -104,7 +104,7 @@ impl Displacement {
 
 impl Directory {
     /// Creates a file, or a symbolic link whose target is `data`, unless `name` exists. It takes
-    /// five round trips. For a larger file, call [`Directory::store_file`].
+    /// four or five round trips. For a larger file, call [`Directory::store_file`].
     pub async fn create_file(
         &self,
         name: &[u8],

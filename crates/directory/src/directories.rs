@@ -8,6 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use truckee_client::{Capability, Client, Edit, Encoding, File, FileId, FileStatus};
 
+use crate::allocator::Allocator;
 use crate::directory::SharedDirectory;
 use crate::page::{PAGE_BYTES, Page};
 use crate::tree::Pages;
@@ -49,6 +50,7 @@ struct DirectoryCache {
 struct State {
     client: Client,
     options: DirectoryOptions,
+    allocator: Allocator,
     cache: Mutex<DirectoryCache>,
     hold_counts: Mutex<BTreeMap<FileId, usize>>,
 }
@@ -75,8 +77,8 @@ impl Drop for FileHold {
 impl Directories {
     /// Builds the directory layer on `client`.
     pub fn new(client: Client, options: DirectoryOptions) -> Self {
-        let (cache, hold_counts) = Default::default();
-        Self(Arc::new(State { client, options, cache, hold_counts }))
+        let (allocator, cache, hold_counts) = Default::default();
+        Self(Arc::new(State { client, options, allocator, cache, hold_counts }))
     }
 
     /// Returns the client, which opens the capabilities of entries.
@@ -87,6 +89,12 @@ impl Directories {
     /// Returns the settings.
     pub fn get_options(&self) -> &DirectoryOptions {
         &self.0.options
+    }
+
+    /// Places a file that has no version yet, like [`Client::allocate_file`]. A series of calls
+    /// allocates one file ahead, which saves each a round trip.
+    pub async fn allocate_file(&self) -> Result<File, truckee_client::Error> {
+        self.0.allocator.allocate_file(&self.0.client, self.0.options.encoding).await
     }
 
     /// Creates an empty directory that has no parent.
@@ -110,14 +118,14 @@ impl Directories {
         self.0.hold_counts.lock().contains_key(file_id)
     }
 
-    /// Creates a file whose version 1 has `attributes` and `data`, in three round trips.
+    /// Creates a file whose version 1 has `attributes` and `data`, in two or three round trips.
     pub(crate) async fn create_unlinked_file(
         &self,
         encoding: Encoding,
         attributes: Attributes,
         data: Bytes,
     ) -> Result<(File, FileStatus)> {
-        let file = self.0.client.allocate_file(encoding).await?;
+        let file = self.0.allocator.allocate_file(&self.0.client, encoding).await?;
         let metadata = attributes.to_metadata();
         let result = file.commit(Edit::new().write(0, data).set_metadata(metadata.clone())).await;
         let receipt = result.map_err(|error| Error::from(error).into_definite())?;

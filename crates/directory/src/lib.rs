@@ -18,6 +18,7 @@
 //! retries its conflicts, and shares a version with concurrent changes through the same
 //! [`Directories`]. A long-running program should spawn [`Directory::run_trash_collector`].
 
+mod allocator;
 mod attributes;
 mod change;
 mod directories;

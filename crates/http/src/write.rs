@@ -109,8 +109,7 @@ impl Gateway {
 
     /// Stores `body` as version 1 of a new file.
     async fn upload_file(&self, body: Incoming) -> Result<(File, Version)> {
-        let encoding = self.directories.get_options().encoding;
-        let file = self.directories.get_client().allocate_file(encoding).await?;
+        let file = self.directories.allocate_file().await?;
         let settings = mark_modified(Edit::new());
         match self.write_body(&file, StreamPosition::Replace, (body, None), settings).await? {
             // Nobody learns the capability, so the outcome does not matter.

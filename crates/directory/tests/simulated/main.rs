@@ -2,7 +2,7 @@
 
 mod entries;
 mod faults;
-mod paths;
+mod round_trips;
 mod scale;
 mod support;
 mod trash;

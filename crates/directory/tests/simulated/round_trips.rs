@@ -1,4 +1,4 @@
-//! Reads through cached paths: their round trips, and their results after another client's change.
+//! The round trips that caches save, and the results after another client's change.
 
 use std::time::Duration;
 
@@ -25,7 +25,12 @@ async fn read_path(root: &Directory, path: &str) -> Result<Bytes> {
 
 async fn start_uniform_fixture() -> Fixture {
     let latency = Latency { base: ROUND_TRIP / 2, jitter: Duration::ZERO };
-    Fixture::from_options(GridOptions { latency, ..GridOptions::default() }).await
+    Fixture::from_options(GridOptions {
+        latency,
+        max_disk_delay: Duration::ZERO,
+        ..GridOptions::default()
+    })
+    .await
 }
 
 #[test]
@@ -50,6 +55,20 @@ fn read_through_a_cached_path_takes_one_round_trip_and_is_never_stale() {
         outer.rename_entry(b"inner", &outer, b"moved", Absent).await.unwrap();
         assert_error!(read_path(&reader, "outer/inner/old").await, Error::NotFound(_));
         assert_eq!(read_path(&reader, "outer/moved/old").await.unwrap(), "new");
+    });
+}
+
+#[test]
+fn creation_in_a_series_takes_four_round_trips() {
+    run_simulation(async {
+        let fixture = start_uniform_fixture().await;
+        create_file(&fixture.root, "second").await;
+        for name in ["third", "fourth"] {
+            let start_time = Instant::now();
+            create_file(&fixture.root, name).await;
+            assert!(start_time.elapsed() < 5 * ROUND_TRIP, "{:?}", start_time.elapsed());
+            assert_eq!(read_path(&fixture.root, name).await.unwrap(), name);
+        }
     });
 }
 

@@ -1,0 +1,53 @@
+//! Creates the shares of the next file ahead of a sequential series of creations.
+//!
+//! A spare file has no version, so servers discard it if it is never used.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+use truckee_client::{Client, Encoding, File, Result};
+
+/// An allocation within this time of the previous one belongs to a series. An older spare is not used,
+/// because the servers' state may have changed.
+const MAX_SERIES_INTERVAL: Duration = Duration::from_secs(2);
+
+struct Allocation {
+    time: Instant,
+    encoding: Encoding,
+    spare: Option<JoinHandle<Result<File>>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Allocator {
+    previous: Mutex<Option<Allocation>>,
+}
+
+impl Allocator {
+    /// Like [`Client::allocate_file`]. From the third call of a series on, it takes no round trip.
+    pub(crate) async fn allocate_file(&self, client: &Client, encoding: Encoding) -> Result<File> {
+        let spare = {
+            let (time, mut state) = (Instant::now(), self.previous.lock());
+            let previous = state.take().filter(|previous| {
+                previous.encoding == encoding && time < previous.time + MAX_SERIES_INTERVAL
+            });
+            let next_spare = previous.is_some().then(|| {
+                let client = client.clone();
+                tokio::spawn(async move { client.allocate_file(encoding).await })
+            });
+            *state = Some(Allocation { time, encoding, spare: next_spare });
+            previous.and_then(|previous| previous.spare)
+        };
+        if let Some(spare) = spare {
+            let was_finished = spare.is_finished();
+            match spare.await {
+                Ok(Ok(file)) => return Ok(file),
+                // A second attempt would double the timeout.
+                Ok(Err(error)) if !was_finished => return Err(error),
+                _ => {}
+            }
+        }
+        client.allocate_file(encoding).await
+    }
+}
