@@ -53,6 +53,8 @@ fn compute_median(count: usize, sample: impl FnMut(usize) -> Result<f64>) -> Res
 }
 
 fn measure_transfers(run: &mut Run) -> Result<()> {
+    // Each interface replaces written data, also the first.
+    run.fixtures.get_large_data()?;
     let mut interface = (run.start_interface)()?;
     let (source, copy) = (run.fixtures.renew_large_file()?, run.fixtures.get_local_path("copy"));
     let to_rate = |duration_ms| LARGE_FILE_BYTES as f64 / f64::from(1 << 20) * 1e3 / duration_ms;
