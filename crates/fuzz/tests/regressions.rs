@@ -1,15 +1,17 @@
-//! One minimal input for each defect that fuzzing has found. None depends on a seed.
+//! One minimal input for each defect that fuzzing has found, or is unlikely to find. None depends
+//! on a seed.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::time::timeout;
 use truckee_format::{Ballot, Encoding, FileId, PublicKey, ShareIndex};
 use truckee_fuzz::{Verdict, find_target};
-use truckee_protocol::{Epoch, FileRequest, Request};
+use truckee_protocol::{Epoch, FileRequest, Reply, Request};
 use truckee_store::{Disk, MemoryDisk, Result, Store, StoreError, StoreOptions};
 use truckee_testkit::{GridOptions, SimulatedGrid, run_simulation};
-use truckee_transport::Lane;
+use truckee_transport::{Caller, Handler, Lane, Outcome};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const FILE_ID: FileId = FileId(PublicKey([7; 32]));
@@ -150,4 +152,29 @@ fn entity_tag_with_white_space_is_malformed() {
         let result = find_target("http").unwrap().check_input(request.as_bytes(), None);
         assert_eq!(result.unwrap().0, expected, "{headers}");
     }
+}
+
+#[test]
+fn salvage_ignores_a_reported_share_index_beyond_a_share_set() {
+    let forge_index = |handler: &dyn Handler, caller: &Caller, request: Request| {
+        let response = match handler.handle_request(caller, request) {
+            Outcome::Ready(response) => std::future::ready(response).boxed(),
+            Outcome::Pending(future) => future,
+        };
+        let forged = response.map(|mut response| {
+            if let Ok(Reply::Share(report)) = &mut response {
+                report.share_index = ShareIndex(32);
+            }
+            response
+        });
+        Outcome::Pending(forged.boxed())
+    };
+    run_simulation(async {
+        let grid = SimulatedGrid::start(GridOptions::default());
+        let file = grid.create_client().create_file(Encoding::default(), 0).await.unwrap();
+        let version = file.write(0, "data").await.unwrap().version;
+        (0..7).for_each(|server| grid.set_interceptor(server, Some(Arc::new(forge_index))));
+        let salvaged = grid.create_client().salvage_file(file.get_capability()).await.unwrap();
+        assert_eq!(salvaged.get_version(), version);
+    });
 }
