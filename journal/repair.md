@@ -35,6 +35,26 @@ instead repeats the same segment: rot heals and stays healed, and a lie either p
 **W sound shares stay in every move.** Replacing six draining holders at once would leave the new
 placement without a quorum if its targets died.
 
+**A backlog starts over two minutes.** At 200 starts a second, every server rebuilt at once. A fixed lower
+rate would take days for a million files, so the rate is the backlog divided by `--repair-window`. Only
+a planned move is charged, because each scan also queues files that turn out to need none. This helps
+when the copies are shorter than the window. A repair of hours keeps the servers busy regardless, and
+only `move_rate` limits its cost. [The counts](scale.md) are from simulation.
+
+**Audits grow with the grid, and an investigation outlasts evasion.** With one audit a second, each of
+600 servers was checked once a minute. An investigation also ended as soon as its suspect claimed to be
+behind, so a server with varied lies survived 190 s among 40. And the wait for a withheld reply outlasted
+the version under audit on a busy file, so the audit now inspects again without the silent members.
+
+**Rebalancing is for space.** On a nearly empty grid of 150 servers it made 846 moves beside 346 needed
+ones, and had not settled after ten minutes. It now leaves servers below 20% alone, and never moves small
+shares to offset a large one, which evens out bytes by making requests uneven. The cost is that a new rack
+in a nearly empty grid receives only new files.
+
+**Quarantines survive in the relays.** New audits cannot rebuild one, because the server no longer holds a
+share. A state file would tie the manager to a machine. Instead, a relay answers an announcement with the
+one that it replaces, however old.
+
 ## Changes outside the manager
 
 - A retired share refused to become a target until it was released, and it is released only when its
@@ -59,5 +79,7 @@ placement without a quorum if its targets died.
   the previous epoch. The operator must then mark a refilled server lost although it works. Treating a
   share that was replaced in place as lost would avoid that, but it changes the quorum rule, and has
   not been model-checked.
+- A server that answered only now and then became a target right after its own share had moved away as
+  dead. A missed probe now makes a server a later choice for ten minutes.
 - Three managers that rebalance at once see only their own moves. Each multiplies its own by the number
   of managers; they converge with 119 moves where one manager needs 80.
