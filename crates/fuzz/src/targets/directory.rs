@@ -42,11 +42,12 @@ pub(super) fn use_pages(pages: &[u8]) -> Verdict {
             root.insert_entry(&build_link_name(index), &link, Precondition::Any).await.map(drop)
         };
         results.extend(futures::future::join_all((24..44).map(insert)).await);
-        let remove =
-            async |index| root.remove_file(&build_link_name(index), Precondition::Any).await;
+        let remove = async |index| {
+            root.remove_file(&build_link_name(index), Precondition::Any).await.map(drop)
+        };
         results.extend(futures::future::join_all((12..44).map(remove)).await);
         results.push(root.rename_entry(b"file", &root, b"renamed", Precondition::Any).await);
-        results.push(root.remove_directory(b"directory").await);
+        results.push(root.remove_directory(b"directory").await.map(drop));
         root.purge_expired_trash().await;
         results.iter().all(Result::is_ok).into()
     })
