@@ -32,14 +32,15 @@ cargo run --release -p truckee-model -- mutations    # add a name to print its c
 | `creation-and-deletion` | 1-of-4 | 70,541 | yes |
 | `read-with-liar` | 2-of-5, f = 1 | 1,107,197 | yes |
 | `wipe-and-loss` | 2-of-5, f = 1 | 616,070 | yes |
-| `move` | 1-of-4 | 1,606,832 | yes |
+| `move` | 1-of-4 | 1,726,722 | yes |
 | `managers-with-liar` | 2-of-5, f = 1 | 2,893,980 | yes |
 | `three-writers` | 1-of-4 | 5,790,384 | no |
 | `move-with-liar` | 2-of-5, f = 1 | 13,564,970 | no |
 | `retries-with-liar` | 2-of-5, f = 1 | 18,489,281 | no |
 | `move-after-loss` | 1-of-4 | 43,195,550 | no |
 
-Two writers racing during a move did not finish in seven minutes, even on 1-of-4, so only random runs
+The two large scenarios with moves were last run before handovers counted abstainers. Two writers racing
+during a move did not finish in seven minutes, even on 1-of-4, so only random runs
 cover that. Racing managers took 33 million states until the handover was left out of their scenario.
 
 Random runs combine up to three writers, a reader, three managers, two moves in sequence, liars, wipes
@@ -58,7 +59,7 @@ to fail.
 
 | Property | Mutations |
 |---|---|
-| Freshness | W - 1; R - 1; acknowledgement at W - 1 commits; a target counts itself, or another target; handover at R installations, or before installation; a continuing member skips the handover; a quorum mixes epochs |
+| Freshness | W - 1; R - 1; acknowledgement at W - 1 commits; a target counts itself, or another target; an abstainer counts as a voter; handover at R installations, or before installation; a continuing member skips the handover; a quorum mixes epochs |
 | Linearizability | no write-back |
 | Single winner | equal ballots; two proposals under one ballot; takeover picks the lowest ballot, discards for missing blocks, or counts a silent or a wiped holder as a non-holder; a writer other than the creator skips the promise |
 | Durability | accepting without raising `promised`, or without the parent; takeover discards at R - 1, or counts a holder that has applied the proposal, or its successor in the next epoch, as a non-holder; a wiped share votes; handover skips the proposal, or the ballot; release at the applied version |

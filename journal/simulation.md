@@ -70,7 +70,7 @@ only servers that the quorums can spare fail, and any unavailable operation fail
 
 One wrong guess was ours: that rot in a data file always heals in place. 73 of the first 3,000 seeds failed
 on it. A restart that replays the log over a rotten hash tile marks the share lost, as the store documents.
-Such a server now counts as one that may have lost its share; without a restart it must still heal.
+Such a share may now be lost; without a restart it must still heal.
 
 A server that restarts during a streamed write still loses its staging, and so leaves that write.
 
@@ -102,10 +102,63 @@ The two are equal because the tree has a fixed height. A restarted server that h
 Seeds 0 to 999,999 ran on commit `d196f54`, on 200 machines, at about 35 ms each. None broke a promise. Twelve
 failed a check of availability or of the harness:
 
-| Seeds | Failure | State |
+| Seeds | Cause | Fix |
 |---|---|---|
-| 412933, 652968, 790981, 840181 | Connection resets made a creation's quorum impossible, and a silent server then held the attempt until the deadline | Fixed; the four seeds pass |
-| 483991, 615249, 986321 | A server stopped on an injected sync failure after the faults had ended. In the first, the sync failed at the instant of healing, so the harness is the suspect | Open |
-| 36235, 367746, 844693 | No quorum, with two or three members that have no share. The files may have been created with only W shares | Open |
-| 484195 | A write stayed indeterminate where W is 9, with one server down and a rival ballot | Open |
-| 574738 | A write was refused for space with two full disks | Open |
+| 412933, 652968, 790981, 840181 | Connection resets made a creation's quorum impossible, and a silent server then held the attempt until the deadline | The attempt ends early |
+| 36235, 367746 | One reset in a handshake marked a healthy server as down. The file was created without its share, so the liars became necessary | A probe is sent again, and a lost `Create` causes another attempt |
+| 574738 | The same resets, with two full disks, made a creation fail as `DiskFull` | Full disks end it early only if they alone deny a quorum |
+| 484195 | Starvation: after each backoff, a writer's ballot was below those that its rivals had used meanwhile | See below |
+| 483991, 615249, 986321 | Harness: a store stops at its next disk job after a failed sync, which was just after the healing | An exit is judged by its error, at any time |
+| 844693 | Harness: a file created in a partition had W shares and needed a former liar, from which the checking client was still backing off | A new client reads such files |
+
+Our guess for the creation failures was that nothing completes a file with W shares. A manager does; the bug was
+to settle for them while the other servers were healthy. Sending `Create` again would be simpler than a new key, but
+a late copy could give a wiped server its vote back.
+
+## Starving writers
+
+Writers made small edits back to back for 20 s on 12 seeds, with one server down, up to 30 ms of jitter and 20 ms
+disks. A failure is an unavailable or indeterminate write, of about 1,700.
+
+| Four racks | 4 writers: failures, p99, acknowledgements a second | 8 writers |
+|---|---|---|
+| The counter rises by 1 | 15, 7.0 s, 4.6 | 56, 7.4 s, 3.9 |
+| Also stop once the writer's own version has a root | 6, 5.5 s, 4.5 | 53, 7.4 s, 4.0 |
+| Also read the latest root after a backoff | 9, 6.2 s, 4.7 | 64, 7.2 s, 4.2 |
+| Both, and the step grows by 1 | 0, 2.7 s, 4.4 | 1, 5.1 s, 3.6 |
+| **Both, and the step doubles** | 0, 2.2 s, 4.1 | 0, 3.7 s, 3.4 |
+| Both, and the step quadruples | 0, 1.9 s, 4.1 | 0, 3.7 s, 3.3 |
+| Both, and only every second ballot backs off | 0, 2.1 s, 3.7 | 0, 4.9 s, 2.1 |
+| The step doubles, without the read | 0, 2.3 s, 4.0 | 0, 4.0 s, 3.3 |
+
+Fairness costs 11 to 14% of the throughput there, because a waiting writer now does preempt a busy one. With 1 ms
+of jitter on ten racks it cost nothing: 57 a second for two writers, and 40 instead of 35 for eight.
+
+## Which losses a fault explains
+
+The first checks excused every share of a server that had been wiped or had any bit flipped in its state, and
+skipped new files in every seed with rollbacks. The test kit now records which flipped bits the store has read, so
+it needs no copy of the store's logic to tell a live tile from an unused slot.
+
+| Fault | May cost |
+|---|---|
+| Wipe | The files whose creation began before it |
+| Rollback | Those of them whose creation ended after the snapshot |
+| A flip that was read, in a header | That share |
+| The same in a tile's frame | That share, if the server started then or later |
+| The same in the log's ring | The shares created before that start. This still includes released batches, which replay scans |
+| The same in both superblocks | The store |
+
+## Managed seeds
+
+Nine of the first 5,000 seeds with managers failed. In the five that we traced, a member could never finish its
+handover: after a release and some losses each placement had W - 1 voters, and W live servers, so the rule for lost
+servers did not apply. The way out was to mark a healthy server lost. Members without votes now
+[abstain](../docs/protocol.md#moving-shares).
+
+We first also stopped the manager from naming abstainers in a failed recovery. That failed 8 of 5,000 seeds: with two
+holders and five non-holders of a proposal, only marking a wiped server lost can settle it.
+
+One seed moved four shares between a write's upload and its proposal. The new members had no staging, and the write
+stayed indeterminate. The writer now fetches the records from their holders and stages them again. A streamed write
+still fails if over N - W shares are released during its upload, or if R members lack its staging.

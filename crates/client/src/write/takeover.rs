@@ -227,7 +227,13 @@ impl Proposer {
         };
         let mut result = None;
         if let Some(own) = own {
-            result = Some(self.propose_body(session, body, &own.records, *deadline).await);
+            let proposed = self.propose_body(session, body, &own.records, *deadline).await;
+            // A member that joined after the upload has no staging, so the records are fetched.
+            let lacks_staging = proposed.as_ref().is_err_and(|cause| {
+                let mut failures = cause.failures.iter().map(|(_, failure)| failure);
+                failures.any(|it| matches!(it, Failure::Refused(Refusal::StagingUnavailable)))
+            });
+            result = Some(proposed).filter(|_| !lacks_staging || is_overtaken(self, session));
         } else if placement.quorums.is_write_quorum(holders) {
             let reaccept_deadline = (*deadline).min(Instant::now() + REACCEPT_TIMEOUT);
             let reaccepted =

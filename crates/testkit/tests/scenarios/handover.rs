@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use truckee_client::File;
+use truckee_client::{Edit, File, StreamPosition};
 use truckee_format::ShareIndex;
 use truckee_protocol::{
     FileRequest, Member, Placement, PlacementCertificate, ServerState, SignedPlacement, Standing,
@@ -149,5 +149,33 @@ fn late_member_joins_after_a_release_and_three_losses() {
         let file = reopen_file(grid, &fixture.file).await;
         write_random_bytes(grid, &file, &mut fixture.model, 0, KIB).await;
         assert_contents(&file, &fixture.model).await;
+    });
+}
+
+/// The four new members had no staging, so the writer proposed in vain until its timeout.
+#[test]
+fn staged_write_survives_a_move_after_its_upload() {
+    run_simulation(async {
+        let fixture = Fixture::prepare_move(4).await;
+        let (grid, data) = (&fixture.grid, fixture.grid.fork_generator().generate_bytes(5 << 20));
+        drop_requests(grid, &fixture.holders, |request| {
+            matches!(request, FileRequest::Promise { .. })
+        });
+        let file = reopen_file(grid, &fixture.file).await;
+        let move_shares = async {
+            sleep(Duration::from_millis(500)).await;
+            fixture.install_placement(&fixture.targets).await;
+        };
+        let resume_writer = async {
+            sleep(Duration::from_secs(1)).await;
+            for server in &fixture.holders {
+                grid.set_interceptor(*server, None);
+                grid.get_network().reset_connections(grid.get_node(*server), 100);
+            }
+        };
+        let write = file.write_stream(StreamPosition::Replace, &data[..], Edit::new());
+        futures::future::join3(write, move_shares, resume_writer).await.0.unwrap();
+        assert_contents(&file, &data).await;
+        assert_shares_sound(&file).await;
     });
 }
