@@ -7,7 +7,7 @@
 The simulation has 40 racks, three clients for each server, and a file of 16 KiB for each client. Two
 racks lose power while up to six servers of a third tell all twenty lies. It counts messages and bytes;
 CPU time, bandwidth and TLS cost nothing in it. An operation takes about a millisecond to simulate, so
-the large grids ran at about a thousandth of the studio's rate, and only 40 servers ran with busy files.
+the large grids ran at under a hundredth of the studio's rate, and only 40 servers ran with busy files.
 
 These figures are from the commit "Send only the roster serial between idle servers", one seed each.
 
@@ -46,11 +46,11 @@ their connections time out, in 4 to 6 s instead of 1 s.
 
 An undisturbed edit takes 8 ms, which is two round trips and two syncs. The guess was that handovers cost
 as much as copies. They do not in round trips: a move delays the one edit that meets it. Their CPU time
-was not measured. Each sends about 250 requests, and on a large grid opens up to 81 TLS connections.
+was not measured. Each sends about 300 requests, and on a large grid opens up to 81 TLS connections.
 
 | Change, cumulative | Slowest edit | Workload |
 |---|---|---|
-| None | 30 ms | 40 files at 130 operations a second, 78 handovers |
+| None | 30 ms | 40 files at 180 operations a second each, 78 handovers |
 | Members connect when the ballot arrives, and a new placement interrupts a sync | 18 ms | The same, 22 handovers |
 | The same | 49 ms | One file edited back to back, two silent holders, eight seeds |
 | Retries after `Syncing` grow by a quarter instead of doubling | 21 ms | The same |
@@ -58,7 +58,7 @@ was not measured. Each sends about 250 requests, and on a large grid opens up to
 Busy files showed a worse fault. A target receives no commits, so it asked for a version that the members
 had dropped, waited for the dead ones, and tried again with a root that was again too old. A move took 56
 polls of the target and set off nine searches. The target now pins a current version first, and a move
-takes 8 polls and no search. The first figure is at 130 operations a second and the second at 50.
+takes 8 polls and no search. The first figure is at 180 operations a second and the second at 90.
 
 ## 320 processes on one machine
 
@@ -74,7 +74,7 @@ racks were suspended. No operation failed, and all 960 files were back at ten sh
 | After a restart of all, which took 22 s | 25 | 592 |
 
 The manager used 47 MiB and 652 descriptors. An earlier run at 500 operations a second, before the last
-fix in the table above, saturated the machine: operations took over 10 s, and about half were refused.
+fix in the table above, saturated the machine: operations took over 10 s, and 40% failed.
 It returned no wrong byte, and the repair still ended.
 
 ## What still grows

@@ -25,13 +25,13 @@ pub struct Sample {
 pub async fn run_client(
     file: File,
     mut contents: Vec<u8>,
-    mean_interval: Duration,
+    interval: Duration,
     mut random: Random,
     samples: Arc<Mutex<Vec<Sample>>>,
 ) {
     let (file_id, mut due_time) = (file.get_capability().get_file_id(), Instant::now());
     loop {
-        due_time += random.generate_delay(2 * mean_interval.as_millis() as u64);
+        due_time += random.generate_delay(2 * interval.as_millis() as u64);
         sleep_until(due_time).await;
         let offset = random.generate_index(contents.len() / SEGMENT_BYTES) * SEGMENT_BYTES;
         let expected = &mut contents[offset..offset + SEGMENT_BYTES];

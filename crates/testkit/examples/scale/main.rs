@@ -42,7 +42,8 @@ struct Arguments {
     /// The number of 4 KiB segments in a file.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=256))]
     segments: u16,
-    /// The mean time between the operations of one client, in milliseconds.
+    /// Half of the longest pause between two operations of a client, in milliseconds. Short pauses
+    /// are more likely.
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u64).range(1..))]
     interval_ms: u64,
     /// The most servers of the third rack that lie.
