@@ -1,44 +1,80 @@
 # The independent promise check
 
-`crates/cli/tests/promises.rs` was written without a part in the product's code. Four command-line clients read one
-24,000-byte file and replace it with `--if-version`, on 12 server processes. One writer in three gets SIGKILL within 40 ms.
+`crates/cli/tests/promises` was written without a part in the product's code. It records what clients send and receive while
+server processes fail under load, and checks the record. CI runs 7 rounds on each of two grids. The long form runs all 20
+faults on both, takes three minutes, and should follow every change to the read or write path:
 
-| [Promise](../docs/guarantees.md) | Check of the record |
-|---|---|
-| 1. Acknowledged writes survive, and reads are fresh | No success has a lower version than one that ended before it started |
-| 2. One complete, authentic version | Every byte of a read matches one write |
-| 3. One winner for each version | A version has one content, and an acknowledged write has its parent's version plus 1 |
-| 4. Refusal without a quorum | With 5 of 10 servers, a read fails and a write is not acknowledged. No rejected write is ever read |
+    TRUCKEE_PROMISE_DURATION=170s cargo nextest run --workspace --all-features -E 'binary(promises)' --success-output final
+
+## Promises and checks
+
+| Promise | Source | Check |
+|---|---|---|
+| An acknowledged write survives two racks | [Guarantees](../docs/guarantees.md) | At the end two racks are wiped and the rest killed and restarted; a new client reads every file |
+| Later reads return it or a newer version | Guarantees | No sector lacks a write that was acknowledged before the read began |
+| A read is one complete, authentic version | Guarantees | Every byte is verified, and all sectors match one prefix of the file's writes |
+| Versions increase, with one winner each | Guarantees | One client owns a version, a conditional write follows its base, and no conflicting write is ever read |
+| Without a quorum, writes are refused and reads fail | Guarantees | With W - 1 or R - 1 servers nothing succeeds that needs more, and no refused write is ever read |
+| With 10 racks, reads are linearizable | [Protocol](../docs/protocol.md) | No operation goes behind a version or a write that an earlier read returned |
+| `resolve` is final; a killed write is atomic | [Command line](../docs/cli.md) | A resolved write counts as acknowledged or refused. A killed one appears entirely or never |
+| Reads and writes continue with two servers down or lying; reads with two of 6 racks down | Protocol | Every client makes progress, and none with a 30 s timeout has a failure |
+| NBD requests are atomic and durable, and wait out an outage | [NBD](../docs/nbd.md) | The same checks of sectors, with 32 requests in flight and no error reply |
+| Only 504 leaves an HTTP write undecided | [HTTP](../docs/http.md) | 409, 412 and 503 count as not applied |
+| The grid repairs itself | [Manager](../docs/manager.md) | After each round all shares become current, and at the end every block verifies |
+
+Nine clients (library, HTTP, NBD, command line) read and write ranges of 512 bytes to 5 MiB in four files. Each round picks
+new servers for a fault from `faults.rs`: kills, pauses, partitions (also one way, and different for each client), resets,
+empty, old and corrupt disks, colluding liars, combinations of these, outages, and SIGKILL of all servers at once. All
+connections pass through a loopback proxy, for which each node gets its own roster.
 
 ## Result
 
-No violation in 5,227 operations on commit `ee0b087`, with five rounds of each fault (49 s). No write was indeterminate.
+No violation in the long form on commit `82b8b8b`, on a 32-core machine with a load average of about 90.
 
-| Fault | Reads | Failed reads | Acknowledged | Conflict | Unavailable | Killed writers |
-|---|---|---|---|---|---|---|
-| 2 servers killed | 417 | 0 | 119 | 214 | 0 | 83 |
-| 2 paused | 416 | 0 | 95 | 188 | 0 | 132 |
-| 5 killed, no manager | 60 | 61 | 14 | 24 | 12 | 14 |
-| 2 empty disks | 417 | 0 | 142 | 195 | 4 | 75 |
-| 2 old disks | 417 | 0 | 150 | 171 | 3 | 92 |
-| Corrupt records on 2, no manager | 466 | 0 | 138 | 215 | 1 | 61 |
-| 2 colluding liars, all lies | 416 | 0 | 146 | 179 | 1 | 89 |
+| | 12 racks | 6 racks |
+|---|---|---|
+| Rounds | 34 | 39 |
+| Operations | 80,762 | 76,034 |
+| Reads / failed reads | 54,833 / 172 | 52,050 / 120 |
+| Writes acknowledged / in conflict / refused | 23,143 / 2,066 / 149 | 21,372 / 1,876 / 206 |
+| Indeterminate writes, resolved as applied / not applied | 39 / 12 | 60 / 17 |
+| Killed writers / those whose data was read | 348 / 13 | 333 / 19 |
+| Shares that the manager moved | 65 | 52 |
 
-    cargo build -p truckee-testkit --bin truckee-lying-server
-    TRUCKEE_LYING_SERVER=$PWD/target/debug/truckee-lying-server TRUCKEE_PROMISE_ROUNDS=5 \
-        cargo test -p truckee-cli --test promises -- --include-ignored --nocapture
+The short form took 32 s there, and 67 s with both grids on two shared cores.
 
-An earlier run of ten rounds passed for every fault but corruption. Its corruption test, and three concurrent runs, failed
-when they filled the machine's disk: servers did not start, and writes were refused. Each grid needs about 0.8 GB.
+## Defects found
 
-The first corruption had no effect: `check --verify` found nothing, apparently because replay replaced the layer of an
-incomplete checkpoint. The test now waits for the header. In a separate run without the first reads, `check --verify` then
-found both corrupt shares. After the reads it finds none, presumably because they start a repair.
+| Defect | Found by | State |
+|---|---|---|
+| With fewer than 10 racks, `resolve` reported a write as applied with its root on only R shares, and a later read returned the previous version. NBD acknowledges on that answer | Review | Fixed; `resolution_requires_the_root_on_a_write_quorum` |
+| Busy rivals starved a writer for up to 17 s, because its ballot counter was outdated after each backoff | The record | Fixed by a growing counter step, which was found separately |
+| A new NBD export can miss a killed export's proposal that 3 shares hold. If an outage forces a second takeover before its first write, it commits that proposal, takes it for a rival's, and refuses writes until it is restarted | Review, then simulation | Open. No data is wrong. A writer could remember that it has excluded the lower ballots of that version |
+
+Variants against starvation, in 30 simulated seconds with pauses of up to 40 ms between a client's writes:
+
+| Takeover | 5 writers: versions, longest write | 16 writers | 48 writers |
+|---|---|---|---|
+| Counter step of 1 | 1,360, timeout (7 s) | 1,280, timeout | 1,180, timeout |
+| The step doubles (in use) | 1,010, 1.8 s | 910, 4.6 s | 880, timeout |
+| Backoff only after every second ballot | 960, 1.2 s | 610, 3.2 s | 370, 5.9 s |
+| Both | 900, 0.3 s | 460, 1.8 s | 200, 2.8 s |
+
+## What the check detects
+
+| Mutation of the client | Result |
+|---|---|
+| An indeterminate write is reported as unavailable | Detected |
+| `resolve` always answers "applied" | Detected |
+| The loser of a race is acknowledged | Detected |
+| A read waits for R - 1 replies | Detected |
+| A takeover never recovers a proposal | The run stalled, and was stopped before its 300 s timeout |
+| A reader does not write the root back | Missed, also in 50,000 operations of the long form. The model check covers it |
 
 ## Not covered
 
-- Combined faults, network partitions, power loss, partial writes of a file, large files, `resolve`, NBD, FUSE and HTTP.
-- The manager runs with a repair delay of 1 s, but moves are not counted. Every round fails the same servers, which may
-  hold no share after a move.
-- Corruption is known to take effect only in the first round. A killed writer may not have sent its proposal yet.
-- Availability is not asserted, beyond one acknowledged write after each round.
+- Power loss (SIGKILL keeps the page cache), full disks, a corrupt log, roster changes and several managers.
+- Appends, truncation, holes, deletion, directories and the mount.
+- Overlapping concurrent writes of one client, and killed unconditional writers other than the NBD export.
+- More than 4 racing writes to a file (2 in CI). With five clients and no such limit, under a load average of 190, one write
+  took 19 s.
