@@ -122,14 +122,22 @@ impl Operator {
     }
 
     /// Returns whether clients can still place new files without `server`.
+    ///
+    /// Fewer racks raise W, and under tolerable faults it must still spare the unreliable servers.
     fn may_drain_server(&self, server: usize) -> bool {
         let (roster, encoding) = (self.world.grid.get_roster(), self.world.plan.encoding);
         let mut active: Vec<_> = roster.servers.iter().collect();
         active.remove(server);
         active.retain(|entry| entry.state == ServerState::Active);
         let selected = select_servers(&active, &[], encoding.total_shares());
+        let spares_unreliable = |quorums: Quorums| {
+            self.world.plan.profile != Profile::Tolerable
+                || usize::from(quorums.write) + self.world.unreliable_servers.len()
+                    <= selected.len()
+        };
         selected.len() == encoding.total_shares()
-            && Quorums::compute(&encoding, selected.iter().map(|entry| &*entry.rack)).is_ok()
+            && Quorums::compute(&encoding, selected.iter().map(|entry| &*entry.rack))
+                .is_ok_and(spares_unreliable)
     }
 
     async fn run_actions(&mut self) -> std::convert::Infallible {
