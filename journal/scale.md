@@ -28,6 +28,11 @@ These figures are from the commit "Send only the roster serial between idle serv
 
 Every file returned to ten shares, and no honest server was named.
 
+Two more seeds ran after all fixes, on 600 servers with 3,000 files. One named all six liars within 44 s.
+The other named only four, although every file returned to ten shares. It moved about 100 more shares as
+`dead`, which is what two servers hold. So those two probably stalled the manager's probes, and had no
+share left to audit. The repair delay was 10 s; a longer one leaves more time to collect evidence.
+
 ## What grew, and the fixes
 
 | Cause | Before | After | Fix |
