@@ -4,7 +4,7 @@ The problem: the same operation cost several times more through the mount, `cp` 
 the library. `scripts/benchmark-interfaces` found the gaps, and the mount's metrics attributed them.
 
 All figures are from release builds on 12 local servers, on a 32-core virtual machine whose load average from other work
-was 75 to 150. The counts are exact. A time is the median of three or five alternating runs, which differed by up to 3x,
+was 75 to 150 unless stated. The counts are exact. A time is the median of three or five alternating runs, which differed by up to 3x,
 so a time ratio below 1.3 shows nothing. "Without" is the final build with only that change disabled.
 
 ## Small files through the mount
@@ -42,7 +42,8 @@ later of two overlapping lookup replies, so a lookup from a second thread invali
 | `get` | 2.6 | |
 
 The gap is not closed. Every `read` must start a freshness round after it arrives, and those rounds were 70% of the time
-with 1 MiB calls. `get` and `--pin` have none.
+with 1 MiB calls. `get` and `--pin` have none. At a load average near 20 these two changes made no difference to `cp`
+of that file: 360 MiB/s before and 355 after, against about 700 for `get`.
 
 ## `truckee cp -r`
 
@@ -67,6 +68,17 @@ Most of the cost is on the servers, and comes later. After `cp -r` of 1,000 file
 | Bytes written | 57 kB | 448 kB |
 | Disk space | | 374 kB in 30 files |
 | Syncs | | 53 more |
+
+## All changes together
+
+`scripts/benchmark-interfaces BINARY tree cli mount`, at a load average near 20. The later build also has unrelated changes to
+the client and the server.
+
+| 300 files in 30 directories, ms | CLI before | CLI after | Mount before | Mount after |
+|---|---|---|---|---|
+| `cp -r` to the grid | 690 | 250 | 4,130 | 3,216 |
+| `cp -r` from the grid | 166 | 133 | 2,403 | 1,202 |
+| `rm -r` | 52 | 55 | 1,807 | 1,324 |
 
 ## Wrong guesses and rejected designs
 
