@@ -17,7 +17,8 @@ pub struct ServerOptions {
     pub scrub_interval: Duration,
     /// The most record bytes that scrubbing reads in a second.
     pub scrub_bytes_per_second: u64,
-    /// The most record bytes that the server rebuilds in a second as the target of moves.
+    /// The most record bytes that the server rebuilds in a second as the target of moves, while
+    /// clients do not keep it busy.
     pub move_bytes_per_second: u64,
     /// How long an idle share is kept whose creation or move was never finished.
     pub abandonment_timeout: Duration,

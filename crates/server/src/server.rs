@@ -87,11 +87,12 @@ impl Server {
             store: Store::open(disk, options.store.clone())?,
             pool,
             entropy,
+            repair_limits: RepairLimits::new(options.move_bytes_per_second),
             options,
             backlog_budget: Arc::new(Semaphore::new(BACKLOG_BYTES)),
             request_metrics: RequestMetrics::default(),
             repair_metrics: RepairMetrics::default(),
-            repair_limits: RepairLimits::new(),
+
             repair_queue,
             repair_receiver: Mutex::new(Some(repair_receiver)),
             announcements: Mutex::default(),

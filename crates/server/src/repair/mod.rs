@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod handover;
+mod pacer;
 mod peers;
 mod scrub;
 mod sink;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
-use parking_lot::Mutex;
+
 pub(crate) use scrub::run_scrubber;
 pub(crate) use sweep::run_sweeps;
 use tokio::sync::{Semaphore, mpsc};
@@ -23,6 +24,7 @@ use truckee_store::StoreError;
 use crate::Server;
 use crate::backlog::Backlog;
 use crate::hosted_share::HostedShare;
+use pacer::MovePacer;
 
 const MAX_REPAIR_TASKS: usize = 512;
 /// The copies that may hold fetched records in memory at once, about 12 MiB each at most.
@@ -40,16 +42,15 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct RepairLimits {
     small_copies: Semaphore,
     large_copies: Semaphore,
-    /// The time until which moves have used up their rate.
-    move_busy_until: Mutex<Instant>,
+    pub(crate) move_pacer: MovePacer,
 }
 
 impl RepairLimits {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(move_bytes_per_second: u64) -> Self {
         Self {
             small_copies: Semaphore::new(MAX_SMALL_COPIES),
             large_copies: Semaphore::new(MAX_LARGE_COPIES),
-            move_busy_until: Mutex::new(Instant::now()),
+            move_pacer: MovePacer::new(move_bytes_per_second),
         }
     }
 }

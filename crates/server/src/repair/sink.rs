@@ -1,7 +1,5 @@
 //! Collects a share's rebuilt records: in memory while they are few, then in a staging.
 
-use std::time::Duration;
-
 use futures::TryStreamExt;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep_until};
@@ -99,15 +97,7 @@ impl<'a> Sink<'a> {
         if self.repair.hosted.lock(server).get_standing() != Standing::Target {
             return;
         }
-        let start_time = {
-            let mut busy_until = server.repair_limits.move_busy_until.lock();
-            let start_time = (*busy_until).max(Instant::now());
-            *busy_until = start_time
-                + Duration::from_secs_f64(
-                    byte_count as f64 / server.options.move_bytes_per_second.max(1) as f64,
-                );
-            start_time
-        };
+        let start_time = server.repair_limits.move_pacer.reserve_bytes(byte_count, Instant::now());
         if start_time > Instant::now() {
             sleep_until(start_time).await;
         }

@@ -147,6 +147,9 @@ impl Server {
         request: FileRequest,
     ) -> Answered {
         check_permission(caller, &request)?;
+        if matches!(request, FileRequest::ReadLatest { .. } | FileRequest::Propose { .. }) {
+            self.repair_limits.move_pacer.count_client_request();
+        }
         let hosted = self.find_share(file_id).map_err(convert_store_error)?;
         let installed = hosted.as_ref().and_then(|hosted| hosted.get_tombstone());
         let (hosted, request) = match (hosted, request) {
