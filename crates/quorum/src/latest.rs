@@ -99,6 +99,7 @@ impl RemoteFile {
         range: Option<SegmentRange>,
         deadline: Instant,
     ) -> Result<LatestRead, Unavailable> {
+        let _permit = self.admit_read(deadline).await?;
         let _active_read = self.0.rounds.begin_read();
         let leader = match self.0.rounds.join_round() {
             RoundRole::Leader(round) => Some(round.admit_followers().await),

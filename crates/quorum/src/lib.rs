@@ -4,6 +4,7 @@
 //! Every value that leaves this crate has been checked against a signature or a hash.
 
 mod collector;
+mod congestion;
 mod fetch;
 mod latest;
 mod lookup;

@@ -38,7 +38,7 @@ impl Conduct {
 pub(crate) struct Ranking {
     pub(crate) shares: Vec<ShareIndex>,
     /// The median round trip of the servers that have been contacted.
-    median_latency: Option<Duration>,
+    pub(crate) median_latency: Option<Duration>,
 }
 
 impl Ranking {

@@ -14,6 +14,7 @@ use truckee_protocol::{
 };
 use truckee_transport::{Lane, Pool};
 
+use crate::congestion::CongestionGate;
 use crate::ranking::Conduct;
 use crate::shared_round::SharedRounds;
 
@@ -35,6 +36,7 @@ pub(crate) struct Shared {
     /// Lets one task at a time write a root back.
     pub(crate) write_back_lock: tokio::sync::Mutex<()>,
     pub(crate) rounds: SharedRounds,
+    pub(crate) congestion_gate: CongestionGate,
 }
 
 pub(crate) struct State {
@@ -80,6 +82,7 @@ impl RemoteFile {
             confirmation: Notify::new(),
             write_back_lock: tokio::sync::Mutex::new(()),
             rounds: SharedRounds::default(),
+            congestion_gate: CongestionGate::default(),
         }))
     }
 

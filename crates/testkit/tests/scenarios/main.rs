@@ -8,6 +8,7 @@ mod dead_writer;
 mod edit_cost;
 mod handover;
 mod liars;
+mod overload;
 mod power_loss;
 mod racing_writers;
 mod regressions;
