@@ -28,8 +28,9 @@ The first design, an exclusive handle on the version that `get_status` returns, 
 would have failed an export for good with no rival present:
 
 - A killed export can leave a proposal that the next export's first write completes, which looked like
-  another writer's version. The export now calls `File::settle_writes` first. Committing an empty
-  version at the start would also work, but then merely starting an export would fail a running one.
+  another writer's version. A takeover without a version (`File::settle_writes`) was not enough: it can
+  miss a proposal that 3 shares hold, which a later takeover commits. The export now commits an empty
+  version first (`File::fence_writes`). The cost is that starting a writable export fails a running one.
 - Resolving an indeterminate write can commit an empty version, which the handle did not record as its
   own. The first partition test passed even with that fix removed, because the simulated network
   delivered the proposal late instead of losing it. The test now also resets the connections.

@@ -49,7 +49,7 @@ The short form took 32 s there, and 67 s with both grids on two shared cores.
 |---|---|---|
 | With fewer than 10 racks, `resolve` reported a write as applied with its root on only R shares, and a later read returned the previous version. NBD acknowledges on that answer | Review | Fixed; `resolution_requires_the_root_on_a_write_quorum` |
 | Busy rivals starved a writer for up to 17 s, because its ballot counter was outdated after each backoff | The record | Fixed by a growing counter step, which was found separately |
-| A new NBD export can miss a killed export's proposal that 3 shares hold. If an outage forces a second takeover before its first write, it commits that proposal, takes it for a rival's, and refuses writes until it is restarted | Review, then simulation | Open. No data is wrong. A writer could remember that it has excluded the lower ballots of that version |
+| A new NBD export can miss a killed export's proposal that 3 shares hold. If an outage forces a second takeover before its first write, it commits that proposal, takes it for a rival's, and refuses writes until it is restarted | Review, then simulation | Fixed: the export commits an empty version when it starts; `proposal_on_three_shares_is_no_rival_after_an_outage` |
 
 Variants against starvation, in 30 simulated seconds with pauses of up to 40 ms between a client's writes:
 

@@ -92,7 +92,8 @@ impl File {
     /// Settles any write that an earlier writer left half finished, and returns the attributes of the
     /// latest version. It needs a write capability, and makes no version of its own.
     ///
-    /// Use it to find the base of [`File::to_exclusive`], so that such a write is no conflict.
+    /// An incomplete write that only unreachable shares hold may still be applied later.
+    /// [`File::fence_writes`] excludes that.
     pub async fn settle_writes(&self) -> Result<FileStatus> {
         // A condition on a future version forces a takeover, and then fails.
         let edit = Edit::new().if_version(Version(u64::MAX));
@@ -100,6 +101,14 @@ impl File {
             Ok(_) | Err(Error::Conflict { .. }) => self.get_status().await,
             Err(error) => Err(error),
         }
+    }
+
+    /// Commits a version that changes nothing, after which no earlier unfinished write can be applied.
+    ///
+    /// Use that version as the base of [`File::to_exclusive`], so that only a live writer causes a
+    /// conflict. The version is itself a conflict for every existing exclusive handle.
+    pub async fn fence_writes(&self) -> Result<WriteReceipt> {
+        self.commit(Edit::new().retry_on_conflict()).await
     }
 
     /// Returns a handle whose writes succeed only while it has made every version after `base`.

@@ -80,18 +80,23 @@ impl From<Error> for Failure {
 
 impl Export {
     /// Exports the latest version of `file`, read-only unless it has a write capability.
+    ///
+    /// A writable export commits an empty version, which fails the writes of any earlier export.
     pub async fn open(file: File, options: ExportOptions) -> Result<Self, Error> {
         if file.get_capability().get_read_key().is_none() {
             return Err(Error::PermissionDenied { required: "read" });
         }
         let is_read_only = options.is_read_only || file.get_capability().get_write_key().is_none();
-        // The unfinished write of an export that was killed must not count as a rival's.
-        let status =
-            if is_read_only { file.get_status().await? } else { file.settle_writes().await? };
+        let (version, size) = if is_read_only {
+            file.get_status().await.map(|status| (status.version, status.size))?
+        } else {
+            // The unfinished write of an export that was killed must not count as a rival's.
+            file.fence_writes().await.map(|receipt| (receipt.version, receipt.size))?
+        };
         let preferred_block_bytes = file.get_encoding().segment_bytes() as u32;
         Ok(Self {
-            file: file.to_exclusive(status.version),
-            info: ExportInfo { size: status.size, is_read_only, preferred_block_bytes },
+            file: file.to_exclusive(version),
+            info: ExportInfo { size, is_read_only, preferred_block_bytes },
             outage_timeout: options.outage_timeout,
             log_state: Mutex::new((Instant::now(), 0)),
         })

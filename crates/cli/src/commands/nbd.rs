@@ -44,11 +44,12 @@ impl Arguments {
             let client = connect_client(options)?;
             self.metrics.start_listener(&client).await?;
             let file = open_target(&client, &self.target).await?;
+            // Binding comes first, so that a start on a running export's address does not fence it.
+            let listener = Listener::bind(&self.listen).await;
+            let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
             let (is_read_only, outage_timeout) = (self.read_only, self.outage_timeout);
             let export = Export::open(file, ExportOptions { is_read_only, outage_timeout }).await?;
             let shutdown = listen_for_shutdown()?;
-            let listener = Listener::bind(&self.listen).await;
-            let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
             if !listener.is_local()? {
                 print_message(
                     "warning: NBD has no authentication or encryption; anyone who can reach this \

@@ -97,7 +97,7 @@ fn invalid_requests_get_their_errno_and_change_nothing() {
             assert_eq!(client.write_range(size - 1, &[1; 300_000]).await, Err(ENOSPC));
             assert_eq!(client.read_range(size - 1, 1).await, Ok(vec![0]));
         }
-        assert_eq!(fixture.file.get_status().await.unwrap().version.0, 1);
+        assert_eq!(fixture.file.get_status().await.unwrap().version, EXPORT_VERSION);
     });
 }
 
@@ -115,7 +115,7 @@ fn malformed_or_truncated_requests_close_the_connection_and_change_nothing() {
         client.send_bytes(&[encode_request(WRITE, 0, 0, 0, 4096), vec![1; 4095]].concat()).await;
         client.stream.shutdown().await.unwrap();
         assert_eq!(client.wait_for_close().await, Ok(()));
-        assert_eq!(fixture.file.get_status().await.unwrap().version.0, 1);
+        assert_eq!(fixture.file.get_status().await.unwrap().version, EXPORT_VERSION);
     });
 }
 

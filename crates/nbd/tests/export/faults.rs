@@ -30,13 +30,17 @@ fn rival_write_fails_all_later_writes_but_not_reads() {
 }
 
 #[test]
-fn second_export_that_writes_nothing_is_no_rival() {
+fn only_a_writable_second_export_fences_the_first() {
     run_simulation(async {
         let mut fixture = Fixture::start(8192).await;
         let mut client = fixture.connect_client(true).await;
         client.write_range(0, b"one").await.unwrap();
-        fixture.reopen_export(fixture.file.get_capability().clone()).await;
+        let capability = fixture.file.get_capability().clone();
+        fixture.reopen_export(capability.to_read().unwrap()).await;
         assert_eq!(client.write_range(0, b"two").await, Ok(()));
+        fixture.reopen_export(capability).await;
+        assert_eq!(client.write_range(0, b"old").await, Err(EIO));
+        assert_eq!(client.read_range(0, 3).await.unwrap(), b"two");
     });
 }
 
@@ -110,6 +114,36 @@ fn unfinished_write_of_a_killed_export_is_no_rival() {
         }
         // (1, 2) is a write that only the next export's start completed.
         assert_eq!(outcomes, [(1, 1), (1, 2), (2, 2)].into());
+    });
+}
+
+/// The new export's first takeover misses the three holders, and its second one finds them.
+#[test]
+fn proposal_on_three_shares_is_no_rival_after_an_outage() {
+    run_simulation(async {
+        let mut fixture = Fixture::start(8192).await;
+        let mut client = fixture.connect_client(true).await;
+        client.write_range(0, &[1; 4096]).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        let servers = fixture.grid.list_holders(&fixture.file);
+        let (holders, others) = servers.split_at(3);
+        let other_nodes: Vec<_> = others.iter().map(|it| fixture.grid.get_node(*it)).collect();
+        fixture.grid.get_network().block_direction(&[fixture.export_node], &other_nodes);
+        client.send_write(0, &[2; 4096]).await;
+        sleep(Duration::from_millis(100)).await;
+        fixture.grid.get_network().kill_after_writes(fixture.export_node, 0);
+        holders.iter().for_each(|server| fixture.grid.kill_server(*server));
+
+        fixture.reopen_export(fixture.file.get_capability().clone()).await;
+        let mut client = fixture.connect_client(true).await;
+        assert_eq!(client.read_range(0, 1).await.unwrap(), [1]);
+        others[..3].iter().for_each(|server| fixture.grid.kill_server(*server));
+        sleep(Duration::from_secs(1)).await;
+        client.send_write(4096, &[3; 4096]).await;
+        sleep(Duration::from_secs(1)).await;
+        holders.iter().for_each(|server| fixture.grid.start_server(*server));
+        assert_eq!(client.receive_reply(0).await.1, Ok(vec![]));
+        assert_eq!(client.read_range(4095, 2).await.unwrap(), [1, 3]);
     });
 }
 

@@ -9,7 +9,7 @@ use bytes::{Buf, BufMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
-use truckee_client::{Capability, Encoding, File};
+use truckee_client::{Capability, Encoding, File, Version};
 use truckee_nbd::{Export, ExportOptions, serve_connection};
 use truckee_testkit::{GridOptions, Node, SimulatedGrid};
 
@@ -26,6 +26,8 @@ pub const EIO: u32 = 5;
 pub const EINVAL: u32 = 22;
 pub const ENOSPC: u32 = 28;
 
+/// The version after the file's creation and the export's fence.
+pub const EXPORT_VERSION: Version = Version(2);
 pub const OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A small odd size, so that both directions have partial transfers.
 const SOCKET_BUFFER_BYTES: usize = 9001;
