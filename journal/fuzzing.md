@@ -62,8 +62,8 @@ bit rot does not cause them.
 | A promised ballot counter of 2^64 - 1 | The next writer overflowed to the creator's counter 0 | The counter saturates |
 | White space in an entity tag (only guided) | A debug assertion in the `headers` crate | 400, or `If-Range` does not match |
 
-Not fixed: salvage reads holes like data, so its time follows a sparse file's size. A root of 512 GiB exceeded the
-driver's 60 s, and the workload now skips salvage above 64 MiB.
+Salvage read holes like data, so a root of 512 GiB exceeded the driver's 60 s. It now skips the holes that the sibling
+hashes of a verified range prove. A separate tree walk would have needed its own fallbacks between holders and versions.
 
 ## Planted defects
 

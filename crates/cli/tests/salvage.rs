@@ -3,6 +3,7 @@
 mod common;
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use common::{Grid, Server, generate_data, wait_until};
@@ -80,6 +81,39 @@ fn shares_at_different_versions_are_combined() {
     grid.run(&["truncate", &target, "--size", "1536KiB"]).expect_text();
     wipe_servers(&grid, &servers[2..9]);
     assert!(grid.run(&["salvage", &target, "-"]).expect_bytes() == data[..1536 << 10]);
+}
+
+#[test]
+fn holes_of_a_sparse_file_are_skipped() {
+    const SIZE: u64 = (1 << 40) + 5;
+    let (grid, data) = (Grid::start(), generate_data(FILE_BYTES));
+    let target = grid.run(&["create", "--size", &SIZE.to_string()]).expect_text();
+    let offsets: [u64; 4] = [1000, 9 << 20, (1 << 30) - 4097, 700 << 30];
+    for offset in offsets {
+        let arguments = ["write", &target, "--offset", &offset.to_string()];
+        grid.run_with_input(&arguments, &data).expect_text();
+    }
+    wait_until_healthy(&grid, &target);
+    wipe_servers(&grid, &grid.list_share_servers(&target)[..7]);
+    grid.run(&["salvage", &target, "copy"]).expect_failure(0, "Salvaged version 5");
+    let copy = fs::File::open(grid.get_path("copy")).unwrap();
+    assert_eq!(copy.metadata().unwrap().len(), SIZE);
+    let expected = [&[0], &data[..], &[0]].concat();
+    for offset in offsets {
+        let mut actual = vec![1; expected.len()];
+        copy.read_exact_at(&mut actual, offset - 1).unwrap();
+        assert!(actual == expected, "the data at offset {offset} differs");
+    }
+}
+
+#[test]
+fn holes_reach_a_pipe_as_zeros() {
+    let grid = Grid::start();
+    let mut expected = vec![0; (20 << 20) + 7];
+    let target = grid.run(&["create", "--size", &expected.len().to_string()]).expect_text();
+    grid.run_with_input(&["write", &target, "--offset", "9000000"], b"edit").expect_text();
+    expected[9_000_000..][..4].copy_from_slice(b"edit");
+    assert!(grid.run(&["salvage", &target, "-"]).expect_bytes() == expected);
 }
 
 #[test]

@@ -50,7 +50,7 @@ pub use error::{Error, PendingWrite, Result};
 pub use file::{File, FileStatus, ShareLocation};
 pub use observer::{Observer, Operation};
 pub use read::{MAX_READ_BYTES, PinnedReader, ReadResult, VersionView};
-pub use salvage::SalvagedVersion;
+pub use salvage::{SalvagedChunk, SalvagedVersion};
 pub use stream::StreamPosition;
 pub use truckee_format::{
     Capability, Encoding, FileId, MAX_FILE_BYTES, MAX_METADATA_BYTES, ShareIndex, Version,

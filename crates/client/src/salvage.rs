@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use futures::stream::{self, BoxStream, FuturesOrdered, StreamExt, TryStreamExt};
 use tokio::time::timeout;
 use truckee_format::{
     Capability, FileId, Hash, RangeData, ReadKey, SegmentCodec, SegmentRange, ShareIndex,
-    SignedRoot, Version, View,
+    SignedRoot, Version, View, list_siblings,
 };
 use truckee_protocol::{
     FileRequest, Refusal, Reply, Request, ServerId, ServerState, Standing, get_max_range_segments,
@@ -25,7 +25,7 @@ use truckee_transport::{Lane, Pool};
 use crate::read::decode_range;
 use crate::{Client, Error, Result};
 
-/// The chunks of about 1 MiB that are being fetched at once.
+/// The most chunks of about 1 MiB that are being fetched at once.
 const FETCH_WINDOW: usize = 16;
 
 /// A server that claims a share. Only the records that it returns are verified.
@@ -44,6 +44,21 @@ struct Survivors {
     file_id: FileId,
     timeout: Duration,
     holders: Vec<Holder>,
+}
+
+/// The verified records of `range`. The segments from `range.end` to `hole_end` are holes.
+struct FetchedRange {
+    range: SegmentRange,
+    runs: VerifiedRange,
+    hole_end: u64,
+}
+
+/// Consecutive bytes of a salvaged version.
+pub struct SalvagedChunk {
+    /// The first bytes.
+    pub data: Bytes,
+    /// The number of zeros that follow `data`.
+    pub hole_bytes: u64,
 }
 
 /// A version of which every segment can be rebuilt. It may not be the latest.
@@ -109,17 +124,29 @@ impl SalvagedVersion {
     }
 
     /// Streams the verified contents, in order and in bounded memory.
-    pub fn stream_contents(&self) -> BoxStream<'_, Result<Bytes>> {
-        let (encoding, codec) = (self.root.encoding, SegmentCodec::new(self.root.encoding));
-        let decode_chunk = move |fetched: Result<(SegmentRange, VerifiedRange)>| {
-            let (range, runs) = fetched?;
-            let mut plaintext = decode_range(&codec, &self.read_key, range, &runs)?;
-            let remaining_bytes = self.root.size - range.start * encoding.segment_bytes() as u64;
-            plaintext.truncate(remaining_bytes.try_into().unwrap_or(usize::MAX));
-            Ok(plaintext.into())
+    pub fn stream_contents(&self) -> BoxStream<'_, Result<SalvagedChunk>> {
+        let codec = SegmentCodec::new(self.root.encoding);
+        let segment_bytes = self.root.encoding.segment_bytes() as u64;
+        let to_offset = move |segment: u64| self.root.size.min(segment * segment_bytes);
+        let decode_chunk = move |fetched: Result<FetchedRange>| {
+            let FetchedRange { range, runs, hole_end } = fetched?;
+            let mut data = decode_range(&codec, &self.read_key, range, &runs)?;
+            data.truncate((to_offset(range.end) - to_offset(range.start)) as usize);
+            let hole_bytes = to_offset(hole_end) - to_offset(range.end);
+            Ok(SalvagedChunk { data: data.into(), hole_bytes })
         };
         self.survivors.stream_ranges(&self.root).map(decode_chunk).boxed()
     }
+}
+
+/// Returns the end of the hole that starts at `range.end`, as far as the proof in `data` shows it.
+fn find_hole_end(data: &RangeData, range: SegmentRange, tree_root: &Hash) -> Option<u64> {
+    data.proves_leaves(range, tree_root).then(|| {
+        let siblings = list_siblings(range.list_covering_nodes()).into_iter().zip(&data.siblings);
+        let following = siblings.skip_while(|(node, _)| node.get_segments().start < range.end);
+        let holes = following.take_while(|(_, hash)| hash.is_hole());
+        holes.last().map_or(range.end, |(node, _)| node.get_segments().end)
+    })
 }
 
 impl Survivors {
@@ -207,19 +234,32 @@ impl Survivors {
         Ok((holder, roots))
     }
 
-    fn stream_ranges<'a>(
-        &'a self,
-        root: &'a SignedRoot,
-    ) -> BoxStream<'a, Result<(SegmentRange, VerifiedRange)>> {
-        let segments = root.encoding.locate_bytes(0, root.size);
-        let chunks = segments.split_into_chunks(get_max_range_segments(&root.encoding));
-        let fetch_chunk =
-            move |range| async move { Ok((range, self.fetch_range(root, range).await?)) };
-        stream::iter(chunks).map(fetch_chunk).buffered(FETCH_WINDOW).boxed()
+    /// Yields ranges that, with the holes after them, cover the version of `root` in order.
+    fn stream_ranges<'a>(&'a self, root: &'a SignedRoot) -> BoxStream<'a, Result<FetchedRange>> {
+        let end = root.encoding.locate_bytes(0, root.size).end;
+        let chunk_segments = get_max_range_segments(&root.encoding);
+        let fetch_next =
+            move |(mut fetches, mut start, window): (FuturesOrdered<_>, u64, usize)| async move {
+                while fetches.len() < window && start < end {
+                    let range = SegmentRange::new(start, end.min(start + chunk_segments));
+                    fetches.push_back(self.fetch_range(root, range));
+                    start = range.end;
+                }
+                let Some(mut fetched) = fetches.try_next().await? else { return Ok(None) };
+                let state = if fetched.hole_end > start {
+                    // The hole contains all ranges in flight, and another hole may follow it.
+                    (FuturesOrdered::new(), fetched.hole_end, 1)
+                } else {
+                    fetched.hole_end = fetched.range.end;
+                    (fetches, start, FETCH_WINDOW.min(2 * window))
+                };
+                Ok(Some((fetched, state)))
+            };
+        stream::try_unfold((FuturesOrdered::new(), 0, 1), fetch_next).boxed()
     }
 
     /// Asks the holders nearest to the version of `root` first, until each segment has k records.
-    async fn fetch_range(&self, root: &SignedRoot, range: SegmentRange) -> Result<VerifiedRange> {
+    async fn fetch_range(&self, root: &SignedRoot, range: SegmentRange) -> Result<FetchedRange> {
         let is_in_range =
             |holder: &&Holder| holder.share_index.as_usize() < root.encoding.total_shares();
         let mut unasked: Vec<_> = self.holders.iter().filter(is_in_range).collect();
@@ -228,21 +268,23 @@ impl Survivors {
             (holder.is_unresponsive.load(Ordering::Relaxed), distance)
         });
         let mut collector = RangeCollector::new(root.encoding, range, root.tree_root);
-        let mut failures = Vec::new();
+        let (mut failures, mut hole_end) = (Vec::new(), None);
         while !unasked.is_empty() {
             let wave: Vec<_> =
                 unasked.drain(..collector.count_missing_shares().min(unasked.len())).collect();
             let answers =
                 join_all(wave.iter().map(|holder| self.read_holder(holder, root, range))).await;
             for (holder, answer) in wave.into_iter().zip(answers) {
+                hole_end = hole_end
+                    .or_else(|| find_hole_end(answer.as_ref().ok()?, range, &root.tree_root));
                 let failure =
                     answer.map(|data| collector.add_answer(holder.share_index, data)).err();
                 if !collector.get_complete_shares().contains(holder.share_index) {
                     failures.push((holder.server, failure.unwrap_or(Failure::InvalidReply)));
                 }
             }
-            if let Some(runs) = collector.build_result() {
-                return Ok(runs);
+            if let Some((runs, hole_end)) = collector.build_result().zip(hole_end) {
+                return Ok(FetchedRange { range, runs, hole_end });
             }
         }
         let usable_count = collector.get_complete_shares().count_shares();

@@ -15,9 +15,6 @@ use crate::fixture::CONTENTS;
 /// In simulated time. It is long enough for a scan, a move and some audits.
 const MANAGER_RUN_TIME: Duration = Duration::from_secs(6);
 
-/// Salvage visits every segment, holes included, so a larger sparse file takes too long.
-const MAX_SALVAGED_BYTES: u64 = 64 << 20;
-
 /// Returns the first bytes of the file, through a new client.
 pub(crate) async fn read_contents(
     grid: &SimulatedGrid,
@@ -67,7 +64,6 @@ pub(crate) async fn run_operation(
         }
         6 => drop(file.check().await?),
         7 => drop(file.verify(|_, _| {}).await?),
-        8 if file.get_status().await.is_ok_and(|status| status.size > MAX_SALVAGED_BYTES) => {}
         8 => {
             let salvaged = grid.create_client().salvage_file(file.get_capability()).await?;
             salvaged.stream_contents().take(1).try_for_each(async |_| Ok(())).await?;

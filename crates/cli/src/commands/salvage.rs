@@ -32,10 +32,12 @@ impl Arguments {
                 client.salvage_file(&self.target.resolve_capability(client).await?).await?;
             let (version, size) = (salvaged.get_version(), salvaged.get_size());
             let progress = Progress::start("Salvaging", Some(size));
-            let mut chunks = salvaged.stream_contents();
+            let (mut chunks, mut offset) = (salvaged.stream_contents(), 0);
             while let Some(chunk) = chunks.try_next().await? {
-                progress.add_bytes(chunk.len());
-                destination.write_bytes(chunk).await?;
+                offset += chunk.data.len() as u64 + chunk.hole_bytes;
+                destination.write_bytes(chunk.data).await?;
+                destination.write_zeros(chunk.hole_bytes).await?;
+                progress.set_position(offset, size);
             }
             drop(progress);
             destination.finish().await?;

@@ -1,7 +1,7 @@
 //! The local side of a streamed read.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, IsTerminal, Seek, Write};
+use std::io::{self, IsTerminal, Read, Seek, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{self, Path, PathBuf};
@@ -98,10 +98,18 @@ impl Destination {
 
     /// Appends `bytes`. In a regular file, a chunk of zeros becomes a hole.
     pub async fn write_bytes(&self, bytes: Bytes) -> Result<()> {
-        let is_hole = self.replacement.is_some() && is_all_zeros(&bytes);
-        self.run_blocking(move |mut file| match is_hole {
-            true => file.seek_relative(bytes.len() as i64),
-            false => file.write_all(&bytes),
+        if self.replacement.is_some() && is_all_zeros(&bytes) {
+            return self.write_zeros(bytes.len() as u64).await;
+        }
+        self.run_blocking(move |mut file| file.write_all(&bytes)).await
+    }
+
+    /// Appends `byte_count` zeros, which become a hole in a regular file.
+    pub async fn write_zeros(&self, byte_count: u64) -> Result<()> {
+        let is_seekable = self.replacement.is_some();
+        self.run_blocking(move |mut file| match is_seekable {
+            true => file.seek_relative(byte_count as i64),
+            false => io::copy(&mut io::repeat(0).take(byte_count), &mut file).map(drop),
         })
         .await
     }
