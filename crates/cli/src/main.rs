@@ -22,6 +22,7 @@ mod units;
 use std::process::ExitCode;
 
 use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::commands::Command;
 use crate::options::GlobalOptions;
@@ -40,11 +41,23 @@ struct Arguments {
     options: GlobalOptions,
 }
 
+/// Raises the soft limit of open descriptors, usually 1,024, to the hard limit. A server has two
+/// connections to each client, and several commands connect to every server.
+fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        output::print_message(format_args!(
+            "warning: cannot raise the limit of open files: {error}"
+        ));
+    }
+}
+
 fn main() -> ExitCode {
     let Arguments { command, options } = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) => return exit::report_usage(&error),
     };
+    raise_open_file_limit();
     match logging::install_subscriber(options.log_format).and_then(|()| command.run(&options)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit::report_error(&error),

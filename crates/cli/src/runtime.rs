@@ -4,7 +4,6 @@ use std::num::NonZero;
 use std::thread::available_parallelism;
 
 use anyhow::{Context, Result};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Builder;
 
 /// One transfer keeps no more threads busy, and each has an allocator arena that adds to the RSS.
@@ -46,11 +45,4 @@ pub fn run_future<T>(threading: Threading, future: impl Future<Output = Result<T
     let result = runtime.block_on(future);
     runtime.shutdown_background();
     result
-}
-
-/// Raises the soft limit of open descriptors to the hard limit.
-pub fn raise_open_file_limit() -> Result<()> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-        .context("cannot raise the limit of open files")
 }

@@ -14,7 +14,7 @@ use truckee_manager::{Manager, ManagerOptions};
 use truckee_transport::Pool;
 
 use crate::options::GlobalOptions;
-use crate::runtime::{Threading, raise_open_file_limit, run_future};
+use crate::runtime::{Threading, run_future};
 use crate::signals::cancel_on_signal;
 use crate::target::Target;
 
@@ -68,8 +68,6 @@ pub fn load_client(config_path: &Path, options: &GlobalOptions) -> Result<Client
 
 /// Builds a manager from the configuration at `path`. It needs a runtime.
 pub fn connect_manager(path: &Path, options: ManagerOptions) -> Result<Arc<Manager>> {
-    // A manager holds two connections to every server.
-    raise_open_file_limit()?;
     let config = ClientConfig::load(path)?;
     let (pool, entropy) = (config.connect_pool()?, Entropy::from_system());
     Manager::new(pool, config.private_key, config.credential, entropy, options).with_context(|| {

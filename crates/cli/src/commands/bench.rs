@@ -11,7 +11,6 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use truckee_bench::{
     Manifest, Part, Report, RunOptions, SizeMix, Workers, Workload, delete_files, prepare_files,
     run_load,
@@ -242,10 +241,6 @@ impl OutputOptions {
 
 /// Starts the threads. Their clients share one roster and nothing else.
 fn start_workers(options: &GlobalOptions, thread_count: Option<NonZeroUsize>) -> Result<Workers> {
-    // Each client has a connection to each of its file's servers.
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })
-        .context("cannot raise the limit on open files")?;
     let config = ClientConfig::load(&ClientConfig::find_path(options.config.as_deref())?)?;
     let roster = open_roster(&config.roster_path, config.authority)?;
     let client_options = options.get_client_options();

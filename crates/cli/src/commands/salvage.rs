@@ -8,7 +8,6 @@ use futures::TryStreamExt;
 use crate::options::GlobalOptions;
 use crate::output::print_message;
 use crate::progress::Progress;
-use crate::runtime::raise_open_file_limit;
 use crate::session::{Workload, run_client};
 use crate::target::Target;
 use crate::transfer::Destination;
@@ -24,8 +23,6 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
-        // The search connects to every server.
-        raise_open_file_limit()?;
         run_client(options, Workload::Transfer, async |client| {
             let destination = Destination::open(&self.file).await?;
             let salvaged =

@@ -8,7 +8,7 @@ use truckee_config::ServerConfig;
 
 use crate::exit::UsageError;
 use crate::options::GlobalOptions;
-use crate::runtime::{Threading, raise_open_file_limit, run_future};
+use crate::runtime::{Threading, run_future};
 use crate::signals::listen_for_shutdown;
 use crate::units::parse_duration;
 
@@ -31,8 +31,6 @@ impl Arguments {
         let path = options.config.as_deref();
         let path = path.ok_or_else(|| UsageError("a server needs --config FILE".into()))?;
         let config = ServerConfig::load(path)?;
-        // Each client holds up to two connections, and the usual soft limit is 1,024 descriptors.
-        raise_open_file_limit()?;
         run_future(Threading::from_count(self.threads), async {
             let signal = listen_for_shutdown()?;
             Ok(truckee_server::run_server(config, self.inline_sync_limit, async {

@@ -20,7 +20,6 @@ use truckee_transport::Pool;
 
 use crate::options::GlobalOptions;
 use crate::output::print_message;
-use crate::runtime::raise_open_file_limit;
 
 /// A grid's directory, locked against other `admin` commands, and connections to its servers.
 pub struct AdminSession {
@@ -76,8 +75,6 @@ fn lock_authority(path: &Path) -> Result<File> {
 impl AdminSession {
     /// Locks the grid in `directory`. It needs a runtime.
     pub fn open(directory: &Path, options: &GlobalOptions) -> Result<Self> {
-        // Every command connects to every server.
-        raise_open_file_limit()?;
         let (layout, entropy) = (GridDirectory::new(directory), Entropy::from_system());
         let _lock = lock_authority(&layout.get_authority_path())?;
         let authority = Authority::load(&layout.get_authority_path())?;
