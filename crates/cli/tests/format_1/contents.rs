@@ -43,6 +43,11 @@ pub const FILES: [StoredFile; 3] = [
     },
 ];
 
+/// Six of its shares have accepted `UNCOMMITTED_WRITE` as version 3, which has no root.
+pub const UNCOMMITTED_CAPABILITY_PATH: &str = "files/uncommitted.write";
+pub const COMMITTED_WRITE: Write = Write { offset: 0, length: 4096, seed: 7 };
+pub const UNCOMMITTED_WRITE: Write = Write { seed: 8, ..COMMITTED_WRITE };
+
 /// A file without a directory entry.
 pub struct StoredFile {
     pub name: &'static str,
@@ -84,11 +89,14 @@ impl Write {
         self.offset..self.offset + self.length
     }
 
+    pub fn build_data(&self) -> Vec<u8> {
+        self.get_range().map(|offset| compute_byte(&[*self], offset)).collect()
+    }
+
     /// Writes to `target`, and returns the new version.
     pub fn apply(&self, grid: &Grid, target: &str) -> u64 {
-        let data: Vec<_> = self.get_range().map(|offset| compute_byte(&[*self], offset)).collect();
         let arguments = ["write", target, "--offset", &self.offset.to_string()];
-        grid.run_with_input(&arguments, &data).expect_json()
+        grid.run_with_input(&arguments, &self.build_data()).expect_json()
     }
 }
 

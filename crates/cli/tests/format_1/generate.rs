@@ -3,7 +3,9 @@
 use std::fs;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::Value;
+use truckee_client::Error;
 use truckee_server::ServerOptions;
 
 use crate::common::Grid;
@@ -57,6 +59,21 @@ fn has_share_files(grid: &Grid, file: &StoredFile) -> bool {
         .any(|entry| entry.unwrap().file_name().to_string_lossy().starts_with(file_id))
 }
 
+/// Pauses four servers during the last write, so that it stays one acceptance short of a quorum.
+fn create_uncommitted_proposal(grid: &Grid) {
+    save_output(grid, UNCOMMITTED_CAPABILITY_PATH, &["create"]);
+    let text = fs::read_to_string(grid.get_path(UNCOMMITTED_CAPABILITY_PATH)).unwrap();
+    let target = format!("@{UNCOMMITTED_CAPABILITY_PATH}");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let file = grid.connect_client().open_file(&text.parse().unwrap()).await.unwrap();
+        file.write(0, COMMITTED_WRITE.build_data()).await.unwrap();
+        wait_until_verified(grid, &target);
+        grid.signal_servers(&grid.list_share_servers(&target)[..4], Signal::STOP);
+        let result = file.write(0, UNCOMMITTED_WRITE.build_data()).await;
+        assert!(matches!(result, Err(Error::Indeterminate { .. })), "{result:?}");
+    });
+}
+
 #[test]
 #[ignore = "overwrites the archive"]
 fn generate_archive() {
@@ -106,7 +123,9 @@ fn generate_archive() {
         wait_until_verified(&grid, &file.get_target());
         save_output(&grid, &file.get_status_path(), &["stat", &file.get_target(), "--json"]);
     }
-    grid.kill_servers(&grid.list_servers());
+    let servers = grid.list_servers();
+    create_uncommitted_proposal(&grid);
+    grid.kill_servers(&servers);
     for file in &FILES {
         let is_checkpointed = !file.checkpointed_writes.is_empty();
         assert_eq!(has_share_files(&grid, file), is_checkpointed, "{}", file.name);

@@ -119,6 +119,16 @@ fn check_file(grid: &Grid, file: &StoredFile) {
     assert_file_contents(grid, file, &writes);
 }
 
+/// The proposal is invisible until the next writer commits it.
+fn check_uncommitted_proposal(grid: &Grid) {
+    let target = format!("@{UNCOMMITTED_CAPABILITY_PATH}");
+    wait_until_verified(grid, &target);
+    grid.assert_contents(&target, &COMMITTED_WRITE.build_data());
+    let append = Write { offset: UNCOMMITTED_WRITE.length, length: 1, seed: 99 };
+    assert_eq!(append.apply(grid, &target), 4);
+    grid.assert_contents(&target, &[UNCOMMITTED_WRITE.build_data(), append.build_data()].concat());
+}
+
 fn check_directories(grid: &Grid) {
     assert_eq!(grid.run(&["ls", "main:"]).expect_text(), "link\nshots\nsymlink");
     assert_eq!(grid.run(&["ls", "main:shots"]).expect_text(), "notes.txt");
@@ -136,6 +146,7 @@ fn check_directories(grid: &Grid) {
 fn format_1_grid_is_readable_and_writable() {
     let grid = start_archived_grid();
     FILES.iter().for_each(|file| check_file(&grid, file));
+    check_uncommitted_proposal(&grid);
     check_directories(&grid);
     for path in [DELETED_CAPABILITY_PATH, TOMBSTONED_CAPABILITY_PATH] {
         grid.run(&["get", &format!("@{path}"), "-"]).expect_failure(1, "deleted");

@@ -116,12 +116,6 @@ impl ShareGuard<'_> {
         self.submit_entry(Entry::Accept { proposal, runs: edit.runs, graft })
     }
 
-    /// Drops the accepted proposal, if there is one.
-    pub fn clear_accepted(&mut self) -> Result<()> {
-        self.check_intact()?;
-        self.submit_entry(Entry::ClearAccepted)
-    }
-
     pub(super) fn check_root(&self, root: &SignedRoot) -> Result<()> {
         self.check_intact()?;
         if root.file_id != self.get_files().file_id || root.version == Version(0) {

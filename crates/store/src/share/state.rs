@@ -35,7 +35,6 @@ pub(crate) enum Entry {
     },
     /// Replaces the accepted proposal with one that has the same body.
     Reaccept(Arc<SignedProposal>),
-    ClearAccepted,
     RecordRoot(Arc<SignedRoot>),
     Install {
         root: Arc<SignedRoot>,
@@ -242,8 +241,6 @@ impl Core {
                 let accepted = state.accepted.as_mut().ok_or(StoreError::ProposalUnavailable)?;
                 accepted.proposal = proposal.clone();
             }
-            Entry::ClearAccepted if state.accepted.is_none() => return Ok(None),
-            Entry::ClearAccepted => state.accepted = None,
             Entry::RecordRoot(root) => return Ok(prepare_root(next, root)),
             Entry::Install { root, edit } => self.prepare_install(files, &mut next, root, edit)?,
             Entry::AddHistory(roots) => next.historic_roots = roots.clone(),

@@ -225,13 +225,9 @@ impl Simulation {
                 self.snapshots.push((position, self.models.clone()));
                 return Ok(());
             }
-            (1..5, _) => {
+            (1..8, _) => {
                 model.control = self.random.random::<[u8; 20]>().to_vec().into();
                 share.lock().set_control(model.control.clone())?;
-            }
-            (5..8, _) => {
-                share.lock().clear_accepted()?;
-                model.accepted = None;
             }
             (8..20, _) => {
                 self.install_version(number, &share, &mut model).await?;
@@ -390,17 +386,13 @@ impl Simulation {
         while self.has_fault {
             self = self.crash_store(coverage).await;
         }
-        for file_id in self.running.store.list_shares(None, 10).unwrap() {
-            self.running
-                .store
-                .get_share(file_id)
-                .unwrap()
-                .unwrap()
-                .lock()
-                .clear_accepted()
-                .unwrap();
+        for (number, model) in self.models.iter_mut().enumerate() {
+            let Some(model) = model else { continue };
+            let Some(candidate) = model.accepted.clone() else { continue };
+            let share = self.running.store.get_share(build_file_id(number as u8)).unwrap().unwrap();
+            share.lock().record_root(candidate.get_root()).unwrap();
+            model.apply_content(candidate.content.clone());
         }
-        self.models.iter_mut().flatten().for_each(|model| model.accepted = None);
         tokio::time::sleep(Duration::from_secs(120)).await;
         self.verify_store();
         let nonempty =
