@@ -24,6 +24,8 @@ const STATUS_LIFETIME: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The keys that a creation tries before it settles for a write quorum of shares.
 const MAX_PARTIAL_ATTEMPTS: usize = 4;
+/// How long a creation tries for more than W shares, whatever the other servers have said.
+const BARE_QUORUM_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The pause before a probe is sent again on a new connection.
 const RESEND_DELAY: Duration = Duration::from_millis(10);
@@ -63,7 +65,8 @@ impl Client {
     }
 
     async fn place_file(&self, encoding: Encoding) -> Result<File> {
-        let deadline = Instant::now() + self.0.options.timeout;
+        let start_time = Instant::now();
+        let deadline = start_time + self.0.options.timeout;
         // The servers that have reported free space at any time during this creation.
         let (mut attempt_count, mut usable_servers) = (0, BTreeSet::new());
         loop {
@@ -125,6 +128,15 @@ impl Client {
             attempt_count += 1;
             let is_last_attempt = Instant::now() + 2 * RETRY_DELAY >= deadline;
             if signed.quorums.is_write_quorum(created) {
+                // With so few shares, a writer that dies can leave its version undecided.
+                if !signed.quorums.is_decisive_quorum(&encoding, created)
+                    && start_time.elapsed() < BARE_QUORUM_DELAY
+                    && !is_last_attempt
+                {
+                    sleep(RETRY_DELAY).await;
+                    self.0.server_statuses.lock().clear();
+                    continue;
+                }
                 if !may_improve || is_last_attempt || attempt_count > MAX_PARTIAL_ATTEMPTS {
                     let shared = self.register_file(remote);
                     shared.writer.get_or_init(|| Writer::for_new_file(&shared, key.clone()));

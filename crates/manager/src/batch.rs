@@ -27,13 +27,15 @@ impl Manager {
     /// Re-places every file that has fewer than W voters, from at least R survivors.
     ///
     /// The roster must mark every other holder lost: only then can no write quorum of the old
-    /// placement ever form again. It needs no running manager, and may run beside one.
+    /// placement ever form again. It needs no running manager, and may run beside one. It also
+    /// reports the files that a running manager cannot move because a write is undecided.
     pub async fn recover_files(&self) -> BatchReport {
         let is_selected = |file: &FileState| {
             let (quorums, voters) = (file.placement.quorums, file.select_voters());
             // A deleted file that is beyond recovery has lost nothing, so it is no failure.
             let is_recoverable = quorums.is_read_quorum(voters.union(file.select_lagging()));
-            !quorums.is_write_quorum(voters)
+            (!quorums.is_write_quorum(voters)
+                || !quorums.is_decisive_quorum(&file.placement.encoding, voters))
                 && (file.kind == FileKind::Live
                     || (file.kind == FileKind::Deleted && is_recoverable))
         };
@@ -83,6 +85,16 @@ impl Manager {
             last_file_id = files.keys().next_back().copied();
             let process_file = |(file_id, mut file): (FileId, FileState)| async move {
                 let epoch = file.placement.epoch;
+                if goal == Goal::Recover
+                    && file.placement.quorums.is_write_quorum(file.select_voters())
+                {
+                    let remote = self.open_remote_file(&file.placement);
+                    let inspection = self.inspect_file(&remote, &[]).await;
+                    return (
+                        file_id,
+                        self.check_handover(&remote, &inspection).await.map(|()| false),
+                    );
+                }
                 let result = match Box::pin(self.repair_file(&mut file, goal)).await {
                     // It has no data to lose, and its deletion is already unprovable to clients.
                     Err(MoveError::NoQuorum { .. })

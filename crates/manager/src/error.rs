@@ -29,6 +29,15 @@ pub enum MoveError {
         /// The holders that have no intact share or do not answer, and are not marked lost.
         absent_servers: Vec<String>,
     },
+    /// Too few members vote to tell whether an unfinished write is complete.
+    #[error(
+    "an unfinished write stays undecided until one of these holders returns with its share or all are marked lost: {}",
+    absent_servers.join(", ")
+)]
+    UndecidedWrite {
+        /// The holders that have no intact share or do not answer, and are not marked lost.
+        absent_servers: Vec<String>,
+    },
     /// No choice of targets gives a valid placement.
     #[error("too few usable servers have room in racks that the rack rule allows")]
     NoTarget,

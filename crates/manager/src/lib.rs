@@ -12,6 +12,7 @@ mod challenge;
 mod consensus;
 mod error;
 mod file;
+mod handover;
 mod inspect;
 mod inventory;
 mod listing;

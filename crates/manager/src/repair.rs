@@ -181,9 +181,14 @@ impl Manager {
             let is_stuck = !current.quorums.is_write_quorum(file.select_voters());
             return if is_stuck { Err(MoveError::NoTarget) } else { Ok(false) };
         };
+        self.check_handover(remote, inspection).await?;
         self.state.lock().queue.record_move_start(self.options.repair_window);
         let reservation = Reservation::new(self, file, plan);
         let candidate = self.prepare_placement(remote, &roster, &reservation).await?;
+        if !file.conditions.iter().all(|condition| *condition == ShareCondition::Sound) {
+            // The copy may have taken long.
+            self.check_handover(remote, &self.inspect_file(remote, &[]).await).await?;
+        }
         let decided = self.decide_placement(remote, inspection, &rule, Some(&candidate)).await?;
         if decided.as_ref() == Some(&candidate) {
             reservation.record_success(&roster, &candidate);

@@ -154,6 +154,11 @@ impl Quorums {
         shares.count_shares() >= usize::from(self.read)
     }
 
+    /// Returns whether `shares` has at least R + k - 1 members, whose reports decide any takeover.
+    pub fn is_decisive_quorum(&self, encoding: &Encoding, shares: ShareSet) -> bool {
+        shares.count_shares() + 1 >= usize::from(self.read) + encoding.needed_shares()
+    }
+
     /// Returns whether a restarted share that heard from `peers` may vote. It is the R-th itself.
     pub fn is_sync_quorum(&self, peers: ShareSet) -> bool {
         peers.count_shares() + 1 >= usize::from(self.read)

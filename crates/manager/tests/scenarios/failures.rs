@@ -7,8 +7,8 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use truckee_client::Encoding;
-use truckee_manager::{ManagerOptions, MoveReason};
-use truckee_protocol::{FileRequest, Request, Role};
+use truckee_manager::{ManagerOptions, MoveError, MoveReason};
+use truckee_protocol::{FileRequest, Request, Role, ServerState};
 use truckee_testkit::{SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler, Outcome};
 
@@ -223,5 +223,46 @@ fn sparse_file_moves_to_a_disk_that_is_smaller_than_its_size() {
         grid.kill_server(grid.list_holders(&file)[0]);
         wait_until_healthy(&grid).await;
         assert_eq!(file.read(1 << 39, 6).await.unwrap().data, "middle");
+    });
+}
+
+/// The move went ahead, its handover waited forever, and a readable file became unreadable.
+#[test]
+fn file_with_an_undecided_write_stays_readable_until_its_absent_holders_are_lost() {
+    run_simulation(async {
+        let grid = start_grid(13, 13, 0);
+        let modeled = ModeledFile::create(&grid, 64 * KIB).await;
+        sleep(REPAIR_DELAY).await;
+        let holders = grid.list_holders(&modeled.file);
+        holders[..3].iter().for_each(|server| wipe_server(&grid, *server));
+        // Two of the other seven accept a proposal: too few to rebuild it, too many to discard it.
+        let drop_proposals = |handler: &dyn Handler, caller: &Caller, request| match request {
+            Request::File(_, FileRequest::Propose { .. }) => {
+                Outcome::Pending(std::future::pending().boxed())
+            }
+            request => handler.handle_request(caller, request),
+        };
+        for server in &holders[5..] {
+            grid.set_interceptor(*server, Some(Arc::new(drop_proposals)));
+        }
+        modeled.file.write(0, vec![1; 4096]).await.unwrap_err();
+        holders[5..].iter().for_each(|server| grid.set_interceptor(*server, None));
+
+        let manager = SimulatedManager::start(&grid);
+        wait_until("the repair fails", async || manager.get_progress().failed_repairs > 0).await;
+        assert_eq!(manager.count_all_moves(), 0);
+        let read = modeled.reopen_file(&grid).await.read(0, 64 * KIB).await.unwrap();
+        assert!(read.data == modeled.contents);
+
+        let failures = manager.recover_files().await.failures;
+        let [(_, MoveError::UndecidedWrite { absent_servers })] = &failures[..] else {
+            panic!("unexpected failures: {failures:?}")
+        };
+        assert_eq!(absent_servers.len(), 3);
+
+        set_server_states(&grid, &holders[..3], ServerState::Lost).await;
+        wait_until_healthy(&grid).await;
+        modeled.assert_intact(&grid).await;
+        modeled.reopen_file(&grid).await.write(0, vec![2; 4096]).await.unwrap();
     });
 }

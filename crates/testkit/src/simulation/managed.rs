@@ -199,7 +199,11 @@ impl Operator {
             self.world.count_event(Event::FileRecovered);
         }
         for (_, error) in report.failures {
-            let MoveError::NoQuorum { absent_servers, .. } = error else { continue };
+            let (MoveError::NoQuorum { absent_servers, .. }
+            | MoveError::UndecidedWrite { absent_servers }) = error
+            else {
+                continue;
+            };
             let roster = self.world.grid.get_roster();
             for (server, entry) in roster.servers.iter().enumerate() {
                 let has_failed = self.destroyed_servers.contains(&server)

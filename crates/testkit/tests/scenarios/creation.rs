@@ -7,7 +7,7 @@ use tokio::time::sleep;
 use truckee_client::{Encoding, Error, File, ShareState};
 use truckee_testkit::{SimulatedGrid, run_simulation};
 
-use crate::support::start_grid;
+use crate::support::{reopen_file, start_grid};
 
 /// Longer than a creation on the default simulated network.
 const CREATION_MS: u64 = 24;
@@ -86,6 +86,25 @@ fn creation_fails_if_fewer_than_a_write_quorum_have_space() {
                 matches!(error, Some(Error::DiskFull { full_count }) if full_count == expected_count),
                 "{error:?}"
             );
+        });
+    }
+}
+
+/// Files that were created while their grid started had only W shares.
+#[test]
+fn creation_waits_briefly_for_more_than_a_write_quorum() {
+    for (start_delay_ms, expected_servers) in [(300, &[][..]), (3000, &[0, 1, 2])] {
+        run_simulation(async {
+            let grid = start_grid(10, 0);
+            (0..3).for_each(|server| grid.kill_server(server));
+            let start_servers = async {
+                sleep(Duration::from_millis(start_delay_ms)).await;
+                (0..3).for_each(|server| grid.start_server(server));
+                sleep(Duration::from_secs(1)).await;
+            };
+            let file = join(create_under_resets(&grid, &[], &[]), start_servers).await.0.unwrap();
+            let file = reopen_file(&grid, &file).await;
+            assert_eq!(list_missing_servers(&grid, &file).await, expected_servers);
         });
     }
 }
