@@ -17,7 +17,7 @@ use truckee_directory::{
     Attributes, Directories, Directory, Error, FileKind, Precondition, escape_name,
 };
 
-use crate::commands::ensure_directory;
+use crate::directories::ensure_directory;
 use crate::target::Target;
 use crate::transfer::{Destination, LatestVersion};
 

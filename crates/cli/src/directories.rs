@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tokio::time::timeout;
 use truckee_client::Client;
-use truckee_directory::{Directories, Directory, DirectoryOptions, Error, FileKind};
+use truckee_directory::{Attributes, Directories, Directory, DirectoryOptions, Error, FileKind};
 
 use crate::output::print_message;
 use crate::target::Target;
@@ -68,4 +68,15 @@ pub async fn locate_destination(
     };
     let name = source_name.context("the source has no name, so the destination needs a new one")?;
     Ok((directory, name.to_vec()))
+}
+
+/// Opens the subdirectory `name`, and creates it if it is missing.
+pub async fn ensure_directory(parent: &Directory, name: &[u8]) -> Result<Directory> {
+    if parent.find_entry(name).await?.is_none() {
+        match parent.create_directory(name, Attributes::new(FileKind::Directory)).await {
+            Err(Error::AlreadyExists(_)) => {}
+            result => return Ok(result?.1),
+        }
+    }
+    Ok(parent.open_directory(&parent.get_entry(name).await?).await?)
 }

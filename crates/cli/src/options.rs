@@ -9,10 +9,7 @@ use truckee_directory::mark_modified;
 
 use crate::exit::UsageError;
 use crate::logging::LogFormat;
-use crate::units::{parse_duration, parse_size};
-
-const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
-const MAX_INTERVAL: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+use crate::units::{parse_size, parse_timeout};
 
 /// The options of every command.
 #[derive(Args)]
@@ -38,24 +35,6 @@ impl GlobalOptions {
         options.timeout = self.timeout.unwrap_or(options.timeout);
         options
     }
-}
-
-/// Parses a duration that is above zero and at most a day.
-pub fn parse_timeout(text: &str) -> Result<Duration, String> {
-    let timeout = parse_duration(text)?;
-    if timeout.is_zero() || timeout > MAX_TIMEOUT {
-        return Err("expected a duration above 0s and up to 24h".into());
-    }
-    Ok(timeout)
-}
-
-/// Parses a duration of up to a year.
-pub fn parse_interval(text: &str) -> Result<Duration, String> {
-    let interval = parse_duration(text)?;
-    if interval > MAX_INTERVAL {
-        return Err("expected a duration of up to 365 days".into());
-    }
-    Ok(interval)
 }
 
 /// The coding parameters of a new file.

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 
+const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
+const MAX_INTERVAL: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+
 /// Parses a byte count such as `4096`, `4KiB` or `1.5GB`. As in `dd`, `4K` is 4096 and `4KB` 4000.
 pub fn parse_size(text: &str) -> Result<u64, String> {
     let has_bare_prefix = text.to_ascii_lowercase().ends_with(['k', 'm', 'g', 't']);
@@ -18,6 +21,24 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
     humantime::parse_duration(text)
         .map_err(|_| "expected a duration such as 250ms, 2s or 10m".into())
+}
+
+/// Parses a duration that is above zero and at most a day.
+pub fn parse_timeout(text: &str) -> Result<Duration, String> {
+    let timeout = parse_duration(text)?;
+    if timeout.is_zero() || timeout > MAX_TIMEOUT {
+        return Err("expected a duration above 0s and up to 24h".into());
+    }
+    Ok(timeout)
+}
+
+/// Parses a duration of up to a year.
+pub fn parse_interval(text: &str) -> Result<Duration, String> {
+    let interval = parse_duration(text)?;
+    if interval > MAX_INTERVAL {
+        return Err("expected a duration of up to 365 days".into());
+    }
+    Ok(interval)
 }
 
 /// Formats `byte_count` with a binary unit and one decimal.

@@ -105,11 +105,6 @@ impl Server {
         Arc::new(RequestHandler(self.clone()))
     }
 
-    /// Returns the server's store.
-    pub fn get_store(&self) -> &Store {
-        &self.store
-    }
-
     /// Runs all background work. Call it once. It returns only if the store has failed, and
     /// dropping it is as safe as a crash.
     pub async fn run(&self) -> ServerError {

@@ -21,11 +21,11 @@ use truckee_format::Entropy;
 use truckee_transport::{Pool, PoolOptions, TlsNetwork};
 
 use crate::exit::UsageError;
-use crate::options::{EncodingOptions, GlobalOptions, parse_timeout};
+use crate::options::{EncodingOptions, GlobalOptions};
 use crate::output::{print_line, print_message};
 use crate::runtime::{Threading, run_future};
 use crate::signals::cancel_on_signal;
-use crate::units::{format_size, parse_duration, parse_size};
+use crate::units::{format_size, parse_duration, parse_size, parse_timeout};
 
 const MAX_RATE: f64 = 1e8;
 const MAX_SKEW: f64 = 10.0;

@@ -14,11 +14,12 @@ use truckee_http::{Gateway, GatewayOptions, Limits};
 use crate::aliases::AliasStore;
 use crate::directories::TrashOptions;
 use crate::metrics::MetricsOptions;
-use crate::options::{GlobalOptions, parse_timeout};
+use crate::options::GlobalOptions;
 use crate::output::print_message;
 use crate::runtime::{Threading, run_future};
 use crate::session::{connect_client, flush_stragglers};
 use crate::signals::listen_for_shutdown;
+use crate::units::parse_timeout;
 
 /// The token file is one header line, so that `curl -H @FILE` keeps the token out of `ps`.
 const TOKEN_PREFIX: &str = "Authorization: Bearer ";

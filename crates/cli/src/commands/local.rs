@@ -12,10 +12,10 @@ use truckee_server::ServerOptions;
 
 use crate::exit::UsageError;
 use crate::local::{LocalGrid, ServerStatus};
-use crate::options::{GlobalOptions, parse_interval};
+use crate::options::GlobalOptions;
 use crate::output::{print_json, print_message, print_table};
 use crate::runtime::{Threading, run_future};
-use crate::units::{format_size, parse_size};
+use crate::units::{format_size, parse_interval, parse_size};
 
 const DEFAULT_SERVER_COUNT: usize = 12;
 const DEFAULT_RACK_COUNT: usize = 12;

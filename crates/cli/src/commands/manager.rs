@@ -9,10 +9,11 @@ use anyhow::{Context, Result};
 use truckee_config::ClientConfig;
 use truckee_manager::ManagerOptions;
 
-use crate::options::{GlobalOptions, parse_interval};
+use crate::options::GlobalOptions;
 use crate::runtime::{Threading, run_future};
 use crate::session::connect_manager;
 use crate::signals::listen_for_shutdown;
+use crate::units::parse_interval;
 
 /// Repairs, rebalances and audits the grid, in the foreground. --config needs a manager's credential
 #[derive(clap::Args)]

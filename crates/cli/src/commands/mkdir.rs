@@ -1,9 +1,9 @@
 //! `truckee mkdir`.
 
 use anyhow::Result;
-use truckee_directory::{Attributes, Directories, Directory, DirectoryOptions, Error, FileKind};
+use truckee_directory::{Attributes, Directories, DirectoryOptions, FileKind};
 
-use crate::directories::purge_expired_trash;
+use crate::directories::{ensure_directory, purge_expired_trash};
 use crate::options::{EncodingOptions, GlobalOptions};
 use crate::output::print_new_capability;
 use crate::session::{Workload, run_client};
@@ -20,17 +20,6 @@ pub struct Arguments {
     parents: bool,
     #[command(flatten)]
     encoding: EncodingOptions,
-}
-
-/// Opens the subdirectory `name`, and creates it if it is missing.
-pub async fn ensure_directory(parent: &Directory, name: &[u8]) -> Result<Directory> {
-    if parent.find_entry(name).await?.is_none() {
-        match parent.create_directory(name, Attributes::new(FileKind::Directory)).await {
-            Err(Error::AlreadyExists(_)) => {}
-            result => return Ok(result?.1),
-        }
-    }
-    Ok(parent.open_directory(&parent.get_entry(name).await?).await?)
 }
 
 impl Arguments {

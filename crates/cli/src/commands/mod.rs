@@ -34,7 +34,6 @@ mod trash;
 mod truncate;
 mod write;
 
-pub use self::mkdir::ensure_directory;
 use crate::options::GlobalOptions;
 
 macro_rules! register_commands {

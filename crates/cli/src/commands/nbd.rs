@@ -7,13 +7,13 @@ use anyhow::{Context, Result};
 use truckee_nbd::{Export, ExportOptions, ListenAddress, Listener};
 
 use crate::metrics::MetricsOptions;
-use crate::options::{GlobalOptions, parse_timeout};
+use crate::options::GlobalOptions;
 use crate::output::print_message;
 use crate::runtime::{Threading, run_future};
 use crate::session::{connect_client, flush_stragglers, open_target};
 use crate::signals::listen_for_shutdown;
 use crate::target::Target;
-use crate::units::format_size;
+use crate::units::{format_size, parse_timeout};
 
 /// Serves a file as the default NBD export, until SIGINT or SIGTERM
 #[derive(clap::Args)]
