@@ -1,0 +1,152 @@
+//! What a manager knows of one server: liveness, space, load and misbehavior.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use truckee_format::Entropy;
+use truckee_protocol::{Incarnation, Quarantine, ServerId, ServerStatus};
+
+/// How long a server that lost or failed to copy a share is the last choice of target.
+const DEMOTION_TIME: Duration = Duration::from_secs(24 * 3600);
+/// How long a server that missed a probe is a later choice of target.
+const FLAPPING_TIME: Duration = Duration::from_secs(600);
+/// How long a target that failed gets no share. It doubles with each consecutive failure.
+const FIRST_TARGET_BACKOFF: Duration = Duration::from_secs(4);
+const MAX_BACKOFF_DOUBLINGS: u32 = 10;
+/// The size of the random sample of shares moved to a server, in which losses are counted.
+const MAX_TRACKED_COPIES: usize = 32;
+/// The number of separate losses that a replaced disk no longer explains.
+const MAX_EXCUSED_LOSSES: u32 = 2;
+/// The moves that a target works on at once. A server with more is a later choice.
+const MAX_INBOUND_MOVES: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct ServerRecord {
+    /// Its last answer to a probe.
+    pub(crate) status: Option<ServerStatus>,
+    down_since: Option<Instant>,
+    pub(crate) last_probe_failure: Option<Instant>,
+    /// The disk space of the shares that placements assign to it. It does not rest on its own word.
+    pub(crate) assigned_bytes: u64,
+    pub(crate) assigned_shares: u64,
+    pub(crate) inbound_move_count: usize,
+    pub(crate) inbound_bytes: u64,
+    pub(crate) outbound_bytes: u64,
+    /// The end of this manager's quarantine, and the evidence.
+    quarantine: Option<(Instant, String)>,
+    /// The evidence that another running manager announces.
+    pub(crate) announced_evidence: Option<String>,
+    demoted_until: Option<Instant>,
+    backoff_until: Option<Instant>,
+    target_failure_count: u32,
+    loss_count: u32,
+    tracked_copies: Vec<Incarnation>,
+}
+
+fn is_pending(deadline: Option<Instant>) -> bool {
+    deadline.is_some_and(|time| Instant::now() < time)
+}
+
+fn compute_backoff(first: Duration, doubling_count: u32) -> Duration {
+    first.saturating_mul(1 << doubling_count.min(MAX_BACKOFF_DOUBLINGS))
+}
+
+impl ServerRecord {
+    pub(crate) fn record_probe(&mut self, status: Option<ServerStatus>) {
+        if status.is_some() {
+            (self.status, self.down_since) = (status, None);
+        } else {
+            self.down_since.get_or_insert_with(Instant::now);
+            self.last_probe_failure = Some(Instant::now());
+        }
+    }
+
+    pub(crate) fn is_up(&self) -> bool {
+        self.status.is_some() && self.down_since.is_none()
+    }
+
+    pub(super) fn is_down_for(&self, duration: Duration) -> bool {
+        self.down_since.is_some_and(|time| time.elapsed() >= duration)
+    }
+
+    pub(super) fn is_in_backoff(&self) -> bool {
+        is_pending(self.backoff_until)
+    }
+
+    pub(super) fn start_quarantine(&mut self, duration: Duration, evidence: String) {
+        self.quarantine = Some((Instant::now() + duration, evidence));
+    }
+
+    pub(crate) fn get_own_evidence(&self) -> Option<&String> {
+        let quarantine = self.quarantine.as_ref().filter(|(end, _)| is_pending(Some(*end)));
+        quarantine.map(|(_, evidence)| evidence)
+    }
+
+    /// Returns this manager's quarantine of `server`, whose record this is.
+    pub(crate) fn describe_quarantine(&self, server: ServerId) -> Option<Quarantine> {
+        let (end, evidence) = self.quarantine.clone().filter(|(end, _)| is_pending(Some(*end)))?;
+        let remaining_seconds = (end - Instant::now()).as_secs().try_into().unwrap_or(u32::MAX);
+        Some(Quarantine { server, remaining_seconds, evidence })
+    }
+
+    /// Returns the evidence for which any running manager has quarantined the server.
+    pub(crate) fn get_evidence(&self) -> Option<&String> {
+        self.get_own_evidence().or(self.announced_evidence.as_ref())
+    }
+
+    pub(crate) fn is_demoted(&self) -> bool {
+        is_pending(self.demoted_until)
+    }
+
+    pub(crate) fn is_flapping(&self) -> bool {
+        self.last_probe_failure.is_some_and(|time| time.elapsed() < FLAPPING_TIME)
+    }
+
+    pub(crate) fn is_busy(&self) -> bool {
+        self.inbound_move_count >= MAX_INBOUND_MOVES
+    }
+
+    pub(crate) fn demote_server(&mut self) {
+        self.demoted_until = Some(Instant::now() + DEMOTION_TIME);
+    }
+
+    pub(crate) fn record_target_failure(&mut self) {
+        // Concurrent moves fail together, which is one failure.
+        if !self.is_in_backoff() {
+            let backoff = compute_backoff(FIRST_TARGET_BACKOFF, self.target_failure_count);
+            self.backoff_until = Some(Instant::now() + backoff);
+            self.target_failure_count += 1;
+        }
+    }
+
+    /// Records that the server has become a member with a copy of `stored_bytes`.
+    pub(crate) fn record_copy(&mut self, copy: Incarnation, stored_bytes: u64, entropy: &Entropy) {
+        self.target_failure_count = 0;
+        if let Some(status) = &mut self.status {
+            status.free_bytes = status.free_bytes.saturating_sub(stored_bytes);
+        }
+        if self.tracked_copies.len() == MAX_TRACKED_COPIES {
+            let index = entropy.generate_below(MAX_TRACKED_COPIES as u64);
+            self.tracked_copies.swap_remove(index as usize);
+        }
+        self.tracked_copies.push(copy);
+    }
+
+    /// Records the loss of `copy`. If that calls for a quarantine, returns the loss count and the
+    /// quarantine's duration.
+    pub(super) fn record_loss(
+        &mut self,
+        copy: Incarnation,
+        repair_delay: Duration,
+    ) -> Option<(u32, Duration)> {
+        self.demote_server();
+        if !self.tracked_copies.contains(&copy) {
+            return None;
+        }
+        self.tracked_copies.clear();
+        self.loss_count += 1;
+        let first_duration = repair_delay.clamp(FIRST_TARGET_BACKOFF, DEMOTION_TIME);
+        (self.loss_count > MAX_EXCUSED_LOSSES && self.get_own_evidence().is_none())
+            .then(|| (self.loss_count, compute_backoff(first_duration, self.loss_count)))
+    }
+}
