@@ -23,6 +23,7 @@ mod attributes;
 mod change;
 mod directories;
 mod directory;
+mod displacement;
 mod entry;
 mod error;
 mod name;
@@ -35,9 +36,9 @@ mod trash;
 mod tree;
 
 pub use attributes::{Attributes, FileKind, mark_modified};
-pub use change::Precondition;
 pub use directories::{Directories, DirectoryOptions, FileHold};
 pub use directory::{Directory, MAX_LIST_ENTRIES};
+pub use displacement::Precondition;
 pub use entry::{Entry, EntrySummary, NewEntry};
 pub use error::{Error, Result};
 pub use name::{MAX_NAME_BYTES, encode_name, escape_name, split_path, validate_name};

@@ -18,7 +18,8 @@ use tokio::time::sleep;
 use truckee_client::FileId;
 use truckee_format::encode_to_vec;
 
-use crate::change::{Attempt, Displaced, Displacement, MAX_ATTEMPTS};
+use crate::change::{Attempt, MAX_ATTEMPTS};
+use crate::displacement::{Displaced, Displacement};
 use crate::entry::{KeySpace, MoveMarker, StoredEntry, decode_value};
 use crate::store::back_off;
 use crate::tree::{Tree, TreeResult};

@@ -7,7 +7,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use truckee_format::Entropy;
 
-use crate::change::{Attempt, Displaced};
+use crate::change::Attempt;
+use crate::displacement::Displaced;
 use crate::entry::{KeySpace, Sealer, StoredEntry};
 use crate::page::DirectoryState;
 use crate::purge::MAX_CONCURRENT_FILES;
