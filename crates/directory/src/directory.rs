@@ -48,7 +48,7 @@ impl SharedDirectory {
     fn is_located_below(self: &Arc<Self>, ancestor: &Arc<Self>) -> bool {
         let get_parent = |shared: &Arc<Self>| Some(shared.location.lock().as_ref()?.parent.clone());
         std::iter::successors(Some(self.clone()), get_parent)
-            .take(crate::rename::MAX_PATH_DEPTH)
+            .take(crate::ancestry::MAX_PATH_DEPTH)
             .any(|shared| Arc::ptr_eq(&shared, ancestor))
     }
 }

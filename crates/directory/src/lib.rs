@@ -19,6 +19,7 @@
 //! [`Directories`]. A long-running program should spawn [`Directory::run_trash_collector`].
 
 mod allocator;
+mod ancestry;
 mod attributes;
 mod change;
 mod directories;
