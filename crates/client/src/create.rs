@@ -5,30 +5,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 use truckee_format::{Capability, Encoding, FileId, MAX_FILE_BYTES, WriteKey};
 use truckee_protocol::{
     Epoch, FileRequest, Incarnation, Member, Placement, PlacementCertificate, PlacementError,
-    Reply, Request, ServerEntry, ServerId, ServerState, ServerStatus, ShareSet, VerifiedRoster,
-    rank_servers, select_servers,
+    ServerEntry, ServerState, ShareSet, VerifiedRoster, rank_servers, select_servers,
 };
 use truckee_quorum::{Event, Failure, RemoteFile, Round};
 use truckee_transport::{CallError, Lane};
 
+use crate::server_status::{PROBE_TIMEOUT, RESEND_DELAY};
 use crate::write::Writer;
 use crate::{Client, Edit, Error, File, Operation, Result};
 
-/// How long a server's answer about its capacity, or its silence, is trusted.
-const STATUS_LIFETIME: Duration = Duration::from_secs(5);
-/// How long a creation waits for one server before it picks another.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The keys that a creation tries before it settles for a write quorum of shares.
 const MAX_PARTIAL_ATTEMPTS: usize = 4;
 /// How long a creation tries for more than W shares, whatever the other servers have said.
 const BARE_QUORUM_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// The pause before a probe is sent again on a new connection.
-const RESEND_DELAY: Duration = Duration::from_millis(10);
 
 fn build_placement(
     roster: &VerifiedRoster,
@@ -202,59 +196,5 @@ impl Client {
                 return Ok(placement);
             }
         }
-    }
-
-    /// Returns the bytes that the grid's active servers can hold, and how many of them are free.
-    ///
-    /// They are raw bytes, before the expansion by the erasure code, of the servers that answer.
-    pub async fn measure_capacity(&self) -> (u64, u64) {
-        let (roster, deadline) = (self.0.pool.get_roster(), Instant::now() + PROBE_TIMEOUT);
-        let servers = roster.servers.iter().filter(|entry| entry.state == ServerState::Active);
-        join_all(servers.clone().map(|entry| self.probe_server(entry.id, deadline))).await;
-        let statuses = self.0.server_statuses.lock();
-        servers.filter_map(|entry| statuses.get(&entry.id)?.1).fold(
-            (0, 0),
-            |(capacity, free), status| {
-                (
-                    status.capacity_bytes.saturating_add(capacity),
-                    status.free_bytes.saturating_add(free),
-                )
-            },
-        )
-    }
-
-    async fn probe_server(&self, server: ServerId, deadline: Instant) {
-        let now = Instant::now();
-        if self
-            .0
-            .server_statuses
-            .lock()
-            .get(&server)
-            .is_some_and(|(time, _)| now < *time + STATUS_LIFETIME)
-        {
-            return;
-        }
-        let response = async {
-            loop {
-                match self.0.pool.send(server, Lane::Interactive, Request::GetStatus, None).await {
-                    // Unlike a refused connection, a lost one does not show that the server is down.
-                    Err(CallError::ConnectionLost) => sleep(RESEND_DELAY).await,
-                    result => return result,
-                }
-            }
-        };
-        match timeout_at(deadline.min(now + PROBE_TIMEOUT), response).await {
-            Ok(Ok(Ok(Reply::Status(status)))) => self.remember_status(server, Some(status)),
-            _ => self.remember_status(server, None),
-        }
-    }
-
-    fn remember_status(&self, server: ServerId, status: Option<ServerStatus>) {
-        self.0.server_statuses.lock().insert(server, (Instant::now(), status));
-    }
-
-    fn has_room(&self, server: &ServerId) -> bool {
-        let status = self.0.server_statuses.lock().get(server).and_then(|(_, status)| *status);
-        status.is_some_and(|status| status.accepts_new_shares)
     }
 }

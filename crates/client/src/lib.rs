@@ -40,6 +40,7 @@ mod file;
 mod observer;
 mod read;
 mod salvage;
+mod server_status;
 mod stream;
 mod write;
 

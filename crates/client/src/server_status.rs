@@ -1,0 +1,73 @@
+//! Probes servers for their capacity, and caches the replies.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout_at};
+use truckee_protocol::{Reply, Request, ServerId, ServerState, ServerStatus};
+use truckee_transport::{CallError, Lane};
+
+use crate::Client;
+
+/// How long a server's answer about its capacity, or its silence, is trusted.
+const STATUS_LIFETIME: Duration = Duration::from_secs(5);
+/// How long a creation waits for one server before it picks another.
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The pause before a probe is sent again on a new connection.
+pub(crate) const RESEND_DELAY: Duration = Duration::from_millis(10);
+
+impl Client {
+    /// Returns the bytes that the grid's active servers can hold, and how many of them are free.
+    ///
+    /// They are raw bytes, before the expansion by the erasure code, of the servers that answer.
+    pub async fn measure_capacity(&self) -> (u64, u64) {
+        let (roster, deadline) = (self.0.pool.get_roster(), Instant::now() + PROBE_TIMEOUT);
+        let servers = roster.servers.iter().filter(|entry| entry.state == ServerState::Active);
+        join_all(servers.clone().map(|entry| self.probe_server(entry.id, deadline))).await;
+        let statuses = self.0.server_statuses.lock();
+        servers.filter_map(|entry| statuses.get(&entry.id)?.1).fold(
+            (0, 0),
+            |(capacity, free), status| {
+                (
+                    status.capacity_bytes.saturating_add(capacity),
+                    status.free_bytes.saturating_add(free),
+                )
+            },
+        )
+    }
+
+    pub(crate) async fn probe_server(&self, server: ServerId, deadline: Instant) {
+        let now = Instant::now();
+        if self
+            .0
+            .server_statuses
+            .lock()
+            .get(&server)
+            .is_some_and(|(time, _)| now < *time + STATUS_LIFETIME)
+        {
+            return;
+        }
+        let response = async {
+            loop {
+                match self.0.pool.send(server, Lane::Interactive, Request::GetStatus, None).await {
+                    // Unlike a refused connection, a lost one does not show that the server is down.
+                    Err(CallError::ConnectionLost) => sleep(RESEND_DELAY).await,
+                    result => return result,
+                }
+            }
+        };
+        match timeout_at(deadline.min(now + PROBE_TIMEOUT), response).await {
+            Ok(Ok(Ok(Reply::Status(status)))) => self.remember_status(server, Some(status)),
+            _ => self.remember_status(server, None),
+        }
+    }
+
+    pub(crate) fn remember_status(&self, server: ServerId, status: Option<ServerStatus>) {
+        self.0.server_statuses.lock().insert(server, (Instant::now(), status));
+    }
+
+    pub(crate) fn has_room(&self, server: &ServerId) -> bool {
+        let status = self.0.server_statuses.lock().get(server).and_then(|(_, status)| *status);
+        status.is_some_and(|status| status.accepts_new_shares)
+    }
+}
