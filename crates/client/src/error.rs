@@ -121,6 +121,12 @@ pub enum Error {
 }
 
 impl Error {
+    /// Returns whether the cause may end without intervention. Resolve an indeterminate write
+    /// before repeating it.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unavailable(_) | Self::Indeterminate { .. } | Self::Overloaded)
+    }
+
     pub(crate) fn check_limit(subject: &'static str, actual: u64, limit: u64) -> Result<()> {
         if actual > limit {
             return Err(Self::TooLarge { subject, actual, limit });

@@ -1,6 +1,7 @@
 //! The status page. `maud` escapes every value, so names and evidence stay text.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 
 use bytesize::ByteSize;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
@@ -55,14 +56,18 @@ pub(crate) fn render_page(status: &GridStatus, progress: &RepairProgress) -> Str
     page.into_string()
 }
 
+fn render_row(label: &str, value: impl Display) -> Markup {
+    html! { tr { th { (label) } td { (value) } } }
+}
+
 fn render_files(files: &FileCounts) -> Markup {
     html! {
         section {
             h2 { "Files" }
             table {
-                tr { th { "Total" } td { (files.total) } }
-                tr { th { "Degraded" } td { (files.degraded) } }
-                tr { th { "Not writable now" } td { (files.unwritable) } }
+                (render_row("Total", files.total))
+                (render_row("Degraded", files.degraded))
+                (render_row("Not writable now", files.unwritable))
                 @for (failures, count) in &files.by_survivable_failures {
                     tr {
                         @if *failures < 0 {
@@ -83,10 +88,10 @@ fn render_progress(progress: &RepairProgress) -> Markup {
         section {
             h2 { "Repair by this manager" }
             table {
-                tr { th { "Files in progress" } td { (progress.active_files) } }
-                tr { th { "Files queued" } td { (progress.queued_files) } }
-                tr { th { "Files without a quorum or target" } td { (progress.blocked_files) } }
-                tr { th { "Data moved" } td { (ByteSize(progress.moved_bytes)) } }
+                (render_row("Files in progress", progress.active_files))
+                (render_row("Files queued", progress.queued_files))
+                (render_row("Files without a quorum or target", progress.blocked_files))
+                (render_row("Data moved", ByteSize(progress.moved_bytes)))
                 @for (reason, count) in &progress.moved_shares {
                     tr { th { "Shares moved: " (format_variant(reason)) } td { (count) } }
                 }
@@ -95,9 +100,9 @@ fn render_progress(progress: &RepairProgress) -> Markup {
         section {
             h2 { "Audits" }
             table {
-                tr { th { "Blocks checked" } td { (progress.audited_blocks) } }
-                tr { th { "Wrong or withheld" } td { (progress.failed_audits) } }
-                tr { th { "Healed by scrubbing" } td { (progress.healed_blocks) } }
+                (render_row("Blocks checked", progress.audited_blocks))
+                (render_row("Wrong or withheld", progress.failed_audits))
+                (render_row("Healed by scrubbing", progress.healed_blocks))
             }
         }
     }

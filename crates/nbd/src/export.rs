@@ -222,9 +222,7 @@ impl Export {
 
 /// Sleeps if another attempt may succeed before `deadline`, and returns `error` otherwise.
 async fn wait_before_retry(error: Error, deadline: Instant) -> Result<(), Error> {
-    let is_transient =
-        matches!(error, Error::Unavailable(_) | Error::Indeterminate { .. } | Error::Overloaded);
-    if !is_transient || Instant::now() >= deadline {
+    if !error.is_transient() || Instant::now() >= deadline {
         return Err(error);
     }
     tracing::debug!(%error, "retrying a request");

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use truckee_format::{Encoding, Hash, ShareIndex, SignedBallot, SignedProposal, SignedRoot};
+use truckee_format::{Encoding, Hash, ShareIndex, SignedProposal, SignedRoot};
 
 use crate::{AcceptorReport, Placement, Quorums, ShareSet, get_root_version};
 
@@ -89,14 +89,6 @@ impl Takeover {
     pub fn get_head(&self) -> Option<&Arc<SignedRoot>> {
         let roots = self.reports.values().filter_map(|report| report.latest_root.as_ref());
         roots.max_by_key(|root| root.version)
-    }
-
-    /// Returns the highest ballot in the reports.
-    pub fn get_highest_ballot(&self) -> Option<&SignedBallot> {
-        let ballots = self.reports.values().flat_map(|report| {
-            report.promised.iter().chain(report.accepted.as_ref().map(|held| &held.ballot))
-        });
-        ballots.max_by_key(|ballot| ballot.content)
     }
 
     /// Returns the shares that say that their data is at the head.

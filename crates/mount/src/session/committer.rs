@@ -130,11 +130,7 @@ impl WriteSession {
             Err(error) => error,
         };
         let reason = error.to_string();
-        let is_transient = matches!(
-            error,
-            Error::Unavailable(_) | Error::Indeterminate { .. } | Error::Overloaded
-        );
-        if is_transient {
+        if error.is_transient() {
             tracing::warn!("cannot commit {} yet, and will try again: {reason}", self.path);
             self.write_back.failure_count.fetch_add(1, Ordering::Relaxed);
             committer.last_failure = Some((Instant::now(), Errno::EIO.into()));

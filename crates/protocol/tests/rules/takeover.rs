@@ -79,7 +79,6 @@ fn holders_count_under_any_ballot() {
     add_reports(&mut takeover, 1..3, Some(&low));
     add_reports(&mut takeover, 3..7, Some(&sign_proposal(2, build_body(None, 2))));
     assert_eq!(takeover.decide_step(), build_recovery(&high, 0..3));
-    assert_eq!(takeover.get_highest_ballot(), Some(&high.ballot));
 }
 
 #[test]
