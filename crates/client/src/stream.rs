@@ -130,7 +130,7 @@ impl File {
                     .await
                 {
                     Ok(result) => break result?,
-                    Err(_) => stager.renew().await?,
+                    Err(_) => stager.renew_staging().await?,
                 }
             }
             Error::check_limit("the file size", offset + buffer.len() as u64, MAX_FILE_BYTES)?;
@@ -160,7 +160,7 @@ impl File {
                 stager.append_segments(first_segment, &encoded).await?;
             }
         }
-        edit.staged = Some(Arc::new(stager.seal().await?));
+        edit.staged = Some(Arc::new(stager.seal_staging().await?));
         edit.steps.push(Step::Staged { changes, end: offset });
         Ok(edit.write(offset, tail.unwrap_or_default()))
     }

@@ -171,7 +171,7 @@ async fn pool_saves_newer_rosters_and_the_file_never_rolls_back() {
     let config = ClientConfig::load(&grid.get_client_path()).unwrap();
     let (second, third) = (sign_next_roster(&grid, 2), sign_next_roster(&grid, 3));
     let pool = config.connect_pool().unwrap();
-    assert_eq!(pool.get_roster_cell().offer(third.clone()), Ok(true));
+    assert_eq!(pool.get_roster_cell().offer_roster(third.clone()), Ok(true));
     while config.load_roster().unwrap().get_signed() != &third {
         tokio::time::sleep(Duration::from_millis(1)).await;
     }

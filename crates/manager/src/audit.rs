@@ -134,7 +134,7 @@ impl Manager {
         }
         inspection.update_file(remote, file);
         let root = remote.get_highest_root().filter(|root| !root.deleted)?;
-        let challenge = Challenge::choose(remote, &root, segment).await?;
+        let challenge = Challenge::choose_segment(remote, &root, segment).await?;
         let is_audited = |index: &ShareIndex| match inspection.get_condition(*index, root.version) {
             ShareCondition::Sound => true,
             ShareCondition::Unreachable => {

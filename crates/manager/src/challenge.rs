@@ -37,7 +37,7 @@ pub(crate) enum Verdict {
 impl Challenge {
     /// Descends the tree of `root` to `segment`, or else at random. Returns `None` if that is a
     /// hole or the tree cannot be read.
-    pub(crate) async fn choose(
+    pub(crate) async fn choose_segment(
         remote: &RemoteFile,
         root: &Arc<SignedRoot>,
         segment: Option<u64>,

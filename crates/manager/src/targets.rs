@@ -138,7 +138,7 @@ impl Manager {
                 }
             }
             // A target that only claims to have the data must not replace a member.
-            if let Some(challenge) = Challenge::choose(remote, &root, None).await
+            if let Some(challenge) = Challenge::choose_segment(remote, &root, None).await
                 && let Verdict::Failed(fault) =
                     challenge.ask_server(remote, target.id, *index).await
             {

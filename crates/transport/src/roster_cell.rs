@@ -49,7 +49,7 @@ impl RosterCell {
     }
 
     /// Verifies and adopts `signed` if its serial is higher, and returns whether it did.
-    pub fn offer(&self, signed: SignedRoster) -> Result<bool, RosterError> {
+    pub fn offer_roster(&self, signed: SignedRoster) -> Result<bool, RosterError> {
         let current = self.get();
         if signed.serial <= current.serial {
             return Ok(false);

@@ -35,7 +35,7 @@ pub(super) struct QueuedEdit {
 }
 
 impl QueuedEdit {
-    pub(super) fn fail(self, error: Error) {
+    pub(super) fn send_error(self, error: Error) {
         // The caller may have stopped waiting.
         let _ = self.sender.send(Err(error));
     }
@@ -83,7 +83,7 @@ impl<'a> Batch<'a> {
                 if let Error::Unavailable(cause) | Error::Indeterminate { cause, .. } = &error {
                     self.result.outage = Some(cause.clone());
                 }
-                self.edits.drain(..).for_each(|queued| queued.fail(error.clone()));
+                self.edits.drain(..).for_each(|queued| queued.send_error(error.clone()));
             }
         }
         self.result
@@ -217,7 +217,7 @@ impl<'a> Batch<'a> {
             queued.edit.base_version.is_some()
                 || (was_head_fresh && queued.lineage.is_none() && !queued.edit.retries_conflicts)
         };
-        self.edits.extract_if(.., is_final).for_each(|queued| queued.fail(conflict.clone()));
+        self.edits.extract_if(.., is_final).for_each(|queued| queued.send_error(conflict.clone()));
         if was_head_fresh && !self.edits.is_empty() {
             self.proposer.back_off(1, deadline).await;
         }
@@ -248,7 +248,7 @@ impl<'a> Batch<'a> {
                     sizes.push(size);
                     self.edits.push(queued);
                 }
-                Err(error) => queued.fail(error),
+                Err(error) => queued.send_error(error),
             }
         }
         (plan, sizes, metadata)

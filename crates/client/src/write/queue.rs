@@ -157,7 +157,7 @@ impl Writer {
                 while let Some(queued) =
                     queue.pop_edit_if(|next| next.arrival_time.elapsed() >= self.timeout / 4)
                 {
-                    queued.fail(cause.clone().into());
+                    queued.send_error(cause.clone().into());
                 }
             }
         }

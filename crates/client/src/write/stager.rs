@@ -152,7 +152,7 @@ impl Stager {
     }
 
     /// Restarts the staging's idle timeout.
-    pub(crate) async fn renew(&mut self) -> Result<()> {
+    pub(crate) async fn renew_staging(&mut self) -> Result<()> {
         self.send_step(0, |_| {
             StagingStep::Append(RecordRun { first_segment: 0, records: Blob::default() })
         });
@@ -160,7 +160,7 @@ impl Stager {
     }
 
     /// Waits until a write quorum has all records durably.
-    pub(crate) async fn seal(mut self) -> Result<StagedBlocks> {
+    pub(crate) async fn seal_staging(mut self) -> Result<StagedBlocks> {
         self.wait_for_all_steps().await?;
         self.timeout = self.timeout.max(SEAL_TIMEOUT.min(self.start_time.elapsed()));
         // A share that has every record is worth the whole allowance, however slow its sync.

@@ -86,7 +86,7 @@ impl<'a> Upload<'a> {
 
     pub(super) async fn finish(mut self) -> Result<Records> {
         if let Some(stager) = self.stager {
-            self.records.staged = Some(Arc::new(Box::pin(stager.seal()).await?));
+            self.records.staged = Some(Arc::new(Box::pin(stager.seal_staging()).await?));
         }
         Ok(self.records)
     }

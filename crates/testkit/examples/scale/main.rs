@@ -160,7 +160,11 @@ async fn measure_grid(arguments: Arguments) {
 
     let roster = grid.update_roster(|_| {});
     let last_pool = grid.get_server_pool(server_count - server_count % RACK_COUNT - 1);
-    last_pool.expect("rack-39 has power").get_roster_cell().offer(roster).expect("it is signed");
+    last_pool
+        .expect("rack-39 has power")
+        .get_roster_cell()
+        .offer_roster(roster)
+        .expect("it is signed");
     sleep(PHASE_DURATION).await;
     reporter.finish_phase("roster change, no load");
     sleep(IDLE_DURATION).await;

@@ -89,7 +89,7 @@ impl Operator {
     fn update_roster(&mut self, edit: impl FnOnce(&mut Roster)) {
         let roster = self.world.grid.update_roster(edit);
         if let Some(client) = self.random.find_item(&self.list_live_managers()) {
-            client.get_pool().get_roster_cell().offer(roster).expect("the roster is valid");
+            client.get_pool().get_roster_cell().offer_roster(roster).expect("the roster is valid");
         }
     }
 

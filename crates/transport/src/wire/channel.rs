@@ -77,7 +77,7 @@ impl Channel {
             return Err(create_format_error("the roster serial did not increase"));
         }
         self.receive_serial(signed.serial);
-        self.roster.offer(signed).map(drop).map_err(create_format_error)
+        self.roster.offer_roster(signed).map(drop).map_err(create_format_error)
     }
 
     pub(crate) fn poll_size(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {

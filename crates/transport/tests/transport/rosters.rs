@@ -13,10 +13,10 @@ fn cell_adopts_only_a_newer_roster_from_its_authority() {
     let cell = create_cell(sign_roster(2, |_| {}));
     let changes = cell.subscribe();
     let forged = create_key(OTHER).sign_record(sign_roster(9, |_| {}).content);
-    assert_eq!(cell.offer(forged), Err(RosterError::WrongSignature));
-    assert_eq!(cell.offer(sign_roster(2, |roster| roster.servers.clear())), Ok(false));
+    assert_eq!(cell.offer_roster(forged), Err(RosterError::WrongSignature));
+    assert_eq!(cell.offer_roster(sign_roster(2, |roster| roster.servers.clear())), Ok(false));
     assert!(!changes.has_changed().unwrap());
-    assert_eq!(cell.offer(sign_roster(3, |_| {})), Ok(true));
+    assert_eq!(cell.offer_roster(sign_roster(3, |_| {})), Ok(true));
     assert_eq!((cell.get().serial, changes.borrow().serial), (3, 3));
 }
 
@@ -24,7 +24,9 @@ fn cell_adopts_only_a_newer_roster_from_its_authority() {
 async fn only_valid_credentials_and_live_servers_are_admitted() {
     let grid = Grid::new(echo_request);
     let revoked_key = create_key(OTHER).get_public_key();
-    grid.roster.offer(sign_roster(2, |roster| roster.revoked_keys.push(revoked_key))).unwrap();
+    grid.roster
+        .offer_roster(sign_roster(2, |roster| roster.revoked_keys.push(revoked_key)))
+        .unwrap();
     for (key, credential, expected) in [
         (CLIENT, issue_credential(AUTHORITY, CLIENT, Role::Manager), Ok(Role::Manager)),
         (SERVER, None, Ok(Role::Server)),
@@ -48,7 +50,7 @@ async fn rosters_precede_later_frames_in_both_directions() {
     for serial in 2..10 {
         let pool = if serial < 6 { grid.create_pool() } else { long_lived.clone() };
         let cells = [pool.get_roster_cell(), grid.roster.clone()];
-        cells[serial as usize % 2].offer(sign_roster(serial, |_| {})).unwrap();
+        cells[serial as usize % 2].offer_roster(sign_roster(serial, |_| {})).unwrap();
         pool.probe(get_server_id()).await.unwrap().unwrap();
         assert_eq!(cells.map(|cell| cell.get().serial), [serial; 2]);
     }
@@ -70,7 +72,7 @@ async fn large_roster_spreads_over_idle_connections() {
             entry
         }));
     });
-    pools[0].get_roster_cell().offer(roster).unwrap();
+    pools[0].get_roster_cell().offer_roster(roster).unwrap();
     sleep(Duration::from_millis(1)).await;
     assert_eq!(pools[1].get_roster().serial, 2);
 }
@@ -87,14 +89,14 @@ async fn server_sends_another_the_roster_only_if_it_is_needed_for_a_request() {
         })
     };
     for cell in &cells {
-        cell.offer(sign_large_roster(2)).unwrap();
+        cell.offer_roster(sign_large_roster(2)).unwrap();
         sleep(Duration::from_millis(1)).await;
     }
     pool.probe(get_server_id()).await.unwrap().unwrap();
     let traffic = pool.get_traffic();
     assert!(traffic.bytes_sent + traffic.bytes_received < 1000, "{traffic:?}");
     for (serial, cell) in (3..).zip(&cells) {
-        cell.offer(sign_large_roster(serial)).unwrap();
+        cell.offer_roster(sign_large_roster(serial)).unwrap();
         sleep(Duration::from_millis(1)).await;
         pool.probe(get_server_id()).await.unwrap().unwrap();
         assert_eq!(cells.each_ref().map(RosterCell::get_serial), [serial; 2]);
@@ -111,7 +113,7 @@ async fn new_server_is_admitted_by_the_roster_that_it_brings() {
     let grid = Grid::new(echo_request);
     let pool = grid.create_pool_for(OTHER, None);
     let roster = sign_roster(2, |roster| roster.servers.push(create_entry(OTHER, "memory:2")));
-    pool.get_roster_cell().offer(roster).unwrap();
+    pool.get_roster_cell().offer_roster(roster).unwrap();
     assert_eq!(pool.probe(get_server_id()).await, Ok(Ok(Reply::Done)));
     assert_eq!(grid.roster.get().serial, 2);
 }
@@ -131,7 +133,7 @@ async fn revoking_a_credential_closes_its_connection_but_finishes_started_reques
     let response = pool.probe(get_server_id());
     sleep(Duration::from_millis(1)).await;
     let key = create_key(CLIENT).get_public_key();
-    grid.roster.offer(sign_roster(2, |roster| roster.revoked_keys.push(key))).unwrap();
+    grid.roster.offer_roster(sign_roster(2, |roster| roster.revoked_keys.push(key))).unwrap();
     assert_eq!(response.await, Err(CallError::Rejected(Rejection::Revoked)));
     sleep(Duration::from_secs(10)).await;
     assert_eq!(receiver.try_recv(), Ok(()));
@@ -144,7 +146,7 @@ async fn lost_server_is_disconnected() {
     let response = pool.probe(server);
     sleep(Duration::from_millis(1)).await;
     let roster = sign_roster(2, |roster| roster.servers[0].state = ServerState::Lost);
-    pool.get_roster_cell().offer(roster).unwrap();
+    pool.get_roster_cell().offer_roster(roster).unwrap();
     assert_eq!(response.await, Err(CallError::RevokedServer));
     assert_eq!(pool.probe(server).await, Err(CallError::RevokedServer));
     assert_eq!(pool.estimate_latency(server), None);

@@ -158,7 +158,7 @@ impl AdminSession {
             "a roster newer than {} has appeared; nothing was changed, so run the command again",
             base.serial
         );
-        self.pool.get_roster_cell().offer(signed)?;
+        self.pool.get_roster_cell().offer_roster(signed)?;
         Ok(self.pool.get_roster())
     }
 
