@@ -161,6 +161,10 @@ fn racing_writers_and_readers_stay_correct_while_two_racks_are_killed() {
         assert_eq!(get_number(&report, "/client_count"), 6);
         assert_eq!(get_number(&report, "/read/failure_latency/count"), 0);
         let mut later_operations = read_history(&grid);
+        for operation in &later_operations {
+            let error = &operation["error"];
+            assert!(error.is_null() || *error == "conflict", "{operation}");
+        }
         later_operations
             .retain(|it| it["file"] == 0 && get_number(it, "/start_unix_us") > kill_time_us);
         [("read", Value::Null), ("write", Value::Null), ("write", json!("conflict"))].iter().all(
@@ -240,6 +244,9 @@ fn parts_run_together_and_their_reports_merge() {
         let parts = [0, 1]
             .map(|index| start_bench(&grid, &format!("run files --part {index}/2 {options}")));
         let outcomes = parts.map(Outcome::wait_for_child);
+        for outcome in &outcomes {
+            assert!(!outcome.stderr.contains("verification failed"), "{}", outcome.stderr);
+        }
         // The warning and the error of a late part both name the start time.
         if outcomes.iter().any(|outcome| outcome.stderr.contains("the start time")) {
             return false;

@@ -80,12 +80,11 @@ impl World {
         is_rotten(0) && is_rotten(1)
     }
 
-    /// Returns whether a fault explains that `server` has stopped with `error`.
+    /// Returns whether a fault explains that `server` has stopped with `error`. A full disk does not.
     pub(super) fn is_expected_exit(&self, server: usize, error: &str) -> bool {
         let (state, is_injected) =
             (self.state.lock(), INJECTED_ERRORS.iter().any(|text| error.contains(text)));
         (is_injected && state.failing_servers.contains(&server))
-            || (error.contains("full") && state.filled_servers.contains(&server))
             || (error.contains("superblock") && self.has_lost_superblocks(server))
     }
 }

@@ -232,6 +232,7 @@ impl Operator {
         self.undrain_servers();
         self.manager_count = 1;
         self.options.repair_delay = Duration::from_secs(8);
+        self.options.repair_window = ManagerOptions::default().repair_window;
         self.start_managers();
         let (start_time, actor) = (Instant::now(), Actor::create(&world, ClientOptions::default()));
         for index in 0..world.files.len() {

@@ -68,19 +68,38 @@ fn previous_writer_reads_another_clients_version_in_one_round_trip() {
 }
 
 #[test]
+fn active_writer_reads_another_clients_version_in_two_round_trips() {
+    run_simulation(async {
+        let grid = start_uniform_grid(10);
+        let (first, _) = create_filled_file(&grid, MIB).await;
+        write_segment(&reopen_file(&grid, &first).await, 7).await;
+        assert!(count_round_trips(assert_segment(&first, 7)).await <= 2);
+        // Once `first` has seen a foreign version, it asks W shares again.
+        write_segment(&reopen_file(&grid, &first).await, 8).await;
+        assert_eq!(count_round_trips(assert_segment(&first, 8)).await, 1);
+    });
+}
+
+#[test]
 fn stalled_server_delays_one_read_by_one_hedge() {
     run_simulation(async {
         let grid = start_uniform_grid(10);
         let (file, _) = create_filled_file(&grid, MIB).await;
         write_segment(&file, 1).await;
+        let mut delayed_count = 0;
         for server in grid.list_servers() {
             grid.get_network().set_paused(grid.get_node(server), true);
-            // The hedge leaves after 1.5 round trips, and the count rounds 2.5 up.
-            assert!(count_round_trips(assert_segment(&file, 1)).await <= 3, "server {server}");
+            let start_time = Instant::now();
+            assert_segment(&file, 1).await;
+            let duration = start_time.elapsed();
+            // The hedge leaves after 1.5 measured round trips, which exceed `ROUND_TRIP` slightly.
+            assert!(duration < 3 * ROUND_TRIP, "server {server}: {duration:?}");
+            delayed_count += usize::from(duration > 2 * ROUND_TRIP);
             assert_eq!(count_round_trips(assert_segment(&file, 1)).await, 1, "server {server}");
             grid.get_network().set_paused(grid.get_node(server), false);
             sleep(Duration::from_secs(2)).await;
         }
+        assert!(delayed_count > 0, "no read asked the stalled server");
     });
 }
 

@@ -29,23 +29,30 @@ async fn create_outdated_reader(grid: &SimulatedGrid) -> File {
     reader
 }
 
+/// Returns the requests of 16 concurrent reads that start `idle_duration` after the client's write.
+async fn count_read_requests(idle_duration: Duration) -> u64 {
+    let grid = start_grid(10, 0);
+    let client = grid.create_client();
+    let file = client.allocate_file(Encoding::default()).await.unwrap();
+    let contents = grid.fork_generator().generate_bytes(64 << 10);
+    file.write(0, contents.clone()).await.unwrap();
+    sleep(idle_duration).await;
+    let count_before = client.get_pool().get_traffic().request_count;
+    let reads = join_all((0..16).map(|index| file.read(index * 4096, 4096))).await;
+    for (read, expected) in reads.into_iter().zip(contents.chunks(4096)) {
+        assert!(read.unwrap().data == expected);
+    }
+    client.get_pool().get_traffic().request_count - count_before
+}
+
 #[test]
 fn followers_ask_only_k_shares() {
-    run_simulation(async {
-        let grid = start_grid(10, 0);
-        let client = grid.create_client();
-        let file = client.allocate_file(Encoding::default()).await.unwrap();
-        let contents = grid.fork_generator().generate_bytes(64 << 10);
-        file.write(0, contents.clone()).await.unwrap();
-        sleep(Duration::from_secs(1)).await;
-        let count_before = client.get_pool().get_traffic().request_count;
-        let reads = join_all((0..16).map(|index| file.read(index * 4096, 4096))).await;
-        for (read, expected) in reads.into_iter().zip(contents.chunks(4096)) {
-            assert!(read.unwrap().data == expected);
-        }
+    // A round asks R shares within a second of the client's own write, and W shares afterwards.
+    for (idle_ms, round_request_count) in [(500, 6), (1000, 7)] {
+        let request_count = run_simulation(count_read_requests(Duration::from_millis(idle_ms)));
         // The first read is alone and does not wait. The second leads the other 14.
-        assert_eq!(client.get_pool().get_traffic().request_count - count_before, 7 + 7 + 14 * 3);
-    });
+        assert_eq!(request_count, 2 * round_request_count + 14 * 3, "idle_ms {idle_ms}");
+    }
 }
 
 #[test]
