@@ -35,12 +35,11 @@ cargo run --release -p truckee-model -- mutations    # add a name to print its c
 | `move` | 1-of-4 | 1,726,722 | yes |
 | `managers-with-liar` | 2-of-5, f = 1 | 2,893,980 | yes |
 | `three-writers` | 1-of-4 | 5,790,384 | no |
-| `move-with-liar` | 2-of-5, f = 1 | 13,564,970 | no |
+| `move-with-liar` | 2-of-5, f = 1 | 14,668,014 | no |
 | `retries-with-liar` | 2-of-5, f = 1 | 18,489,281 | no |
-| `move-after-loss` | 1-of-4 | 43,195,550 | no |
+| `move-after-loss` | 1-of-4 | 47,167,062 | no |
 
-The two large scenarios with moves were last run before handovers counted abstainers. Two writers racing
-during a move did not finish in seven minutes, even on 1-of-4, so only random runs
+Two writers racing during a move did not finish in seven minutes, even on 1-of-4, so only random runs
 cover that. Racing managers took 33 million states until the handover was left out of their scenario.
 
 Random runs combine up to three writers, a reader, three managers, two moves in sequence, liars, wipes
