@@ -63,7 +63,9 @@ impl Client {
         let deadline = start_time + self.0.options.timeout;
         // The servers that have reported free space at any time during this creation.
         let (mut attempt_count, mut usable_servers) = (0, BTreeSet::new());
-        loop {
+        // The attempt with the most shares, if one has a write quorum. A later attempt may do worse.
+        let mut best_attempt: Option<(usize, RemoteFile, WriteKey)> = None;
+        let (_, remote, key) = loop {
             // A key signs one epoch-0 placement, so each attempt has a new key.
             let key = WriteKey::generate(&self.0.entropy);
             let placement = self.choose_placement(key.get_file_id(), encoding, deadline).await?;
@@ -122,20 +124,23 @@ impl Client {
             attempt_count += 1;
             let is_last_attempt = Instant::now() + 2 * RETRY_DELAY >= deadline;
             if signed.quorums.is_write_quorum(created) {
+                let attempt = (best_attempt.take())
+                    .filter(|best| best.0 > created.count_shares())
+                    .unwrap_or((created.count_shares(), remote, key));
                 // With so few shares, a writer that dies can leave its version undecided.
                 if !signed.quorums.is_decisive_quorum(&encoding, created)
                     && start_time.elapsed() < BARE_QUORUM_DELAY
                     && !is_last_attempt
                 {
+                    best_attempt = Some(attempt);
                     sleep(RETRY_DELAY).await;
                     self.0.server_statuses.lock().clear();
                     continue;
                 }
                 if !may_improve || is_last_attempt || attempt_count > MAX_PARTIAL_ATTEMPTS {
-                    let shared = self.register_file(remote);
-                    shared.writer.get_or_init(|| Writer::for_new_file(&shared, key.clone()));
-                    return Ok(File::new(shared, Capability::Write(key)));
+                    break attempt;
                 }
+                best_attempt = Some(attempt);
                 if has_lost_connection {
                     // The pool fails requests at once while it backs off from a failed handshake.
                     sleep(RESEND_DELAY * (1 << attempt_count)).await;
@@ -146,6 +151,9 @@ impl Client {
                 round.build_error("creating the file", signed.quorums.write.into(), created);
             let (full_count, write) = (cause.count_full_disks(), usize::from(signed.quorums.write));
             let is_final = is_last_attempt || !cause.may_be_transient();
+            if let Some(attempt) = best_attempt.take_if(|_| is_final) {
+                break attempt;
+            }
             // Full disks end the creation early only if they deny a quorum by themselves.
             if created.count_shares() + full_count >= write
                 && (is_final || encoding.total_shares() - full_count < write)
@@ -157,7 +165,10 @@ impl Client {
             }
             sleep(RETRY_DELAY).await;
             self.0.server_statuses.lock().clear();
-        }
+        };
+        let shared = self.register_file(remote);
+        shared.writer.get_or_init(|| Writer::for_new_file(&shared, key.clone()));
+        Ok(File::new(shared, Capability::Write(key)))
     }
 
     /// Picks N servers in rendezvous order, skipping those that are full or down while it can.

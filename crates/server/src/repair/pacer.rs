@@ -10,6 +10,8 @@ use tokio::time::Instant;
 const BUSY_REQUESTS_PER_SECOND: f64 = 100.0;
 /// A busy server divides its move rate by this. journal/repair.md has the effect on clients.
 const BUSY_RATE_DIVISOR: u64 = 4;
+/// It does not slow down below this, since managers give up on a copy at half of it.
+const MIN_BUSY_BYTES_PER_SECOND: u64 = 2 << 20;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct MovePacer {
@@ -47,7 +49,8 @@ impl MovePacer {
                 request_count as f64 >= BUSY_REQUESTS_PER_SECOND * elapsed.as_secs_f64();
             state.sample_time = now;
         }
-        let rate = self.bytes_per_second / if state.is_busy { BUSY_RATE_DIVISOR } else { 1 };
+        let busy_rate = MIN_BUSY_BYTES_PER_SECOND.max(self.bytes_per_second / BUSY_RATE_DIVISOR);
+        let rate = self.bytes_per_second.min(if state.is_busy { busy_rate } else { u64::MAX });
         let start_time = state.next_start_time.max(now);
         state.next_start_time =
             start_time + Duration::from_secs_f64(byte_count as f64 / rate.max(1) as f64);
@@ -61,11 +64,11 @@ mod tests {
 
     #[test]
     fn rate_is_a_quarter_while_clients_keep_the_server_busy() {
-        let (pacer, mut now) = (MovePacer::new(1000), Instant::now());
+        let (pacer, mut now) = (MovePacer::new(16 << 20), Instant::now());
         for (request_count, expected_ms) in [(0, 250), (1000, 1000), (500, 250)] {
             now += Duration::from_secs(9);
             (0..request_count).for_each(|_| pacer.count_client_request());
-            assert_eq!(pacer.reserve_bytes(250, now), now);
+            assert_eq!(pacer.reserve_bytes(4 << 20, now), now);
             assert_eq!((pacer.reserve_bytes(0, now) - now).as_millis(), expected_ms);
         }
     }

@@ -108,3 +108,23 @@ fn creation_waits_briefly_for_more_than_a_write_quorum() {
         });
     }
 }
+
+/// A creation had a write quorum, tried for more shares, and reported the failure of its last attempt.
+#[test]
+fn creation_falls_back_to_an_earlier_attempt() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        (0..3).for_each(|server| grid.kill_server(server));
+        let interrupt_server = async {
+            sleep(Duration::from_millis(150)).await;
+            grid.kill_server(3);
+        };
+        let client = grid.create_client();
+        let file =
+            join(client.allocate_file(Encoding::default()), interrupt_server).await.0.unwrap();
+        grid.start_server(3);
+        sleep(Duration::from_secs(2)).await;
+        file.write(0, vec![1; 4096]).await.unwrap();
+        assert!(file.read(0, 4096).await.unwrap().data == vec![1; 4096]);
+    });
+}
