@@ -102,9 +102,10 @@ impl Client {
                     }
                     // A silent server must not use up the time of the next attempt.
                     Event::Failed(..)
-                        if !signed
-                            .quorums
-                            .is_write_quorum(created.union(round.get_outstanding_shares())) =>
+                        if has_lost_connection
+                            || !signed
+                                .quorums
+                                .is_write_quorum(created.union(round.get_outstanding_shares())) =>
                     {
                         round.set_deadline(deadline.min(Instant::now() + PROBE_TIMEOUT));
                     }

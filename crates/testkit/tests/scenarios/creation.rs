@@ -5,9 +5,10 @@ use std::time::Duration;
 use futures::future::join;
 use tokio::time::sleep;
 use truckee_client::{Encoding, Error, File, ShareState};
+use truckee_protocol::FileRequest;
 use truckee_testkit::{SimulatedGrid, run_simulation};
 
-use crate::support::{reopen_file, start_grid};
+use crate::support::{drop_requests, reopen_file, start_grid};
 
 /// Longer than a creation on the default simulated network.
 const CREATION_MS: u64 = 24;
@@ -127,4 +128,17 @@ fn creation_falls_back_to_an_earlier_attempt() {
         file.write(0, vec![1; 4096]).await.unwrap();
         assert!(file.read(0, 4096).await.unwrap().data == vec![1; 4096]);
     });
+}
+
+/// After resets, the quorum depended on a silent server, and the attempt waited out the timeout.
+#[test]
+fn silent_server_does_not_hold_up_the_retry_after_a_reset() {
+    for delay_ms in 0..CREATION_MS {
+        run_simulation(async {
+            let grid = start_grid(5, 0);
+            drop_requests(&grid, &[9], |request| matches!(request, FileRequest::Create(_)));
+            let file = create_under_resets(&grid, &[0, 1], &[delay_ms]).await;
+            assert_eq!(list_missing_servers(&grid, &file.unwrap()).await, [9], "{delay_ms}");
+        });
+    }
 }
