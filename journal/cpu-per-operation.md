@@ -1,7 +1,7 @@
 # CPU for each operation
 
-The goal is ten times the operations per CPU-second of erasure-coded Ceph. That comparison has not been run side by side
-yet. This entry has the profile and the changes so far.
+The goal is ten times the operations per CPU-second of erasure-coded Ceph. [Side by side](peers.md) it is three to five times.
+This entry has the profile and the changes so far.
 
 ## The profile
 
