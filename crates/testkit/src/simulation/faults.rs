@@ -131,6 +131,7 @@ impl Injection {
                 self.crash_servers(fault, &servers, duration).await;
             }
             Fault::FillDisks => {
+                world.state.lock().filled_servers.extend(&servers);
                 for disk in servers.iter().map(|server| grid.get_disk(*server)) {
                     disk.set_capacity(
                         disk.get_allocated_bytes() + self.random.generate_skewed(1 << 20),

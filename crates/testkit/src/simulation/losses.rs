@@ -5,6 +5,7 @@
 use std::ops::RangeInclusive;
 
 use tokio::time::Instant;
+use truckee_store::StoreError;
 
 use super::World;
 use super::world::SimulatedFile;
@@ -80,11 +81,15 @@ impl World {
         is_rotten(0) && is_rotten(1)
     }
 
-    /// Returns whether a fault explains that `server` has stopped with `error`. A full disk does not.
+    /// Returns whether a fault explains that `server` has stopped with `error`.
+    ///
+    /// A full disk may fail a start, as after a wipe. A running server's error has the `Debug` format,
+    /// so a full disk does not excuse it.
     pub(super) fn is_expected_exit(&self, server: usize, error: &str) -> bool {
         let (state, is_injected) =
             (self.state.lock(), INJECTED_ERRORS.iter().any(|text| error.contains(text)));
         (is_injected && state.failing_servers.contains(&server))
+            || (error == StoreError::DiskFull.to_string() && state.filled_servers.contains(&server))
             || (error.contains("superblock") && self.has_lost_superblocks(server))
     }
 }

@@ -70,6 +70,8 @@ pub(super) struct State {
     pub(super) restorations: Vec<Restoration>,
     /// The servers whose disks were told to return errors.
     pub(super) failing_servers: BTreeSet<usize>,
+    /// The servers whose disks were filled.
+    pub(super) filled_servers: BTreeSet<usize>,
 }
 
 pub(super) struct World {
