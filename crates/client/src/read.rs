@@ -82,14 +82,16 @@ impl File {
     async fn read_latest_range(&self, offset: u64, length: u64) -> Result<ReadResult> {
         self.get_read_key()?;
         if length <= MAX_UNPINNED_BYTES {
-            let version_before = self.shared.remote.get_highest_version();
             match self.read_unpinned(offset, length).await {
                 Ok((root, data)) => {
                     return Ok(ReadResult { version: root.version, size: root.size, data });
                 }
                 // A writer may have replaced the version before all of it was read.
                 Err((Error::Unavailable(_), Some(version)))
-                    if self.shared.remote.get_highest_version() > version.max(version_before) => {}
+                    if self.shared.remote.get_highest_version() > version =>
+                {
+                    self.shared.remote.write_back_highest_root(self.get_deadline()).await?
+                }
                 Err((error, _)) => return Err(error),
             }
         }
@@ -164,7 +166,9 @@ impl File {
                     return Ok(PinnedReader { file: self.clone(), pin: Arc::new(pin), status });
                 }
                 Err(_)
-                    if remote.get_highest_version() > root.version && Instant::now() < deadline => {
+                    if remote.get_highest_version() > root.version && Instant::now() < deadline =>
+                {
+                    remote.write_back_highest_root(deadline).await?
                 }
                 Err(cause) => return Err(cause.into()),
             }

@@ -288,6 +288,20 @@ impl RemoteFile {
         }
     }
 
+    /// Writes back the highest root that any server has shown, so that the next read starts from it.
+    ///
+    /// A dead writer's last root may be on too few servers for a read quorum to meet it, while those
+    /// servers have dropped the version before it.
+    pub async fn write_back_highest_root(&self, deadline: Instant) -> Result<(), Unavailable> {
+        match self.get_highest_root().filter(|root| !self.is_readable(root.version)) {
+            Some(root) => {
+                let holders = (self.get_placement().epoch, ShareSet::default());
+                self.wait_until_confirmed(&root, Some(holders), deadline).await
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Waits until a write quorum has `root`. The caller must not report the root before then.
     ///
     /// If this process is committing the root, that commit normally does it. Otherwise the root is

@@ -13,7 +13,7 @@ use truckee_transport::{Caller, Handler};
 
 use crate::support::{
     KIB, MIB, RawManager, assert_contents, assert_shares_sound, create_filled_file, drop_request,
-    reopen_file, start_grid,
+    drop_requests, reopen_file, start_grid,
 };
 
 /// The read failed as unavailable, which invites the caller to try again forever.
@@ -157,5 +157,39 @@ fn resolution_requires_the_root_on_a_write_quorum() {
         assert!(file.resolve_write(pending).await.unwrap());
         assert_eq!(read_without_first_shares().await.version, pending.version);
         assert_contents(&file, &data).await;
+    });
+}
+
+/// A dead writer's last root was on four servers, which had dropped the version before it. The read
+/// quorum missed them, and too few of its servers returned data. The retry chose the same version.
+#[test]
+fn read_moves_to_a_root_that_only_a_refusal_has_shown() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, mut contents) = create_filled_file(&grid, 4 * KIB).await;
+        let holders = grid.list_holders(&file);
+        let (ahead, behind) = holders.split_at(4);
+        drop_requests(&grid, behind, |request| matches!(request, FileRequest::Commit { .. }));
+        let writer = grid.create_client();
+        let writer_file = writer.open_file(file.get_capability()).await.unwrap();
+        writer_file.write(0, vec![7; 100]).await.unwrap_err();
+        contents[..100].fill(7);
+        grid.get_network().isolate_nodes(&[writer.process.get_node()]);
+        sleep(Duration::from_secs(120)).await;
+
+        behind.iter().for_each(|server| grid.set_interceptor(*server, None));
+        drop_requests(&grid, ahead, |request| matches!(request, FileRequest::ReadLatest { .. }));
+        let withhold_data = |handler: &dyn Handler, caller: &Caller, mut request: Request| {
+            match &mut request {
+                Request::File(_, FileRequest::ReadLatest { range, .. }) => *range = None,
+                Request::File(_, FileRequest::ReadRange { .. }) => return drop_request(),
+                _ => {}
+            }
+            handler.handle_request(caller, request)
+        };
+        for server in &behind[..4] {
+            grid.set_interceptor(*server, Some(Arc::new(withhold_data)));
+        }
+        assert_contents(&reopen_file(&grid, &file).await, &contents).await;
     });
 }
