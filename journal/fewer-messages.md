@@ -1,4 +1,4 @@
-# Fewer messages: shared rounds and a spare share, but no lease or cache
+# Fewer messages: shared rounds, but no lease, cache or spare share
 
 ## Problem
 
@@ -79,6 +79,10 @@ after an unchanged one took two round trips. Asking W unless the client wrote th
 requests with four readers, and lowers their mean from 4.5 to 4.1 ms. With fewer than ten racks W exceeds
 R + 1, so a reader sends 8 or 9 requests, and a writer's first read of another client's version takes two
 round trips.
+
+**The spare share was removed later.** Where the servers' CPU is the limit, its requests cost more than the stalls that it
+hides: see [the real machines](separate-machines.md#finding-the-cause-of-the-tail). Commit `722b6ad` has it. The hedge moved
+to 1.5 round trips, and a writer that has signed nothing for a second asks W shares.
 
 ## Wrong guesses
 

@@ -1,7 +1,7 @@
 # What real machines showed
 
 The figures that still hold are in [the results page](../docs/separate-machines.md). This entry has the
-failures, and the question that is still open.
+failures and the wrong guesses, in the order in which we met them.
 
 ## The first repair test failed
 
@@ -45,7 +45,7 @@ The simulator favoured the spare share, which is the default with a hedge at twi
 earlier hedge alone had the best p99 and cost no requests. Where the machines' CPU is the limit, the spare
 share's 8% more requests may not pay; that needs a longer comparison.
 
-## Open: 150 servers are five times worse than 40
+## 150 servers were five times worse than 40
 
 At the same load for each server, healthy edit p99 was 108 ms on 150 servers and 16 to 22 ms on 40. Bare TCP
 was also two to three times worse there, and the load was more uneven, but neither explains all of it.
@@ -69,4 +69,80 @@ files of more even size.
 At four times the load, clients received 52 GiB for 12 GiB of verified data. The hedge delay is capped at
 500 ms, so once queues are longer than that, every read asks every share for data. Hedges need a budget.
 
-We did not go to 600 machines with these two unexplained.
+## Finding the cause of the tail
+
+We first varied the client on 40 servers at the studio's load. Each row adds one change to the one before, for 14 s, and
+counts the four-core client machines:
+
+| Change | Edit p99 | Read p99 | Kept |
+|---|---|---|---|
+| None | 31.2 | 14.8 | |
+| No spare share, and a hedge at 1.5 median round trips | 24.8 | 14.5 | Yes: 7% fewer requests, and machines 60% busy instead of 66% |
+| Servers a fifth slower than the median are asked last | 23.3 | 13.8 | Yes, though the gain is within the noise |
+| CUBIC instead of BBR, suspecting pacing | 24.8 | 14.6 | No |
+| No slow start after idle | 24.6 | 15.1 | No |
+| The data on the virtual disk itself, not on a loop device | 18.4 | 11.3 | In the test, except for power loss |
+
+One-core client machines in the same run had an edit p99 of 47 to 250 ms, with 15 to 33% of their time stolen. That was the
+first sign of a cap on CPU time.
+
+On 150 servers the p99 was still 68 ms, also on clients that lost no time. Plotting the slow operations by time showed that
+they were not spread out: every client had them in the same 0.4 s, every 2.05 s. A real-time thread on each server showed
+the whole machine stopping at those moments.
+
+| Guess | Test | Result |
+|---|---|---|
+| Rebalancing had concentrated busy shares | No rebalancing | It made needless moves, and was [fixed](scale.md), but the tail stayed |
+| The allocator returns memory, and the kernel reports free pages to the host every 2 s | `MIMALLOC_PURGE_DELAY=-1` | No change, and 40 MiB more memory |
+| Checkpoints of all servers coincide | Sampled the machines with `perf` | The gaps begin in idle time or the tunnel, and end on multiples of 100 ms |
+| The host caps CPU time | Bare TCP at 1.5 times the load, no Truckee process | The same bursts |
+
+We do not know what the host does every 2 s. The first 3 to 7 s of a load are free of stops, so short runs flatter the
+result. What would help is less work for each operation on the server's machine, of which the server process is a third.
+The untried candidates are a verified cache in the client (about half of the bytes are read replies, but the test's small
+files would flatter it) and commits to only W + 1 shares (a tenth of the syncs).
+
+## Overload
+
+A hedge budget alone did not stop the collapse. With it, 150 servers at four times the load made nine log syncs a second
+each instead of 400, and the run did not end in its 35 s. Clients had up to 1,024 reads in flight, so a round trip took
+seconds, every reply came too late, and each file's one proposal waited behind all of them. That build also searched the
+whole grid for a new placement after any slow round.
+
+A client now keeps four reads of a file in flight while the median round trip is over 400 ms. On 40 servers at four times
+the load, with only that switched:
+
+| | Log syncs a second | Client memory | Result |
+|---|---|---|---|
+| Without | 116 | 207 MiB | No report within 25 s of the end of the load |
+| With | 286 | 98 MiB | 12,400 operations a second, above the closed loop's 10,700 because edits merge |
+
+A fixed limit was rejected: 3,000 clients times the 64 reads that a block device needs is still five seconds of queue.
+A waiting read gives up after half its timeout, because in a queue that waits to the end every admitted read is about to
+expire.
+
+## Repair at 600 servers
+
+Spreading the moves' starts removed the burst of handovers, and the p99 stayed at 59 ms for the first minute of repair. It
+then rose as copies of 1 GiB files accumulated: each adds 24 MB/s to a target whose foreground traffic is 9 MB/s. A busy
+target now copies at a quarter of the rate, and on 150 servers repair then no longer showed in the p99. The 600 machines
+were not run again. Deriving the rate from the fetches' latency was not tried, since prefetching hides that latency.
+
+## A file that a move made unreadable
+
+One run created its files in the second in which the servers started. One file got only seven shares, and two racing
+writers left a proposal that those seven could neither rebuild nor discard. That blocks writes, as the design says. But the
+manager then refilled the other three shares, the handover waited for the same decision, and reads failed too. No data was
+lost. The simulation had not flagged this, because its operator marks the absent servers lost.
+
+The manager now applies the takeover rule before a move, and leaves such a file in place. Refusing every creation with
+fewer than R + k - 1 shares would remove the cause, but a grid of ten servers with three down could then create nothing;
+a creator tries for a second instead. A proposal that is abandoned between the manager's check and the installation can
+still block a handover until the operator acts.
+
+## Power loss, repeated
+
+The log format and the write path had changed since the first power-loss run, so we ran it again. In the first attempt only
+5 of 40 servers restarted. The test had copied `server.toml` and the roster onto the data disk without a sync, and the cut
+emptied them. In the second attempt we synced them on all servers but one: that one failed with "missing field `authority`",
+and the other 39 restarted after each of three cuts of the whole grid. Nothing acknowledged was lost.

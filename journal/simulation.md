@@ -115,6 +115,10 @@ Our guess for the creation failures was that nothing completes a file with W sha
 to settle for them while the other servers were healthy. Sending `Create` again would be simpler than a new key, but
 a late copy could give a wiped server its vote back.
 
+A second million, on commit `df939fa`, took 27 minutes on 28 threads and broke no promise. One seed, 702691, failed a
+creation: after resets its quorum depended on a silent liar, and the attempt waited out the timeout. Our first guess, that
+a good attempt had been discarded for a worse one, was a real fault but not this one. Both are fixed.
+
 ## Starving writers
 
 Writers made small edits back to back for 20 s on 12 seeds, with one server down, up to 30 ms of jitter and 20 ms
@@ -162,3 +166,21 @@ holders and five non-holders of a proposal, only marking a wiped server lost can
 One seed moved four shares between a write's upload and its proposal. The new members had no staging, and the write
 stayed indeterminate. The writer now fetches the records from their holders and stages them again. A streamed write
 still fails if over N - W shares are released during its upload, or if R members lack its staging.
+
+## A version that no read quorum met
+
+About 285,000 more seeds, on commit `e91bb14`, broke no promise. Apart from a harness rule about starting on a full disk,
+one failed: 1183180. A dead writer's last root was on four honest servers, which later dropped the version before it. Three
+others had missed that version, and two liars denied both. The reader's quorum missed the four, so it chose the older
+version, whose data only one honest server had. The four's refusals carried the newer root, but the retry ran a new round
+with the same result. A reader now writes back the highest root that it has seen before it retries. Starting every round
+from that root would also fix it, but a writer's own reads would then wait for its commit in flight.
+
+## Open: a decided placement whose targets lost their copies
+
+Seed 7111, one of 20,000 managed seeds on `e91bb14`, has two managers, two liars and four wiped disks. One manager's
+placement was accepted by some members and the decision was interrupted. When it was completed 12 s later, three of its new
+members did not vote, which left seven voters where W is eight. We suspect, and have not confirmed, that the other manager
+had restarted those copies for other share indexes after the 4 s claim. The file stays readable and loses nothing, but takes
+no write until an operator marks working servers lost. A longer claim would only make it rarer; a fix has to keep a target
+from restarting once a proposal names it.

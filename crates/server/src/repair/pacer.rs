@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 /// A server that gets at least this many reads and proposals a second is busy.
 const BUSY_REQUESTS_PER_SECOND: f64 = 100.0;
-/// A busy server divides its move rate by this. journal/repair.md has the effect on clients.
+/// A busy server divides its move rate by this. See journal/separate-machines.md.
 const BUSY_RATE_DIVISOR: u64 = 4;
 /// It does not slow down below this, since managers give up on a copy at half of it.
 const MIN_BUSY_BYTES_PER_SECOND: u64 = 2 << 20;
