@@ -29,19 +29,20 @@ connections pass through a loopback proxy, for which each node gets its own rost
 
 ## Result
 
-No violation in the long form on commit `82b8b8b`, on a 32-core machine with a load average of about 90.
+No violation in the long form on commit `182cdb2`, on 18 cores of a 32-core machine with a load average of 20 to 40.
 
 | | 12 racks | 6 racks |
 |---|---|---|
-| Rounds | 34 | 39 |
-| Operations | 80,762 | 76,034 |
-| Reads / failed reads | 54,833 / 172 | 52,050 / 120 |
-| Writes acknowledged / in conflict / refused | 23,143 / 2,066 / 149 | 21,372 / 1,876 / 206 |
-| Indeterminate writes, resolved as applied / not applied | 39 / 12 | 60 / 17 |
-| Killed writers / those whose data was read | 348 / 13 | 333 / 19 |
-| Shares that the manager moved | 65 | 52 |
+| Rounds | 118 | 110 |
+| Operations | 200,391 | 192,006 |
+| Reads / failed reads | 131,534 / 434 | 128,242 / 360 |
+| Writes acknowledged / in conflict / refused | 61,355 / 5,667 / 230 | 56,781 / 5,137 / 381 |
+| Indeterminate writes, resolved as applied / not applied | 68 / 11 | 75 / 14 |
+| Killed writers / those whose data was read | 1,092 / 72 | 1,016 / 58 |
+| Shares that the manager moved | 178 | 162 |
 
-The short form took 32 s there, and 67 s with both grids on two shared cores.
+The long form also passed on `82b8b8b`, `98d51ee` and `56f042b`. At a load average of about 90, the short form took 32 s, and 67 s
+with both grids on two shared cores.
 
 ## Defects found
 
@@ -78,3 +79,12 @@ Variants against starvation, in 30 simulated seconds with pauses of up to 40 ms 
 - Overlapping concurrent writes of one client, and killed unconditional writers other than the NBD export.
 - More than 4 racing writes to a file (2 in CI). With five clients and no such limit, under a load average of 190, one write
   took 19 s.
+
+## Open findings of the review
+
+Both come from reading the code, and neither loses data or gives a wrong answer.
+
+- A share that fills its root history checks only the newest root's signature, and the hash chain does not cover
+  signatures. A liar can so make an honest share store roots that clients reject. `resolve` then needs another share's copy.
+- The manager checks that a handover is decidable before it decides the move. A writer that dies between the two can still
+  leave a file with W voters unreadable until an absent holder returns or is marked lost.
