@@ -175,6 +175,7 @@ others had missed that version, and two liars denied both. The reader's quorum m
 version, whose data only one honest server had. The four's refusals carried the newer root, but the retry ran a new round
 with the same result. A reader now writes back the highest root that it has seen before it retries. Starting every round
 from that root would also fix it, but a writer's own reads would then wait for its commit in flight.
+100,000 further seeds passed.
 
 ## Open: a decided placement whose targets lost their copies
 
