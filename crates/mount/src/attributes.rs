@@ -120,7 +120,8 @@ impl Volume {
         attributes
     }
 
-    pub(crate) async fn get_attributes(&self, number: INodeNo) -> Result<FileAttr> {
+    /// Returns the current attributes of inode `number`.
+    pub async fn get_attributes(&self, number: INodeNo) -> Result<FileAttr> {
         let node = self.get_node(number)?;
         let snapshot = match node.get_pin() {
             Some(pin) => pin.get_status().into(),
@@ -130,7 +131,7 @@ impl Volume {
     }
 
     /// Applies `request`. While the file is open for writing, it is buffered with the writes.
-    pub(crate) async fn set_attributes(
+    pub async fn set_attributes(
         &self,
         number: INodeNo,
         request: SetAttr,

@@ -19,7 +19,9 @@ use tokio::runtime::Handle;
 use truckee_directory::{FileKind, MAX_NAME_BYTES};
 
 use crate::errno::{Failure, Result};
-use crate::kernel_cache::{Ttls, add_attribute_ttl, add_entry_ttls};
+use crate::kernel::ThreadId;
+use crate::kernel_cache::{Ttls, add_attribute_ttl};
+use crate::listing::ListedEntry;
 use crate::namespace::Creation;
 use crate::volume::Volume;
 
@@ -74,9 +76,25 @@ fn send_handle(reply: ReplyOpen, result: Result<FileHandle>, flags: FopenFlags) 
     }
 }
 
+fn get_caller(request: &Request) -> ThreadId {
+    ThreadId(request.pid())
+}
+
 /// The kernel has already applied the umask to `mode`.
-fn build_creation(parent: INodeNo, name: &OsStr, mode: Mode, owner: Owner) -> Creation {
-    Creation { parent, name: name.as_bytes().into(), mode: mode.bits(), owner }
+fn build_creation(
+    request: &Request,
+    parent: INodeNo,
+    name: &OsStr,
+    mode: Mode,
+    owner: Owner,
+) -> Creation {
+    Creation {
+        parent,
+        name: name.as_bytes().into(),
+        mode: mode.bits(),
+        owner,
+        caller: get_caller(request),
+    }
 }
 
 impl Dispatcher {
@@ -99,15 +117,21 @@ impl Dispatcher {
 
     fn create_node(&self, creation: Creation, kind: FileKind, data: Bytes, reply: ReplyEntry) {
         self.run_request(async move |volume| {
-            let result = volume.create_file(&creation, kind, data).await;
-            send_entry(reply, result.map(|(_, file_attr, _)| add_entry_ttls(file_attr)));
+            send_entry(reply, volume.create_node(&creation, kind, data).await);
         });
     }
 
-    fn remove_entry(&self, parent: INodeNo, name: &OsStr, is_directory: bool, reply: ReplyEmpty) {
-        let name = name.as_bytes().to_vec();
+    fn remove_entry(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        is_directory: bool,
+        reply: ReplyEmpty,
+    ) {
+        let (name, caller) = (name.as_bytes().to_vec(), get_caller(request));
         self.run_request(async move |volume| {
-            send_status(reply, volume.remove_entry(parent, &name, is_directory).await);
+            send_status(reply, volume.remove_entry(parent, &name, is_directory, caller).await);
         });
     }
 }
@@ -129,19 +153,15 @@ impl Filesystem for Dispatcher {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (name, thread_id) = (name.as_bytes().to_vec(), request.pid());
+        let (name, caller) = (name.as_bytes().to_vec(), get_caller(request));
         self.run_request(async move |volume| {
-            let result = volume.look_up_entry(parent, &name).await;
-            send_entry(
-                reply,
-                result.and_then(|file_attr| volume.add_lookup_ttls(file_attr, thread_id)),
-            );
+            send_entry(reply, volume.look_up_entry(parent, &name, caller).await);
         });
     }
 
     fn forget(&self, _: &Request, number: INodeNo, count: u64) {
         let _runtime_guard = self.runtime.enter();
-        self.volume.nodes.lock().forget_lookups(number, count);
+        self.volume.forget_lookups(number, count);
     }
 
     fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
@@ -170,7 +190,7 @@ impl Filesystem for Dispatcher {
 
     fn mknod(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         file_type: FileType,
@@ -184,13 +204,13 @@ impl Filesystem for Dispatcher {
         if file_type != FileType::RegularFile {
             return reply.error(Errno::EPERM);
         }
-        let creation = build_creation(parent, name, mode, owner);
+        let creation = build_creation(request, parent, name, mode, owner);
         self.create_node(creation, FileKind::File, Bytes::new(), reply);
     }
 
     fn mkdir(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -199,23 +219,23 @@ impl Filesystem for Dispatcher {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        let creation = build_creation(parent, name, mode, owner);
+        let creation = build_creation(request, parent, name, mode, owner);
         self.run_request(async move |volume| {
-            send_entry(reply, volume.create_directory(&creation).await.map(add_entry_ttls));
+            send_entry(reply, volume.create_directory(&creation).await);
         });
     }
 
-    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.remove_entry(parent, name, false, reply);
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_entry(request, parent, name, false, reply);
     }
 
-    fn rmdir(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.remove_entry(parent, name, true, reply);
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_entry(request, parent, name, true, reply);
     }
 
     fn symlink(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         target: &Path,
@@ -223,14 +243,15 @@ impl Filesystem for Dispatcher {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        let creation = build_creation(parent, name, Mode::from_bits_truncate(0o777), owner);
+        let creation =
+            build_creation(request, parent, name, Mode::from_bits_truncate(0o777), owner);
         let target = Bytes::copy_from_slice(target.as_os_str().as_bytes());
         self.create_node(creation, FileKind::Symlink, target, reply);
     }
 
     fn rename(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         new_parent: INodeNo,
@@ -240,8 +261,10 @@ impl Filesystem for Dispatcher {
         reply: ReplyEmpty,
     ) {
         let (name, new_name) = (name.as_bytes().to_vec(), new_name.as_bytes().to_vec());
+        let caller = get_caller(request);
         self.run_request(async move |volume| {
-            let result = volume.rename_entry((parent, &name), (new_parent, &new_name), flags).await;
+            let result =
+                volume.rename_entry((parent, &name), (new_parent, &new_name), flags, caller).await;
             send_status(reply, result);
         });
     }
@@ -251,15 +274,23 @@ impl Filesystem for Dispatcher {
         reply.error(Errno::EPERM);
     }
 
-    fn open(&self, _: &Request, number: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        flags: OpenFlags,
+        _: bool,
+        reply: ReplyOpen,
+    ) {
+        let caller = get_caller(request);
         self.run_request(async move |volume| {
-            send_handle(reply, volume.open_file(number, flags).await, OPEN_FLAGS);
+            send_handle(reply, volume.open_file(number, flags, caller).await, OPEN_FLAGS);
         });
     }
 
     fn create(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -270,7 +301,7 @@ impl Filesystem for Dispatcher {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let creation = build_creation(parent, name, mode, owner);
+        let creation = build_creation(request, parent, name, mode, owner);
         self.run_request(async move |volume| {
             match volume.create_open_file(&creation, flags).await {
                 Ok((file_attr, handle)) => {
@@ -322,7 +353,6 @@ impl Filesystem for Dispatcher {
         self.run_request(async move |volume| send_status(reply, volume.flush_handle(handle).await));
     }
 
-    /// Writes from a mapping may follow the last `flush`. The background task commits them.
     fn release(
         &self,
         _: &Request,
@@ -333,9 +363,10 @@ impl Filesystem for Dispatcher {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        let _runtime_guard = self.runtime.enter();
-        self.volume.open_files.remove_handle(handle);
-        reply.ok();
+        self.run_request(async move |volume| {
+            volume.release_file(handle).await;
+            reply.ok();
+        });
     }
 
     fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
@@ -355,7 +386,11 @@ impl Filesystem for Dispatcher {
         mut reply: ReplyDirectory,
     ) {
         self.run_request(async move |volume| {
-            match volume.read_listing(handle, offset, &mut reply).await {
+            let add_entry = |entry: ListedEntry<'_>| {
+                let name = OsStr::from_bytes(entry.name);
+                reply.add(entry.number, entry.next_offset, entry.file_type, name)
+            };
+            match volume.read_listing(handle, offset, add_entry).await {
                 Ok(()) => reply.ok(),
                 Err(Failure(errno)) => reply.error(errno),
             }
@@ -371,7 +406,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyEmpty,
     ) {
         let _runtime_guard = self.runtime.enter();
-        self.volume.listings.remove_handle(handle);
+        self.volume.release_listing(handle);
         reply.ok();
     }
 

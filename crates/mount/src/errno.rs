@@ -8,7 +8,7 @@ pub(crate) type Result<T, E = Failure> = std::result::Result<T, E>;
 
 /// The error number of a failed request.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Failure(pub(crate) Errno);
+pub struct Failure(pub Errno);
 
 impl From<Errno> for Failure {
     fn from(errno: Errno) -> Self {

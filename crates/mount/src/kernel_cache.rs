@@ -4,11 +4,13 @@
 //! latest attributes. They stay valid just long enough for the rest of that call. While the file is
 //! open they are not cached at all, because `fstat` has no lookup.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::{FileAttr, FileType};
+use tokio::time::Instant;
 
 use crate::errno::Result;
+use crate::kernel::ThreadId;
 use crate::nodes::Node;
 use crate::volume::Volume;
 
@@ -19,13 +21,16 @@ const LOOKUP_ATTRIBUTE_TTL: Duration = Duration::from_millis(10);
 const MAX_REPLY_DELAY: Duration = Duration::from_secs(1);
 
 /// How long the kernel caches each part of a lookup's reply.
-pub(crate) struct Ttls {
-    pub(crate) name: Duration,
-    pub(crate) attributes: Duration,
+#[derive(Clone, Copy, Debug)]
+pub struct Ttls {
+    /// How long the name resolves to the inode without another lookup.
+    pub name: Duration,
+    /// How long `stat` needs no request.
+    pub attributes: Duration,
 }
 
 /// Pairs attributes that come without a lookup with their TTL.
-pub(crate) fn add_attribute_ttl(file_attr: FileAttr) -> (FileAttr, Duration) {
+pub fn add_attribute_ttl(file_attr: FileAttr) -> (FileAttr, Duration) {
     (file_attr, if file_attr.kind == FileType::Directory { DIRECTORY_TTL } else { Duration::ZERO })
 }
 
@@ -40,7 +45,7 @@ impl Volume {
     pub(crate) fn add_lookup_ttls(
         &self,
         file_attr: FileAttr,
-        thread_id: u32,
+        ThreadId(thread_id): ThreadId,
     ) -> Result<(FileAttr, Ttls)> {
         if file_attr.kind == FileType::Directory {
             return Ok(add_entry_ttls(file_attr));
@@ -65,8 +70,6 @@ impl Volume {
     /// Drops the cached attributes of `node`. The kernel then also ignores the attributes of each
     /// lookup that is in flight.
     pub(crate) fn invalidate_attributes(&self, node: &Node) -> Result<()> {
-        // A negative offset leaves the page cache alone, so the call does not block.
-        let result = self.notifier.wait().inval_inode(node.number, -1, 0);
-        Ok(result.map_err(fuser::Errno::from)?)
+        Ok(self.kernel.invalidate_attributes(node.number).map_err(fuser::Errno::from)?)
     }
 }

@@ -8,7 +8,9 @@ mod attributes;
 mod changes;
 mod dispatch;
 mod errno;
+mod kernel;
 mod kernel_cache;
+mod linux;
 mod listing;
 mod namespace;
 mod nodes;
@@ -29,7 +31,13 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use truckee_directory::Directory;
 
 use crate::dispatch::Dispatcher;
-use crate::volume::Volume;
+pub use crate::errno::Failure;
+pub use crate::kernel::{Kernel, Process, ProcessId, ThreadId};
+pub use crate::kernel_cache::{Ttls, add_attribute_ttl};
+use crate::linux::LinuxKernel;
+pub use crate::listing::ListedEntry;
+pub use crate::namespace::Creation;
+pub use crate::volume::Volume;
 
 /// The threads that read kernel requests. None of them waits for the grid.
 const REQUEST_THREAD_COUNT: usize = 4;
@@ -127,11 +135,12 @@ impl Mount {
             MountOption::NoAtime,
             if options.is_read_only { MountOption::RO } else { MountOption::RW },
         ];
-        let volume = Arc::new(Volume::new(root, mount_point.clone(), options));
+        let kernel = Arc::new(LinuxKernel::default());
+        let volume = Arc::new(Volume::new(root, mount_point.clone(), options, kernel.clone()));
         let dispatcher = Dispatcher::new(volume.clone());
         let mut session = Session::new(dispatcher, &mount_point, &config).map_err(to_error)?;
         let unmounter = session.unmount_callable();
-        volume.notifier.get_or_init(|| session.notifier());
+        kernel.notifier.get_or_init(|| session.notifier());
         let request_loop = spawn_blocking(|| session.run());
         Ok(Self { volume, mount_point, unmounter, request_loop })
     }
@@ -140,27 +149,17 @@ impl Mount {
     /// buffered changes. Programs that still have files open get errors from then on.
     pub async fn serve_until(mut self, shutdown: impl Future) -> Result<(), MountError> {
         let result = tokio::select! {
-            result = &mut self.request_loop => result
-                .expect("the request loop does not panic")
-                .map_err(build_kernel_error("serve", &self.mount_point)),
-            _ = shutdown => {
-                let volume = self.volume.clone();
-                let unmount = move || {
-                    let result = self.unmounter.unmount();
-                    // Invalidation writes back the dirty pages of shared mappings and waits for
-                    // those writes. `syncfs` only starts them.
-                    for number in volume.list_written_inodes() {
-                        if let Err(error) = volume.notifier.wait().inval_inode(number, 0, 0) {
-                            tracing::debug!("cannot invalidate inode {number}: {error}");
-                        }
+                    result = &mut self.request_loop => result
+                        .expect("the request loop does not panic")
+                        .map_err(build_kernel_error("serve", &self.mount_point)),
+                    _ = shutdown => {
+        let unmount = move || self.unmounter.unmount();
+        let result = spawn_blocking(unmount).await.expect("unmounting does not panic");
+        self.volume.write_back_mappings().await;
+                        result.map_err(build_kernel_error("unmount", &self.mount_point))
                     }
-                    result
                 };
-                let result = spawn_blocking(unmount).await.expect("unmounting does not panic");
-                result.map_err(build_kernel_error("unmount", &self.mount_point))
-            }
-        };
-        match self.volume.write_back.shut_down().await {
+        match self.volume.shut_down().await {
             0 => result,
             file_count => {
                 let directory = self.volume.options.recovery_directory.clone();

@@ -1,10 +1,8 @@
 //! An open directory stream.
 
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
-use fuser::{FileHandle, FileType, INodeNo, ReplyDirectory};
+use fuser::{FileHandle, FileType, INodeNo};
 use futures::stream::{self, StreamExt};
 use tokio::sync::Mutex;
 use truckee_directory::MAX_LIST_ENTRIES;
@@ -24,6 +22,19 @@ const MAX_CONCURRENT_LOCATIONS: usize = 16;
 pub(crate) struct ListedPage {
     after: Vec<u8>,
     lookup_count: usize,
+}
+
+/// One result of [`Volume::read_listing`].
+#[derive(Clone, Copy, Debug)]
+pub struct ListedEntry<'a> {
+    /// The inode number.
+    pub number: INodeNo,
+    /// The type of the file.
+    pub file_type: FileType,
+    /// The name in the directory.
+    pub name: &'a [u8],
+    /// The offset at which the listing continues after this entry.
+    pub next_offset: u64,
 }
 
 #[derive(Default)]
@@ -63,17 +74,24 @@ impl Volume {
         });
     }
 
-    pub(crate) fn open_listing(&self, number: INodeNo) -> Result<FileHandle> {
+    /// Opens the directory `number` for listing.
+    pub fn open_listing(&self, number: INodeNo) -> Result<FileHandle> {
         let node = self.get_node(number)?;
         Ok(self.listings.insert_handle(Listing { node, entries: Mutex::default() }))
     }
 
-    /// Fills `reply` with the entries from `offset` on. An `offset` of 0 starts a new listing.
-    pub(crate) async fn read_listing(
+    /// Ends `handle`.
+    pub fn release_listing(&self, handle: FileHandle) {
+        self.listings.remove_handle(handle);
+    }
+
+    /// Passes the entries from `offset` on to `add_entry`, until it returns true for a full buffer.
+    /// An `offset` of 0 starts a new listing.
+    pub async fn read_listing(
         &self,
         handle: FileHandle,
         offset: u64,
-        reply: &mut ReplyDirectory,
+        mut add_entry: impl FnMut(ListedEntry<'_>) -> bool,
     ) -> Result<()> {
         let (listing, offset) = (self.listings.get_handle(handle)?, offset as usize);
         let (node, mut guard) = (&listing.node, listing.entries.lock().await);
@@ -96,7 +114,8 @@ impl Volume {
             }));
         }
         for (index, (number, file_type, name)) in entries.iter().enumerate().skip(offset) {
-            if reply.add(*number, index as u64 + 1, *file_type, OsStr::from_bytes(name)) {
+            let (number, file_type, next_offset) = (*number, *file_type, index as u64 + 1);
+            if add_entry(ListedEntry { number, file_type, name, next_offset }) {
                 break;
             }
         }

@@ -9,6 +9,8 @@ use truckee_directory::{Entry, Error, FileKind, Precondition};
 
 use crate::attributes::Snapshot;
 use crate::errno::Result;
+use crate::kernel::ThreadId;
+use crate::kernel_cache::{Ttls, add_entry_ttls};
 use crate::nodes::{Content, Location, Node};
 use crate::volume::Volume;
 
@@ -16,11 +18,17 @@ use crate::volume::Volume;
 const MAX_LINK_TARGET_BYTES: u64 = 4095;
 
 /// The arguments that all creating requests have.
-pub(crate) struct Creation {
-    pub(crate) parent: INodeNo,
-    pub(crate) name: Vec<u8>,
-    pub(crate) mode: u16,
-    pub(crate) owner: Owner,
+pub struct Creation {
+    /// The directory that gets the entry.
+    pub parent: INodeNo,
+    /// The name of the entry.
+    pub name: Vec<u8>,
+    /// The permission bits, with the umask applied.
+    pub mode: u16,
+    /// The caller's user and group.
+    pub owner: Owner,
+    /// The calling thread.
+    pub caller: ThreadId,
 }
 
 impl Volume {
@@ -46,7 +54,13 @@ impl Volume {
         (node, file_attr)
     }
 
-    pub(crate) async fn look_up_entry(&self, parent: INodeNo, name: &[u8]) -> Result<FileAttr> {
+    /// Resolves `name` in `parent`. The kernel then holds one more reference to the inode.
+    pub async fn look_up_entry(
+        &self,
+        parent: INodeNo,
+        name: &[u8],
+        caller: ThreadId,
+    ) -> Result<(FileAttr, Ttls)> {
         let parent = self.get_node(parent)?;
         let directory = parent.get_directory()?;
         let fetch_entry = |entry: Entry| async move {
@@ -59,10 +73,25 @@ impl Volume {
         };
         self.locate_listed_files(&parent);
         let (content, snapshot) = directory.follow_entry(name, fetch_entry).await?;
-        Ok(self.register_node(content, parent.locate_child(name), snapshot).1)
+        let (_, file_attr) = self.register_node(content, parent.locate_child(name), snapshot);
+        self.add_lookup_ttls(file_attr, caller)
     }
 
-    /// Creates a regular file, or a symbolic link to `data`.
+    /// Drops `count` of the kernel's references to inode `number`.
+    pub fn forget_lookups(&self, number: INodeNo, count: u64) {
+        self.nodes.lock().forget_lookups(number, count);
+    }
+
+    /// Creates a regular file, or a symbolic link to `data`, without opening it.
+    pub async fn create_node(
+        &self,
+        creation: &Creation,
+        kind: FileKind,
+        data: Bytes,
+    ) -> Result<(FileAttr, Ttls)> {
+        Ok(add_entry_ttls(self.create_file(creation, kind, data).await?.1))
+    }
+
     pub(crate) async fn create_file(
         &self,
         creation: &Creation,
@@ -78,17 +107,19 @@ impl Volume {
         Ok((node, file_attr, status))
     }
 
-    pub(crate) async fn create_directory(&self, creation: &Creation) -> Result<FileAttr> {
+    /// Creates an empty directory.
+    pub async fn create_directory(&self, creation: &Creation) -> Result<(FileAttr, Ttls)> {
         let (parent, name) = (self.get_node(creation.parent)?, &creation.name);
         let attributes =
             self.build_new_attributes(&parent, FileKind::Directory, creation.mode, creation.owner);
         let (_, directory) = parent.get_directory()?.create_directory(name, attributes).await?;
         let view = directory.get_file().get_newest_view().ok_or(Errno::ESTALE)?;
         let (content, location) = (Content::Directory(directory), parent.locate_child(name));
-        Ok(self.register_node(content, location, view.get_status().into()).1)
+        Ok(add_entry_ttls(self.register_node(content, location, view.get_status().into()).1))
     }
 
-    pub(crate) async fn read_link(&self, number: INodeNo) -> Result<Bytes> {
+    /// Returns the target of the symbolic link `number`.
+    pub async fn read_link(&self, number: INodeNo) -> Result<Bytes> {
         let result = self.get_node(number)?.file.read(0, MAX_LINK_TARGET_BYTES).await?;
         if result.size > MAX_LINK_TARGET_BYTES {
             return Err(Errno::ENAMETOOLONG.into());
@@ -102,11 +133,13 @@ impl Volume {
         }
     }
 
-    pub(crate) async fn remove_entry(
+    /// Serves `rmdir` if `is_directory`, and `unlink` otherwise.
+    pub async fn remove_entry(
         &self,
         parent: INodeNo,
         name: &[u8],
         is_directory: bool,
+        _caller: ThreadId,
     ) -> Result<()> {
         let directory = self.get_node(parent)?.get_directory()?.clone();
         let owner = match is_directory {
@@ -147,11 +180,13 @@ impl Volume {
         Ok(Precondition::Version(file_id, version))
     }
 
-    pub(crate) async fn rename_entry(
+    /// Moves the entry `name` of `parent` to `new_name` in `new_parent`.
+    pub async fn rename_entry(
         &self,
         (parent, name): (INodeNo, &[u8]),
         (new_parent, new_name): (INodeNo, &[u8]),
         flags: RenameFlags,
+        _caller: ThreadId,
     ) -> Result<()> {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL.into());

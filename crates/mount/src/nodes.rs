@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Weak};
-use std::time::Instant;
 
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use truckee_client::{File, FileId, PinnedReader, Version};
 use truckee_directory::{Attributes, Directory, FileKind, escape_name};
 

@@ -14,6 +14,7 @@ use truckee_directory::{FileHold, FileKind};
 
 use crate::attributes::{check_file_size, drop_privileges};
 use crate::errno::Result;
+use crate::kernel::ThreadId;
 use crate::namespace::Creation;
 use crate::nodes::Node;
 use crate::prefetch::{Prefetcher, Source};
@@ -92,7 +93,13 @@ impl Volume {
         Ok(pin)
     }
 
-    pub(crate) async fn open_file(&self, number: INodeNo, flags: OpenFlags) -> Result<FileHandle> {
+    /// Opens the regular file `number`.
+    pub async fn open_file(
+        &self,
+        number: INodeNo,
+        flags: OpenFlags,
+        _caller: ThreadId,
+    ) -> Result<FileHandle> {
         let (node, truncates) = (self.get_node(number)?, has_flag(flags, OFlags::TRUNC));
         if flags.acc_mode() != OpenAccMode::O_RDONLY || truncates {
             let session = self.join_session(&node).await?;
@@ -127,7 +134,8 @@ impl Volume {
         }
     }
 
-    pub(crate) async fn create_open_file(
+    /// Creates a regular file and opens it.
+    pub async fn create_open_file(
         &self,
         creation: &Creation,
         flags: OpenFlags,
@@ -151,12 +159,8 @@ impl Volume {
         Ok((file_attr, self.register_open_file(node, status.version, pin, session)?))
     }
 
-    pub(crate) async fn read_file(
-        &self,
-        handle: FileHandle,
-        offset: u64,
-        length: u32,
-    ) -> Result<Bytes> {
+    /// Reads up to `length` bytes at `offset`.
+    pub async fn read_file(&self, handle: FileHandle, offset: u64, length: u32) -> Result<Bytes> {
         let open_file = self.open_files.get_handle(handle)?;
         let (reader, bytes) = (&open_file.reader, offset..offset.saturating_add(length.into()));
         if let Some(session) = open_file.session.as_ref().filter(|_| self.options.pins_open_files) {
@@ -172,7 +176,8 @@ impl Volume {
         Ok(reader.read_range(bytes).await?.data)
     }
 
-    pub(crate) async fn write_file(
+    /// Writes `data` at `offset`.
+    pub async fn write_file(
         &self,
         handle: FileHandle,
         offset: u64,
@@ -202,7 +207,7 @@ impl Volume {
     }
 
     /// Extends the file or zeroes a range. The grid reserves no space.
-    pub(crate) async fn allocate_range(
+    pub async fn allocate_range(
         &self,
         handle: FileHandle,
         offset: u64,
@@ -228,7 +233,7 @@ impl Volume {
     }
 
     /// Returns the first offset from `offset` on that is data, or that is in a hole.
-    pub(crate) async fn seek_extent(
+    pub async fn seek_extent(
         &self,
         handle: FileHandle,
         offset: u64,
@@ -255,15 +260,21 @@ impl Volume {
     }
 
     /// Serves `close`, which commits only through a descriptor that can write.
-    pub(crate) async fn flush_handle(&self, handle: FileHandle) -> Result<()> {
+    pub async fn flush_handle(&self, handle: FileHandle) -> Result<()> {
         match &self.open_files.get_handle(handle)?.session {
             Some(session) => session.flush_changes().await,
             None => Ok(()),
         }
     }
 
+    /// Ends `handle`. Writes from a mapping may follow the last `flush_handle`. The background task
+    /// commits them.
+    pub async fn release_file(&self, handle: FileHandle) {
+        self.open_files.remove_handle(handle);
+    }
+
     /// Serves `fsync`, which covers the writes through every descriptor of the file.
-    pub(crate) async fn sync_file(&self, handle: FileHandle) -> Result<()> {
+    pub async fn sync_file(&self, handle: FileHandle) -> Result<()> {
         let open_file = self.open_files.get_handle(handle)?;
         match &open_file.session {
             Some(session) if session.is_current() => session.flush_changes().await,

@@ -1,17 +1,18 @@
 //! The state of one mount.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 
-use fuser::{Errno, FileHandle, INodeNo, Notifier};
+use fuser::{Errno, FileHandle, INodeNo};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use truckee_directory::{Directories, Directory};
 
 use crate::MountOptions;
 use crate::errno::Result;
+use crate::kernel::Kernel;
 use crate::listing::Listing;
 use crate::nodes::{Content, Location, Node, NodeTable};
 use crate::open_file::OpenFile;
@@ -21,7 +22,7 @@ use crate::write_back::WriteBack;
 
 /// The open descriptors of one type.
 pub(crate) struct HandleTable<T> {
-    handles: Mutex<HashMap<FileHandle, Arc<T>>>,
+    handles: Mutex<BTreeMap<FileHandle, Arc<T>>>,
     next_number: AtomicU64,
 }
 
@@ -49,7 +50,9 @@ impl<T> HandleTable<T> {
     }
 }
 
-pub(crate) struct Volume {
+/// A mounted directory, with one method for each FUSE request. It runs on any tokio runtime, and
+/// reaches the operating system only through its [`Kernel`] and its recovery directory.
+pub struct Volume {
     pub(crate) options: MountOptions,
     pub(crate) directories: Directories,
     pub(crate) nodes: Mutex<NodeTable>,
@@ -59,15 +62,20 @@ pub(crate) struct Volume {
     pub(crate) prefetch_budget: Arc<Semaphore>,
     /// Held by the task that locates listed files.
     pub(crate) location_lock: Arc<tokio::sync::Mutex<()>>,
-    /// It is set before the first request is read.
-    pub(crate) notifier: OnceLock<Notifier>,
+    pub(crate) kernel: Arc<dyn Kernel>,
     /// The mounting user, who appears as the owner of files that have none.
     pub(crate) user_id: u32,
     pub(crate) group_id: u32,
 }
 
 impl Volume {
-    pub(crate) fn new(root: Directory, mount_point: PathBuf, options: MountOptions) -> Self {
+    /// Serves `root` as inode 1. `mount_point` appears only in messages and recovery files.
+    pub fn new(
+        root: Directory,
+        mount_point: PathBuf,
+        options: MountOptions,
+        kernel: Arc<dyn Kernel>,
+    ) -> Self {
         let (directories, mut nodes) = (root.get_directories().clone(), NodeTable::default());
         let location = Location {
             entry: (root.get_file_id(), Vec::new()),
@@ -83,10 +91,25 @@ impl Volume {
             write_back: Arc::new(WriteBack::new(options.recovery_directory.clone())),
             prefetch_budget: Arc::new(Semaphore::new(MAX_CHUNK_COUNT)),
             location_lock: Arc::default(),
-            notifier: OnceLock::new(),
+            kernel,
             user_id: rustix::process::geteuid().as_raw(),
             group_id: rustix::process::getegid().as_raw(),
             options,
+        }
+    }
+
+    /// Refuses further changes and commits the buffered ones. Returns the number of files whose
+    /// changes went to the recovery directory instead.
+    pub async fn shut_down(&self) -> usize {
+        self.write_back.shut_down().await
+    }
+
+    /// Makes the kernel write back the dirty pages of shared mappings, and waits for those writes.
+    pub(crate) async fn write_back_mappings(&self) {
+        for number in self.list_written_inodes() {
+            if let Err(error) = self.kernel.invalidate_pages(number).await {
+                tracing::debug!("cannot invalidate inode {number}: {error}");
+            }
         }
     }
 
@@ -122,7 +145,7 @@ impl Volume {
     }
 
     /// Returns the bytes of file data that the grid can hold, and how many of them are free.
-    pub(crate) async fn measure_capacity(&self) -> Result<(u64, u64)> {
+    pub async fn measure_capacity(&self) -> Result<(u64, u64)> {
         let (capacity, free) = self.directories.get_client().measure_capacity().await;
         if capacity == 0 {
             return Err(Errno::EIO.into());

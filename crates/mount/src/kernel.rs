@@ -1,0 +1,44 @@
+//! What a [`Volume`](crate::Volume) needs from the operating system.
+
+use std::io;
+
+use fuser::INodeNo;
+use futures::future::BoxFuture;
+
+/// The thread that made a request. It is 0 if the thread is outside the mount's PID namespace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ThreadId(pub u32);
+
+/// Identifies a process, even after its PID has been reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ProcessId {
+    /// The thread group ID, which is also the ID of the first thread.
+    pub pid: u32,
+    /// When the process started, in clock ticks since boot.
+    pub start_time: u64,
+}
+
+/// A running process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Process {
+    /// The process itself.
+    pub id: ProcessId,
+    /// The PID of its parent, or 0 if it has none.
+    pub parent_pid: u32,
+    /// Its process group ID. An interactive shell starts a new group for each command line.
+    pub group_id: u32,
+}
+
+/// The kernel's caches and process table. A simulation supplies its own.
+pub trait Kernel: Send + Sync {
+    /// Drops the cached attributes of inode `number`, and makes the kernel ignore the attributes
+    /// in the reply to each request that is in flight. It does not block.
+    fn invalidate_attributes(&self, number: INodeNo) -> io::Result<()>;
+
+    /// Writes back and drops the cached pages of inode `number`, and drops its attributes. It
+    /// completes only after the reads and writes of those pages have been answered.
+    fn invalidate_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>>;
+
+    /// Returns the process of `thread_id`, unless it has exited or is hidden from the mount.
+    fn find_process(&self, thread_id: ThreadId) -> Option<Process>;
+}
