@@ -15,6 +15,7 @@ mod roster;
 mod selection;
 mod takeover;
 mod tombstone;
+mod wire_version;
 
 pub use acceptor::{Acceptor, AcceptorReport, get_root_version};
 pub use announcement::{
@@ -39,3 +40,4 @@ pub use roster::{
 pub use selection::{rank_servers, select_servers};
 pub use takeover::{Takeover, TakeoverStep};
 pub use tombstone::{SignedTombstone, Tombstone};
+pub use wire_version::{WireVersion, downgrade_request, downgrade_response};

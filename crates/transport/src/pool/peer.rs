@@ -75,6 +75,12 @@ impl LaneState {
         self.outstanding_count -= 1;
         self.waiting_since = (self.outstanding_count > 0).then_some(now);
     }
+
+    /// Records a request that left the queue unsent, which is no sample of the round trip.
+    pub(super) fn record_unsent(&mut self) {
+        self.outstanding_count -= 1;
+        self.waiting_since = self.waiting_since.filter(|_| self.outstanding_count > 0);
+    }
 }
 
 struct Failure {

@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::Signature;
-use truckee_protocol::{MAX_MESSAGE_BYTES, Request, Response, SignedCredential, SignedRoster};
+use truckee_protocol::{
+    MAX_MESSAGE_BYTES, Request, Response, SignedCredential, SignedRoster, WireVersion,
+};
 
-/// The version of the frames and of the messages in them.
-pub(crate) const WIRE_VERSION: u16 = 1;
 pub(crate) const LENGTH_BYTES: usize = 4;
 /// The bytes that decide a frame's limit: its length and its variant tag.
 pub(crate) const HEADER_BYTES: usize = LENGTH_BYTES + 1;
@@ -20,11 +20,15 @@ const ROSTER_TAG: u8 = 4;
 /// Why a server does not admit a caller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Rejection {
-    /// The two sides run incompatible releases.
-    #[error("it uses wire format version {server_version}, expected {WIRE_VERSION}")]
+    /// The server does not support the hello's wire version.
+    #[error(
+        "it uses wire version {server_version}, expected {} to {}",
+        WireVersion::MIN,
+        WireVersion::MAX
+    )]
     UnsupportedVersion {
-        /// The server's version.
-        server_version: u16,
+        /// The server's closest version to that of the hello.
+        server_version: WireVersion,
     },
     /// Another authority signed the credential.
     #[error("the credential is not signed by its grid's authority")]
@@ -44,11 +48,11 @@ pub enum Rejection {
 }
 
 /// The first two variants keep their encoding in every wire version, so that any two releases can
-/// report a mismatch.
+/// negotiate a version or report a mismatch.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Frame {
     /// The caller's first frame.
-    Hello { wire_version: u16, roster_serial: u64, credential: Option<SignedCredential> },
+    Hello { wire_version: WireVersion, roster_serial: u64, credential: Option<SignedCredential> },
     /// The server's last frame.
     Rejected(Rejection),
     /// Admits the caller.

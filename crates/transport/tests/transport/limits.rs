@@ -180,10 +180,49 @@ async fn server_closes_on_malformed_input() {
         assert!(read_frame(&mut stream).await.is_err() && start_time.elapsed().is_zero());
     }
     assert_eq!(handler.count_calls(), 0);
+}
 
-    let mut stream = server.open_stream(CLIENT, 0);
-    stream.write_all(&encode_hello(2, CLIENT)).await.unwrap();
-    assert_eq!(read_frame(&mut stream).await.unwrap(), [1, 0, 1, 0]);
+#[tokio::test(start_paused = true)]
+async fn server_admits_its_range_of_wire_versions_and_names_the_closest_one() {
+    let server = Server::new(RecordingHandler::new(echo_request));
+    let welcome = vec![2, 1, 0, 0, 0, 0, 0, 0, 0];
+    let expected_frames = [vec![1, 0, 1, 0], welcome.clone(), welcome, vec![1, 0, 2, 0]];
+    for (wire_version, expected_frame) in (0..).zip(expected_frames) {
+        let mut stream = server.open_stream(CLIENT, 0);
+        stream.write_all(&encode_hello(wire_version, CLIENT)).await.unwrap();
+        assert_eq!(read_frame(&mut stream).await.unwrap(), expected_frame);
+    }
+}
+
+/// Returns a pool whose server admits only `server_version`, as release 0.1 does.
+fn create_exact_version_pool(server_version: u16) -> Pool {
+    create_pool(move || {
+        let (client_stream, mut stream) = duplex(STREAM_BYTES);
+        tokio::spawn(async move {
+            if read_frame(&mut stream).await? != encode_hello(server_version, CLIENT)[4..] {
+                return stream.write_all(&encode_frame(1, (0_u8, server_version))).await;
+            }
+            stream.write_all(&encode_frame(2, 1_u64)).await?;
+            assert_eq!(read_frame(&mut stream).await?, encode_request(0, Request::GetStatus)[4..]);
+            stream.write_all(&encode_frame(7, (0_u64, Response::Ok(Reply::Done)))).await
+        });
+        client_stream
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn caller_negotiates_a_common_wire_version_without_delay() {
+    let start_time = Instant::now();
+    for server_version in [1, 2] {
+        let result = create_exact_version_pool(server_version).probe(get_server_id()).await;
+        assert_eq!(result, Ok(Ok(Reply::Done)));
+    }
+    assert!(start_time.elapsed().is_zero());
+    let error = create_exact_version_pool(3).probe(get_server_id()).await.unwrap_err();
+    assert_eq!(
+        error.to_string(),
+        "rejects the connection: it uses wire version 3, expected 1 to 2"
+    );
 }
 
 #[tokio::test(start_paused = true)]
