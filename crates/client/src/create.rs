@@ -54,11 +54,25 @@ impl Client {
     /// Places a file that has no version yet. Its first write becomes version 1, and servers
     /// discard it if none follows.
     pub async fn allocate_file(&self, encoding: Encoding) -> Result<File> {
-        let timer = self.0.observer.start_timer();
-        timer.record_result(Operation::Create, self.place_file(encoding).await)
+        self.allocate_file_with_keys(encoding, || WriteKey::generate(&self.0.entropy)).await
     }
 
-    async fn place_file(&self, encoding: Encoding) -> Result<File> {
+    /// Like [`Client::allocate_file`], but calls `generate_key` for each placement that it tries.
+    /// Each key must be new. The file gets any one of them.
+    pub async fn allocate_file_with_keys(
+        &self,
+        encoding: Encoding,
+        generate_key: impl FnMut() -> WriteKey,
+    ) -> Result<File> {
+        let timer = self.0.observer.start_timer();
+        timer.record_result(Operation::Create, self.place_file(encoding, generate_key).await)
+    }
+
+    async fn place_file(
+        &self,
+        encoding: Encoding,
+        mut generate_key: impl FnMut() -> WriteKey,
+    ) -> Result<File> {
         let start_time = Instant::now();
         let deadline = start_time + self.0.options.timeout;
         // The servers that have reported free space at any time during this creation.
@@ -67,7 +81,7 @@ impl Client {
         let mut best_attempt: Option<(usize, RemoteFile, WriteKey)> = None;
         let (_, remote, key) = loop {
             // A key signs one epoch-0 placement, so each attempt has a new key.
-            let key = WriteKey::generate(&self.0.entropy);
+            let key = generate_key();
             let placement = self.choose_placement(key.get_file_id(), encoding, deadline).await?;
             let servers = placement.members.iter().map(|member| member.server);
             usable_servers.extend(servers.filter(|server| self.has_room(server)));

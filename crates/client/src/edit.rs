@@ -140,6 +140,24 @@ impl Edit {
         self.set_size(0)
     }
 
+    /// Returns the version that [`Edit::if_version`] set.
+    pub fn get_base_version(&self) -> Option<Version> {
+        self.base_version
+    }
+
+    /// Returns whether [`Edit::retry_on_conflict`] was called.
+    pub fn should_retry_conflicts(&self) -> bool {
+        self.retries_conflicts
+    }
+
+    /// Returns the metadata that the edit gives a file whose metadata is `previous`.
+    pub fn compute_metadata(&self, previous: &[u8]) -> Result<Vec<u8>> {
+        match &self.metadata {
+            Some(update) => update.compute_metadata(previous),
+            None => Ok(previous.to_vec()),
+        }
+    }
+
     pub(crate) fn count_data_bytes(&self) -> usize {
         let get_length = |step: &Step| match step {
             Step::Write { data, .. } | Step::Append(data) => data.len(),

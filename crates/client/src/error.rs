@@ -78,6 +78,9 @@ pub enum Error {
     /// The file's writer has deleted it, or the grid authority has signed a tombstone for it.
     #[error("the file is deleted, by its writer or by the grid's administrator")]
     Deleted,
+    /// A directory has replaced or removed the file, which is now in its trash.
+    #[error("conflict: another client has replaced or removed the file; nothing was written")]
+    Replaced,
     /// The file's creator has not committed a first version.
     #[error("the file has no version: its creation has not finished")]
     NoVersion,

@@ -89,6 +89,17 @@ impl File {
         self.build_status(&*self.fetch_latest_root().await?)
     }
 
+    /// Returns the metadata of the version that deleted the file, or `None` if it is not deleted.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Deleted`] if the grid authority deleted the file, which leaves no such version.
+    pub async fn get_final_metadata(&self) -> Result<Option<Vec<u8>>> {
+        let latest = self.shared.remote.read_latest(None, self.get_deadline()).await?;
+        let root = latest.root.filter(|root| root.deleted);
+        root.map(|root| Ok(self.build_status(&root)?.metadata)).transpose()
+    }
+
     /// Settles any write that an earlier writer left half finished, and returns the attributes of the
     /// latest version. It needs a write capability, and makes no version of its own.
     ///

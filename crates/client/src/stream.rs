@@ -70,9 +70,21 @@ impl File {
     pub async fn write_stream(
         &self,
         position: StreamPosition,
-        mut source: impl AsyncRead + Unpin,
+        source: impl AsyncRead + Unpin,
         settings: Edit,
     ) -> Result<WriteReceipt> {
+        self.commit(self.stage_stream(position, source, settings).await?).await
+    }
+
+    /// Uploads `source` like [`File::write_stream`], and returns the edit that commits it.
+    ///
+    /// The edit is valid for this file only. Commit it soon: servers discard an idle staging.
+    pub async fn stage_stream(
+        &self,
+        position: StreamPosition,
+        mut source: impl AsyncRead + Unpin,
+        settings: Edit,
+    ) -> Result<Edit> {
         self.get_write_key()?;
         let mut edit = Edit { steps: Vec::new(), ..settings };
         edit.check_limits()?;
@@ -86,7 +98,7 @@ impl File {
         let mut buffer = BytesMut::new();
         fill_buffer(&mut source, &mut buffer, MAX_UNSTAGED_BYTES).await?;
         if buffer.len() < MAX_UNSTAGED_BYTES {
-            return self.commit(edit.write(offset, buffer)).await;
+            return Ok(edit.write(offset, buffer));
         }
         Error::check_limit(
             "the file size",
@@ -105,8 +117,7 @@ impl File {
         // Partial segments at either end depend on the version, so they stay out of the staging.
         let staged_start = offset.next_multiple_of(self.get_encoding().segment_bytes() as u64);
         edit = edit.write(offset, buffer.split_to((staged_start - offset) as usize));
-        let edit = self.stage_source(edit, staged_start, (&buffer[..]).chain(source)).await?;
-        self.commit(edit).await
+        self.stage_source(edit, staged_start, (&buffer[..]).chain(source)).await
     }
 
     /// Stages the whole segments of `source` from the byte `offset` on, and adds all of it to `edit`.
