@@ -1,7 +1,6 @@
 //! Ed25519 keys and the envelope of every signed record.
 
 use std::fmt;
-use std::io::{self, Read, Write};
 use std::ops::Deref;
 use std::str::FromStr;
 
@@ -10,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use data_encoding::HEXLOWER_PERMISSIVE;
 use zeroize::Zeroizing;
 
-use crate::{Entropy, Hash, hash_record};
+use crate::{Entropy, Hash, VersionByte, hash_record};
 
 /// A key or signature is not hexadecimal text of the right length.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -115,32 +114,8 @@ impl fmt::Debug for SigningKey {
     }
 }
 
-/// The byte that opens a versioned structure. Decoding rejects every other value.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct FormatVersion;
-
-impl FormatVersion {
-    /// The only format version.
-    pub const CURRENT: u8 = 1;
-}
-
-impl BorshSerialize for FormatVersion {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        Self::CURRENT.serialize(writer)
-    }
-}
-
-impl BorshDeserialize for FormatVersion {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        match u8::deserialize_reader(reader)? {
-            Self::CURRENT => Ok(Self),
-            version => Err(io::Error::new(
-                io::ErrorKind::InvalidData,
-                format!("unsupported format version {version}, expected {}", Self::CURRENT),
-            )),
-        }
-    }
-}
+/// The version of signed records. Every signature covers it, so stored records keep theirs.
+type RecordVersion = VersionByte<1>;
 
 /// A record type that can be signed.
 pub trait Signable: BorshSerialize {
@@ -149,13 +124,13 @@ pub trait Signable: BorshSerialize {
 }
 
 fn compute_signed_message<T: Signable>(content: &T) -> Hash {
-    hash_record(T::DOMAIN, &(FormatVersion, content))
+    hash_record(T::DOMAIN, &(RecordVersion::default(), content))
 }
 
 /// A record and a signature. Decoding does not check the signature: call [`Signed::is_signed_by`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Signed<T> {
-    format_version: FormatVersion,
+    record_version: RecordVersion,
     /// The signed record.
     pub content: T,
     /// The signature over the record's domain, format version and bytes.
@@ -165,7 +140,7 @@ pub struct Signed<T> {
 impl<T: Signable> Signed<T> {
     /// Joins a record and an unchecked signature.
     pub fn from_parts(content: T, signature: Signature) -> Self {
-        Self { format_version: FormatVersion, content, signature }
+        Self { record_version: VersionByte, content, signature }
     }
 
     /// Returns whether `key` made the signature.

@@ -17,6 +17,7 @@ mod range;
 mod records;
 mod segment;
 mod tree;
+mod version_byte;
 
 pub use blob::Blob;
 pub use block_tree::{compute_segment_hashes, compute_source_hashes};
@@ -26,7 +27,7 @@ pub use encoding::{Encoding, EncodingError, MAX_FILE_BYTES, MAX_SHARE_COUNT};
 pub use entropy::Entropy;
 pub use hash::{Hash, hash_children, hash_level, hash_record};
 pub use identifiers::{FileId, ShareIndex, StagingId, Version, WriteId};
-pub use keys::{FormatVersion, KeyParseError, PublicKey, Signable, Signature, Signed, SigningKey};
+pub use keys::{KeyParseError, PublicKey, Signable, Signature, Signed, SigningKey};
 pub use range::{Payload, RangeData, RecordRun, View};
 pub use records::{
     Ballot, MAX_CHANGE_COUNT, Proposal, ProposalBody, ProposalError, Root, SignedBallot,
@@ -37,6 +38,7 @@ pub use tree::{
     Change, NodeId, SEGMENT_LIMIT, SegmentRange, TREE_HEIGHT, compute_changes,
     compute_subtree_hash, fold_tree, list_siblings,
 };
+pub use version_byte::VersionByte;
 
 /// Serializes `value` into its canonical bytes.
 pub fn encode_to_vec(value: &impl borsh::BorshSerialize) -> Vec<u8> {

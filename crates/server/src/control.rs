@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::{FormatVersion, ShareIndex, SignedBallot};
+use truckee_format::{ShareIndex, SignedBallot, VersionByte};
 use truckee_protocol::{
     Epoch, Incarnation, PlacementRegister, ServerId, SignedPlacement, SignedTombstone, Standing,
 };
@@ -11,7 +11,8 @@ use truckee_protocol::{
 /// The store keeps this record for the server and does not interpret it.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Control {
-    format_version: FormatVersion,
+    /// The version of this record's layout.
+    control_version: VersionByte<1>,
     /// The highest placement that the share has installed.
     pub(crate) placement: Arc<SignedPlacement>,
     /// The placement before it, whose members hand their state over.
@@ -37,7 +38,7 @@ impl Control {
         boot_id: u128,
     ) -> Self {
         Self {
-            format_version: FormatVersion,
+            control_version: VersionByte,
             placement,
             previous_placement: None,
             incarnation,

@@ -51,8 +51,9 @@ pub(crate) fn convert_store_error(error: StoreError) -> Refusal {
         | StoreError::ShareExists
         | StoreError::InvalidArgument(_)
         | StoreError::LimitExceeded { .. } => Refusal::Invalid(error.to_string()),
-        StoreError::Corrupt(_) | StoreError::Io(_) | StoreError::Failed(_) => {
-            Refusal::StorageFailed(error.to_string())
-        }
+        StoreError::Corrupt(_)
+        | StoreError::UnknownFormat { .. }
+        | StoreError::Io(_)
+        | StoreError::Failed(_) => Refusal::StorageFailed(error.to_string()),
     }
 }

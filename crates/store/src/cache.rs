@@ -39,6 +39,10 @@ impl<K: Copy + Eq + Hash, V: Clone> Cache<K, V> {
         }
     }
 
+    pub fn clear_values(&self) {
+        self.generations.lock().iter_mut().for_each(HashMap::clear);
+    }
+
     fn insert_current(&self, generations: &mut [HashMap<K, V>; 2], key: K, value: V) {
         generations[0].insert(key, value);
         if generations[0].len() >= self.generation_capacity {

@@ -1,8 +1,16 @@
-//! The frame around every stored structure: checksum, length, format version, content.
+//! The frame around every stored structure: checksum, length, frame version, content.
+
+use std::fmt::Display;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::FormatVersion;
+use truckee_format::VersionByte;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Result, StoreError};
+
+/// The version of a frame's content. Every version keeps the checksum, the length and this byte, so
+/// that any release can tell a newer frame from a corrupt one.
+type FrameVersion = VersionByte<1>;
 
 /// The bytes that a frame adds to its content.
 pub(crate) const FRAME_OVERHEAD_BYTES: usize = 13;
@@ -13,7 +21,7 @@ pub(crate) fn compute_checksum(bytes: &[u8], seed: u64) -> u64 {
 
 /// Frames `content`. The checksum covers everything after itself.
 pub(crate) fn encode_frame(content: &impl BorshSerialize, seed: u64) -> Vec<u8> {
-    let mut frame = truckee_format::encode_to_vec(&(0u64, 0u32, FormatVersion, content));
+    let mut frame = truckee_format::encode_to_vec(&(0u64, 0u32, FrameVersion::default(), content));
     let length = frame.len() as u32;
     frame[8..12].copy_from_slice(&length.to_le_bytes());
     let checksum = compute_checksum(&frame[8..], seed);
@@ -21,13 +29,26 @@ pub(crate) fn encode_frame(content: &impl BorshSerialize, seed: u64) -> Vec<u8> 
     frame
 }
 
-/// Decodes the frame at the start of `bytes`. Returns `None` if it is invalid in any way.
-pub(crate) fn decode_frame<T: BorshDeserialize>(bytes: &[u8], seed: u64) -> Option<T> {
+/// Returns the version and content of the frame at the start of `bytes`, if its checksum matches.
+fn verify_frame(bytes: &[u8], seed: u64) -> Option<&[u8]> {
     let checksum = u64::from_le_bytes(*bytes.first_chunk()?);
     let length = u32::from_le_bytes(*bytes.get(8..)?.first_chunk()?);
     let covered = bytes.get(8..length as usize)?;
-    if compute_checksum(covered, seed) != checksum {
-        return None;
+    covered.get(4..).filter(|_| compute_checksum(covered, seed) == checksum)
+}
+
+/// Decodes the frame at the start of `bytes`. Returns `None` if it is torn or corrupt.
+///
+/// A frame with a valid checksum is intact. If it does not decode, the result is
+/// [`StoreError::UnknownFormat`], which names `structure`.
+pub(crate) fn decode_frame<T: BorshDeserialize>(
+    bytes: &[u8],
+    seed: u64,
+    structure: impl Display,
+) -> Result<Option<T>> {
+    let Some(versioned_content) = verify_frame(bytes, seed) else { return Ok(None) };
+    match borsh::from_slice::<(FrameVersion, T)>(versioned_content) {
+        Ok((_, content)) => Ok(Some(content)),
+        Err(cause) => Err(StoreError::from_decode_error(structure, cause)),
     }
-    borsh::from_slice::<(u32, FormatVersion, T)>(covered).ok().map(|(_, _, content)| content)
 }

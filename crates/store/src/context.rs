@@ -1,6 +1,7 @@
 //! What all shares of a store have in common: the disk, the log, caches and space accounting.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -10,7 +11,8 @@ use tokio::sync::Notify;
 use truckee_format::NodeId;
 
 use crate::cache::Cache;
-use crate::disk::{Disk, DiskFile, DiskSpace, PAGE_BYTES};
+use crate::disk::{DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, PAGE_BYTES};
+use crate::error::is_descriptor_shortage;
 use crate::log::Log;
 use crate::tree::{Location, Tile};
 use crate::{Result, StoreError, StoreOptions};
@@ -68,6 +70,18 @@ impl Drop for Charge {
     }
 }
 
+/// An open directory. A failure to open it can be retried; a failure to sync it stops the store.
+pub(crate) struct OpenDirectory<'a> {
+    log: &'a Log,
+    directory: Arc<dyn DiskDirectory>,
+}
+
+impl OpenDirectory<'_> {
+    pub fn sync_names(&self) -> Result<()> {
+        self.log.require_success(self.directory.sync_names())
+    }
+}
+
 pub(crate) struct Context {
     pub disk: Arc<dyn Disk>,
     pub options: StoreOptions,
@@ -119,11 +133,44 @@ impl Context {
         }
     }
 
+    /// Calls `open`. If no descriptor is free, it closes the cached layer files and calls it again.
+    fn open_descriptor<T>(&self, open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        match open() {
+            Err(error) if is_descriptor_shortage(&error) => {
+                self.layer_files.clear_values();
+                open()
+            }
+            result => result,
+        }
+    }
+
+    pub fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_descriptor(|| self.disk.open_file(path))
+    }
+
+    pub fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_descriptor(|| self.disk.create_file(path))
+    }
+
+    pub fn list_directory(&self, path: &str) -> io::Result<Vec<DirectoryEntry>> {
+        self.open_descriptor(|| self.disk.list_directory(path))
+    }
+
+    pub fn open_directory(&self, path: &str) -> Result<OpenDirectory<'_>> {
+        let directory = self.open_descriptor(|| self.disk.open_directory(path))?;
+        Ok(OpenDirectory { log: &self.log, directory })
+    }
+
+    /// Stops the store if `decoded`, the result of `decode_frame`, is an error.
+    pub fn require_known_format<T>(&self, decoded: Result<T>) -> Result<T> {
+        decoded.map_err(|error| self.log.record_failure(error))
+    }
+
     pub fn create_shard(&self, shard: u8) -> Result<()> {
         let mut shards = self.shards.lock();
         if !shards.contains(&shard) {
             self.disk.create_directory(&build_shard_path(shard))?;
-            self.log.require_success(self.disk.sync_directory(SHARES_DIRECTORY))?;
+            self.open_directory(SHARES_DIRECTORY)?.sync_names()?;
             shards.insert(shard);
         }
         Ok(())

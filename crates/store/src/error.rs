@@ -1,8 +1,10 @@
 //! The store's error type.
 
+use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 
+use rustix::io::Errno;
 use truckee_format::{FileId, NodeId, Version};
 
 /// The result of a store operation.
@@ -77,14 +79,36 @@ pub enum StoreError {
     #[error("too many {0} are in use; retry later")]
     Busy(&'static str),
     /// The directory cannot be opened as a store.
-    #[error("the store is corrupt or has an unsupported format: {0}")]
+    #[error("the store is corrupt: {0}")]
     Corrupt(&'static str),
+    /// A structure has a valid checksum but does not decode. The store stops and keeps it.
+    #[error(
+        "{structure} has an unknown format ({cause}); run the release that wrote this data directory, or a newer one"
+    )]
+    UnknownFormat {
+        /// The structure and its location.
+        structure: Arc<str>,
+        /// The decoder's error.
+        cause: Arc<io::Error>,
+    },
     /// A disk operation failed and can be retried.
     #[error("disk operation failed: {0}")]
     Io(Arc<io::Error>),
     /// A sync or a log write failed. The store reports nothing durable until it is opened again.
     #[error("the store stopped after a failed sync or log write: {0}")]
     Failed(Arc<io::Error>),
+}
+
+impl StoreError {
+    /// Returns the error for an intact `structure` whose decoder failed with `cause`.
+    pub fn from_decode_error(structure: impl Display, cause: io::Error) -> Self {
+        Self::UnknownFormat { structure: structure.to_string().into(), cause: Arc::new(cause) }
+    }
+
+    /// Returns whether the error leaves open whether the stored bytes are intact.
+    pub(crate) fn is_inconclusive(&self) -> bool {
+        matches!(self, Self::Io(_) | Self::DiskFull | Self::Failed(_) | Self::UnknownFormat { .. })
+    }
 }
 
 impl From<io::Error> for StoreError {
@@ -105,6 +129,18 @@ pub(crate) fn check_limit(name: &'static str, value: u64, limit: usize) -> Resul
 
 /// Returns whether `error` means that stored bytes are gone, as opposed to a transient failure.
 pub(crate) fn is_data_loss(error: &io::Error) -> bool {
-    error.kind() == io::ErrorKind::NotFound
-        || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+    error.kind() == io::ErrorKind::NotFound || Errno::from_io_error(error) == Some(Errno::IO)
+}
+
+/// Returns whether the process or the system has no free file descriptor.
+pub(crate) fn is_descriptor_shortage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
+}
+
+/// Returns whether a system call lacked descriptors, memory or space. After such an error, `open`
+/// and `rename` have changed nothing. That does not hold for a sync.
+pub(crate) fn is_resource_shortage(error: &io::Error) -> bool {
+    use io::ErrorKind::{OutOfMemory, QuotaExceeded, StorageFull};
+    is_descriptor_shortage(error)
+        || matches!(error.kind(), OutOfMemory | QuotaExceeded | StorageFull)
 }

@@ -17,7 +17,7 @@ mod share;
 mod store;
 mod tree;
 
-pub use disk::{DirectoryEntry, Disk, DiskFile, DiskSpace, FileSystemDisk};
+pub use disk::{DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, FileSystemDisk};
 #[cfg(feature = "memory-disk")]
 pub use disk::{DiskCounters, DiskSnapshot, MemoryDisk, PowerLoss};
 pub use error::{Result, StoreError};

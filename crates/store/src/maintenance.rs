@@ -12,12 +12,15 @@ use tokio::time::Instant;
 
 use crate::context::Counter;
 use crate::disk::run_job;
+use crate::error::is_resource_shortage;
 use crate::registry::Registry;
 use crate::share::{Round, Share};
 use crate::{LogPosition, Result, StoreError};
 
 /// How often active shares are checked for expiry and due checkpoints.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time between two warnings about failed checkpoints.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// A round is paced only if its oldest mutation is this old. Otherwise the log fills too fast.
 const MIN_PACED_AGE: Duration = Duration::from_secs(1);
 /// The longest time over which a round is spread.
@@ -43,6 +46,7 @@ pub(crate) struct Maintenance {
     pub flush_count: Counter,
     /// The first error of the latest round.
     pub round_error: Mutex<Option<StoreError>>,
+    last_warning_time: Mutex<Option<Instant>>,
     /// Wakes all waiters after each round, and when the store fails.
     pub round_finished: Notify,
     /// The shards that are still to be swept, each once its position is durable.
@@ -54,8 +58,15 @@ impl Maintenance {
         let shards = registry.context.shards.lock().clone();
         let unswept_shards =
             Mutex::new(shards.into_iter().map(|shard| (shard, LogPosition::default())).collect());
-        let (flush_count, round_error, round_finished) = Default::default();
-        Self { registry, flush_count, round_error, round_finished, unswept_shards }
+        let (flush_count, round_error, last_warning_time, round_finished) = Default::default();
+        Self {
+            registry,
+            flush_count,
+            round_error,
+            last_warning_time,
+            round_finished,
+            unswept_shards,
+        }
     }
 
     pub async fn run_group_commit(self: &Arc<Self>) -> Result<Infallible> {
@@ -160,7 +171,7 @@ impl Maintenance {
         interval: Duration,
     ) -> Result<Option<StoreError>> {
         let context = &self.registry.context;
-        let (mut first_error, mut start_time) = (None, round.now);
+        let (mut first_failure, mut failed_share_count, mut start_time) = (None, 0, round.now);
         let mut next_mark_sync = round.now + TICK_INTERVAL;
         for share in shares {
             if start_time > Instant::now() && !self.is_round_urgent(&round) {
@@ -177,30 +188,45 @@ impl Maintenance {
             let (round, file_id) = (Round { now, durable_position, ..round }, share.get_file_id());
             let checkpoint = move || Ok(share.run_checkpoint(&round));
             if let Err(error) = run_job(&*context.disk, checkpoint).await? {
-                tracing::warn!(%file_id, %error, "checkpoint failed");
-                first_error.get_or_insert(error);
+                failed_share_count += 1;
+                first_failure.get_or_insert((file_id, error));
+            }
+        }
+        if let Some((file_id, error)) = &first_failure {
+            let mut last_warning_time = self.last_warning_time.lock();
+            if last_warning_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+                *last_warning_time = Some(Instant::now());
+                tracing::warn!(%file_id, %error, failed_share_count, "checkpoint failed");
             }
         }
         let this = self.clone();
-        run_job(&*context.disk, move || this.finish_round()).await?;
-        Ok(first_error)
+        let sweep_error = run_job(&*context.disk, move || this.finish_round()).await?;
+        Ok(first_failure.map(|(_, error)| error).or(sweep_error))
     }
 
     /// Releases the checkpointed part of the log and sweeps one shard. Blocks.
-    fn finish_round(&self) -> Result<()> {
+    ///
+    /// Returns the error of a sweep that the next round retries.
+    fn finish_round(&self) -> Result<Option<StoreError>> {
         let log = &self.registry.context.log;
         log.check_health()?;
         log.release_through(self.get_checkpointed_position())?;
         if let Some(shard) = self.find_unswept_shard() {
-            let retry_position = self.registry.sweep_shard(shard).unwrap_or_else(|error| {
-                tracing::warn!(shard, %error, "cannot remove leftover files");
-                None
-            });
+            let retry_position = match self.registry.sweep_shard(shard) {
+                Ok(retry_position) => retry_position,
+                Err(StoreError::Io(error)) if is_resource_shortage(&error) => {
+                    return Ok(Some(StoreError::Io(error)));
+                }
+                Err(error) => {
+                    tracing::warn!(shard, %error, "cannot remove leftover files");
+                    None
+                }
+            };
             let mut unswept_shards = self.unswept_shards.lock();
             unswept_shards.remove(&shard);
             unswept_shards.extend(retry_position.map(|position| (shard, position)));
         }
-        Ok(())
+        Ok(None)
     }
 
     pub async fn run_rounds(self: &Arc<Self>) -> Result<Infallible> {

@@ -186,7 +186,7 @@ impl Registry {
             }
             let mut found = BTreeSet::new();
             if shards.contains(&shard) {
-                let entries = self.context.disk.list_directory(&build_shard_path(shard))?;
+                let entries = self.context.list_directory(&build_shard_path(shard))?;
                 found.extend(entries.iter().filter_map(|entry| parse_header_name(&entry.name)));
             }
             while let Some((file_id, share)) = in_memory.next_if(|(next, _)| next.0.0[0] == shard) {
@@ -209,7 +209,15 @@ impl Registry {
         let mut retry_position = None;
         let (context, directory) = (&self.context, build_shard_path(shard));
         let open_position = context.log.get_open_position();
-        for entry in context.disk.list_directory(&directory)? {
+        let entries = context.list_directory(&directory)?;
+        // Only a checkpoint of a committed version writes a history file.
+        let committed_shares: BTreeSet<_> = (entries.iter())
+            .filter_map(|entry| parse_file_name(&entry.name))
+            .filter_map(|(file_id, incarnation, layer)| {
+                layer.is_none().then_some((file_id, incarnation))
+            })
+            .collect();
+        for entry in entries {
             let path = format!("{directory}/{}", entry.name);
             if entry.name.ends_with(NEW_HEADER_SUFFIX) {
                 context.disk.remove_file(&path)?;
@@ -217,7 +225,12 @@ impl Registry {
             let parsed = parse_file_name(&entry.name).filter(|parsed| parsed.1 < open_position);
             let Some((file_id, incarnation, layer)) = parsed else { continue };
             let Some(share) = self.load_share(file_id)? else {
-                FileUpdate::remove_file(context, &path)?;
+                // No crash explains these files: an unfinished removal would still be in the log.
+                if committed_shares.contains(&(file_id, incarnation)) {
+                    tracing::warn!(path, "keeping a file whose share header is missing");
+                } else {
+                    FileUpdate::remove_file(context, &path)?;
+                }
                 continue;
             };
             // The file may belong to a removed share until this position is durable.

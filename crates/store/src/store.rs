@@ -154,6 +154,16 @@ impl Store {
         self.wait_for_rounds(|| !self.0.has_pending_work()).await
     }
 
+    /// Returns the first error of the latest round of checkpoints, if it had one.
+    pub fn get_checkpoint_error(&self) -> Option<StoreError> {
+        self.0.round_error.lock().clone()
+    }
+
+    /// Stops the store: mutations fail and [`Store::run`] resolves. Returns its first failure.
+    pub fn stop_with_error(&self, error: StoreError) -> StoreError {
+        self.get_context().log.record_failure(error)
+    }
+
     /// Returns the store's space and counters.
     pub fn get_usage(&self) -> StoreUsage {
         let context = self.get_context();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use truckee_store::{DirectoryEntry, Disk, DiskFile, DiskSpace};
+use truckee_store::{DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace};
 
 use crate::Process;
 use crate::rot::RotTracker;
@@ -26,7 +26,7 @@ impl<T: ?Sized> Fenced<T> {
         inner.ok_or_else(|| io::Error::other("the simulated process is dead"))
     }
 
-    fn fence_file(&self, path: &str, inner: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
+    fn fence_file<F: ?Sized>(&self, path: &str, inner: Arc<F>) -> Arc<Fenced<F>> {
         let (process, rot) = (self.process.clone(), self.rot.clone());
         Arc::new(Fenced { process, inner, path: path.into(), rot })
     }
@@ -57,8 +57,8 @@ impl Disk for Fenced<dyn Disk> {
         self.get_inner()?.list_directory(path)
     }
 
-    fn sync_directory(&self, path: &str) -> io::Result<()> {
-        self.get_inner()?.sync_directory(path)
+    fn open_directory(&self, path: &str) -> io::Result<Arc<dyn DiskDirectory>> {
+        Ok(self.fence_file(path, self.get_inner()?.open_directory(path)?))
     }
 
     fn get_space(&self) -> io::Result<DiskSpace> {
@@ -71,6 +71,12 @@ impl Disk for Fenced<dyn Disk> {
 
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
         self.process.guard_future(self.inner.run_blocking(job)).boxed()
+    }
+}
+
+impl DiskDirectory for Fenced<dyn DiskDirectory> {
+    fn sync_names(&self) -> io::Result<()> {
+        self.get_inner()?.sync_names()
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use truckee_store::{DirectoryEntry, Disk, DiskFile, DiskSpace, FileSystemDisk};
+use truckee_store::{DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, FileSystemDisk};
 
 const PAGE_BYTES: u64 = 4096;
 
@@ -71,11 +71,9 @@ impl Disk for CountingDisk {
         self.inner.list_directory(path)
     }
 
-    fn sync_directory(&self, path: &str) -> io::Result<()> {
-        let mut counts = self.counts.lock();
-        counts.sync_count += 1;
-        counts.written_bytes += PAGE_BYTES;
-        self.inner.sync_directory(path)
+    fn open_directory(&self, path: &str) -> io::Result<Arc<dyn DiskDirectory>> {
+        let inner = self.inner.open_directory(path)?;
+        Ok(Arc::new(CountingDirectory { inner, counts: self.counts.clone() }))
     }
 
     fn get_space(&self) -> io::Result<DiskSpace> {
@@ -126,5 +124,19 @@ impl DiskFile for CountingFile {
 
     fn get_allocated_bytes(&self) -> io::Result<u64> {
         self.inner.get_allocated_bytes()
+    }
+}
+
+struct CountingDirectory {
+    inner: Arc<dyn DiskDirectory>,
+    counts: Arc<Mutex<Counts>>,
+}
+
+impl DiskDirectory for CountingDirectory {
+    fn sync_names(&self) -> io::Result<()> {
+        let mut counts = self.counts.lock();
+        counts.sync_count += 1;
+        counts.written_bytes += PAGE_BYTES;
+        self.inner.sync_names()
     }
 }

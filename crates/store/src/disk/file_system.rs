@@ -14,7 +14,7 @@ use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use truckee_format::Entropy;
 
 use super::log_file::LogFile;
-use super::{DirectoryEntry, Disk, DiskFile, DiskSpace, PAGE_BYTES};
+use super::{DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, PAGE_BYTES};
 
 /// `st_blocks` counts units of this size on every Linux file system.
 const STAT_BLOCK_BYTES: u64 = 512;
@@ -115,8 +115,8 @@ impl Disk for FileSystemDisk {
         Ok(entries)
     }
 
-    fn sync_directory(&self, path: &str) -> io::Result<()> {
-        File::open(self.root.join(path))?.sync_all()
+    fn open_directory(&self, path: &str) -> io::Result<Arc<dyn DiskDirectory>> {
+        Ok(Arc::new(FileSystemFile(File::open(self.root.join(path))?)))
     }
 
     fn get_space(&self) -> io::Result<DiskSpace> {
@@ -146,6 +146,12 @@ impl Disk for FileSystemDisk {
 }
 
 struct FileSystemFile(File);
+
+impl DiskDirectory for FileSystemFile {
+    fn sync_names(&self) -> io::Result<()> {
+        self.0.sync_all()
+    }
+}
 
 impl DiskFile for FileSystemFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

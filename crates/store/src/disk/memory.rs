@@ -11,7 +11,7 @@ use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
 use super::memory_file::FileContent;
-use super::{DirectoryEntry, Disk, DiskFile, DiskSpace, PAGE_BYTES};
+use super::{DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, PAGE_BYTES};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
 
@@ -108,6 +108,7 @@ struct DiskState {
     max_delay: Duration,
     remaining_operation_count: Option<u64>,
     remaining_sync_count: Option<u64>,
+    remaining_open_count: Option<u64>,
     counters: DiskCounters,
 }
 
@@ -119,6 +120,13 @@ impl DiskState {
             None => {}
         }
         self.counters.operation_count += 1;
+        Ok(())
+    }
+
+    fn begin_open(&mut self) -> io::Result<()> {
+        if let Some(count) = &mut self.remaining_open_count {
+            *count = count.checked_sub(1).ok_or(rustix::io::Errno::MFILE)?;
+        }
         Ok(())
     }
 
@@ -165,6 +173,7 @@ impl MemoryDisk {
             max_delay: Duration::ZERO,
             remaining_operation_count: None,
             remaining_sync_count: None,
+            remaining_open_count: None,
             counters: DiskCounters::default(),
         })))
     }
@@ -188,6 +197,7 @@ impl MemoryDisk {
         content.files.values_mut().for_each(|file| file.lose_power(&mut keeps_change));
         content.recount_space();
         state.epoch += 1;
+        state.remaining_open_count = None;
         state.remaining_operation_count = None;
         state.remaining_sync_count = None;
     }
@@ -204,9 +214,15 @@ impl MemoryDisk {
         self.0.lock().remaining_sync_count = Some(sync_count);
     }
 
-    /// Cancels [`MemoryDisk::halt_after`] and [`MemoryDisk::fail_sync_after`].
+    /// Fails with `EMFILE` every open of a file or directory after the next `open_count`.
+    pub fn exhaust_descriptors_after(&self, open_count: u64) {
+        self.0.lock().remaining_open_count = Some(open_count);
+    }
+
+    /// Cancels all scheduled faults.
     pub fn cancel_faults(&self) {
         let mut state = self.0.lock();
+        state.remaining_open_count = None;
         state.remaining_operation_count = None;
         state.remaining_sync_count = None;
     }
@@ -285,13 +301,15 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let state = self.0.lock();
+        let mut state = self.0.lock();
+        state.begin_open()?;
         let inode = state.find_inode(path)?;
         Ok(Arc::new(MemoryFile { disk: self.clone(), inode, epoch: state.epoch }))
     }
 
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut state = self.begin_operation()?;
+        state.begin_open()?;
         let inode = state.content.next_inode;
         state.content.next_inode += 1;
         state.content.files.insert(inode, FileContent::default());
@@ -333,16 +351,9 @@ impl Disk for MemoryDisk {
         Ok(entries)
     }
 
-    fn sync_directory(&self, path: &str) -> io::Result<()> {
-        let mut state = self.begin_operation()?;
-        state.begin_sync()?;
-        let content = &mut state.content;
-        for change in content.unsynced_changes.extract_if(.., |change| change.is_in_directory(path))
-        {
-            change.apply_to(&mut content.synced_names);
-        }
-        content.drop_unnamed_files();
-        Ok(())
+    fn open_directory(&self, path: &str) -> io::Result<Arc<dyn DiskDirectory>> {
+        self.0.lock().begin_open()?;
+        Ok(Arc::new(MemoryDirectory { disk: self.clone(), path: path.into() }))
     }
 
     fn get_space(&self) -> io::Result<DiskSpace> {
@@ -367,6 +378,26 @@ impl Disk for MemoryDisk {
             }
             job();
         })
+    }
+}
+
+struct MemoryDirectory {
+    disk: MemoryDisk,
+    path: String,
+}
+
+impl DiskDirectory for MemoryDirectory {
+    fn sync_names(&self) -> io::Result<()> {
+        let mut state = self.disk.begin_operation()?;
+        state.begin_sync()?;
+        let content = &mut state.content;
+        for change in
+            content.unsynced_changes.extract_if(.., |change| change.is_in_directory(&self.path))
+        {
+            change.apply_to(&mut content.synced_names);
+        }
+        content.drop_unnamed_files();
+        Ok(())
     }
 }
 

@@ -40,7 +40,7 @@ pub struct DiskSpace {
 
 /// A directory tree. Paths are relative and use `/`; the top directory is the empty path.
 ///
-/// A created, removed or renamed name is durable only after [`Disk::sync_directory`].
+/// A created, removed or renamed name is durable only after [`DiskDirectory::sync_names`].
 pub trait Disk: Send + Sync + 'static {
     /// Opens an existing file for reading and writing.
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>>;
@@ -58,14 +58,24 @@ pub trait Disk: Send + Sync + 'static {
     fn create_directory(&self, path: &str) -> io::Result<()>;
     /// Lists a directory in ascending order of name.
     fn list_directory(&self, path: &str) -> io::Result<Vec<DirectoryEntry>>;
-    /// Makes the directory's names durable.
-    fn sync_directory(&self, path: &str) -> io::Result<()>;
+    /// Opens an existing directory.
+    fn open_directory(&self, path: &str) -> io::Result<Arc<dyn DiskDirectory>>;
+    /// Opens a directory and makes its names durable.
+    fn sync_directory(&self, path: &str) -> io::Result<()> {
+        self.open_directory(path)?.sync_names()
+    }
     /// Returns the size of the file system.
     fn get_space(&self) -> io::Result<DiskSpace>;
     /// Returns a number that clients cannot predict.
     fn generate_salt(&self) -> u64;
     /// Runs `job` where it may block, and resolves when it has returned.
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;
+}
+
+/// An open directory.
+pub trait DiskDirectory: Send + Sync + 'static {
+    /// Makes the directory's names durable.
+    fn sync_names(&self) -> io::Result<()>;
 }
 
 /// An open sparse file.

@@ -79,7 +79,7 @@ impl Log {
         while start < end {
             self.ring.read_at(start, &mut chunk)?;
             for sector in chunk.chunks(SECTOR_BYTES) {
-                let header = decode_frame::<BatchHeader>(sector, self.ring.salt);
+                let header = decode_frame::<BatchHeader>(sector, self.ring.salt, "a log batch")?;
                 if header.is_some_and(|header| header.offset == start && header.is_in_range(end)) {
                     return Ok(header);
                 }
@@ -161,12 +161,13 @@ fn decode_entries<T: BorshDeserialize>(
     mut entries: &[u8],
     apply_entry: &mut impl FnMut(FileId, LogPosition, Replayed<T>) -> Result<()>,
 ) -> Result<()> {
+    let convert_error = |cause| StoreError::from_decode_error("a log entry", cause);
     for position in header.first_position.0..header.get_end_position().0 {
         let remaining_bytes = entries.len();
-        let (file_id, entry) = <(FileId, T)>::deserialize(&mut entries)
-            .map_err(|_| StoreError::Corrupt("a log entry has an unknown encoding"))?;
+        let (file_id, entry) = <(FileId, T)>::deserialize(&mut entries).map_err(convert_error)?;
         let entry_bytes = remaining_bytes - entries.len();
         apply_entry(file_id, LogPosition(position), Replayed::Entry { entry, entry_bytes })?;
     }
-    Ok(())
+    // Trailing bytes are fields that this release does not know.
+    borsh::from_slice(entries).map_err(convert_error)
 }

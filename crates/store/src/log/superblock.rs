@@ -5,6 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{LogPosition, MAX_STORED_COUNTER};
+use crate::Result;
 use crate::checksum::{decode_frame, encode_frame};
 use crate::disk::{DiskFile, PAGE_BYTES, SECTOR_BYTES};
 use crate::error::is_data_loss;
@@ -36,19 +37,19 @@ impl Superblock {
             && self.open_position.0 < MAX_STORED_COUNTER
     }
 
-    /// Returns the first valid copy.
-    pub fn read_from(file: &dyn DiskFile) -> io::Result<Option<Self>> {
+    /// Returns the first valid copy. An unknown format in either copy is an error.
+    pub fn read_from(file: &dyn DiskFile) -> Result<Option<Self>> {
+        let mut superblock = None;
         for offset in COPY_OFFSETS {
             let mut sector = [0; SECTOR_BYTES];
             match file.read_at(offset, &mut sector) {
                 Err(error) if is_data_loss(&error) => continue,
                 result => result?,
             }
-            if let Some(superblock) = decode_frame(&sector, 0).filter(Self::is_in_range) {
-                return Ok(Some(superblock));
-            }
+            let copy = decode_frame(&sector, 0, "the log's superblock")?;
+            superblock = superblock.or(copy.filter(Self::is_in_range));
         }
-        Ok(None)
+        Ok(superblock)
     }
 
     /// Writes and syncs both copies in turn, so that a crash leaves at least one valid.

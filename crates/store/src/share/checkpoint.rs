@@ -56,7 +56,6 @@ struct Plan {
     /// The overlay up to that state.
     overlay: Overlay,
     historic_roots: Vec<Arc<SignedRoot>>,
-    unused_layers: LayerSet,
     trims: TrimList,
     can_trim: bool,
     target: Option<Target>,
@@ -185,8 +184,6 @@ impl Core {
         let state = self.list_states().nth(mutation_count).expect("the count is in range").clone();
         let frozen = self.get_frozen_layers();
         let is_intact = self.get_state().status == Status::Intact;
-        let unused_layers =
-            if is_intact { self.get_unused_layers(frozen) } else { LayerSet::EMPTY };
         let delta_count = (state.stamp - self.overlay.base_stamp) as usize;
         let writes_tree = state.status == Status::Intact
             && !state.tree.hash.is_hole()
@@ -202,7 +199,6 @@ impl Core {
                 ..self.overlay
             },
             historic_roots: mutations.flat_map(|next| next.historic_roots.clone()).collect(),
-            unused_layers,
             trims: self.trims.clone(),
             can_trim: is_intact && self.can_trim(frozen),
             target,
@@ -226,6 +222,8 @@ impl Core {
 impl Plan {
     /// Writes and syncs the data, then the header. Returns the new base.
     fn write_checkpoint(&mut self, files: &ShareFiles) -> Result<Pointer> {
+        // Once the header is renamed, a retry would overwrite its tiles. So nothing opens after that.
+        let directory = files.open_directory()?;
         if self.can_trim {
             self.trims.punch_holes(files, &self.overlay)?;
         }
@@ -243,9 +241,9 @@ impl Plan {
         let roots = std::mem::take(&mut self.historic_roots);
         let is_history_new = write_history(files, roots, self.state.get_latest_version())?;
         if is_history_new || self.target.is_some_and(|target| target.is_new) {
-            files.sync_directory()?;
+            directory.sync_names()?;
         }
-        Header::new(files, &self.state, base, &self.trims).write_to(files)?;
+        Header::new(files, &self.state, base, &self.trims).write_to(files, &directory)?;
         Ok(base)
     }
 }
@@ -260,26 +258,39 @@ fn remove_files(files: &ShareFiles, position: LogPosition) -> Result<()> {
     if Header::read_from(context, files.file_id)?.is_some_and(|header| header.position < position) {
         context.disk.remove_file(&build_header_path(files.file_id, HEADER_SUFFIX))?;
     }
-    for entry in context.disk.list_directory(&directory)? {
+    for entry in context.list_directory(&directory)? {
         if parse_file_name(&entry.name).is_some_and(|(file_id, incarnation, _)| {
             file_id == files.file_id && incarnation < position
         }) {
             FileUpdate::remove_file(context, &format!("{directory}/{}", entry.name))?;
         }
     }
-    files.sync_directory()
+    files.open_directory()?.sync_names()
 }
 
 impl Share {
-    /// Does the share's due work, or one step of it. Blocks. Only one call runs at a time.
-    pub(crate) fn run_checkpoint(&self, round: &Round) -> Result<()> {
-        let files = &self.files;
-        let mut plan = self.core.lock().build_plan(files, round)?;
-        for layer in plan.unused_layers.list_layers() {
-            files.remove_layer(layer)?;
+    fn remove_unused_layers(&self, round: &Round) -> Result<()> {
+        let mut core = self.core.lock();
+        if core.get_state().status != Status::Intact {
+            return Ok(());
+        }
+        core.update_pins(&self.files, round)?;
+        let unused_layers = core.get_unused_layers(core.get_frozen_layers());
+        drop(core);
+        for layer in unused_layers.list_layers() {
+            self.files.remove_layer(layer)?;
             let mut core = self.core.lock();
             core.existing_layers = core.existing_layers & !LayerSet::from_layer(layer);
         }
+        Ok(())
+    }
+
+    /// Does the share's due work, or one step of it. Blocks. Only one call runs at a time.
+    pub(crate) fn run_checkpoint(&self, round: &Round) -> Result<()> {
+        let files = &self.files;
+        // This precedes the plan, or each failed attempt would allocate a layer until none is left.
+        self.remove_unused_layers(round)?;
+        let mut plan = self.core.lock().build_plan(files, round)?;
         if plan.mutation_count == 0 && plan.target.is_none() && !plan.can_trim {
             return Ok(());
         }

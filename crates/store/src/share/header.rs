@@ -8,8 +8,8 @@ use truckee_format::{Blob, Encoding, FileId, ShareIndex, SignedProposal, SignedR
 
 use super::state::{Core, State, Status};
 use crate::checksum::{decode_frame, encode_frame};
-use crate::context::{Context, build_shard_path};
-use crate::error::is_data_loss;
+use crate::context::{Context, OpenDirectory, build_shard_path};
+use crate::error::{is_data_loss, is_resource_shortage};
 use crate::tree::{Edit, Link, Pointer, ShareFiles, TrimList};
 use crate::{LogPosition, MAX_INLINE_BYTES, Result};
 
@@ -68,13 +68,14 @@ impl Header {
 
     /// Reads the header of `file_id`. A corrupt header reads as that of a lost share.
     pub fn read_from(context: &Context, file_id: FileId) -> Result<Option<Self>> {
+        let path = build_header_path(file_id, HEADER_SUFFIX);
         let read_bytes = || {
-            let file = context.disk.open_file(&build_header_path(file_id, HEADER_SUFFIX))?;
+            let file = context.open_file(&path)?;
             let mut bytes = vec![0; file.get_length()?.min(MAX_HEADER_BYTES) as usize];
             file.read_at(0, &mut bytes).map(|()| bytes)
         };
         let header = match read_bytes() {
-            Ok(bytes) => decode_frame::<Self>(&bytes, 0),
+            Ok(bytes) => context.require_known_format(decode_frame::<Self>(&bytes, 0, &path))?,
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             Err(error) if is_data_loss(&error) => None,
             Err(error) => return Err(error.into()),
@@ -89,18 +90,20 @@ impl Header {
     }
 
     /// Durably replaces the share's header.
-    pub fn write_to(&self, files: &ShareFiles) -> Result<()> {
+    pub fn write_to(&self, files: &ShareFiles, directory: &OpenDirectory) -> Result<()> {
         let context = &files.context;
-        context.create_shard(files.get_shard())?;
         let new_path = build_header_path(self.file_id, NEW_HEADER_SUFFIX);
-        let (file, frame) = (context.disk.create_file(&new_path)?, encode_frame(self, 0));
+        let (file, frame) = (context.create_file(&new_path)?, encode_frame(self, 0));
         file.write_at(0, &frame)?;
         context.data_written_bytes.add_amount(frame.len() as u64);
         context.log.require_success(file.sync_data())?;
-        // After a failed rename it is unknown which header is in place, so the store stops.
         let path = build_header_path(self.file_id, HEADER_SUFFIX);
-        context.log.require_success(context.disk.rename_file(&new_path, &path))?;
-        files.sync_directory()
+        match context.disk.rename_file(&new_path, &path) {
+            Err(error) if is_resource_shortage(&error) => return Err(error.into()),
+            // After any other error it is unknown which header is in place, so the store stops.
+            result => context.log.require_success(result)?,
+        }
+        directory.sync_names()
     }
 }
 

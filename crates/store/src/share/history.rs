@@ -46,10 +46,10 @@ pub(super) fn write_history(
         return Ok(false);
     }
     let (context, path) = (&files.context, files.build_path(HISTORY_SUFFIX));
-    let (file, is_new) = match context.disk.open_file(&path) {
+    let (file, is_new) = match context.open_file(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             context.create_shard(files.get_shard())?;
-            (context.disk.create_file(&path)?, true)
+            (context.create_file(&path)?, true)
         }
         result => (result?, false),
     };
@@ -74,15 +74,18 @@ fn read_history(files: &ShareFiles, versions: Range<u64>) -> Result<Vec<Option<A
     let mut bytes = vec![0; slot_count as usize * SECTOR_BYTES];
     let (before_wrap, after_wrap) =
         bytes.split_at_mut(slot_count.min(length - slot) as usize * SECTOR_BYTES);
-    let result = files.context.disk.open_file(&files.build_path(HISTORY_SUFFIX)).and_then(|file| {
+    let result = files.context.open_file(&files.build_path(HISTORY_SUFFIX)).and_then(|file| {
         file.read_at(slot * SECTOR_BYTES as u64, before_wrap)?;
         file.read_at(0, after_wrap)
     });
     match result {
         Err(error) if !is_data_loss(&error) => Err(error.into()),
-        _ => Ok((bytes.chunks(SECTOR_BYTES).zip(versions))
-            .map(|(slot, version)| decode_frame(slot, version))
-            .collect()),
+        _ => {
+            let structure = format_args!("the history of file {}", files.file_id);
+            let slots = bytes.chunks(SECTOR_BYTES).zip(versions);
+            let roots = slots.map(|(slot, version)| decode_frame(slot, version, structure));
+            files.context.require_known_format(roots.collect())
+        }
     }
 }
 

@@ -153,7 +153,7 @@ impl Share {
         let core = match header.content.map(|content| content.restore_core(&files, header.position))
         {
             Some(Ok(core)) => core,
-            Some(Err(error @ StoreError::Io(_))) => return Err(error),
+            Some(Err(error)) if error.is_inconclusive() => return Err(error),
             _ => Core::new(State::new(header.position, Status::Lost), Pointer::HOLE),
         };
         Ok(Some(Self::from_core(files, core, active_shares)))
@@ -263,7 +263,7 @@ impl<'a> ShareGuard<'a> {
                     self.commit_entry(&entry, (position, entry_bytes), transition);
                     return Ok(());
                 }
-                Err(error @ StoreError::Io(_)) => return Err(error),
+                Err(error) if error.is_inconclusive() => return Err(error),
                 // Only entries with an effect are logged, so the share differs from what it was.
                 Ok(None) | Err(_) => {}
             }

@@ -101,7 +101,7 @@ impl Share {
         let share = self.this.upgrade().expect("the caller holds the share");
         run_job(&*self.files.context.disk, move || {
             share.files.context.log.require_success(file.sync_data())?;
-            share.files.sync_directory()?;
+            share.files.open_directory()?.sync_names()?;
             // A concurrent seal may have consumed the file's writeback error.
             share.files.context.log.check_health()?;
             let mut core = share.core.lock();

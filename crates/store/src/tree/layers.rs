@@ -9,7 +9,7 @@ use truckee_format::{Encoding, FileId, NodeId, ShareIndex};
 
 use super::layout::Layout;
 use super::{Location, Pointer, Tile};
-use crate::context::{Context, build_shard_path};
+use crate::context::{Context, OpenDirectory, build_shard_path};
 use crate::disk::{DiskFile, PAGE_BYTES};
 use crate::error::is_data_loss;
 use crate::{LogPosition, Result, StoreError};
@@ -111,7 +111,7 @@ impl<'a> FileUpdate<'a> {
 
     /// Removes a layer or history file and subtracts it from the store's usage.
     pub fn remove_file(context: &Context, path: &str) -> Result<()> {
-        let allocated_bytes = match context.disk.open_file(path) {
+        let allocated_bytes = match context.open_file(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             result => result?.get_allocated_bytes()?,
         };
@@ -160,16 +160,17 @@ impl ShareFiles {
         self.build_path(&format!("{layer}.layer"))
     }
 
-    pub fn sync_directory(&self) -> Result<()> {
-        let result = self.context.disk.sync_directory(&build_shard_path(self.get_shard()));
-        self.context.log.require_success(result)
+    /// Opens the directory of the share's files, creating it if necessary.
+    pub fn open_directory(&self) -> Result<OpenDirectory<'_>> {
+        self.context.create_shard(self.get_shard())?;
+        self.context.open_directory(&build_shard_path(self.get_shard()))
     }
 
     pub fn open_layer(&self, layer: u8) -> io::Result<Arc<dyn DiskFile>> {
         if let Some(file) = self.context.layer_files.get_value((self.serial, layer)) {
             return Ok(file);
         }
-        let file = self.context.disk.open_file(&self.build_layer_path(layer))?;
+        let file = self.context.open_file(&self.build_layer_path(layer))?;
         self.context.layer_files.insert_value((self.serial, layer), file.clone());
         Ok(file)
     }
@@ -178,7 +179,7 @@ impl ShareFiles {
     pub fn create_layer(&self, layer: u8) -> Result<Arc<dyn DiskFile>> {
         self.context.create_shard(self.get_shard())?;
         self.remove_layer(layer)?;
-        Ok(self.context.disk.create_file(&self.build_layer_path(layer))?)
+        Ok(self.context.create_file(&self.build_layer_path(layer))?)
     }
 
     pub fn remove_layer(&self, layer: u8) -> Result<()> {
@@ -232,8 +233,10 @@ impl ShareFiles {
         let offset = self.get_layout().locate_tile(node, pointer.location.get_slot());
         let mut page = [0; PAGE_BYTES];
         self.read_bytes(node, pointer.location, offset, &mut page)?;
-        let tile = Tile::decode_page(&page, offset).map(Arc::new).filter(matches_pointer);
-        let tile = tile.ok_or(StoreError::Damaged { node })?;
+        let tile =
+            self.context.require_known_format(Tile::decode_page(&page, offset, self.file_id))?;
+        let tile =
+            tile.map(Arc::new).filter(matches_pointer).ok_or(StoreError::Damaged { node })?;
         self.context.tiles.insert_value(key, tile.clone());
         Ok(tile)
     }

@@ -1,9 +1,10 @@
 //! A tile: six levels of the hash tree in one page, with a pointer to each of its 64 children.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::{Hash, NodeId, hash_level};
+use truckee_format::{FileId, Hash, NodeId, hash_level};
 
 use super::LayerSet;
+use crate::Result;
 use crate::checksum::{decode_frame, encode_frame};
 use crate::disk::PAGE_BYTES;
 
@@ -85,11 +86,13 @@ impl Tile {
         page
     }
 
-    pub(super) fn decode_page(page: &[u8], offset: u64) -> Option<Self> {
-        let (stored, pointers): (StoredHashes, [Pointer; TILE_WIDTH]) = decode_frame(page, offset)?;
+    pub(super) fn decode_page(page: &[u8], offset: u64, file_id: FileId) -> Result<Option<Self>> {
+        let content: Option<(StoredHashes, [Pointer; TILE_WIDTH])> =
+            decode_frame(page, offset, format_args!("a tile of file {file_id}"))?;
+        let Some((stored, pointers)) = content else { return Ok(None) };
         let mut hashes = [Hash::HOLE; TILE_WIDTH];
         hashes[1..TILE_WIDTH / 2].copy_from_slice(&stored);
         hash_level(&pointers.map(|pointer| pointer.hash), &mut hashes[TILE_WIDTH / 2..]);
-        Some(Self { hashes, pointers })
+        Ok(Some(Self { hashes, pointers }))
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use truckee_format::{FileId, NodeId, SegmentRange, StagingId, View};
-use truckee_store::{MemoryDisk, PowerLoss, StagingBase, Store, StoreError, StoreOptions};
+use truckee_store::{Disk, MemoryDisk, PowerLoss, StagingBase, Store, StoreError, StoreOptions};
 
 use crate::fixture::*;
 
@@ -93,6 +93,21 @@ async fn corrupt_header_is_lost_state_until_removal() {
     assert_eq!(disk.list_paths(), ["log"]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn committed_data_survives_a_missing_header() {
+    let (disk, running, share) = start_store();
+    let content = apply_candidate(&share, Content::default().build_write(0, 2));
+    running.checkpoint_all().await;
+    running.kill_process().await;
+    let path = disk.list_paths().into_iter().find(|path| path.ends_with(".header")).unwrap();
+    disk.rename_file(&path, &format!("{path}.moved")).unwrap();
+    let running = RunningStore::open_small(&disk);
+    running.checkpoint_all().await;
+    running.kill_process().await;
+    disk.rename_file(&format!("{path}.moved"), &path).unwrap();
+    content.verify_version(&RunningStore::open_small(&disk).get_share()).unwrap();
+}
+
 /// Flips a bit at many offsets of a log whose batches are all acknowledged.
 #[tokio::test(start_paused = true)]
 async fn log_corruption_never_rolls_a_share_back_silently() {
@@ -139,7 +154,7 @@ async fn store_without_a_valid_log_does_not_open() {
     let open = || Store::open(Arc::new(disk.clone()), StoreOptions::build_small());
     assert!(disk.corrupt_byte("log", 20) && disk.corrupt_byte("log", 4096 + 20));
     assert!(matches!(open(), Err(StoreError::Corrupt(_))));
-    truckee_store::Disk::remove_file(&disk, "log").unwrap();
+    disk.remove_file("log").unwrap();
     assert!(matches!(open(), Err(StoreError::Corrupt(_))));
 }
 

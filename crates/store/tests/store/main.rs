@@ -2,7 +2,9 @@
 
 mod basics;
 mod corruption;
+mod descriptors;
 mod file_system;
 mod fixture;
 mod model;
 mod space;
+mod unknown_formats;
