@@ -98,14 +98,24 @@ fn get_directory_exit_code(error: &DirectoryError) -> Option<u8> {
         DirectoryError::EntryChanged(_)
         | DirectoryError::StalePath
         | DirectoryError::Contended { .. }
-        | DirectoryError::Client(Error::Conflict { .. }) => Some(CONFLICT),
+        | DirectoryError::Client(
+            Error::Conflict { .. }
+            | Error::Leased { .. }
+            | Error::Contended { .. }
+            | Error::Replaced,
+        ) => Some(CONFLICT),
         _ => None,
     }
 }
 
 fn get_exit_code(error: &anyhow::Error) -> u8 {
     let classify_cause = |cause: &(dyn std::error::Error + 'static)| match cause.downcast_ref() {
-        Some(Error::Conflict { .. }) => Some(CONFLICT),
+        Some(
+            Error::Conflict { .. }
+            | Error::Leased { .. }
+            | Error::Contended { .. }
+            | Error::Replaced,
+        ) => Some(CONFLICT),
         Some(Error::Indeterminate { .. }) => Some(INDETERMINATE),
         _ if cause.is::<Unavailable>() => Some(UNAVAILABLE),
         _ if cause.is::<LostRace>() => Some(CONFLICT),

@@ -13,6 +13,7 @@ use truckee_protocol::{ServerId, ServerStatus};
 use truckee_quorum::RemoteFile;
 use truckee_transport::Pool;
 
+use crate::lease::{ClientIdentity, TenureSlot};
 use crate::observer::ObserverCell;
 use crate::write::Writer;
 use crate::{Error, File, Operation, Result};
@@ -46,6 +47,7 @@ pub(crate) struct ClientState {
     pub(crate) entropy: Entropy,
     pub(crate) options: ClientOptions,
     pub(crate) observer: ObserverCell,
+    pub(crate) identity: Arc<ClientIdentity>,
     files: Mutex<FileCache>,
     /// The last answer of each server that a creation probed, and when it came.
     pub(crate) server_statuses: Mutex<BTreeMap<ServerId, (Instant, Option<ServerStatus>)>>,
@@ -64,6 +66,8 @@ pub(crate) struct SharedFile {
     pub(crate) timeout: Duration,
     pub(crate) observer: ObserverCell,
     pub(crate) writer: OnceLock<Arc<Writer>>,
+    pub(crate) identity: Arc<ClientIdentity>,
+    pub(crate) tenure: TenureSlot,
 }
 
 impl Client {
@@ -79,7 +83,16 @@ impl Client {
     /// Builds a client on `pool`. Outside tests, `entropy` must be [`Entropy::from_system`].
     pub fn new(pool: Pool, entropy: Entropy, options: ClientOptions) -> Self {
         let (observer, files, server_statuses) = Default::default();
-        Self(Arc::new(ClientState { pool, entropy, options, observer, files, server_statuses }))
+        let identity = Arc::new(ClientIdentity::generate(pool.clone(), &entropy));
+        Self(Arc::new(ClientState {
+            pool,
+            entropy,
+            options,
+            observer,
+            identity,
+            files,
+            server_statuses,
+        }))
     }
 
     /// Returns the client's connections, with their roster and traffic counters.
@@ -125,7 +138,14 @@ impl Client {
         let entry = cache.entries.entry(remote.get_file_id());
         entry
             .or_insert_with(|| {
-                Arc::new(SharedFile { remote, timeout, observer, writer: OnceLock::new() })
+                Arc::new(SharedFile {
+                    remote,
+                    timeout,
+                    observer,
+                    writer: OnceLock::new(),
+                    identity: self.0.identity.clone(),
+                    tenure: TenureSlot::default(),
+                })
             })
             .clone()
     }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use truckee_format::{Change, MAX_FILE_BYTES, MAX_METADATA_BYTES, Version};
 
 use crate::write::StagedBlocks;
-use crate::{Error, Result};
+use crate::{ContentId, Error, Result};
 
 /// The most data in one [`Edit`]. [`crate::File::write_stream`] has no such limit.
 pub const MAX_EDIT_BYTES: usize = 64 << 20;
@@ -61,6 +61,7 @@ pub struct Edit {
     pub(crate) base_version: Option<Version>,
     pub(crate) retries_conflicts: bool,
     pub(crate) deletes_file: bool,
+    pub(crate) ignores_leases: bool,
     pub(crate) staged: Option<std::sync::Arc<StagedBlocks>>,
 }
 
@@ -71,6 +72,8 @@ pub struct WriteReceipt {
     pub version: Version,
     /// The file's size right after this write, which is where an append ends.
     pub size: u64,
+    /// The contents of `version`.
+    pub content_id: ContentId,
 }
 
 impl Edit {
@@ -134,6 +137,13 @@ impl Edit {
         self
     }
 
+    /// Lets an edit that changes only the metadata commit while another client holds a lease. It has
+    /// no effect on any other edit.
+    pub fn ignore_leases(mut self) -> Self {
+        self.ignores_leases = true;
+        self
+    }
+
     /// Makes this the final version, which deletes the file and frees its space.
     pub fn delete_file(mut self) -> Self {
         self.deletes_file = true;
@@ -164,6 +174,10 @@ impl Edit {
             Step::Zero { .. } | Step::SetSize(_) | Step::Staged { .. } => 0,
         };
         self.steps.iter().map(get_length).sum()
+    }
+
+    pub(crate) fn is_lease_exempt(&self) -> bool {
+        self.ignores_leases && self.steps.is_empty()
     }
 
     /// Returns whether the edit must have a version to itself.

@@ -3,10 +3,13 @@
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use truckee_format::{DecryptionError, Version, WriteId};
 use truckee_protocol::PlacementError;
 use truckee_quorum::{FetchError, Unavailable};
+
+use crate::LeaseHolder;
 
 /// The result of a client operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -56,6 +59,18 @@ pub enum Error {
         base: Version,
         /// A version that the file had instead.
         current: Version,
+    },
+    /// Another client holds a lease on the file.
+    #[error("conflict: the file is locked by {holder}; nothing was written")]
+    Leased {
+        /// That client.
+        holder: LeaseHolder,
+    },
+    /// The servers work, but other writers won every version. It is safe to try again.
+    #[error("conflict: other writers have won every version for {} s; nothing was written", duration.as_secs())]
+    Contended {
+        /// How long the write was tried.
+        duration: Duration,
     },
     /// Too few servers answered. It is safe to try again.
     #[error("unavailable: {0}")]
@@ -127,7 +142,13 @@ impl Error {
     /// Returns whether the cause may end without intervention. Resolve an indeterminate write
     /// before repeating it.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unavailable(_) | Self::Indeterminate { .. } | Self::Overloaded)
+        matches!(
+            self,
+            Self::Unavailable(_)
+                | Self::Indeterminate { .. }
+                | Self::Overloaded
+                | Self::Contended { .. }
+        )
     }
 
     pub(crate) fn check_limit(subject: &'static str, actual: u64, limit: u64) -> Result<()> {

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::time::Instant;
-use truckee_format::{Capability, Encoding, ReadKey, ShareIndex, SignedRoot, Version, WriteKey};
+use truckee_format::{
+    Capability, Encoding, Hash, ReadKey, ShareIndex, SignedRoot, Version, WriteKey,
+};
 use truckee_protocol::get_root_version;
 
 use crate::client::SharedFile;
@@ -31,6 +33,32 @@ pub struct FileStatus {
     pub size: u64,
     /// The decrypted metadata. It is empty for a verify capability.
     pub metadata: Vec<u8>,
+    /// Identifies the bytes.
+    pub content_id: ContentId,
+}
+
+impl FileStatus {
+    /// Describes a file before its first version.
+    pub(crate) const UNCREATED: Self = Self {
+        version: Version(0),
+        size: 0,
+        metadata: Vec::new(),
+        content_id: ContentId { size: 0, tree_root: Hash::HOLE },
+    };
+}
+
+/// Versions of one file with equal identifiers have equal bytes. Writing the same bytes again gives
+/// a new identifier, and changing only the metadata does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ContentId {
+    size: u64,
+    tree_root: Hash,
+}
+
+impl ContentId {
+    pub(crate) fn from_root(root: &SignedRoot) -> Self {
+        Self { size: root.size, tree_root: root.tree_root }
+    }
 }
 
 /// Where one share is.
@@ -127,7 +155,12 @@ impl File {
     /// Once anyone else commits, all writes of the handle and its clones fail with
     /// [`Error::Conflict`]. Unlike conditional edits, its concurrent writes are still batched.
     pub fn to_exclusive(&self, base: Version) -> Self {
-        Self { lineage: Some(Lineage::new(base)), ..self.clone() }
+        Self { lineage: Some(Lineage::new(base, None)), ..self.clone() }
+    }
+
+    /// Like [`File::to_exclusive`], but other clients' versions that keep the bytes are no conflict.
+    pub fn to_content_exclusive(&self, base: &FileStatus) -> Self {
+        Self { lineage: Some(Lineage::new(base.version, Some(base.content_id))), ..self.clone() }
     }
 
     /// Writes `data` at `offset` as one version, extending the file if needed.
@@ -230,6 +263,7 @@ impl File {
             version: root.version,
             size: root.size,
             metadata: metadata.transpose()?.unwrap_or_default(),
+            content_id: ContentId::from_root(root),
         })
     }
 
@@ -241,7 +275,7 @@ impl File {
         self.capability.get_write_key().ok_or(Error::PermissionDenied { required: "write" })
     }
 
-    fn get_writer(&self) -> Result<&Arc<Writer>> {
+    pub(crate) fn get_writer(&self) -> Result<&Arc<Writer>> {
         let key = self.get_write_key()?;
         Ok(self.shared.writer.get_or_init(|| Writer::new(&self.shared, key.clone())))
     }

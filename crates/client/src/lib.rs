@@ -37,6 +37,7 @@ mod create;
 mod edit;
 mod error;
 mod file;
+mod lease;
 mod observer;
 mod read;
 mod salvage;
@@ -48,7 +49,8 @@ pub use check::{CheckReport, ShareHealth, ShareState};
 pub use client::{Client, ClientOptions};
 pub use edit::{Edit, MAX_EDIT_BYTES, WriteReceipt};
 pub use error::{Error, PendingWrite, Result};
-pub use file::{File, FileStatus, ShareLocation};
+pub use file::{ContentId, File, FileStatus, ShareLocation};
+pub use lease::{Lease, LeaseHolder};
 pub use observer::{Observer, Operation};
 pub use read::{MAX_READ_BYTES, PinnedReader, ReadResult, VersionView};
 pub use salvage::{SalvagedChunk, SalvagedVersion};
@@ -56,4 +58,5 @@ pub use stream::StreamPosition;
 pub use truckee_format::{
     Capability, Encoding, FileId, MAX_FILE_BYTES, MAX_METADATA_BYTES, ShareIndex, Version,
 };
+pub use truckee_protocol::{LEASE_LIFETIME, LeaseMode};
 pub use truckee_quorum::Unavailable;

@@ -129,7 +129,15 @@ impl Directories {
         let metadata = attributes.to_metadata();
         let result = file.commit(Edit::new().write(0, data).set_metadata(metadata.clone())).await;
         let receipt = result.map_err(|error| Error::from(error).into_definite())?;
-        Ok((file, FileStatus { version: receipt.version, size: receipt.size, metadata }))
+        Ok((
+            file,
+            FileStatus {
+                version: receipt.version,
+                size: receipt.size,
+                metadata,
+                content_id: receipt.content_id,
+            },
+        ))
     }
 
     pub(crate) async fn create_unlinked_directory(

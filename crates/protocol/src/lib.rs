@@ -6,6 +6,8 @@
 mod acceptor;
 mod announcement;
 mod credential;
+mod lease;
+mod lease_table;
 mod messages;
 mod placement;
 mod quorums;
@@ -23,6 +25,11 @@ pub use announcement::{
     MAX_QUARANTINE_COUNT, Quarantine, SignedAnnouncement,
 };
 pub use credential::{Credential, CredentialError, Role, SignedCredential};
+pub use lease::{
+    ClientId, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseClaim, LeaseMode, LeaseRequest,
+    MAX_HOST_NAME_BYTES,
+};
+pub use lease_table::{LeaseTable, MAX_FILE_LEASES};
 pub use messages::*;
 pub use placement::{
     Epoch, Incarnation, Member, Placement, PlacementCertificate, PlacementError, SignedPlacement,

@@ -11,8 +11,9 @@ use truckee_format::{
 };
 
 use crate::{
-    AcceptorReport, Epoch, Incarnation, Placement, PlacementRegister, Refusal, SignedAnnouncement,
-    SignedManagerBallot, SignedPlacement, SignedPlacementProposal, SignedTombstone,
+    AcceptorReport, Epoch, Incarnation, LeaseClaim, LeaseRequest, Placement, PlacementRegister,
+    Refusal, SignedAnnouncement, SignedManagerBallot, SignedPlacement, SignedPlacementProposal,
+    SignedTombstone,
 };
 
 /// The largest encoded request or reply.
@@ -175,6 +176,22 @@ pub enum FileRequest {
     },
     /// Replaces the share with the grid authority's tombstone. Anyone may forward one.
     InstallTombstone(Arc<SignedTombstone>),
+    /// Changes or lists the file's leases. A server may not.
+    Lease {
+        /// The placement that the client uses.
+        epoch: Epoch,
+        /// What to do. Each change asks for [`Reply::LeaseUpdated`].
+        request: LeaseRequest,
+    },
+    /// Acquires a lease, and then acts like [`FileRequest::Promise`].
+    PromiseWithLease {
+        /// The placement that the writer uses.
+        epoch: Epoch,
+        /// The ballot to promise for all future versions.
+        ballot: SignedBallot,
+        /// The lease.
+        claim: Arc<LeaseClaim>,
+    },
 }
 
 /// One step in the life of a staging.
@@ -239,6 +256,13 @@ pub enum Reply {
     Register(Box<PlacementRegister>),
     /// The unexpired announcement of each manager.
     Announcements(Vec<Arc<SignedAnnouncement>>),
+    /// The file's leases are changed as requested.
+    LeaseUpdated {
+        /// The version of the share's highest root.
+        latest_version: Version,
+    },
+    /// The leases that exclude other clients.
+    Leases(Vec<Arc<LeaseClaim>>),
 }
 
 /// The hashes that turn a parent's tree root into that of its child.

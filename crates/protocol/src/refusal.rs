@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use strum::{EnumDiscriminants, VariantNames};
 use truckee_format::{SignedBallot, SignedRoot};
 
-use crate::{SignedManagerBallot, SignedPlacement, SignedTombstone};
+use crate::{LeaseClaim, SignedManagerBallot, SignedPlacement, SignedTombstone};
 
 /// The most characters of a server's text that a message repeats.
 const MAX_SHOWN_CHARACTERS: usize = 200;
@@ -74,6 +74,12 @@ pub enum Refusal {
     /// The grid authority has deleted the file.
     #[error("has the administrator's tombstone for the file")]
     Tombstoned(Arc<SignedTombstone>),
+    /// Another client's lease excludes the request.
+    #[error("has leased the file to {} on {}", escape_text(&.0.credential.name), escape_text(&.0.host))]
+    Leased(Arc<LeaseClaim>),
+    /// The lease was broken, or another client has used the file since it expired.
+    #[error("has revoked the lease")]
+    LeaseRevoked,
 }
 
 fn escape_text(text: &str) -> String {

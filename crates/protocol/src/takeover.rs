@@ -97,6 +97,16 @@ impl Takeover {
         self.select_shares(|report| report.applied_version >= version)
     }
 
+    /// Returns whether k shares may hold a proposal for the version after the head. A later takeover
+    /// could then commit it, even if this one has found it incomplete.
+    pub fn may_hide_proposal(&self) -> bool {
+        let open_version = get_root_version(self.get_head()).get_next();
+        let non_holders = self.select_shares(|report| {
+            report.accepted.as_ref().is_none_or(|held| held.body.version != open_version)
+        });
+        self.live.difference(non_holders).count_shares() >= self.encoding.needed_shares()
+    }
+
     fn select_shares(&self, predicate: impl Fn(&AcceptorReport) -> bool) -> ShareSet {
         self.reports
             .iter()

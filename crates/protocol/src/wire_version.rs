@@ -74,6 +74,12 @@ fn downgrade_file_request(request: FileRequest, version: WireVersion) -> Option<
         | FileRequest::ProposePlacement(_)
         | FileRequest::InstallPlacement { .. }
         | FileRequest::InstallTombstone(_) => (version >= WireVersion::V1).then_some(request),
+        FileRequest::PromiseWithLease { epoch, ballot, .. } if version < WireVersion::V2 => {
+            Some(FileRequest::Promise { epoch, ballot })
+        }
+        FileRequest::Lease { .. } | FileRequest::PromiseWithLease { .. } => {
+            (version >= WireVersion::V2).then_some(request)
+        }
     }
 }
 
@@ -101,6 +107,7 @@ fn downgrade_reply_to_v1(reply: Reply) -> Reply {
         | Reply::Roots(_)
         | Reply::Register(_)
         | Reply::Announcements(_) => reply,
+        Reply::LeaseUpdated { .. } | Reply::Leases(_) => Reply::Done,
     }
 }
 
@@ -122,5 +129,6 @@ fn downgrade_refusal_to_v1(refusal: Refusal) -> Refusal {
         | Refusal::Invalid(_)
         | Refusal::StorageFailed(_)
         | Refusal::Tombstoned(_) => refusal,
+        Refusal::Leased(_) | Refusal::LeaseRevoked => Refusal::Invalid(format!("it {refusal}")),
     }
 }

@@ -17,7 +17,7 @@ use crate::control::Control;
 use crate::hosted_share::HostedShare;
 use crate::metrics::{RepairMetrics, RequestMetrics};
 use crate::repair::{self, RepairLimits};
-use crate::requests::{Announcements, RequestHandler};
+use crate::requests::{Announcements, Leases, RequestHandler};
 use crate::{ServerError, ServerOptions};
 
 /// The idle shares whose control records stay decoded.
@@ -44,6 +44,7 @@ pub struct Server {
     pub(crate) repair_limits: RepairLimits,
     pub(crate) repair_queue: mpsc::Sender<Arc<HostedShare>>,
     pub(crate) announcements: Mutex<Announcements>,
+    pub(crate) leases: Leases,
     repair_receiver: Mutex<Option<mpsc::Receiver<Arc<HostedShare>>>>,
     shares: Mutex<ShareTable>,
 }
@@ -81,10 +82,12 @@ impl Server {
         options: ServerOptions,
     ) -> Result<Arc<Self>, ServerError> {
         let (repair_queue, repair_receiver) = mpsc::channel(MAX_QUEUED_REPAIRS);
+        let store = Store::open(disk, options.store.clone())?;
         Ok(Arc::new(Self {
             id,
             boot_id: entropy.generate_u128(),
-            store: Store::open(disk, options.store.clone())?,
+            leases: Leases::new(store.get_usage().share_count > 0),
+            store,
             pool,
             entropy,
             repair_limits: RepairLimits::new(options.move_bytes_per_second),

@@ -57,7 +57,7 @@ fn format_long_row(entry: &Entry, status: Option<FileStatus>) -> String {
 
 fn add_status_fields(summary: &mut Value, status: Option<FileStatus>) {
     summary["is_deleted"] = status.is_none().into();
-    if let Some(FileStatus { version, size, metadata }) = status {
+    if let Some(FileStatus { version, size, metadata, .. }) = status {
         let attributes = Attributes::from_metadata(&metadata);
         summary["version"] = version.0.into();
         summary["size"] = size.into();

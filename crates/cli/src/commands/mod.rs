@@ -15,6 +15,7 @@ mod get;
 mod http;
 mod ln;
 mod local;
+mod lock;
 mod ls;
 mod man_pages;
 mod manager;
@@ -66,6 +67,7 @@ register_commands! {
     Truncate => truncate,
     Delete => delete,
     Resolve => resolve,
+    Lock => lock,
     Stat => stat,
     Check => check,
     Salvage => salvage,

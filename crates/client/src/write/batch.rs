@@ -13,7 +13,8 @@ use truckee_transport::Lane;
 
 use super::Lineage;
 use super::plan::{Layout, Plan};
-use super::proposer::{Candidate, Proposer, Session};
+use super::proposer::{Candidate, Proposer, Session, find_root};
+use super::takeover::LeasePolicy;
 use super::upload::Upload;
 use crate::read::decode_range;
 use crate::{Edit, Error, PendingWrite, Result};
@@ -78,6 +79,7 @@ impl<'a> Batch<'a> {
     }
 
     pub(super) async fn run(mut self) -> BatchResult {
+        self.proposer.contention = Default::default();
         while !self.edits.is_empty() {
             if let Err(error) = self.attempt_version().await {
                 if let Error::Unavailable(cause) | Error::Indeterminate { cause, .. } = &error {
@@ -100,11 +102,13 @@ impl<'a> Batch<'a> {
 
     async fn get_session(&mut self) -> Result<Session> {
         let remote = &self.proposer.remote;
-        let placement = remote.get_placement();
+        let (placement, ignores_leases) =
+            (remote.get_placement(), self.edits[0].edit.is_lease_exempt());
         // A writer that knows that it lacks a quorum asks for promises, which commit it to nothing.
         let session = self.proposer.session.take().filter(|session| {
             get_root_version(session.head.as_ref()) >= remote.get_highest_version()
                 && self.proposer.highest_counter == session.ballot.counter
+                && (ignores_leases || session.lease_holder.is_none())
                 && (self.is_head_fresh
                     || placement.quorums.is_write_quorum(remote.get_reachable_shares(&placement)))
         });
@@ -113,8 +117,9 @@ impl<'a> Batch<'a> {
         }
         self.commit_previous_root();
         self.is_head_fresh = true;
-        let deadline = Instant::now() + self.proposer.timeout;
-        Box::pin(self.proposer.take_over(None, deadline)).await
+        let mut deadline = Instant::now() + self.proposer.timeout;
+        let policy = if ignores_leases { LeasePolicy::Override } else { LeasePolicy::Respect };
+        Box::pin(self.proposer.take_over(None, &policy, &mut deadline)).await
     }
 
     /// Reports `error`, which `root` proves, once no later reader can see an older version.
@@ -146,6 +151,12 @@ impl<'a> Batch<'a> {
             return self.refuse_after_confirming(head, Error::Deleted).await;
         }
         let (first, lineage) = (&self.edits[0], self.edits[0].lineage.clone());
+        if let Some(lineage) = &lineage
+            && let Some(version) = lineage.find_unchecked_version(current)
+        {
+            let root = Box::pin(find_root(&self.proposer.remote, version, self.proposer.timeout));
+            lineage.follow_head(Some(&root.await?));
+        }
         let bases =
             [first.edit.base_version, lineage.as_ref().map(|lineage| lineage.follow_head(head))];
         if let Some(base) = bases.into_iter().flatten().find(|base| *base != current) {
@@ -156,7 +167,10 @@ impl<'a> Batch<'a> {
             return self.refuse_after_confirming(head, Error::Conflict { base, current }).await;
         }
 
-        let (plan, sizes, metadata) = self.plan_edits(head);
+        let Some((plan, sizes, metadata)) = self.plan_edits(head) else {
+            self.proposer.session = None;
+            return Ok(());
+        };
         let candidate = match self.build_candidate(&session, &plan, metadata).await {
             Ok(Some(candidate)) => candidate,
             Ok(None) => return Ok(()),
@@ -167,7 +181,7 @@ impl<'a> Batch<'a> {
             Err(error) => return Err(error),
         };
         self.proposer.session = None;
-        if let Err(error) = self.proposer.check_space(&session, &candidate) {
+        if let Err(error) = self.proposer.check_admission(&session, &candidate) {
             return if self.is_head_fresh { Err(error) } else { Ok(()) };
         }
 
@@ -197,14 +211,14 @@ impl<'a> Batch<'a> {
         pending: PendingWrite,
     ) -> Result<()> {
         self.result.uncommitted_root = None;
-        let deadline = Instant::now() + self.proposer.timeout;
+        let mut deadline = Instant::now() + self.proposer.timeout;
         self.proposer
             .remote
             .commit_root(root, None, deadline)
             .await
             .map_err(|cause| Error::Indeterminate { pending, cause })?;
         if let Some(session) = &self.proposer.session {
-            self.proposer.check_space(session, candidate)?;
+            self.proposer.check_admission(session, candidate)?;
         }
         let conflict = Error::Conflict {
             base: truckee_format::Version(root.version.0 - 1),
@@ -219,19 +233,24 @@ impl<'a> Batch<'a> {
         };
         self.edits.extract_if(.., is_final).for_each(|queued| queued.send_error(conflict.clone()));
         if was_head_fresh && !self.edits.is_empty() {
-            self.proposer.back_off(1, deadline).await;
+            self.proposer.check_contention()?;
+            self.proposer.back_off(&mut deadline).await;
         }
         Ok(())
     }
 
     /// Combines the edits, and returns the size after each and the new metadata, if any. An edit
-    /// that is too large or is rejected fails alone.
-    fn plan_edits(&mut self, head: Option<&Arc<SignedRoot>>) -> (Plan, Vec<u64>, Option<Vec<u8>>) {
+    /// that is too large or is rejected fails alone. Returns `None` if that may be due to an old head.
+    fn plan_edits(
+        &mut self,
+        head: Option<&Arc<SignedRoot>>,
+    ) -> Option<(Plan, Vec<u64>, Option<Vec<u8>>)> {
         let mut plan =
             Plan::new(self.proposer.remote.get_encoding(), head.map_or(0, |root| root.size));
         let mut sizes = Vec::with_capacity(self.edits.len());
         let (key, mut metadata) = (self.proposer.key.get_read_key(), None);
-        for queued in std::mem::take(&mut self.edits) {
+        let mut remaining = std::mem::take(&mut self.edits).into_iter();
+        while let Some(queued) = remaining.next() {
             let update_metadata = |size| {
                 if let Some(update) = &queued.edit.metadata {
                     let previous = match (&metadata, head) {
@@ -248,10 +267,14 @@ impl<'a> Batch<'a> {
                     sizes.push(size);
                     self.edits.push(queued);
                 }
-                Err(error) => queued.send_error(error),
+                Err(error) if self.is_head_fresh => queued.send_error(error),
+                Err(_) => {
+                    self.edits.extend([queued].into_iter().chain(remaining));
+                    return None;
+                }
             }
         }
-        (plan, sizes, metadata)
+        Some((plan, sizes, metadata))
     }
 
     /// Encrypts and codes `plan`. Returns `None` if no edit is left in the batch.
@@ -323,6 +346,7 @@ impl<'a> Batch<'a> {
         if let Some(metadata) = &metadata {
             body.metadata = self.proposer.encrypt_metadata(metadata);
         }
-        Ok(Some(Candidate { body, records: upload.finish().await? }))
+        let ignores_leases = self.edits[0].edit.is_lease_exempt();
+        Ok(Some(Candidate { body, records: upload.finish().await?, ignores_leases }))
     }
 }

@@ -2,9 +2,12 @@
 //!
 //! `queue` groups edits, and `batch` gives each group its outcome: `plan` turns edits into
 //! segments, `upload` and `stager` deliver their records, and `proposer` decides the version, after
-//! `takeover` has won a ballot and settled what earlier writers left.
+//! `takeover` has won a ballot and settled what earlier writers left. `acquisition` takes the
+//! exclusive lease with that ballot, and `contention` spaces the attempts of rival writers.
 
+mod acquisition;
 mod batch;
+mod contention;
 mod lineage;
 mod plan;
 mod proposer;
@@ -13,6 +16,7 @@ mod stager;
 mod takeover;
 mod upload;
 
+pub(crate) use contention::generate_delay;
 pub(crate) use lineage::Lineage;
 pub(crate) use proposer::find_root;
 pub(crate) use queue::Writer;

@@ -3,22 +3,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 use truckee_format::{
-    Ballot, EncryptedMetadata, Hash, Proposal, ProposalBody, SignedBallot, SignedRoot, Version,
-    WriteId, WriteKey,
+    EncryptedMetadata, Hash, Proposal, ProposalBody, SignedBallot, SignedRoot, Version, WriteId,
+    WriteKey,
 };
-use truckee_protocol::{FileRequest, Refusal, Reply, ShareSet, get_root_version};
+use truckee_protocol::{ClientId, FileRequest, Refusal, Reply, ShareSet, get_root_version};
 use truckee_quorum::{Event, Failure, RemoteFile, Round, TreeSource, Unavailable, apply_changes};
 use truckee_transport::Lane;
 
 use super::Lineage;
+use super::contention::Contention;
+use super::takeover::LeasePolicy;
 use super::upload::Records;
-use crate::Error;
+use crate::client::SharedFile;
+use crate::lease::{ClientIdentity, LeaseRefusals};
+use crate::{Error, LeaseHolder};
 
 /// The shares that are asked to send the changed nodes' proof with their acceptance.
 const PROVER_COUNT: usize = 2;
-const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
 /// A ballot that a write quorum has promised, with nothing left to settle.
 #[derive(Clone)]
@@ -28,12 +31,25 @@ pub(super) struct Session {
     pub(super) head: Option<Arc<SignedRoot>>,
     /// The shares that last said that they have no room.
     pub(super) full_shares: ShareSet,
+    /// The client whose lease the ballot is exempt from. No data may be proposed under it then.
+    pub(super) lease_holder: Option<Arc<LeaseHolder>>,
+    /// Whether an earlier writer's incomplete proposal may have enough holders to be recovered later.
+    pub(super) may_hide_proposal: bool,
+}
+
+impl Session {
+    pub(super) fn new(ballot: SignedBallot, lease_holder: Option<Arc<LeaseHolder>>) -> Self {
+        let full_shares = ShareSet::default();
+        Self { ballot, head: None, full_shares, lease_holder, may_hide_proposal: false }
+    }
 }
 
 /// A proposal and its records.
 pub(super) struct Candidate {
     pub(super) body: ProposalBody,
     pub(super) records: Records,
+    /// Whether the proposal may commit while another client holds a lease.
+    pub(super) ignores_leases: bool,
 }
 
 /// The state of one file's writer between batches.
@@ -45,6 +61,10 @@ pub(super) struct Proposer {
     pub(super) session: Option<Session>,
     /// The highest ballot counter that this writer has used or seen.
     pub(super) highest_counter: u64,
+    pub(super) identity: Arc<ClientIdentity>,
+    /// What the last promise round learned about leases.
+    pub(super) lease_refusals: LeaseRefusals,
+    pub(super) contention: Contention,
 }
 
 /// Returns the root of a version that is decided.
@@ -64,15 +84,23 @@ pub(crate) async fn find_root(
 }
 
 impl Proposer {
-    pub(super) fn new(remote: RemoteFile, key: WriteKey, timeout: Duration) -> Self {
-        Self { remote, key, timeout, session: None, highest_counter: 0 }
+    pub(super) fn new(shared: &SharedFile, key: WriteKey) -> Self {
+        Self {
+            remote: shared.remote.clone(),
+            key,
+            timeout: shared.timeout,
+            session: None,
+            highest_counter: 0,
+            identity: shared.identity.clone(),
+            lease_refusals: LeaseRefusals::default(),
+            contention: Contention::default(),
+        }
     }
 
-    /// Signs a ballot with `counter` and a new writer id.
-    pub(super) fn sign_ballot(&self, counter: u64) -> SignedBallot {
-        self.key
-            .get_signing_key()
-            .sign_record(Ballot { counter, writer_id: self.remote.get_entropy().generate_u128() })
+    /// Signs a ballot of `client_id` with `counter` and a new nonce.
+    pub(super) fn sign_ballot(&self, client_id: ClientId, counter: u64) -> SignedBallot {
+        let nonce = self.remote.get_entropy().generate_u128() as u64;
+        self.key.get_signing_key().sign_record(client_id.build_ballot(counter, nonce))
     }
 
     /// Returns a proposal that follows `head` and changes nothing.
@@ -93,13 +121,17 @@ impl Proposer {
         self.key.get_read_key().encrypt_metadata(metadata, self.remote.get_entropy())
     }
 
-    /// Fails if so many shares are full that `candidate` cannot reach a write quorum. A truncation
-    /// may use the servers' reserve.
-    pub(super) fn check_space(
+    /// Fails if a lease excludes `candidate`, or so many shares are full that it cannot reach a write
+    /// quorum. A truncation may use the servers' reserve.
+    pub(super) fn check_admission(
         &self,
         session: &Session,
         candidate: &Candidate,
     ) -> Result<(), Error> {
+        if let Some(holder) = session.lease_holder.as_deref().filter(|_| !candidate.ignores_leases)
+        {
+            return Err(Error::Leased { holder: holder.clone() });
+        }
         let placement = self.remote.get_placement();
         if candidate.records.needs_space()
             && session.head.as_ref().is_none_or(|head| candidate.body.size >= head.size)
@@ -122,16 +154,6 @@ impl Proposer {
         is_preempted
     }
 
-    /// Sleeps for a random time that grows with `attempt_count`, so that one rival gets ahead.
-    pub(super) async fn back_off(&self, attempt_count: u32, deadline: Instant) {
-        let unit = self.remote.estimate_hedge_delay(&self.remote.get_placement());
-        let limit = MAX_BACKOFF.max(4 * unit).min(unit * (1 << attempt_count.min(10)));
-        let delay = Duration::from_micros(
-            self.remote.get_entropy().generate_below(limit.as_micros() as u64),
-        );
-        sleep_until(deadline.min(Instant::now() + delay)).await;
-    }
-
     /// Proposes `candidate` and goes on until its version has a root, which it returns.
     ///
     /// The root may be a rival's. An error leaves the outcome unknown.
@@ -141,14 +163,16 @@ impl Proposer {
         candidate: &Candidate,
         lineage: Option<&Lineage>,
     ) -> Result<Arc<SignedRoot>, Unavailable> {
-        let (version, deadline) = (candidate.body.version, Instant::now() + self.timeout);
+        let (version, mut deadline) = (candidate.body.version, Instant::now() + self.timeout);
         let mut attempt_count = 0;
         loop {
-            // If the disks have filled meanwhile, an empty version makes the failure definite.
-            let is_blocked = attempt_count > 0 && self.check_space(&session, candidate).is_err();
+            // After a new lease or a full disk, an empty version makes the failure definite.
+            let is_blocked =
+                attempt_count > 0 && self.check_admission(&session, candidate).is_err();
             let empty = is_blocked.then(|| Candidate {
                 body: self.build_empty_body(session.head.as_ref()),
                 records: Records::default(),
+                ignores_leases: true,
             });
             let proposed = empty.as_ref().unwrap_or(candidate);
             if let Some(lineage) = lineage.filter(|_| attempt_count == 0 || is_blocked) {
@@ -167,10 +191,16 @@ impl Proposer {
             attempt_count += 1;
             // A rival may have committed this candidate, so preemption alone is no conflict.
             if self.remote.get_highest_version() < version {
-                self.back_off(attempt_count, deadline).await;
+                self.back_off(&mut deadline).await;
             }
             if self.remote.get_highest_version() < version {
-                match Box::pin(self.take_over(Some(candidate), deadline)).await {
+                match Box::pin(self.take_over(
+                    Some(candidate),
+                    &LeasePolicy::Override,
+                    &mut deadline,
+                ))
+                .await
+                {
                     Ok(new_session) => session = new_session,
                     Err(_) if self.remote.get_highest_version() >= version => {
                         return find_root(&self.remote, version, self.timeout).await;
@@ -225,6 +255,7 @@ impl Proposer {
                 );
             }
             let (mut accepted, mut timer) = (ShareSet::default(), None);
+            let mut lease_refusals = LeaseRefusals::default();
             loop {
                 let is_complete = quorums.is_write_quorum(accepted);
                 if is_complete
@@ -254,10 +285,19 @@ impl Proposer {
                     Event::Failed(_, Failure::Refused(Refusal::Superseded(root))) => {
                         is_doomed = remote.authenticate_root(&root) && root.version >= body.version;
                     }
-                    Event::Failed(_, failure) => {
+                    Event::Failed(index, failure) => {
+                        if lease_refusals.record_failure(index, &failure) {
+                            // Liars alone must not cut a slow round short.
+                            let delay = match lease_refusals.is_credible(&placement.encoding) {
+                                true => remote.estimate_hedge_delay(&placement),
+                                false => self.timeout / 2,
+                            };
+                            timer = timer.into_iter().chain([Instant::now() + delay]).min();
+                        }
                         // The other shares may still complete the proposal, so give them a moment.
-                        if timer.is_none() && self.note_preemption(&session.ballot, &failure) {
-                            timer = Some(Instant::now() + remote.estimate_hedge_delay(&placement));
+                        if self.note_preemption(&session.ballot, &failure) {
+                            let delay = remote.estimate_hedge_delay(&placement);
+                            timer = timer.into_iter().chain([Instant::now() + delay]).min();
                         }
                         is_doomed = !quorums
                             .is_write_quorum(accepted.union(round.get_outstanding_shares()));
@@ -291,7 +331,7 @@ impl Proposer {
         };
         let root = Arc::new(key.sign_record(body.build_root(remote.get_encoding(), tree_root)));
         remote.remember_own_root(&root, &key);
-        session.head = Some(root.clone());
+        (session.head, session.may_hide_proposal) = (Some(root.clone()), false);
         Ok(root)
     }
 }

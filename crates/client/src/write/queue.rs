@@ -11,14 +11,15 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use truckee_format::{SignedRoot, WriteKey};
-use truckee_protocol::ShareSet;
+use truckee_protocol::LeaseClaim;
 use truckee_quorum::RemoteFile;
 
 use super::Lineage;
+use super::acquisition::{Acquisition, QueuedAcquisition};
 use super::batch::{Batch, Decision, QueuedEdit};
 use super::proposer::{Proposer, Session};
 use crate::client::SharedFile;
-use crate::{Edit, Error, PendingWrite, Result, WriteReceipt};
+use crate::{ContentId, Edit, Error, PendingWrite, Result, WriteReceipt};
 
 const MAX_QUEUED_EDITS: usize = 16384;
 const MAX_QUEUED_BYTES: usize = 256 << 20;
@@ -35,6 +36,8 @@ pub(crate) struct Writer {
 struct Queue {
     edits: VecDeque<QueuedEdit>,
     byte_count: usize,
+    /// It goes before the edits. A file's acquisitions run one at a time.
+    acquisition: Option<QueuedAcquisition>,
     /// It is here while no task drives the queue.
     idle_proposer: Option<Box<Proposer>>,
 }
@@ -56,6 +59,7 @@ impl Queue {
                 !first.edit.is_solitary()
                     && !next.edit.is_solitary()
                     && first.lineage == next.lineage
+                    && first.edit.is_lease_exempt() == next.edit.is_lease_exempt()
                     && edits.len() < max_count
                     && byte_count <= MAX_BATCH_BYTES
             })
@@ -73,21 +77,26 @@ impl Queue {
     }
 }
 
+async fn receive_outcome<T>(receiver: oneshot::Receiver<T>) -> T {
+    match receiver.await {
+        Ok(outcome) => outcome,
+        // The sender is dropped only when the runtime shuts down.
+        Err(_) => std::future::pending().await,
+    }
+}
+
 impl Writer {
     pub(crate) fn new(shared: &SharedFile, key: WriteKey) -> Arc<Self> {
-        Self::from_proposer(Proposer::new(shared.remote.clone(), key, shared.timeout))
+        Self::from_proposer(Proposer::new(shared, key))
     }
 
     /// Builds the writer of a file whose key was just generated.
     ///
     /// It needs no promise: only the creator uses counter 0, so no lower ballot can exist.
     pub(crate) fn for_new_file(shared: &SharedFile, key: WriteKey) -> Arc<Self> {
-        let mut proposer = Proposer::new(shared.remote.clone(), key, shared.timeout);
-        proposer.session = Some(Session {
-            ballot: proposer.sign_ballot(0),
-            head: None,
-            full_shares: ShareSet::default(),
-        });
+        let mut proposer = Proposer::new(shared, key);
+        proposer.session =
+            Some(Session::new(proposer.sign_ballot(shared.identity.client_id, 0), None));
         Self::from_proposer(proposer)
     }
 
@@ -96,9 +105,28 @@ impl Writer {
         let queue = Queue {
             edits: VecDeque::new(),
             byte_count: 0,
+            acquisition: None,
             idle_proposer: Some(Box::new(proposer)),
         };
         Arc::new(Self { remote, timeout, queue: Mutex::new(queue) })
+    }
+
+    /// Acquires the exclusive lease `claim` together with a ballot.
+    pub(crate) async fn acquire_lease(self: &Arc<Self>, claim: Arc<LeaseClaim>) -> Acquisition {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut queue = self.queue.lock();
+            let previous = queue.acquisition.replace(QueuedAcquisition { claim, sender });
+            assert!(previous.is_none(), "two acquisitions of one file are queued");
+            self.start_driver(&mut queue);
+        }
+        receive_outcome(receiver).await
+    }
+
+    fn start_driver(self: &Arc<Self>, queue: &mut Queue) {
+        if let Some(proposer) = queue.idle_proposer.take() {
+            tokio::spawn(self.clone().drive_queue(proposer));
+        }
     }
 
     pub(crate) async fn commit_edit(
@@ -120,32 +148,31 @@ impl Writer {
                 sender,
                 arrival_time: Instant::now(),
             });
-            if let Some(proposer) = queue.idle_proposer.take() {
-                tokio::spawn(self.clone().drive_queue(proposer));
-            }
+            self.start_driver(&mut queue);
         }
-        // The sender is dropped only when the runtime shuts down.
-        let Ok(decision) = receiver.await else { return std::future::pending().await };
-        let Decision { root, size } = decision?;
+        let Decision { root, size } = receive_outcome(receiver).await?;
         let pending = PendingWrite { version: root.version, write_id: root.write_id };
         let confirmation =
             self.remote.wait_until_confirmed(&root, None, Instant::now() + self.timeout).await;
         confirmation.map_err(|cause| Error::Indeterminate { pending, cause })?;
-        Ok(WriteReceipt { version: root.version, size })
+        Ok(WriteReceipt { version: root.version, size, content_id: ContentId::from_root(&root) })
     }
 
     async fn drive_queue(self: Arc<Self>, mut proposer: Box<Proposer>) {
         let mut uncommitted_root: Option<Arc<SignedRoot>> = None;
         let mut max_count = MAX_BATCH_EDITS;
         loop {
-            let edits = {
+            let (acquisition, edits) = {
                 let mut queue = self.queue.lock();
-                if queue.edits.is_empty() {
+                if queue.edits.is_empty() && queue.acquisition.is_none() {
                     queue.idle_proposer = Some(proposer);
                     break;
                 }
-                queue.take_batch(max_count)
+                (queue.acquisition.take(), queue.take_batch(max_count))
             };
+            if let Some(QueuedAcquisition { claim, sender }) = acquisition {
+                let _ = sender.send(Box::pin(proposer.acquire_lease(claim)).await);
+            }
             let edit_count = edits.len();
             let result = Batch::new(&mut proposer, edits, uncommitted_root.take()).run().await;
             uncommitted_root = result.uncommitted_root;

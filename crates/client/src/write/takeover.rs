@@ -7,13 +7,15 @@ use futures::TryStreamExt;
 use tokio::time::Instant;
 use truckee_format::SignedProposal;
 use truckee_protocol::{
-    FileRequest, Placement, Refusal, Reply, ShareSet, Takeover, TakeoverStep, get_root_version,
+    ClientId, FileRequest, LeaseClaim, Placement, Refusal, Reply, ShareSet, Takeover, TakeoverStep,
+    get_root_version,
 };
 use truckee_quorum::{Event, Failure, FetchError, Rebuilt, Round, TreeSource, TreeWalk};
 use truckee_transport::Lane;
 
 use super::proposer::{Candidate, Proposer, Session};
 use super::upload::{Records, Upload};
+use crate::lease::LeaseRefusals;
 use crate::{Error, Result};
 
 /// How often a share that is catching up is asked again.
@@ -22,6 +24,20 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const REACCEPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The base-2 logarithm of the largest step between the counters of two consecutive ballots.
 const MAX_COUNTER_STEP_EXPONENT: u32 = 16;
+
+/// How long a writer waits for another client's lease. A mount releases its lease shortly after
+/// `close` has returned.
+const LEASE_WAIT_DURATION: Duration = Duration::from_millis(500);
+
+/// What a takeover does about leases.
+pub(super) enum LeasePolicy {
+    /// Fails if another client holds one.
+    Respect,
+    /// Continues under an exempt ballot if another client holds one.
+    Override,
+    /// Acquires this one with the promise.
+    Acquire(Arc<LeaseClaim>),
+}
 
 /// Why a ballot did not lead to a session.
 enum Setback {
@@ -43,28 +59,38 @@ impl Proposer {
     pub(super) async fn take_over(
         &mut self,
         own: Option<&Candidate>,
-        mut deadline: Instant,
+        policy: &LeasePolicy,
+        deadline: &mut Instant,
     ) -> Result<Session> {
         self.session = None;
-        let mut attempt_count = 0_u32;
+        let (mut attempt_count, mut lease_holder) = (0_u32, None);
         loop {
             // Rivals raise the counter during a backoff, so a step of 1 would be preempted forever.
             let counter_step = 1 << attempt_count.min(MAX_COUNTER_STEP_EXPONENT);
             self.highest_counter = self.highest_counter.saturating_add(counter_step);
-            let ballot = self.sign_ballot(self.highest_counter);
-            let session = Session { ballot, head: None, full_shares: ShareSet::default() };
-            let error = match self.run_ballot(session, own, &mut deadline).await {
+            let client_id = match lease_holder {
+                Some(_) => ClientId::LEASE_EXEMPT,
+                None => self.identity.client_id,
+            };
+            let ballot = self.sign_ballot(client_id, self.highest_counter);
+            let session = Session::new(ballot, lease_holder.clone());
+            let error = match self.run_ballot(session, own, policy, deadline).await {
                 Ok(session) => return Ok(session),
-                Err(Setback::Overtaken(error)) if Instant::now() < deadline => error,
+                Err(Setback::Failed(Error::Leased { holder }))
+                    if matches!(policy, LeasePolicy::Override) && lease_holder.is_none() =>
+                {
+                    lease_holder = Some(Arc::new(holder));
+                    continue;
+                }
+                Err(Setback::Overtaken(error)) if Instant::now() < *deadline => error,
                 Err(Setback::Overtaken(error) | Setback::Failed(error)) => return Err(error),
             };
             // The first ballot is a guess that usually meets only a writer who has left.
             if attempt_count > 0 {
-                self.back_off(attempt_count, deadline).await;
-                if own.is_some() {
-                    // A preemption carries no root. If this read fails, the next ballot reports why.
-                    let _ = Box::pin(self.remote.read_latest(None, deadline)).await;
+                if own.is_none() {
+                    self.check_contention()?;
                 }
+                self.back_off(deadline).await;
             }
             if own.is_some_and(|own| self.remote.get_highest_version() >= own.body.version) {
                 return Err(error);
@@ -77,6 +103,7 @@ impl Proposer {
         &mut self,
         mut session: Session,
         own: Option<&Candidate>,
+        policy: &LeasePolicy,
         deadline: &mut Instant,
     ) -> Result<Session, Setback> {
         let remote = self.remote.clone();
@@ -84,11 +111,24 @@ impl Proposer {
             .with_writer_key(self.key.get_signing_key());
         let placement = round.get_placement();
         let (epoch, quorums) = (placement.epoch, placement.quorums);
-        let request = FileRequest::Promise { epoch, ballot: session.ballot.clone() };
+        let ballot = session.ballot.clone();
+        let request = match policy {
+            LeasePolicy::Acquire(claim) => {
+                FileRequest::PromiseWithLease { epoch, ballot, claim: claim.clone() }
+            }
+            LeasePolicy::Respect | LeasePolicy::Override => FileRequest::Promise { epoch, ballot },
+        };
         round.send_to_shares(placement.get_all_shares(), &request);
         let mut takeover =
             Takeover::new(&placement, placement.get_live_shares(&remote.get_pool().get_roster()));
-        let mut straggler_deadline = None;
+        let (mut straggler_deadline, mut lease_deadline) = (None, None);
+        let mut wait_for_stragglers = |round: &Round| {
+            let wait_end = *straggler_deadline
+                .get_or_insert_with(|| Instant::now() + remote.estimate_hedge_delay(&placement));
+            (!round.get_awaited_shares().is_empty() && Instant::now() < wait_end)
+                .then_some(wait_end)
+        };
+        self.lease_refusals = LeaseRefusals::default();
         loop {
             let (reporters, current_shares) =
                 (takeover.get_reporters(), takeover.get_current_shares());
@@ -131,20 +171,26 @@ impl Proposer {
                         }
                     }
                     TakeoverStep::Wait => {}
-                    TakeoverStep::Proceed => return Ok(session),
+                    TakeoverStep::Proceed => {
+                        if let Some(root) = &session.head {
+                            remote.mark_confirmed(root);
+                        }
+                        session.may_hide_proposal = takeover.may_hide_proposal();
+                        // One more promise may spare a new holder its fencing version.
+                        if session.may_hide_proposal && matches!(policy, LeasePolicy::Acquire(_)) {
+                            timer = wait_for_stragglers(&round);
+                        }
+                        if timer.is_none() {
+                            return Ok(session);
+                        }
+                    }
                     TakeoverStep::Recover { candidate, holders } => {
-                        // More promises may make the fetch unnecessary, or the candidate void.
-                        let wait_end = *straggler_deadline.get_or_insert_with(|| {
-                            Instant::now() + remote.estimate_hedge_delay(&placement)
-                        });
                         let own = own.filter(|own| own.body == candidate.body);
-                        if own.is_none()
-                            && !quorums.is_write_quorum(holders)
-                            && !round.get_awaited_shares().is_empty()
-                            && Instant::now() < wait_end
-                        {
-                            timer = Some(wait_end);
-                        } else {
+                        // More promises may make the fetch unnecessary, or the candidate void.
+                        if own.is_none() && !quorums.is_write_quorum(holders) {
+                            timer = wait_for_stragglers(&round);
+                        }
+                        if timer.is_none() {
                             match self
                                 .recover_candidate(
                                     &mut session,
@@ -166,6 +212,22 @@ impl Proposer {
                         }
                     }
                 }
+            } else if let Some(error) =
+                self.lease_refusals.build_error(&placement.encoding, &self.identity)
+            {
+                let is_possible =
+                    quorums.is_write_quorum(reporters.union(round.get_awaited_shares()));
+                let delay = match policy {
+                    LeasePolicy::Respect => LEASE_WAIT_DURATION,
+                    _ if is_possible => remote.estimate_hedge_delay(&placement),
+                    _ => return Err(Setback::Failed(error)),
+                };
+                let wait_end =
+                    *lease_deadline.get_or_insert(Instant::now() + delay.min(self.timeout / 2));
+                if Instant::now() >= wait_end {
+                    return Err(Setback::Failed(error));
+                }
+                timer = Some(wait_end);
             }
             match round.receive_event(timer).await {
                 Event::Reply(index, Reply::Promised { report, has_space })
@@ -177,6 +239,7 @@ impl Proposer {
                         && remote.authenticate_report(&report, Some(&session.ballot)) =>
                 {
                     takeover.add_report(index, report);
+                    self.lease_refusals.record_grant(index);
                     if !has_space {
                         session.full_shares.insert(index);
                     }
@@ -184,6 +247,14 @@ impl Proposer {
                 Event::Reply(index, _) => round.record_failure(index, Failure::InvalidReply),
                 Event::Failed(_, failure) if self.note_preemption(&session.ballot, &failure) => {
                     return Err(Setback::Overtaken(build_error(&round)));
+                }
+                Event::Failed(index, failure)
+                    if self.lease_refusals.record_failure(index, &failure) =>
+                {
+                    if self.lease_refusals.is_revoked(&placement.encoding) {
+                        return Err(Setback::Failed(build_error(&round)));
+                    }
+                    round.schedule_request(index, request.clone(), POLL_INTERVAL);
                 }
                 Event::Failed(..) | Event::Timer => {}
                 Event::Moved => return Err(Setback::Overtaken(build_error(&round))),

@@ -96,7 +96,11 @@ impl WriteSession {
             file: file.to_exclusive(status.version),
             path,
             state: Mutex::new(State {
-                base: WriteReceipt { version: status.version, size: status.size },
+                base: WriteReceipt {
+                    version: status.version,
+                    size: status.size,
+                    content_id: status.content_id,
+                },
                 committed_count: 0,
                 sealed: None,
                 open,

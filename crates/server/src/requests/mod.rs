@@ -1,6 +1,7 @@
 //! Dispatches requests, and delays each reply until the state that it reports is durable.
 
 mod announcements;
+mod leases;
 mod membership;
 mod reads;
 mod votes;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 pub(crate) use announcements::Announcements;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+pub(crate) use leases::Leases;
 use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot};
 use truckee_protocol::{
@@ -42,8 +44,13 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
     let is_permitted = match request {
         FileRequest::Create(_)
         | FileRequest::Promise { .. }
+        | FileRequest::PromiseWithLease { .. }
         | FileRequest::Propose { .. }
         | FileRequest::Stage { .. } => caller.is_writer,
+        // A server knows file identifiers, and must not block their writers.
+        FileRequest::Lease { request, .. } => {
+            caller.role != Role::Server && (caller.is_writer || !request.needs_writer_key())
+        }
         FileRequest::PrepareTarget { .. }
         | FileRequest::PromisePlacement(_)
         | FileRequest::ProposePlacement(_) => caller.role == Role::Manager,
@@ -184,6 +191,12 @@ impl Server {
                 Err(Refusal::Moved(share.get_control().placement.clone()))
             }
             FileRequest::Promise { epoch, ballot } => share.promise_ballot(epoch, &ballot),
+            FileRequest::PromiseWithLease { epoch, ballot, claim } => {
+                share.promise_with_lease(caller, epoch, &ballot, claim)
+            }
+            FileRequest::Lease { epoch, request } => {
+                share.answer_lease_request(caller, epoch, request)
+            }
             FileRequest::Propose { epoch, parent, proposal, payload, include_proof } => {
                 share.receive_root(caller, parent.as_ref())?;
                 share.accept_proposal(epoch, proposal, payload, include_proof)

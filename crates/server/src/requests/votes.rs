@@ -19,6 +19,7 @@ impl LockedShare<'_> {
 
     pub(super) fn promise_ballot(&mut self, epoch: Epoch, ballot: &SignedBallot) -> Answered {
         self.check_vote(epoch)?;
+        self.admit_writer(ballot)?;
         if self.get_acceptor().check_promise(ballot)? {
             self.raise_promised(ballot)?;
         }
@@ -47,6 +48,7 @@ impl LockedShare<'_> {
             .and_then(|()| self.get_acceptor().check_proposal(&proposal))
         {
             Ok(_) if self.state.is_healing => Err(Refusal::Behind),
+            Ok(raises_promised) => self.admit_writer(&proposal.ballot).map(|()| raises_promised),
             verdict => verdict,
         };
         let raises_promised = match verdict {

@@ -7,6 +7,7 @@ mod creation;
 mod dead_writer;
 mod edit_cost;
 mod handover;
+mod leases;
 mod liars;
 mod overload;
 mod power_loss;

@@ -128,3 +128,40 @@ fn busy_rivals_starve_no_writer() {
         });
     }
 }
+
+#[test]
+fn two_hundred_retrying_writers_all_succeed() {
+    run_simulation(async {
+        let grid = SimulatedGrid::start(GridOptions {
+            latency: Latency { jitter: Duration::from_millis(10), ..Latency::default() },
+            max_disk_delay: Duration::from_millis(10),
+            ..GridOptions::from_rack_count(10)
+        });
+        let file = grid.create_client().create_file(Encoding::default(), 0).await.unwrap();
+        let start_time = Instant::now();
+        let run_writer = async |writer: u8| {
+            let edit = Edit::new().write(writer.into(), vec![writer]).retry_on_conflict();
+            reopen_file(&grid, &file).await.commit(edit).await.err()
+        };
+        let errors: Vec<_> =
+            join_all((0..200).map(run_writer)).await.into_iter().flatten().collect();
+        println!("simulated duration: {:?}", start_time.elapsed());
+        assert!(errors.is_empty(), "{} writers failed, the first with {}", errors.len(), errors[0]);
+        assert_contents(&file, &Vec::from_iter(0..200)).await;
+    });
+}
+
+#[test]
+fn edit_is_not_rejected_for_metadata_that_another_writer_has_replaced() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let file = grid.create_client().create_file(Encoding::default(), 0).await.unwrap();
+        let edit = Edit::new().update_metadata(|metadata| match metadata {
+            b"writable" => Ok(metadata.to_vec()),
+            _ => Err(Error::Rejected { reason: "the file is read-only" }),
+        });
+        assert!(matches!(file.commit(edit.clone()).await, Err(Error::Rejected { .. })));
+        reopen_file(&grid, &file).await.commit(Edit::new().set_metadata("writable")).await.unwrap();
+        file.commit(edit).await.unwrap();
+    });
+}

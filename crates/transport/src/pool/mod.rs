@@ -131,6 +131,11 @@ impl Pool {
         self.0.shared.roster.get()
     }
 
+    /// Returns the credential that the pool presents to servers.
+    pub fn get_credential(&self) -> Option<&SignedCredential> {
+        self.0.shared.credential.as_ref()
+    }
+
     /// Returns the cell that the pool reads and updates.
     pub fn get_roster_cell(&self) -> RosterCell {
         self.0.shared.roster.clone()

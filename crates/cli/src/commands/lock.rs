@@ -1,0 +1,65 @@
+//! `truckee lock`.
+
+use anyhow::Result;
+use serde_json::json;
+use truckee_client::LeaseHolder;
+
+use crate::options::GlobalOptions;
+use crate::output::{print_json, print_message, print_table};
+use crate::session::{Workload, open_target, run_client};
+use crate::target::Target;
+
+/// Shows or ends the leases with which mounts and NBD exports lock a file
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Prints who holds a lease on a file
+    List {
+        /// A capability, @FILE or ALIAS:path
+        target: Target,
+        /// Prints JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Ends a file's leases. Their holders get errors from then on. Needs the write capability
+    Break {
+        /// A capability, @FILE or ALIAS:path
+        target: Target,
+    },
+}
+
+fn print_holders(holders: &[LeaseHolder], is_json: bool) -> Result<()> {
+    if is_json {
+        let describe_holder = |LeaseHolder { credential, host, mode, .. }: &_| json!({ "credential": credential, "host": host, "mode": mode.to_string() });
+        let holders: Vec<_> = holders.iter().map(describe_holder).collect();
+        return print_json(&json!({ "holders": holders }));
+    }
+    let build_row = |LeaseHolder { credential, host, mode, .. }: &_| {
+        [credential.escape_debug().to_string(), host.escape_debug().to_string(), mode.to_string()]
+    };
+    print_table(["CREDENTIAL", "HOST", "MODE"], holders.iter().map(build_row))
+}
+
+impl Arguments {
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        run_client(options, Workload::Query, async |client| match self.action {
+            Action::List { target, json } => {
+                print_holders(&open_target(client, &target).await?.list_leases().await?, json)
+            }
+            Action::Break { target } => {
+                let file = open_target(client, &target).await?;
+                let holders = file.list_leases().await?;
+                file.break_leases().await?;
+                for holder in holders {
+                    print_message(format_args!("ended the lease of {holder}"));
+                }
+                Ok(())
+            }
+        })
+    }
+}

@@ -1,0 +1,132 @@
+//! Who holds a lease: this client's own name, and the other holders that servers report.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use truckee_format::{Encoding, Entropy, ShareIndex};
+use truckee_protocol::{ClientId, LeaseClaim, LeaseMode, MAX_HOST_NAME_BYTES, Refusal, ShareSet};
+use truckee_quorum::Failure;
+use truckee_transport::Pool;
+
+use crate::{Error, Result};
+
+/// A client that holds a lease.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LeaseHolder {
+    /// The name in its credential, or the credential's key if the credential is not valid.
+    pub credential: String,
+    /// The name that it gives for its machine.
+    pub host: String,
+    /// The lease's mode.
+    pub mode: LeaseMode,
+    /// Whether it is the client that asked.
+    pub is_own: bool,
+}
+
+impl fmt::Display for LeaseHolder {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "credential {:?} on host {:?} ({})",
+            self.credential, self.host, self.mode
+        )
+    }
+}
+
+/// The names under which one client holds leases and signs ballots.
+pub(crate) struct ClientIdentity {
+    pub(crate) client_id: ClientId,
+    pool: Pool,
+    next_generation: AtomicU64,
+}
+
+fn truncate_host_name(host: &str) -> String {
+    host[..host.floor_char_boundary(MAX_HOST_NAME_BYTES)].into()
+}
+
+impl ClientIdentity {
+    pub(crate) fn generate(pool: Pool, entropy: &Entropy) -> Self {
+        let client_id = ClientId(1 + entropy.generate_below(u64::MAX));
+        Self { client_id, pool, next_generation: AtomicU64::new(1) }
+    }
+
+    pub(super) fn allocate_generation(&self) -> u64 {
+        self.next_generation.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub(crate) fn build_claim(&self, generation: u64, mode: LeaseMode) -> Result<Arc<LeaseClaim>> {
+        let reason = "a lease needs a client credential, and the pool has none";
+        let credential = self.pool.get_credential().ok_or(Error::Rejected { reason })?.clone();
+        let host = truncate_host_name(&rustix::system::uname().nodename().to_string_lossy());
+        Ok(Arc::new(LeaseClaim { client_id: self.client_id, generation, mode, credential, host }))
+    }
+
+    pub(crate) fn describe_holder(&self, claim: &LeaseClaim) -> LeaseHolder {
+        let credential = match self.pool.get_roster().check_credential(&claim.credential) {
+            Ok(()) => claim.credential.name.clone(),
+            Err(_) => claim.credential.key.to_string(),
+        };
+        let (host, is_own) = (truncate_host_name(&claim.host), claim.client_id == self.client_id);
+        LeaseHolder { credential, host, mode: claim.mode, is_own }
+    }
+}
+
+/// What the shares of one round have said about leases. Up to f of them may lie.
+#[derive(Clone, Default)]
+pub(crate) struct LeaseRefusals {
+    rivals: BTreeMap<ShareIndex, Arc<LeaseClaim>>,
+    revoking_shares: ShareSet,
+    has_grant: bool,
+}
+
+impl LeaseRefusals {
+    /// Records `failure` if a lease caused it, and returns whether one did.
+    pub(crate) fn record_failure(&mut self, index: ShareIndex, failure: &Failure) -> bool {
+        match failure {
+            Failure::Refused(Refusal::Leased(claim)) => {
+                drop(self.rivals.insert(index, claim.clone()))
+            }
+            Failure::Refused(Refusal::LeaseRevoked) => self.revoking_shares.insert(index),
+            _ => return false,
+        }
+        true
+    }
+
+    /// Records that the share `index` has carried out the request.
+    pub(crate) fn record_grant(&mut self, index: ShareIndex) {
+        self.rivals.remove(&index);
+        self.revoking_shares.remove(index);
+        self.has_grant = true;
+    }
+
+    pub(super) fn has_grant(&self) -> bool {
+        self.has_grant
+    }
+
+    pub(crate) fn get_refusing_shares(&self) -> ShareSet {
+        self.revoking_shares.union(self.rivals.keys().copied().collect())
+    }
+
+    /// Returns whether an honest share is among those that refuse.
+    pub(crate) fn is_credible(&self, encoding: &Encoding) -> bool {
+        self.get_refusing_shares().count_shares() > encoding.tolerated_liars()
+    }
+
+    pub(crate) fn is_revoked(&self, encoding: &Encoding) -> bool {
+        self.revoking_shares.count_shares() > encoding.tolerated_liars()
+    }
+
+    /// Returns the error that names the holder whom most shares report, if any is credible.
+    pub(crate) fn build_error(
+        &self,
+        encoding: &Encoding,
+        identity: &ClientIdentity,
+    ) -> Option<Error> {
+        let count_reports = |claim| self.rivals.values().filter(|other| *other == claim).count();
+        let claim = self.rivals.values().max_by_key(|claim| count_reports(*claim))?;
+        self.is_credible(encoding)
+            .then(|| Error::Leased { holder: identity.describe_holder(claim) })
+    }
+}

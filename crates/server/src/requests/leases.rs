@@ -1,0 +1,102 @@
+//! Answers lease requests, and refuses the writes that a lease excludes.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use truckee_format::{Ballot, SignedBallot};
+use truckee_protocol::{
+    ClientId, Epoch, LeaseClaim, LeaseRequest, LeaseTable, MAX_HOST_NAME_BYTES, Refusal, Reply,
+    get_root_version,
+};
+use truckee_transport::Caller;
+
+use super::Answered;
+use crate::hosted_share::LockedShare;
+
+/// The longest credential name in a claim. The hello frame that admitted the caller is no longer.
+const MAX_CREDENTIAL_NAME_BYTES: usize = 4096;
+
+/// A server's lease table and its clock.
+pub(crate) struct Leases {
+    table: Mutex<LeaseTable>,
+    start_time: Instant,
+}
+
+impl Leases {
+    pub(crate) fn new(is_restart: bool) -> Self {
+        Self { table: Mutex::new(LeaseTable::new(is_restart)), start_time: Instant::now() }
+    }
+}
+
+/// Checks the claim's key and size. The clients that are shown the credential verify its signature.
+fn check_claim(caller: &Caller, claim: &LeaseClaim) -> Result<(), Refusal> {
+    if claim.credential.key != caller.key {
+        return Err(Refusal::Forbidden);
+    }
+    let (host_bytes, name_bytes) = (claim.host.len(), claim.credential.name.len());
+    if host_bytes > MAX_HOST_NAME_BYTES || name_bytes > MAX_CREDENTIAL_NAME_BYTES {
+        return Err(Refusal::Invalid(format!(
+            "the lease's host and credential names have {host_bytes} and {name_bytes} bytes; the \
+             limits are {MAX_HOST_NAME_BYTES} and {MAX_CREDENTIAL_NAME_BYTES}"
+        )));
+    }
+    Ok(())
+}
+
+impl LockedShare<'_> {
+    /// Fails if another client's lease excludes the writer of `ballot`.
+    pub(super) fn admit_writer(&self, ballot: &Ballot) -> Result<(), Refusal> {
+        let Leases { table, start_time } = &self.server.leases;
+        let client_id = ClientId::from_ballot(ballot);
+        table.lock().admit_writer(self.hosted.get_file_id(), client_id, start_time.elapsed())
+    }
+
+    /// The lease stays granted if the ballot is preempted, since the writer follows with a higher one.
+    pub(super) fn promise_with_lease(
+        &mut self,
+        caller: &Caller,
+        epoch: Epoch,
+        ballot: &SignedBallot,
+        claim: Arc<LeaseClaim>,
+    ) -> Answered {
+        self.answer_lease_request(caller, epoch, LeaseRequest::Acquire(claim))?;
+        self.promise_ballot(epoch, ballot)
+    }
+
+    pub(super) fn answer_lease_request(
+        &mut self,
+        caller: &Caller,
+        epoch: Epoch,
+        request: LeaseRequest,
+    ) -> Answered {
+        let vote = self.check_vote(epoch);
+        let (file_id, now) = (self.hosted.get_file_id(), self.server.leases.start_time.elapsed());
+        let mut table = self.server.leases.table.lock();
+        match &request {
+            // These two take effect on a share that may not vote, too.
+            LeaseRequest::Release { client_id, generation, keeps_shared } => {
+                table.release_lease(file_id, (&caller.key, *client_id), *generation, *keeps_shared);
+                vote?;
+            }
+            LeaseRequest::Break => {
+                table.break_leases(file_id);
+                vote?;
+            }
+            LeaseRequest::Acquire(claim) => {
+                vote.and(check_claim(caller, claim))?;
+                table.acquire_lease(file_id, claim, now)?;
+            }
+            // So does a renewal, so that the lease is in place when the share starts to vote.
+            LeaseRequest::Renew(claim) => {
+                check_claim(caller, claim)?;
+                vote.and(table.renew_lease(file_id, claim, now))?;
+            }
+            LeaseRequest::List => {
+                return vote.map(|()| Reply::Leases(table.list_leases(file_id, now)).into());
+            }
+        }
+        let latest_version = get_root_version(self.store.get_latest_root());
+        Ok(Reply::LeaseUpdated { latest_version }.into())
+    }
+}

@@ -1,0 +1,262 @@
+//! Leases between clients that race, die, pause and meet failed or lying servers.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+use truckee_client::LeaseMode::{Exclusive, Shared};
+use truckee_client::{Edit, Encoding, Error, File, LEASE_LIFETIME, Result, Version};
+use truckee_protocol::FileRequest;
+use truckee_testkit::{
+    Coalition, Liar, Lie, SimulatedClient, SimulatedGrid, Strategy, run_simulation,
+};
+
+use crate::support::{RACK_COUNTS, assert_contents, drop_requests, reopen_file, start_grid};
+
+/// Returns a new file's creator, its handle, and another client's handle.
+async fn create_shared_file(grid: &SimulatedGrid) -> (SimulatedClient, File, File) {
+    let client = grid.create_client();
+    let file = client.allocate_file(Encoding::default()).await.unwrap();
+    file.write(0, "base").await.unwrap();
+    let other = reopen_file(grid, &file).await;
+    (client, file, other)
+}
+
+#[track_caller]
+fn assert_leased<T>(result: Result<T>) {
+    match result.map(drop) {
+        Err(Error::Leased { holder }) => assert!(!holder.is_own && !holder.host.is_empty()),
+        other => panic!("expected a refusal that names a holder, got {other:?}"),
+    }
+}
+
+#[test]
+fn exclusive_lease_excludes_other_clients_until_its_release() {
+    for rack_count in RACK_COUNTS {
+        run_simulation(async {
+            let grid = start_grid(rack_count, 1);
+            let (_, file, other) = create_shared_file(&grid).await;
+            let lease = file.acquire_lease(Exclusive).await.unwrap();
+            assert_eq!(lease.get_status().version, Version(1));
+            sleep(5 * LEASE_LIFETIME).await;
+            assert_leased(other.acquire_lease(Exclusive).await);
+            assert_leased(other.acquire_lease(Shared).await);
+            assert_leased(other.write(0, "lost").await);
+            assert_leased(other.commit(Edit::new().write(0, "lost").ignore_leases()).await);
+            assert_leased(other.delete().await);
+            let holders = other.list_leases().await.unwrap();
+            assert_eq!(holders.iter().map(|holder| holder.mode).collect::<Vec<_>>(), [Exclusive]);
+            assert_eq!(file.write(0, "mine").await.unwrap().version, Version(2));
+            lease.release().await;
+            assert_eq!(other.acquire_lease(Exclusive).await.unwrap().get_status().version.0, 2);
+        });
+    }
+}
+
+#[test]
+fn shared_leases_exclude_a_writer_that_already_has_a_ballot() {
+    run_simulation(async {
+        let grid = start_grid(10, 2);
+        let (_, file, first) = create_shared_file(&grid).await;
+        let capability = file.get_capability().to_read().unwrap();
+        let second = grid.create_client().open_file(&capability).await.unwrap();
+        let first_lease = first.acquire_lease(Shared).await.unwrap();
+        let second_lease = second.acquire_lease(Shared).await.unwrap();
+        assert_leased(file.write(0, "lost").await);
+        assert_leased(first.acquire_lease(Exclusive).await);
+        for result in [second.acquire_lease(Exclusive).await.map(drop), second.break_leases().await]
+        {
+            assert!(matches!(result, Err(Error::PermissionDenied { .. })), "{result:?}");
+        }
+        second_lease.release().await;
+        first.acquire_lease(Exclusive).await.unwrap().release().await;
+        second.acquire_lease(Shared).await.unwrap().release().await;
+        assert_leased(file.write(0, "lost").await);
+        assert!(first_lease.verify_held().await.unwrap());
+        assert_contents(&second, b"base").await;
+    });
+}
+
+#[test]
+fn attribute_change_and_holders_write_both_apply() {
+    run_simulation(async {
+        let grid = start_grid(10, 3);
+        let (_, file, other) = create_shared_file(&grid).await;
+        let lease = file.acquire_lease(Exclusive).await.unwrap();
+        let handle = file.to_content_exclusive(lease.get_status());
+        for byte in 0..40 {
+            let edit = Edit::new().set_metadata([byte]).ignore_leases().retry_on_conflict();
+            tokio::try_join!(handle.write(0, vec![byte; 4]), other.commit(edit)).unwrap();
+            assert_eq!(file.get_status().await.unwrap().metadata, [byte]);
+            assert_contents(&other, &[byte; 4]).await;
+        }
+    });
+}
+
+#[test]
+fn paused_holder_loses_its_lease_and_overwrites_nothing() {
+    for rival_writes in [false, true] {
+        run_simulation(async {
+            let grid = start_grid(10, 4);
+            let (client, file, other) = create_shared_file(&grid).await;
+            let lease = file.acquire_lease(Exclusive).await.unwrap();
+            let handle = file.to_content_exclusive(lease.get_status());
+            grid.get_network().set_paused(client.process.get_node(), true);
+            let deadline = Instant::now() + Duration::from_secs(15);
+            let rival_lease = other.wait_for_lease(Exclusive, Some(deadline)).await.unwrap();
+            let rival = other.to_content_exclusive(rival_lease.get_status());
+            if rival_writes {
+                rival.write(0, "next").await.unwrap();
+                rival_lease.release().await;
+            }
+            grid.get_network().set_paused(client.process.get_node(), false);
+            let result = handle.write(0, "late").await;
+            assert!(
+                matches!(result, Err(Error::Leased { .. } | Error::Conflict { .. })),
+                "{result:?}"
+            );
+            assert!(!lease.verify_held().await.unwrap() && lease.is_lost());
+            rival.append("!").await.unwrap();
+            assert_contents(&file, if rival_writes { b"next!" } else { b"base!" }).await;
+        });
+    }
+}
+
+#[test]
+fn broken_lease_is_not_renewed() {
+    for mode in [Shared, Exclusive] {
+        run_simulation(async {
+            let grid = start_grid(10, 5);
+            let (_, file, other) = create_shared_file(&grid).await;
+            let lease = file.acquire_lease(mode).await.unwrap();
+            other.break_leases().await.unwrap();
+            sleep(Duration::from_secs(3)).await;
+            assert!(lease.is_lost());
+            assert_eq!(other.list_leases().await.unwrap(), []);
+            other.write(0, "next").await.unwrap();
+            let new_lease = file.acquire_lease(mode).await.unwrap();
+            lease.release().await;
+            assert_leased(other.write(0, "lost").await);
+            assert!(!new_lease.is_lost());
+        });
+    }
+}
+
+#[test]
+fn lease_survives_a_restart_of_all_servers_while_a_rival_waits() {
+    for outage in [Duration::ZERO, 2 * LEASE_LIFETIME] {
+        run_simulation(async {
+            let grid = start_grid(10, 6);
+            let (_, file, other) = create_shared_file(&grid).await;
+            let (lease, servers) =
+                (file.acquire_lease(Exclusive).await.unwrap(), grid.list_holders(&file));
+            servers.iter().for_each(|server| grid.kill_server(*server));
+            sleep(outage).await;
+            servers.iter().for_each(|server| grid.start_server(*server));
+            let deadline = Instant::now() + 2 * LEASE_LIFETIME;
+            assert_leased(other.wait_for_lease(Exclusive, Some(deadline)).await);
+            assert!(lease.verify_held().await.unwrap());
+        });
+    }
+}
+
+#[test]
+fn cancelled_acquisition_leaves_no_lease() {
+    run_simulation(async {
+        let grid = start_grid(10, 7);
+        let (_, file, other) = create_shared_file(&grid).await;
+        assert!(timeout(Duration::ZERO, other.acquire_lease(Exclusive)).await.is_err());
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(file.list_leases().await.unwrap(), []);
+    });
+}
+
+#[test]
+fn new_file_is_leased_by_its_first_write() {
+    run_simulation(async {
+        let grid = start_grid(10, 8);
+        let file = grid.create_client().allocate_file(Encoding::default()).await.unwrap();
+        let _lease = file.lease_new_file().unwrap();
+        file.write(0, "base").await.unwrap();
+        assert_leased(reopen_file(&grid, &file).await.write(0, "lost").await);
+    });
+}
+
+#[test]
+fn proposal_on_unreachable_servers_cannot_fail_the_next_holder() {
+    run_simulation(async {
+        let grid = start_grid(10, 9);
+        let (client, file, other) = create_shared_file(&grid).await;
+        let servers = grid.list_holders(&file);
+        drop_requests(&grid, &servers[3..], |request| {
+            matches!(request, FileRequest::Propose { .. })
+        });
+        client.process.spawn_task(async move { file.write(0, vec![1; 4096]).await });
+        sleep(Duration::from_secs(1)).await;
+        grid.get_network().set_paused(client.process.get_node(), true);
+        drop_requests(&grid, &servers[3..], |_| false);
+        drop_requests(&grid, &servers[..3], |_| true);
+        let lease = other.acquire_lease(Exclusive).await.unwrap();
+        // This takeover would meet all three holders of the proposal, and too few others to exclude it.
+        drop_requests(&grid, &servers[..3], |_| false);
+        drop_requests(&grid, &servers[8..], |_| true);
+        let edit = Edit::new().set_metadata([7]).ignore_leases();
+        reopen_file(&grid, &other).await.commit(edit).await.unwrap();
+        other.to_content_exclusive(lease.get_status()).append("!").await.unwrap();
+        assert_contents(&other, b"base!").await;
+    });
+}
+
+/// The counter is in another file and is written unconditionally, so only the lease protects it.
+async fn count_under_lease(grid: &SimulatedGrid, lock_file: &File, counter_file: &File) {
+    let is_held = Cell::new(false);
+    let run_client = async |_| {
+        let lock = reopen_file(grid, lock_file).await;
+        let counter = reopen_file(grid, counter_file).await;
+        for _ in 0..5 {
+            let lease = lock.wait_for_lease(Exclusive, None).await.unwrap();
+            assert!(!is_held.replace(true), "two clients hold the exclusive lease");
+            let count = counter.read(0, 1).await.unwrap().data[0];
+            counter.write(0, vec![count + 1]).await.unwrap();
+            is_held.set(false);
+            drop(lease);
+        }
+    };
+    join_all((0..8).map(run_client)).await;
+    assert_contents(counter_file, &[40]).await;
+}
+
+#[test]
+fn racing_clients_hold_the_lease_in_turn_with_two_servers_down_or_lying() {
+    for (seed, lie) in Lie::list_all().iter().map(Some).chain([None; 4]).enumerate() {
+        run_simulation(async {
+            let grid = start_grid(10, seed as u64);
+            let (client, file, _) = create_shared_file(&grid).await;
+            let counter = client.create_file(Encoding::default(), 1).await.unwrap();
+            let coalition = Coalition::default();
+            for server in &grid.list_holders(&file)[..2] {
+                let Some(lie) = lie else {
+                    grid.kill_server(*server);
+                    continue;
+                };
+                let liar = Liar::new(Strategy::from_lie(*lie), &coalition, grid.fork_generator());
+                grid.set_interceptor(*server, Some(liar));
+            }
+            count_under_lease(&grid, &file, &counter).await;
+        });
+    }
+}
+
+#[test]
+fn one_of_two_simultaneous_attempts_succeeds() {
+    for seed in 0..40 {
+        run_simulation(async {
+            let grid = start_grid(10, seed);
+            let (_, file, other) = create_shared_file(&grid).await;
+            other.check().await.unwrap();
+            let results = join_all([&file, &other].map(|file| file.acquire_lease(Exclusive))).await;
+            assert_eq!(results.iter().flatten().count(), 1, "seed {seed}");
+        });
+    }
+}
