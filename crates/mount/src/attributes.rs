@@ -79,7 +79,7 @@ impl Volume {
     pub(crate) fn build_file_attr(&self, node: &Node, snapshot: Snapshot) -> FileAttr {
         let (Snapshot { version, size, attributes }, mut state) = (snapshot, node.state.lock());
         (state.attributes, state.version) = (attributes, version.and(version.max(state.version)));
-        FileAttr {
+        let file_attr = FileAttr {
             ino: node.number,
             size,
             blocks: size.div_ceil(512),
@@ -95,7 +95,8 @@ impl Volume {
             rdev: 0,
             blksize: PREFERRED_IO_BYTES,
             flags: 0,
-        }
+        };
+        node.present_attributes(&state, file_attr)
     }
 
     /// Returns the attributes of a new entry of `parent`.
@@ -123,6 +124,9 @@ impl Volume {
     /// Returns the current attributes of inode `number`.
     pub async fn get_attributes(&self, number: INodeNo) -> Result<FileAttr> {
         let node = self.get_node(number)?;
+        if let Some(file_attr) = node.find_recent_attributes() {
+            return Ok(file_attr);
+        }
         let snapshot = match node.get_pin() {
             Some(pin) => pin.get_status().into(),
             None => self.fetch_snapshot(&node.file).await?,

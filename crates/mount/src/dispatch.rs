@@ -152,10 +152,10 @@ impl Filesystem for Dispatcher {
         Ok(())
     }
 
-    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (name, caller) = (name.as_bytes().to_vec(), get_caller(request));
+    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = name.as_bytes().to_vec();
         self.run_request(async move |volume| {
-            send_entry(reply, volume.look_up_entry(parent, &name, caller).await);
+            send_entry(reply, volume.look_up_entry(parent, &name).await);
         });
     }
 

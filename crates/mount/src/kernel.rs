@@ -35,6 +35,9 @@ pub trait Kernel: Send + Sync {
     /// in the reply to each request that is in flight. It does not block.
     fn invalidate_attributes(&self, number: INodeNo) -> io::Result<()>;
 
+    /// Raises the kernel's size of inode `number` to `size`, if it is smaller. It does not block.
+    fn extend_size(&self, number: INodeNo, size: u64) -> io::Result<()>;
+
     /// Writes back and drops the cached pages of inode `number`, and drops its attributes. It
     /// completes only after the reads and writes of those pages have been answered.
     fn invalidate_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>>;

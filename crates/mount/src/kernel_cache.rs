@@ -1,24 +1,27 @@
 //! What the kernel may cache, and for how long.
 //!
-//! A file's name is never cached, so every call with a path starts with a lookup, which returns the
-//! latest attributes. They stay valid just long enough for the rest of that call. While the file is
-//! open they are not cached at all, because `fstat` has no lookup.
+//! No name is cached, so a call looks up every component of its path. The mount could not validate
+//! a cached directory later, because `chdir` and an `O_PATH` open send no further request.
+//!
+//! A file's attributes are not cached either, but the kernel keeps one size for each inode, which
+//! `SEEK_END`, `sendfile` and mappings use. It takes that size from a reply only if nothing has
+//! updated or invalidated the attributes since the request was sent. So an invalidation discards
+//! the replies in flight to other threads, and can leave the old size in place.
 
 use std::time::Duration;
 
-use fuser::{FileAttr, FileType};
+use fuser::{Errno, FileAttr, FileType};
 use tokio::time::Instant;
 
 use crate::errno::Result;
-use crate::kernel::ThreadId;
 use crate::nodes::Node;
 use crate::volume::Volume;
 
-const DIRECTORY_TTL: Duration = Duration::from_secs(1);
-/// One tick of the slowest kernel timer.
-const LOOKUP_ATTRIBUTE_TTL: Duration = Duration::from_millis(10);
-/// How long after a reply the calling thread is assumed to have processed it.
-const MAX_REPLY_DELAY: Duration = Duration::from_secs(1);
+/// It spares a path walk a second request for each permission check. Every lookup of the directory
+/// replaces the cached attributes.
+const DIRECTORY_ATTRIBUTE_TTL: Duration = Duration::from_secs(1);
+/// How long a lookup's result answers the `getattr` that follows it in `stat` and `open`.
+const LOOKUP_REUSE_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// How long the kernel caches each part of a lookup's reply.
 #[derive(Clone, Copy, Debug)]
@@ -29,47 +32,77 @@ pub struct Ttls {
     pub attributes: Duration,
 }
 
-/// Pairs attributes that come without a lookup with their TTL.
-pub fn add_attribute_ttl(file_attr: FileAttr) -> (FileAttr, Duration) {
-    (file_attr, if file_attr.kind == FileType::Directory { DIRECTORY_TTL } else { Duration::ZERO })
+/// The result of the finished lookup of a node that started last. It is therefore fresh enough for
+/// the caller of each finished lookup.
+#[derive(Clone, Copy)]
+pub(crate) struct RecentLookup {
+    sequence_number: u64,
+    reply_time: Instant,
+    file_attr: FileAttr,
 }
 
-/// Pairs the attributes of a new entry with their TTLs.
+/// Pairs attributes that come without a lookup with their TTL.
+pub fn add_attribute_ttl(file_attr: FileAttr) -> (FileAttr, Duration) {
+    let is_directory = file_attr.kind == FileType::Directory;
+    (file_attr, if is_directory { DIRECTORY_ATTRIBUTE_TTL } else { Duration::ZERO })
+}
+
+/// Pairs the attributes of an entry with their TTLs.
 pub(crate) fn add_entry_ttls(file_attr: FileAttr) -> (FileAttr, Ttls) {
-    let (file_attr, ttl) = add_attribute_ttl(file_attr);
-    (file_attr, Ttls { name: ttl, attributes: ttl })
+    let (file_attr, attributes) = add_attribute_ttl(file_attr);
+    (file_attr, Ttls { name: Duration::ZERO, attributes })
+}
+
+impl Node {
+    /// Returns the attributes of a lookup that has just finished, unless the file is open: `fstat`
+    /// has no lookup of its own.
+    pub(crate) fn find_recent_attributes(&self) -> Option<FileAttr> {
+        let state = self.state.lock();
+        let lookup = state.recent_lookup?;
+        (state.open_count == 0 && lookup.reply_time.elapsed() < LOOKUP_REUSE_TIMEOUT)
+            .then_some(FileAttr { ino: self.stat_number, ..lookup.file_attr })
+    }
 }
 
 impl Volume {
-    /// Pairs the result of a lookup with its TTLs. `thread_id` is the caller, or 0 if that is unknown.
-    pub(crate) fn add_lookup_ttls(
+    /// Records the result of a lookup of `node`. `sequence_number` orders lookups by their start.
+    pub(crate) fn record_lookup(
         &self,
+        node: &Node,
+        sequence_number: u64,
         file_attr: FileAttr,
-        ThreadId(thread_id): ThreadId,
-    ) -> Result<(FileAttr, Ttls)> {
-        if file_attr.kind == FileType::Directory {
-            return Ok(add_entry_ttls(file_attr));
-        }
-        let (node, mut attributes) = (self.get_node(file_attr.ino)?, Duration::ZERO);
+    ) -> Result<()> {
         let mut state = node.state.lock();
-        match state.cached_lookup.take() {
-            // Of two overlapping lookups the kernel keeps the first reply, which may be older than
-            // the second call. The lookups of one thread cannot overlap.
-            Some((other_id, time)) if other_id != thread_id && time.elapsed() < MAX_REPLY_DELAY => {
-                self.invalidate_attributes(&node)?;
-            }
-            _ if state.open_count == 0 && thread_id != 0 => {
-                state.cached_lookup = Some((thread_id, Instant::now()));
-                attributes = LOOKUP_ATTRIBUTE_TTL;
-            }
-            _ => {}
+        if file_attr.kind == FileType::Directory
+            || state.recent_lookup.is_some_and(|other| other.sequence_number > sequence_number)
+        {
+            return Ok(());
         }
-        Ok((file_attr, Ttls { name: Duration::ZERO, attributes }))
+        let lookup = RecentLookup { sequence_number, reply_time: Instant::now(), file_attr };
+        // A reused result with the larger size may still be in flight to a descheduled thread, and
+        // `publish_size` cannot shrink the kernel's size.
+        if state
+            .recent_lookup
+            .replace(lookup)
+            .is_some_and(|old| old.file_attr.size > file_attr.size)
+        {
+            self.kernel.invalidate_attributes(node.number).map_err(Errno::from)?;
+        }
+        Ok(())
     }
 
-    /// Drops the cached attributes of `node`. The kernel then also ignores the attributes of each
-    /// lookup that is in flight.
-    pub(crate) fn invalidate_attributes(&self, node: &Node) -> Result<()> {
-        Ok(self.kernel.invalidate_attributes(node.number).map_err(fuser::Errno::from)?)
+    /// Raises the kernel's size of `node` to that of the newest known version, whichever replies
+    /// the kernel has discarded. It updates the size for this mount's own changes itself.
+    pub(crate) fn publish_size(&self, node: &Node) -> Result<()> {
+        // A concurrent truncation takes this lock before it replies, so its size is applied last.
+        let state = node.state.lock();
+        let session = self.write_back.find_session(node.get_file_id());
+        if state.pin.strong_count() == 0
+            && !session.is_some_and(|session| session.has_visible_changes())
+            && let Some(view) = node.file.get_newest_view()
+        {
+            self.kernel.extend_size(node.number, view.get_status().size).map_err(Errno::from)?;
+        }
+        Ok(())
     }
 }

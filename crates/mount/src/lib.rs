@@ -6,12 +6,14 @@
 
 mod attributes;
 mod changes;
+mod directory_link;
 mod dispatch;
 mod errno;
 mod kernel;
 mod kernel_cache;
 mod linux;
 mod listing;
+mod lookup;
 mod namespace;
 mod nodes;
 mod open_file;

@@ -22,6 +22,11 @@ impl Kernel for LinuxKernel {
         self.notifier.wait().inval_inode(number, -1, 0)
     }
 
+    fn extend_size(&self, number: INodeNo, size: u64) -> io::Result<()> {
+        // Storing no bytes locks no page.
+        self.notifier.wait().store(number, size, &[])
+    }
+
     fn invalidate_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>> {
         let notifier = self.notifier.wait().clone();
         async move { spawn_blocking(move || notifier.inval_inode(number, 0, 0)).await? }.boxed()

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use fuser::{FileHandle, FileType, INodeNo};
 use futures::stream::{self, StreamExt};
 use tokio::sync::Mutex;
-use truckee_directory::MAX_LIST_ENTRIES;
+use truckee_directory::{FileKind, MAX_LIST_ENTRIES};
 
 use crate::attributes::to_file_type;
+use crate::directory_link::is_directory_link;
 use crate::errno::Result;
 use crate::nodes::Node;
 use crate::volume::Volume;
@@ -109,8 +110,9 @@ impl Volume {
             *is_complete = page.len() < MAX_LIST_ENTRIES;
             let nodes = self.nodes.lock();
             entries.extend(page.into_iter().map(|entry| {
-                let number = nodes.compute_number(&(entry.file_id, entry.is_writable()));
-                (number, to_file_type(entry.kind), entry.name)
+                let number = nodes.compute_stat_number(&node.build_child_key(&entry));
+                let kind = if is_directory_link(&entry) { FileKind::Symlink } else { entry.kind };
+                (number, to_file_type(kind), entry.name)
             }));
         }
         for (index, (number, file_type, name)) in entries.iter().enumerate().skip(offset) {

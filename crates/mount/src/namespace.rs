@@ -7,15 +7,12 @@ use fuser::{Errno, FileAttr, INodeNo, Owner, RenameFlags};
 use truckee_client::FileStatus;
 use truckee_directory::{Entry, Error, FileKind, Precondition};
 
-use crate::attributes::Snapshot;
+use crate::directory_link::is_directory_link;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::kernel_cache::{Ttls, add_entry_ttls};
 use crate::nodes::{Content, Location, Node};
 use crate::volume::Volume;
-
-/// The longest target of a symbolic link that the kernel accepts.
-const MAX_LINK_TARGET_BYTES: u64 = 4095;
 
 /// The arguments that all creating requests have.
 pub struct Creation {
@@ -32,54 +29,8 @@ pub struct Creation {
 }
 
 impl Volume {
-    fn find_entry_node(&self, entry: &Entry) -> Option<Arc<Node>> {
-        self.nodes.lock().find_node(&(entry.file_id, entry.is_writable()))
-    }
-
-    fn register_node(
-        &self,
-        content: Content,
-        location: Location,
-        snapshot: Snapshot,
-    ) -> (Arc<Node>, FileAttr) {
-        let mut nodes = self.nodes.lock();
-        // The kernel keeps one size and one page cache for an inode, so a pinned version needs its own.
-        if let Some(node) = nodes.find_node(&content.get_key())
-            && node.get_pin().is_some_and(|pin| Some(pin.get_status().version) != snapshot.version)
-        {
-            nodes.detach_node(&node);
-        }
-        let node = nodes.register_lookup(content, location);
-        let file_attr = self.build_file_attr(&node, snapshot);
-        (node, file_attr)
-    }
-
-    /// Resolves `name` in `parent`. The kernel then holds one more reference to the inode.
-    pub async fn look_up_entry(
-        &self,
-        parent: INodeNo,
-        name: &[u8],
-        caller: ThreadId,
-    ) -> Result<(FileAttr, Ttls)> {
-        let parent = self.get_node(parent)?;
-        let directory = parent.get_directory()?;
-        let fetch_entry = |entry: Entry| async move {
-            let content = match entry.kind {
-                FileKind::Directory => Content::Directory(directory.open_directory(&entry).await?),
-                kind => Content::File(kind, directory.open_file(&entry).await?),
-            };
-            let snapshot = self.fetch_snapshot(content.get_file()).await?;
-            Ok::<_, Error>((content, snapshot))
-        };
-        self.locate_listed_files(&parent);
-        let (content, snapshot) = directory.follow_entry(name, fetch_entry).await?;
-        let (_, file_attr) = self.register_node(content, parent.locate_child(name), snapshot);
-        self.add_lookup_ttls(file_attr, caller)
-    }
-
-    /// Drops `count` of the kernel's references to inode `number`.
-    pub fn forget_lookups(&self, number: INodeNo, count: u64) {
-        self.nodes.lock().forget_lookups(number, count);
+    fn find_entry_node(&self, parent: &Node, entry: &Entry) -> Option<Arc<Node>> {
+        self.nodes.lock().find_node(&parent.build_child_key(entry))
     }
 
     /// Creates a regular file, or a symbolic link to `data`, without opening it.
@@ -100,10 +51,12 @@ impl Volume {
     ) -> Result<(Arc<Node>, FileAttr, FileStatus)> {
         let (parent, name) = (self.get_node(creation.parent)?, &creation.name);
         let attributes = self.build_new_attributes(&parent, kind, creation.mode, creation.owner);
-        let (_, file, status) = parent.get_directory()?.create_file(name, attributes, data).await?;
+        let (entry, file, status) =
+            parent.get_directory()?.create_file(name, attributes, data).await?;
         let (content, location) = (Content::File(kind, file), parent.locate_child(name));
         self.write_back.open_history.record_removal(&location.entry);
-        let (node, file_attr) = self.register_node(content, location, (&status).into());
+        let (node, file_attr) =
+            self.register_node(parent.build_child_key(&entry), content, location, (&status).into());
         Ok((node, file_attr, status))
     }
 
@@ -112,23 +65,22 @@ impl Volume {
         let (parent, name) = (self.get_node(creation.parent)?, &creation.name);
         let attributes =
             self.build_new_attributes(&parent, FileKind::Directory, creation.mode, creation.owner);
-        let (_, directory) = parent.get_directory()?.create_directory(name, attributes).await?;
+        let (entry, directory) = parent.get_directory()?.create_directory(name, attributes).await?;
         let view = directory.get_file().get_newest_view().ok_or(Errno::ESTALE)?;
         let (content, location) = (Content::Directory(directory), parent.locate_child(name));
-        Ok(add_entry_ttls(self.register_node(content, location, view.get_status().into()).1))
+        Ok(add_entry_ttls(
+            self.register_node(
+                parent.build_child_key(&entry),
+                content,
+                location,
+                view.get_status().into(),
+            )
+            .1,
+        ))
     }
 
-    /// Returns the target of the symbolic link `number`.
-    pub async fn read_link(&self, number: INodeNo) -> Result<Bytes> {
-        let result = self.get_node(number)?.file.read(0, MAX_LINK_TARGET_BYTES).await?;
-        if result.size > MAX_LINK_TARGET_BYTES {
-            return Err(Errno::ENAMETOOLONG.into());
-        }
-        Ok(result.data)
-    }
-
-    fn mark_unlinked(&self, entry: &Entry) {
-        if let Some(node) = self.find_entry_node(entry).filter(|_| entry.is_owner) {
+    fn mark_unlinked(&self, parent: &Node, entry: &Entry) {
+        if let Some(node) = self.find_entry_node(parent, entry).filter(|_| entry.is_owner) {
             node.state.lock().is_unlinked = true;
         }
     }
@@ -141,13 +93,21 @@ impl Volume {
         is_directory: bool,
         _caller: ThreadId,
     ) -> Result<()> {
-        let directory = self.get_node(parent)?.get_directory()?.clone();
+        let parent = self.get_node(parent)?;
+        let directory = parent.get_directory()?;
         let owner = match is_directory {
             true => directory.remove_directory(name).await?,
-            false => directory.remove_file(name, Precondition::Any).await?,
+            false => match directory.remove_file(name, Precondition::Any).await {
+                Err(Error::IsDirectory(_))
+                    if is_directory_link(&directory.get_entry(name).await?) =>
+                {
+                    directory.remove_directory(name).await?
+                }
+                result => result?,
+            },
         };
         self.write_back.open_history.record_removal(&(directory.get_file_id(), name.to_vec()));
-        owner.inspect(|entry| self.mark_unlinked(entry));
+        owner.inspect(|entry| self.mark_unlinked(&parent, entry));
         Ok(())
     }
 
@@ -172,7 +132,7 @@ impl Volume {
         // A version precondition fences the replaced file, which would fail this mount's writers.
         if let Some(session) = self.write_back.find_session(file_id)
             && session.has_writers()
-            && let Some(node) = self.find_entry_node(target)
+            && let Some(node) = self.find_entry_node(&*self.get_node(location.parent)?, target)
             && session.confirm_version(node.file.get_status().await?.version).await?
         {
             return Ok(Precondition::File(file_id));
@@ -218,9 +178,9 @@ impl Volume {
         let history = &self.write_back.open_history;
         history.record_rename(&source_key, location.entry.clone(), source.file_id);
         if let Some(target) = target.filter(|target| target.file_id != source.file_id) {
-            self.mark_unlinked(&target);
+            self.mark_unlinked(&new_parent, &target);
         }
-        if let Some(node) = self.find_entry_node(&source) {
+        if let Some(node) = self.find_entry_node(&parent, &source) {
             node.state.lock().location = location;
         }
         Ok(())

@@ -1,21 +1,57 @@
 //! The inodes that the kernel knows.
 
 use std::collections::HashMap;
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::{Arc, Weak};
 
-use fuser::{Errno, INodeNo};
+use fuser::{Errno, FileAttr, FileType, INodeNo};
 use parking_lot::Mutex;
-use tokio::time::Instant;
 use truckee_client::{File, FileId, PinnedReader, Version};
-use truckee_directory::{Attributes, Directory, FileKind, escape_name};
+use truckee_directory::{Attributes, Directory, Entry, FileKind, escape_name};
 
+use crate::directory_link::{build_target_name, is_directory_link};
 use crate::errno::Result;
+use crate::kernel_cache::RecentLookup;
 use crate::listing::ListedPage;
 use crate::open_history::EntryKey;
 
-/// A file, and whether its capability can write. Links of different authority are different inodes.
-pub(crate) type NodeKey = (FileId, bool);
+/// Identifies an inode.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct NodeKey {
+    file_id: FileId,
+    /// Links of different authority are different inodes.
+    is_writable: bool,
+    /// For a directory, the hash of the last directory link on its path. The kernel allows a
+    /// directory only one parent, so each path needs its own inode. A file has one inode on all
+    /// paths, so that its mappings are coherent.
+    link_hash: Option<u64>,
+    /// Whether the inode is the symbolic link that stands for a directory link.
+    is_directory_link: bool,
+}
+
+fn compute_hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
+}
+
+impl NodeKey {
+    pub(crate) fn from_root(root: &Directory) -> Self {
+        let (file_id, is_writable) = (root.get_file_id(), root.is_writable());
+        Self { file_id, is_writable, link_hash: None, is_directory_link: false }
+    }
+
+    /// Returns the key of the directory that this directory link points at.
+    pub(crate) fn to_link_target(self) -> Self {
+        Self { is_directory_link: false, ..self }
+    }
+
+    /// Returns an inode number that is the same on every mount.
+    fn compute_stable_number(&self) -> INodeNo {
+        let file = (self.file_id, self.is_writable);
+        let hash = if self.link_hash.is_some() { compute_hash(self) } else { compute_hash(file) };
+        // Some programs keep inode numbers in signed integers.
+        INodeNo((hash >> 2) + 2)
+    }
+}
 
 /// The entry under which a node was last seen.
 #[derive(Clone)]
@@ -32,8 +68,7 @@ pub(crate) struct NodeState {
     pub(crate) attributes: Attributes,
     /// The newest version that the kernel was told, or `None` if its last attributes had none.
     pub(crate) version: Option<Version>,
-    /// The thread whose lookup the kernel may have cached, and the time of that reply.
-    pub(crate) cached_lookup: Option<(u32, Instant)>,
+    pub(crate) recent_lookup: Option<RecentLookup>,
     pub(crate) listed_page: Option<ListedPage>,
     pub(crate) is_unlinked: bool,
     /// The open descriptors of a regular file.
@@ -43,7 +78,11 @@ pub(crate) struct NodeState {
 }
 
 pub(crate) struct Node {
+    /// The node ID in the kernel's requests.
     pub(crate) number: INodeNo,
+    /// `st_ino`, which a detached node shares with its successor.
+    pub(crate) stat_number: INodeNo,
+    key: NodeKey,
     pub(crate) kind: FileKind,
     pub(crate) file: File,
     directory: Option<Directory>,
@@ -52,18 +91,46 @@ pub(crate) struct Node {
     pub(crate) open_lock: tokio::sync::Mutex<()>,
 }
 
-fn get_node_key(file: &File) -> NodeKey {
-    let capability = file.get_capability();
-    (capability.get_file_id(), capability.get_write_key().is_some())
-}
-
 impl Node {
     pub(crate) fn get_file_id(&self) -> FileId {
         self.file.get_capability().get_file_id()
     }
 
     pub(crate) fn is_writable(&self) -> bool {
-        get_node_key(&self.file).1
+        self.key.is_writable
+    }
+
+    pub(crate) fn is_directory_link(&self) -> bool {
+        self.key.is_directory_link
+    }
+
+    /// Returns the key of `entry`, which is in this directory.
+    pub(crate) fn build_child_key(&self, entry: &Entry) -> NodeKey {
+        let is_directory_link = is_directory_link(entry);
+        let link_hash = match is_directory_link {
+            true => Some(compute_hash((self.key, &entry.name))),
+            false => self.key.link_hash.filter(|_| entry.kind == FileKind::Directory),
+        };
+        NodeKey {
+            file_id: entry.file_id,
+            is_writable: entry.is_writable(),
+            link_hash,
+            is_directory_link,
+        }
+    }
+
+    /// Converts the attributes of the node's file to those that `stat` shows.
+    pub(crate) fn present_attributes(
+        &self,
+        state: &NodeState,
+        mut file_attr: FileAttr,
+    ) -> FileAttr {
+        if self.is_directory_link() {
+            let size = build_target_name(&state.location.entry.1).len() as u64;
+            file_attr =
+                FileAttr { kind: FileType::Symlink, perm: 0o777, size, blocks: 0, ..file_attr };
+        }
+        FileAttr { ino: self.stat_number, ..file_attr }
     }
 
     pub(crate) fn get_directory(&self) -> Result<&Directory> {
@@ -98,20 +165,21 @@ impl Content {
             Self::Directory(directory) => directory.get_file(),
         }
     }
-
-    pub(crate) fn get_key(&self) -> NodeKey {
-        get_node_key(self.get_file())
-    }
 }
 
-#[derive(Default)]
 pub(crate) struct NodeTable {
     /// Each node with the kernel's lookup count.
     by_number: HashMap<INodeNo, (Arc<Node>, u64)>,
     by_key: HashMap<NodeKey, Arc<Node>>,
+    /// Whether each pinned version shows its own `st_ino`, since its contents differ.
+    pins_open_files: bool,
 }
 
 impl NodeTable {
+    pub(crate) fn new(pins_open_files: bool) -> Self {
+        Self { by_number: HashMap::new(), by_key: HashMap::new(), pins_open_files }
+    }
+
     pub(crate) fn get_node(&self, number: INodeNo) -> Result<Arc<Node>> {
         Ok(self.by_number.get(&number).ok_or(Errno::ESTALE)?.0.clone())
     }
@@ -120,26 +188,36 @@ impl NodeTable {
         self.by_key.get(key).cloned()
     }
 
-    /// Returns the number that the node of `key` has or would get. Barring collisions, it is the
-    /// same on every mount.
-    pub(crate) fn compute_number(&self, key: &NodeKey) -> INodeNo {
+    /// Returns the number that the node of `key` has or would get.
+    fn compute_number(&self, key: &NodeKey) -> INodeNo {
         if let Some(node) = self.by_key.get(key) {
             return node.number;
         }
         if self.by_number.is_empty() {
             return INodeNo::ROOT;
         }
-        let mut hasher = DefaultHasher::new();
-        key.hash(&mut hasher);
-        // Some programs keep inode numbers in signed integers.
-        let mut numbers = ((hasher.finish() >> 2) + 2..).map(INodeNo);
+        let mut numbers = (key.compute_stable_number().0..).map(INodeNo);
         numbers.find(|number| !self.by_number.contains_key(number)).expect("a number is free")
+    }
+
+    /// Returns the `st_ino` that the node of `key` has or would get.
+    pub(crate) fn compute_stat_number(&self, key: &NodeKey) -> INodeNo {
+        let number = self.compute_number(key);
+        if self.pins_open_files || number == INodeNo::ROOT {
+            number
+        } else {
+            key.compute_stable_number()
+        }
     }
 
     /// Counts one lookup of the node of `content`, which it creates if needed. The first node is the
     /// root.
-    pub(crate) fn register_lookup(&mut self, content: Content, location: Location) -> Arc<Node> {
-        let key = content.get_key();
+    pub(crate) fn register_lookup(
+        &mut self,
+        key: NodeKey,
+        content: Content,
+        location: Location,
+    ) -> Arc<Node> {
         let number = self.compute_number(&key);
         if let Some((node, lookup_count)) = self.by_number.get_mut(&number) {
             *lookup_count += 1;
@@ -159,14 +237,15 @@ impl NodeTable {
             location,
             attributes: Attributes::default(),
             version: None,
-            cached_lookup: None,
+            recent_lookup: None,
             listed_page: None,
             is_unlinked: false,
             open_count: 0,
             pin: Weak::new(),
         });
-        let open_lock = Default::default();
-        let node = Arc::new(Node { number, kind, file, directory, state, open_lock });
+        let (stat_number, open_lock) = (self.compute_stat_number(&key), Default::default());
+        let node =
+            Arc::new(Node { number, stat_number, key, kind, file, directory, state, open_lock });
         self.by_number.insert(number, (node.clone(), 1));
         self.by_key.insert(key, node.clone());
         node
@@ -174,9 +253,8 @@ impl NodeTable {
 
     /// Makes later lookups of the file of `node` create another node.
     pub(crate) fn detach_node(&mut self, node: &Node) {
-        let key = get_node_key(&node.file);
-        if self.by_key.get(&key).is_some_and(|current| current.number == node.number) {
-            self.by_key.remove(&key);
+        if self.by_key.get(&node.key).is_some_and(|current| current.number == node.number) {
+            self.by_key.remove(&node.key);
         }
     }
 

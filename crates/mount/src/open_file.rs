@@ -74,7 +74,7 @@ impl Volume {
         let hold = self.directories.hold_file(file_id);
         node.state.lock().open_count += 1;
         let open_file = OpenFile { node, reader, session, _hold: hold };
-        self.invalidate_attributes(&open_file.node)?;
+        self.publish_size(&open_file.node)?;
         Ok(self.open_files.insert_handle(open_file))
     }
 

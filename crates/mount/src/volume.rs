@@ -14,7 +14,7 @@ use crate::MountOptions;
 use crate::errno::Result;
 use crate::kernel::Kernel;
 use crate::listing::Listing;
-use crate::nodes::{Content, Location, Node, NodeTable};
+use crate::nodes::{Content, Location, Node, NodeKey, NodeTable};
 use crate::open_file::OpenFile;
 use crate::prefetch::MAX_CHUNK_COUNT;
 use crate::session::WriteSession;
@@ -56,6 +56,8 @@ pub struct Volume {
     pub(crate) options: MountOptions,
     pub(crate) directories: Directories,
     pub(crate) nodes: Mutex<NodeTable>,
+    /// The lookups that have started.
+    pub(crate) lookup_count: AtomicU64,
     pub(crate) open_files: HandleTable<OpenFile>,
     pub(crate) listings: HandleTable<Listing>,
     pub(crate) write_back: Arc<WriteBack>,
@@ -76,16 +78,18 @@ impl Volume {
         options: MountOptions,
         kernel: Arc<dyn Kernel>,
     ) -> Self {
-        let (directories, mut nodes) = (root.get_directories().clone(), NodeTable::default());
+        let (directories, mut nodes) =
+            (root.get_directories().clone(), NodeTable::new(options.pins_open_files));
         let location = Location {
             entry: (root.get_file_id(), Vec::new()),
             parent: INodeNo::ROOT,
             path: mount_point.display().to_string(),
         };
-        nodes.register_lookup(Content::Directory(root), location);
+        nodes.register_lookup(NodeKey::from_root(&root), Content::Directory(root), location);
         Self {
             directories,
             nodes: Mutex::new(nodes),
+            lookup_count: AtomicU64::new(0),
             open_files: HandleTable::new(),
             listings: HandleTable::new(),
             write_back: Arc::new(WriteBack::new(options.recovery_directory.clone())),

@@ -10,4 +10,7 @@ mod faults;
 mod files;
 mod harness;
 mod history;
+mod paths;
 mod programs;
+mod shell;
+mod sizes;
