@@ -5,6 +5,7 @@ mod commands;
 mod copy;
 mod directories;
 mod exit;
+mod listener;
 mod local;
 mod logging;
 mod metrics;

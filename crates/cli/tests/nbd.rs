@@ -164,6 +164,28 @@ fn capability_decides_what_the_export_offers() {
 }
 
 #[test]
+fn attributes_limit_the_export_and_writes_update_them() {
+    let grid = Grid::start();
+    grid.run(&["alias", "create", "main"]).expect_text();
+    grid.run(&["nbd", "main:", "--listen", "x.sock"]).expect_failure(1, "is a directory");
+    for (name, mode) in [("disk", "600"), ("master", "400")] {
+        fs::write(grid.get_path(name), name).unwrap();
+        run_tool(&grid, &format!("touch -d 2001-02-03T12:00Z {name}")).expect_text();
+        run_tool(&grid, &format!("chmod {mode} {name}")).expect_text();
+        grid.run(&["cp", name, "main:"]).expect_text();
+    }
+    let export = Export::start(&grid, "main:master", "127.0.0.1:0");
+    run_tool(&grid, &format!("nbdcopy disk {}", export.uri)).expect_failure(1, "read-only");
+    grid.assert_contents("main:master", b"master");
+
+    let export = Export::start(&grid, "main:disk", "localhost:0");
+    run_tool(&grid, &format!("nbdcopy disk {}", export.uri)).expect_text();
+    let listing = grid.run(&["ls", "-l", "main:"]).expect_text();
+    let is_old: Vec<_> = listing.lines().map(|line| line.contains("2001-02-03")).collect();
+    assert!(is_old == [false, true] && listing.starts_with("-rw-------"), "{listing}");
+}
+
+#[test]
 fn rival_writer_makes_fio_fail_and_keeps_the_last_version() {
     let grid = Grid::start();
     let capability = create_file(&grid, "16MiB");

@@ -132,20 +132,38 @@ impl Attributes {
     }
 }
 
-/// Makes `edit` set the modification time, and fail with [`Error::Rejected`] unless the file is a
-/// regular one. It costs no round trip, and keeps the metadata of another application.
+/// The reason of the [`Error::Rejected`] for a file whose mode is read-only.
+pub const READ_ONLY_REASON: &str = "permission denied: the file's mode is read-only";
+
+/// Returns whether `mode` denies writing to the file's owner.
+pub fn is_read_only_mode(mode: u16) -> bool {
+    mode & 0o200 == 0
+}
+
+/// Fails with [`Error::Rejected`] unless `metadata` is that of a regular file with a writable mode.
+pub fn check_modifiable(metadata: &[u8]) -> Result<(), Error> {
+    let attributes = Attributes::from_metadata(metadata);
+    let reason = match attributes.kind {
+        FileKind::File if is_read_only_mode(attributes.mode) => READ_ONLY_REASON,
+        FileKind::File => return Ok(()),
+        FileKind::Directory => "the target is a directory",
+        FileKind::Symlink => "the target is a symbolic link",
+    };
+    Err(Error::Rejected { reason })
+}
+
+/// Returns `metadata` with the current modification time. Another application's is unchanged.
+pub fn touch_metadata(metadata: &[u8]) -> Vec<u8> {
+    let mut attributes = match Attributes::parse_metadata(metadata) {
+        Some(attributes) => attributes,
+        None if metadata.is_empty() => Attributes::new(FileKind::File),
+        None => return metadata.to_vec(),
+    };
+    attributes.touch_times();
+    attributes.to_metadata()
+}
+
+/// Makes `edit` apply [`check_modifiable`] and [`touch_metadata`]. It costs no round trip.
 pub fn mark_modified(edit: Edit) -> Edit {
-    edit.update_metadata(|metadata| {
-        let mut attributes = match Attributes::parse_metadata(metadata) {
-            Some(attributes) => attributes,
-            None if metadata.is_empty() => Attributes::new(FileKind::File),
-            None => return Ok(metadata.to_vec()),
-        };
-        attributes.touch_times();
-        match attributes.kind {
-            FileKind::File => Ok(attributes.to_metadata()),
-            FileKind::Directory => Err(Error::Rejected { reason: "the target is a directory" }),
-            FileKind::Symlink => Err(Error::Rejected { reason: "the target is a symbolic link" }),
-        }
-    })
+    edit.update_metadata(|metadata| check_modifiable(metadata).map(|()| touch_metadata(metadata)))
 }

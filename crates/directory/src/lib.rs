@@ -36,7 +36,10 @@ mod store;
 mod trash;
 mod tree;
 
-pub use attributes::{Attributes, FileKind, mark_modified};
+pub use attributes::{
+    Attributes, FileKind, READ_ONLY_REASON, check_modifiable, is_read_only_mode, mark_modified,
+    touch_metadata,
+};
 pub use directories::{Directories, DirectoryOptions, FileHold};
 pub use directory::{Directory, MAX_LIST_ENTRIES};
 pub use displacement::Precondition;

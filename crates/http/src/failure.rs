@@ -6,12 +6,14 @@ use hyper::StatusCode;
 use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
 use serde_json::{Value, json};
 use truckee_client::Error as ClientError;
-use truckee_directory::Error as DirectoryError;
+use truckee_directory::{Error as DirectoryError, READ_ONLY_REASON};
 
 use crate::Response;
 
 const PENDING_WRITE: HeaderName = HeaderName::from_static("truckee-pending-write");
 const PENDING_TARGET: HeaderName = HeaderName::from_static("truckee-pending-target");
+/// The code of a write that lost a race with another client.
+const CONFLICT_CODE: &str = "conflict";
 
 pub(crate) fn build_response(status: StatusCode, body: impl Into<Bytes>) -> Response {
     let body = Full::new(body.into()).map_err(|never| match never {});
@@ -55,6 +57,15 @@ impl Failure {
         Self::new(StatusCode::PRECONDITION_FAILED, "precondition_failed", message)
     }
 
+    /// Returns whether another client changed the file or its name first.
+    pub(crate) fn is_conflict(&self) -> bool {
+        self.code == CONFLICT_CODE
+    }
+
+    pub(crate) fn into_precondition(self) -> Self {
+        Self::from_precondition(self.message)
+    }
+
     pub(crate) fn with_header(mut self, name: HeaderName, value: impl ToString) -> Self {
         self.headers.push((name, value.to_string()));
         self
@@ -78,7 +89,12 @@ impl From<ClientError> for Failure {
                 let failure = Self::new(StatusCode::GATEWAY_TIMEOUT, "indeterminate", &error);
                 return failure.with_header(PENDING_WRITE, pending);
             }
-            ClientError::Conflict { .. } => (StatusCode::CONFLICT, "conflict"),
+            ClientError::Conflict { .. } | ClientError::Replaced => {
+                (StatusCode::CONFLICT, CONFLICT_CODE)
+            }
+            ClientError::Rejected { reason: READ_ONLY_REASON } => {
+                (StatusCode::FORBIDDEN, "read_only")
+            }
             ClientError::Rejected { .. } => (StatusCode::CONFLICT, "wrong_type"),
             ClientError::Unavailable(_) | ClientError::Placement(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
@@ -123,7 +139,7 @@ impl From<DirectoryError> for Failure {
             | DirectoryError::EntryChanged(_)
             | DirectoryError::StalePath
             | DirectoryError::Contended { .. }
-            | DirectoryError::InUse => (StatusCode::CONFLICT, "conflict"),
+            | DirectoryError::InUse => (StatusCode::CONFLICT, CONFLICT_CODE),
             DirectoryError::Incomplete(_) => (StatusCode::GATEWAY_TIMEOUT, "indeterminate"),
             DirectoryError::Malformed(_) | DirectoryError::UnsupportedFormat(_) => {
                 (StatusCode::BAD_GATEWAY, "malformed_directory")

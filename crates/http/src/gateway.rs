@@ -4,22 +4,27 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hyper::body::Incoming;
-use hyper::header::ALLOW;
+use hyper::body::{Body as _, Incoming};
+use hyper::header::{ALLOW, CONNECTION};
 use hyper::{Method, StatusCode};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use truckee_client::{Capability, FileId};
+use tokio::time::sleep;
+use truckee_client::{Capability, File, FileId};
 use truckee_directory::{Directories, Directory};
 
+use crate::body::check_framing;
 use crate::conditions::Resource;
-use crate::failure::Failure;
+use crate::failure::{Failure, set_header};
 use crate::guard::{add_protective_headers, check_origin, check_token};
 use crate::route::Route;
 use crate::{Request, Response, Result};
 
 /// The roots whose trash one gateway purges periodically.
 const MAX_TRASH_COLLECTORS: usize = 256;
+/// The files of failed `POST` requests that wait for the end of an outage to be deleted.
+const MAX_PENDING_DELETIONS: usize = 4096;
+const DELETION_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Returns the capability of an alias, if it exists.
 pub type AliasResolver = Box<dyn Fn(&str) -> Option<Capability> + Send + Sync>;
@@ -73,6 +78,7 @@ pub struct Gateway {
     pub(crate) directories: Directories,
     pub(crate) options: GatewayOptions,
     transfer_permits: Arc<Semaphore>,
+    deletion_permits: Arc<Semaphore>,
     collected_roots: Mutex<BTreeSet<FileId>>,
 }
 
@@ -86,7 +92,13 @@ impl Gateway {
     /// Builds a gateway. [`Gateway::serve_connections`] runs it.
     pub fn new(directories: Directories, options: GatewayOptions) -> Arc<Self> {
         let transfer_permits = Arc::new(Semaphore::new(options.limits.max_transfers));
-        Arc::new(Self { directories, options, transfer_permits, collected_roots: Mutex::default() })
+        Arc::new(Self {
+            directories,
+            options,
+            transfer_permits,
+            deletion_permits: Arc::new(Semaphore::new(MAX_PENDING_DELETIONS)),
+            collected_roots: Mutex::default(),
+        })
     }
 
     /// Purges the expired trash below `root` from now on, unless the gateway already does.
@@ -100,6 +112,17 @@ impl Gateway {
         }
     }
 
+    /// Deletes `file` as soon as enough of its servers answer.
+    pub(crate) fn start_deletion(&self, file: File) {
+        let Ok(permit) = self.deletion_permits.clone().try_acquire_owned() else { return };
+        tokio::spawn(async move {
+            while file.delete().await.is_err_and(|error| error.is_transient()) {
+                sleep(DELETION_RETRY_DELAY).await;
+            }
+            drop(permit);
+        });
+    }
+
     pub(crate) fn acquire_transfer_permit(&self) -> Result<OwnedSemaphorePermit> {
         self.transfer_permits.clone().try_acquire_owned().map_err(|_| {
             let limit = self.options.limits.max_transfers;
@@ -111,8 +134,14 @@ impl Gateway {
     /// Answers one request of any connection.
     pub async fn handle_request(self: Arc<Self>, request: hyper::Request<Incoming>) -> Response {
         let (request, body) = request.into_parts();
+        let has_body = !body.is_end_stream();
         let result = self.dispatch_request(&request, body).await;
+        // No request can follow a body that was not read to its end.
+        let must_close = has_body && result.is_err();
         let mut response = result.unwrap_or_else(Failure::into_response);
+        if must_close {
+            set_header(&mut response, CONNECTION, "close");
+        }
         add_protective_headers(&mut response);
         tracing::debug!(status = response.status().as_u16(), "answered an HTTP request");
         response
@@ -120,6 +149,7 @@ impl Gateway {
 
     async fn dispatch_request(&self, request: &Request, body: Incoming) -> Result<Response> {
         check_origin(request, &self.options)?;
+        check_framing(request)?;
         let (capability, names) = match Route::parse(request.uri.path())? {
             Route::NewFile if request.method != Method::POST => return Err(refuse_method("POST")),
             Route::NewFile => {
@@ -141,7 +171,7 @@ impl Gateway {
             "PUT" => self.put_target(request, body, target.await?).await,
             "PATCH" => self.patch_target(request, body, target.await?).await,
             "DELETE" => self.delete_target(request, target.await?).await,
-            "MKCOL" => self.create_directory(request, target.await?).await,
+            "MKCOL" => self.create_directory(request, body, target.await?).await,
             "POST" => self.resolve_write(request, target.await?).await,
             _ => Err(refuse_method("GET, HEAD, PUT, PATCH, DELETE, MKCOL, POST")),
         }

@@ -2,7 +2,9 @@
 //!
 //! A URL may hold a capability, so nothing here logs a URL or repeats it in a response.
 
+mod body;
 mod conditions;
+mod entries;
 mod failure;
 mod gateway;
 mod guard;

@@ -11,6 +11,7 @@ use serde_json::json;
 use truckee_client::{Capability, Error, FileStatus};
 use truckee_directory::{Attributes, Entry, FileKind, MAX_LIST_ENTRIES, encode_name};
 
+use crate::body::MAX_SMALL_BODY_BYTES;
 use crate::conditions::{Conditions, Resource, allows_range};
 use crate::failure::{Failure, build_json_response, build_response, set_header};
 use crate::gateway::Target;
@@ -18,8 +19,6 @@ use crate::range::RangeRequest;
 use crate::route::{parse_query, parse_value};
 use crate::{Gateway, Request, Response, Result};
 
-/// A body up to this size is buffered, and needs no transfer permit.
-pub(crate) const MAX_SMALL_BODY_BYTES: u64 = 1 << 20;
 /// How much of a file of unknown size is read together with its status.
 const SPECULATIVE_READ_BYTES: u64 = 64 << 10;
 const TYPE_HEADER: HeaderName = HeaderName::from_static("truckee-type");
@@ -34,7 +33,7 @@ fn plan_response(
 ) -> Result<(Response, Range<u64>)> {
     let (conditions, tag, size) =
         (Conditions::parse(request)?, resource.build_tag(status.version), status.size);
-    conditions.check_match(Some(&tag))?;
+    conditions.check_match(&tag, status)?;
     let mut response =
         resource.add_version_headers(build_response(StatusCode::OK, ""), status.version);
     if conditions.is_unmodified(&tag) {
@@ -136,7 +135,7 @@ impl Gateway {
             limit.map(|value| parse_value("limit", &value)).transpose()?;
         let limit = limit.map_or(MAX_LIST_ENTRIES, |limit| limit.get().min(MAX_LIST_ENTRIES));
         let (conditions, tag) = (Conditions::parse(request)?, resource.build_tag(status.version));
-        conditions.check_match(Some(&tag))?;
+        conditions.check_match(&tag, status)?;
         let mut response = if conditions.is_unmodified(&tag) {
             build_response(StatusCode::NOT_MODIFIED, "")
         } else {

@@ -58,7 +58,9 @@ pub(crate) fn parse_query<const COUNT: usize>(
             let expected = if names.is_empty() { "none".into() } else { names.join(", ") };
             Failure::from_bad_request(format!("unknown query parameter; expected: {expected}"))
         })?;
-        values[index] = Some(decode_component(value));
+        if values[index].replace(decode_component(value)).is_some() {
+            return Err(Failure::from_bad_request(format!("the parameter {name} is repeated")));
+        }
     }
     Ok(values)
 }

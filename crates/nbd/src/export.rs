@@ -8,16 +8,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use truckee_client::{Edit, Error, File};
+use truckee_directory::{READ_ONLY_REASON, check_modifiable, touch_metadata};
 
 use crate::wire::{Command, Errno, ExportInfo, Extent, Failure, Request, Response};
+use crate::write_order::WriteOrder;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The shortest time between two log lines about failed requests.
 const LOG_INTERVAL: Duration = Duration::from_secs(1);
 /// The size of each write that fills a range with allocated zeros.
-pub(crate) const ZERO_CHUNK_BYTES: u64 = 1 << 20;
+const ZERO_CHUNK_BYTES: u64 = 1 << 20;
+/// The most ranges that are filled with allocated zeros at once.
+const MAX_ZERO_FILL_COUNT: usize = 64;
 /// The most bytes that one block status reply describes. Its cost grows with the data among them.
 const MAX_STATUS_BYTES: u64 = 256 << 20;
 /// The most runs of data in one block status reply.
@@ -38,6 +43,8 @@ pub struct Export {
     file: File,
     info: ExportInfo,
     outage_timeout: Duration,
+    pub(crate) write_order: WriteOrder,
+    zero_fill_permits: Semaphore,
     /// When the next failure may be logged, and how many were left out since the last.
     log_state: Mutex<(Instant, u64)>,
 }
@@ -79,16 +86,23 @@ impl From<Error> for Failure {
 }
 
 impl Export {
-    /// Exports the latest version of `file`, read-only unless it has a write capability.
+    /// Exports the latest version of `file`, read-only unless its capability and its mode allow
+    /// writing.
     ///
     /// A writable export commits an empty version, which fails the writes of any earlier export.
     pub async fn open(file: File, options: ExportOptions) -> Result<Self, Error> {
         if file.get_capability().get_read_key().is_none() {
             return Err(Error::PermissionDenied { required: "read" });
         }
-        let is_read_only = options.is_read_only || file.get_capability().get_write_key().is_none();
+        let status = file.get_status().await?;
+        let is_read_only = options.is_read_only
+            || file.get_capability().get_write_key().is_none()
+            || match check_modifiable(&status.metadata) {
+                Err(Error::Rejected { reason: READ_ONLY_REASON }) => true,
+                result => result.map(|()| false)?,
+            };
         let (version, size) = if is_read_only {
-            file.get_status().await.map(|status| (status.version, status.size))?
+            (status.version, status.size)
         } else {
             // The unfinished write of an export that was killed must not count as a rival's.
             file.fence_writes().await.map(|receipt| (receipt.version, receipt.size))?
@@ -98,6 +112,8 @@ impl Export {
             file: file.to_exclusive(version),
             info: ExportInfo { size, is_read_only, preferred_block_bytes },
             outage_timeout: options.outage_timeout,
+            write_order: WriteOrder::default(),
+            zero_fill_permits: Semaphore::new(MAX_ZERO_FILL_COUNT),
             log_state: Mutex::new((Instant::now(), 0)),
         })
     }
@@ -123,7 +139,7 @@ impl Export {
         request: Request,
         payload: Bytes,
     ) -> Result<Response, Failure> {
-        let range = request.offset..request.offset + u64::from(request.length);
+        let range = request.get_range();
         let result = match command {
             Command::Read => self.read_range(range).await.map(Response::Data),
             // The rare commands are boxed, to keep this future small.
@@ -171,6 +187,7 @@ impl Export {
     }
 
     async fn fill_with_zeros(&self, range: Range<u64>) -> Result<Response, Failure> {
+        let _permit = self.zero_fill_permits.acquire().await;
         let zeros = Bytes::from(vec![0; ZERO_CHUNK_BYTES.min(range.end - range.start) as usize]);
         let mut offset = range.start;
         while offset < range.end {
@@ -184,6 +201,7 @@ impl Export {
 
     /// Commits `edit` at most once: an attempt is repeated only when it is known not to be applied.
     async fn commit_edit(&self, edit: Edit) -> Result<Response, Failure> {
+        let edit = edit.update_metadata(|metadata| Ok(touch_metadata(metadata)));
         let deadline = Instant::now() + self.outage_timeout;
         loop {
             let error = match self.file.commit(edit.clone()).await {

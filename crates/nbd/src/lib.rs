@@ -5,9 +5,12 @@
 
 mod connection;
 mod export;
+mod framing;
 mod listener;
+mod peer;
 mod transmission;
 pub mod wire;
+mod write_order;
 
 pub use connection::serve_connection;
 pub use export::{Export, ExportOptions};

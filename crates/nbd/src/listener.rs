@@ -8,12 +8,14 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::select_all;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, UnixListener, UnixStream};
+use tokio::net::{TcpListener, UnixListener, UnixSocket, UnixStream};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::peer::check_peer_user;
 use crate::{Export, serve_connection};
 
 /// The most open connections. A further one is closed at once.
@@ -21,6 +23,7 @@ const MAX_CONNECTION_COUNT: usize = 128;
 /// How long a shutdown waits for running requests.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const LISTEN_BACKLOG: u32 = 1024;
 
 /// Where to listen.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,7 +67,11 @@ trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
 enum Socket {
-    Tcp(TcpListener),
+    Tcp {
+        /// The first has the address that was asked for.
+        listeners: Vec<TcpListener>,
+        allowed_user_ids: Vec<u32>,
+    },
     Unix(UnixListener, PathBuf),
 }
 
@@ -80,25 +87,28 @@ async fn is_stale_socket(path: &Path) -> bool {
 }
 
 impl Listener {
-    /// Binds `address`. A Unix socket is accessible only to its owner, and replaces a stale one.
-    pub async fn bind(address: &ListenAddress) -> io::Result<Self> {
-        match address {
-            ListenAddress::Tcp(address) => Ok(Self(Socket::Tcp(TcpListener::bind(address).await?))),
-            ListenAddress::Unix(path) => {
-                if is_stale_socket(path).await {
-                    fs::remove_file(path)?;
-                }
-                let listener = Self(Socket::Unix(UnixListener::bind(path)?, path.clone()));
-                fs::set_permissions(path, Permissions::from_mode(0o600))?;
-                Ok(listener)
-            }
+    /// Binds a Unix socket that is accessible only to its owner. It replaces a stale one.
+    pub async fn bind_unix_socket(path: &Path) -> io::Result<Self> {
+        if is_stale_socket(path).await {
+            fs::remove_file(path)?;
         }
+        let socket = UnixSocket::new_stream()?;
+        socket.bind(path)?;
+        // Nobody can connect before `listen`, while the mode is still that of the umask.
+        fs::set_permissions(path, Permissions::from_mode(0o600))?;
+        Ok(Self(Socket::Unix(socket.listen(LISTEN_BACKLOG)?, path.into())))
+    }
+
+    /// Accepts clients from `listeners`, which must not be empty. If the first has a loopback
+    /// address, only the processes of `allowed_user_ids` are served.
+    pub fn from_tcp(listeners: Vec<TcpListener>, allowed_user_ids: Vec<u32>) -> Self {
+        Self(Socket::Tcp { listeners, allowed_user_ids })
     }
 
     /// Returns the export's NBD URI, with the actual port if port 0 was bound.
     pub fn get_uri(&self) -> io::Result<String> {
         Ok(match &self.0 {
-            Socket::Tcp(listener) => format!("nbd://{}", listener.local_addr()?),
+            Socket::Tcp { listeners, .. } => format!("nbd://{}", listeners[0].local_addr()?),
             Socket::Unix(_, path) => format!("nbd+unix:///?socket={}", path.display()),
         })
     }
@@ -106,15 +116,21 @@ impl Listener {
     /// Returns whether only this machine can connect.
     pub fn is_local(&self) -> io::Result<bool> {
         Ok(match &self.0 {
-            Socket::Tcp(listener) => listener.local_addr()?.ip().to_canonical().is_loopback(),
+            Socket::Tcp { listeners, .. } => {
+                listeners[0].local_addr()?.ip().to_canonical().is_loopback()
+            }
             Socket::Unix(..) => true,
         })
     }
 
     async fn accept_stream(&self) -> io::Result<Box<dyn Stream>> {
         match &self.0 {
-            Socket::Tcp(listener) => {
-                let (stream, _) = listener.accept().await?;
+            Socket::Tcp { listeners, allowed_user_ids } => {
+                let accepts = listeners.iter().map(|listener| Box::pin(listener.accept()));
+                let (stream, peer_address) = select_all(accepts).await.0?;
+                if self.is_local()? {
+                    check_peer_user(stream.local_addr()?, peer_address, allowed_user_ids).await?;
+                }
                 stream.set_nodelay(true)?;
                 Ok(Box::new(stream))
             }
@@ -134,6 +150,12 @@ impl Listener {
                     }
                     Ok(stream) => {
                         tasks.spawn(serve_client(stream, export.clone(), token.child_token()));
+                    }
+                    Err(error) if error.kind() == ErrorKind::ConnectionAborted => {
+                        tracing::debug!("dropped a client: {error}");
+                    }
+                    Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                        tracing::warn!("refused a client: {error}");
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a client");

@@ -1,18 +1,19 @@
 //! `truckee http`.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tempfile::TempPath;
-use tokio::net::TcpListener;
 use truckee_client::Client;
 use truckee_config::{create_secret_file, get_user_directory};
 use truckee_http::{Gateway, GatewayOptions, Limits};
 
 use crate::aliases::AliasStore;
 use crate::directories::TrashOptions;
+use crate::listener::bind_listeners;
 use crate::metrics::MetricsOptions;
 use crate::options::GlobalOptions;
 use crate::output::print_message;
@@ -66,6 +67,12 @@ fn load_token(path: &Path, client: &Client) -> Result<String> {
     }
     let text =
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mode = fs::metadata(path)?.mode() & 0o777;
+    ensure!(
+        mode & 0o006 == 0,
+        "{} has mode {mode:04o}, which gives every user the token; run chmod o-rw on it",
+        path.display()
+    );
     let token = text.trim_start_matches('\u{feff}').trim().trim_start_matches(TOKEN_PREFIX);
     ensure!(
         token.len() >= MIN_TOKEN_BYTES && token.bytes().all(|byte| byte.is_ascii_graphic()),
@@ -90,9 +97,10 @@ impl Arguments {
         run_future(Threading::Multiple, async {
             let (client, shutdown) = (connect_client(options)?, listen_for_shutdown()?);
             self.metrics.start_listener(&client).await?;
-            let listener = TcpListener::bind(&self.listen).await;
-            let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
-            let address = listener.local_addr()?;
+            let listeners = bind_listeners(&self.listen).await;
+            let listeners =
+                listeners.with_context(|| format!("cannot listen on {}", self.listen))?;
+            let address = listeners[0].local_addr()?;
             // Another user may take the port after an exit and receive the token, so the default
             // token lasts for one run.
             let (token_path, _token_guard) = match &self.token_file {
@@ -121,7 +129,7 @@ impl Arguments {
                 token_path.display()
             ));
             let gateway = Gateway::new(self.trash.build_directories(&client), settings);
-            gateway.serve_connections(listener, shutdown).await;
+            gateway.serve_connections(listeners, shutdown).await;
             flush_stragglers(client.get_pool()).await;
             Ok(())
         })

@@ -1,11 +1,14 @@
 //! `truckee nbd`.
 
+use std::io;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use nix::unistd::{User, geteuid};
 use truckee_nbd::{Export, ExportOptions, ListenAddress, Listener};
 
+use crate::listener::bind_listeners;
 use crate::metrics::MetricsOptions;
 use crate::options::GlobalOptions;
 use crate::output::print_message;
@@ -15,14 +18,19 @@ use crate::signals::listen_for_shutdown;
 use crate::target::Target;
 use crate::units::{format_size, parse_timeout};
 
+const ROOT_USER_ID: u32 = 0;
+
 /// Serves a file as the default NBD export, until SIGINT or SIGTERM
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The file. A read capability makes the export read-only
+    /// The file. A read capability or a read-only mode makes the export read-only
     target: Target,
     /// HOST:PORT, or the path of a Unix socket
     #[arg(long, value_name = "ADDRESS")]
     listen: ListenAddress,
+    /// A user, by name or number, who may connect to a loopback address besides this user and root
+    #[arg(long, value_name = "USER", value_parser = parse_user)]
+    allow_user: Vec<u32>,
     /// Refuses writes even with a write capability
     #[arg(long)]
     read_only: bool,
@@ -38,14 +46,30 @@ pub struct Arguments {
     metrics: MetricsOptions,
 }
 
+fn parse_user(text: &str) -> Result<u32> {
+    match text.parse() {
+        Ok(user_id) => Ok(user_id),
+        Err(_) => Ok(User::from_name(text)?.context("no user has this name")?.uid.as_raw()),
+    }
+}
+
 impl Arguments {
+    async fn bind_listener(&self) -> io::Result<Listener> {
+        match &self.listen {
+            ListenAddress::Unix(path) => Listener::bind_unix_socket(path).await,
+            ListenAddress::Tcp(address) => {
+                let user_ids = [&[ROOT_USER_ID, geteuid().as_raw()], &self.allow_user[..]].concat();
+                Ok(Listener::from_tcp(bind_listeners(address).await?, user_ids))
+            }
+        }
+    }
+
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         run_future(Threading::from_count(self.threads), async {
             let client = connect_client(options)?;
             self.metrics.start_listener(&client).await?;
             let file = open_target(&client, &self.target).await?;
-            // Binding comes first, so that a start on a running export's address does not fence it.
-            let listener = Listener::bind(&self.listen).await;
+            let listener = self.bind_listener().await;
             let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
             let (is_read_only, outage_timeout) = (self.read_only, self.outage_timeout);
             let export = Export::open(file, ExportOptions { is_read_only, outage_timeout }).await?;

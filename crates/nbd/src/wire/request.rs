@@ -1,5 +1,7 @@
 //! The requests of the transmission phase, and the rules that make one valid.
 
+use std::ops::Range;
+
 use bytes::Buf;
 
 use super::{Errno, Failure, MAX_PAYLOAD_BYTES, ProtocolError, Session};
@@ -58,6 +60,13 @@ pub enum Command {
     },
 }
 
+impl Command {
+    /// Returns whether the command changes the file.
+    pub(crate) fn changes_data(self) -> bool {
+        matches!(self, Self::Write | Self::PunchHole | Self::FillWithZeros)
+    }
+}
+
 impl Request {
     /// Parses a header and checks its magic number and payload length.
     pub fn parse(bytes: &[u8; REQUEST_HEADER_BYTES]) -> Result<Self, ProtocolError> {
@@ -84,13 +93,18 @@ impl Request {
         if self.command_type == CMD_WRITE { self.length as usize } else { 0 }
     }
 
+    /// Returns the bytes that a valid request concerns.
+    pub(crate) fn get_range(&self) -> Range<u64> {
+        self.offset..self.offset + u64::from(self.length)
+    }
+
     /// Returns whether the client is ending the connection. Such a request has no reply.
     pub fn is_disconnect(&self) -> bool {
         self.command_type == CMD_DISC
     }
 
     /// Returns whether a client with structured replies expects one to this request.
-    pub(super) fn returns_content(&self) -> bool {
+    pub(crate) fn returns_content(&self) -> bool {
         matches!(self.command_type, CMD_READ | CMD_BLOCK_STATUS)
     }
 
@@ -119,7 +133,7 @@ impl Request {
         let is_in_range =
             self.offset.checked_add(self.length.into()).is_some_and(|end| end <= export.size);
         match command {
-            Command::Write | Command::PunchHole | Command::FillWithZeros if export.is_read_only => {
+            _ if command.changes_data() && export.is_read_only => {
                 refuse(Errno::NotPermitted, "the export is read-only")
             }
             Command::Flush if self.offset != 0 || self.length != 0 => {

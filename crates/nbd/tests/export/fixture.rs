@@ -38,6 +38,7 @@ pub struct Fixture {
     pub file: File,
     pub export_node: Node,
     pub shutdown: CancellationToken,
+    pub socket_buffer_bytes: usize,
     export: Arc<Export>,
 }
 
@@ -53,7 +54,14 @@ impl Fixture {
         let grid = SimulatedGrid::start(GridOptions::default());
         let file = grid.create_client().create_file(Encoding::default(), size).await.unwrap();
         let (export, export_node) = open_export(&grid, file.get_capability()).await;
-        Self { grid, file, export, export_node, shutdown: CancellationToken::new() }
+        Self {
+            grid,
+            file,
+            export,
+            export_node,
+            shutdown: CancellationToken::new(),
+            socket_buffer_bytes: SOCKET_BUFFER_BYTES,
+        }
     }
 
     /// Makes later connections go to a new export on a new client.
@@ -63,7 +71,7 @@ impl Fixture {
 
     /// Connects, checks the greeting and sends `client_flags`.
     pub async fn start_handshake(&self, client_flags: u32) -> RawClient {
-        let (stream, server_stream) = tokio::io::duplex(SOCKET_BUFFER_BYTES);
+        let (stream, server_stream) = tokio::io::duplex(self.socket_buffer_bytes);
         let (export, shutdown) = (self.export.clone(), self.shutdown.clone());
         let server =
             tokio::spawn(async move { serve_connection(server_stream, &export, &shutdown).await });

@@ -1,135 +1,20 @@
 //! `truckee http`, driven by curl and by raw sockets, on a grid of processes.
 
+#[path = "../common/mod.rs"]
 mod common;
+mod conditions;
+mod framing;
+mod harness;
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{Shutdown, TcpStream};
-use std::os::unix::fs::MetadataExt;
-use std::process::{Child, Command, Stdio};
+use std::net::Shutdown;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
-use common::{Grid, generate_data, run_command, send_signal, wait_until};
+use common::{Grid, generate_data, send_signal, wait_until};
+use harness::{Gateway, read_to_end};
 use rustix::process::Signal;
 use serde_json::{Value, json};
-
-struct Reply {
-    status: u16,
-    headers: Value,
-    body: Vec<u8>,
-}
-
-impl Reply {
-    #[track_caller]
-    fn expect_status(self, expected: u16) -> Self {
-        let body = String::from_utf8_lossy(&self.body[..self.body.len().min(500)]);
-        assert_eq!(self.status, expected, "{body}");
-        self
-    }
-
-    fn get_header(&self, name: &str) -> String {
-        self.headers[name][0].as_str().unwrap_or_default().into()
-    }
-
-    fn parse_json(&self) -> Value {
-        serde_json::from_slice(&self.body).unwrap()
-    }
-}
-
-/// A gateway process and its grid, which has the alias `main`.
-struct Gateway {
-    child: Child,
-    address: String,
-    token_path: String,
-    grid: Grid,
-}
-
-impl Gateway {
-    fn start(options: &[&str]) -> Self {
-        Self::start_on_grid(Grid::start(), options)
-    }
-
-    fn start_on_grid(grid: Grid, options: &[&str]) -> Self {
-        grid.run(&["alias", "create", "main"]).expect_text();
-        let mut command =
-            grid.build_command(&[&["http", "--listen", "127.0.0.1:0"], options].concat());
-        command
-            .env("TRUCKEE_LOG", "trace")
-            .stderr(fs::File::create(grid.get_path("http.log")).unwrap());
-        let child = command.spawn().unwrap();
-        let mut gateway = Self { child, address: String::new(), token_path: String::new(), grid };
-        wait_until("the gateway listens", || gateway.read_log().contains(".token)"));
-        let log = gateway.read_log();
-        let address = log.split_once("http://").unwrap().1.split_once(' ').unwrap().0;
-        let name = format!("user-config/truckee/http-{}.token", address.split_once(':').unwrap().1);
-        gateway.token_path = gateway.grid.get_path(&name).display().to_string();
-        gateway.address = address.into();
-        gateway
-    }
-
-    fn read_log(&self) -> String {
-        fs::read_to_string(self.grid.get_path("http.log")).unwrap()
-    }
-
-    fn run_curl(&self, path: &str, arguments: &[&str], input: &[u8]) -> Reply {
-        let mut command = Command::new("curl");
-        command.args([
-            "-q",
-            "-sS",
-            "--noproxy",
-            "*",
-            "--path-as-is",
-            "-w",
-            "%{stderr}%{http_code}%{header_json}",
-        ]);
-        command.args(arguments).arg(format!("http://{}{path}", self.address));
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-        let outcome = run_command(&mut command, input);
-        let summary = outcome.stderr.clone();
-        let body = outcome.expect_bytes();
-        Reply {
-            status: summary[..3].parse().unwrap(),
-            headers: serde_json::from_str(&summary[3..]).unwrap(),
-            body,
-        }
-    }
-
-    /// Sends a request with the token. `line` is the method and the path.
-    fn send_request(&self, line: &str, headers: &[&str], body: &[u8]) -> Reply {
-        let (method, path) = line.split_once(' ').unwrap();
-        let token = format!("@{}", self.token_path);
-        let mut arguments = if method == "HEAD" { vec!["-I"] } else { vec!["-X", method] };
-        headers.iter().chain([&token.as_str()]).for_each(|header| arguments.extend(["-H", header]));
-        if !body.is_empty() {
-            arguments.extend(["--data-binary", "@-"]);
-        }
-        self.run_curl(path, &arguments, body)
-    }
-
-    #[track_caller]
-    fn assert_contents(&self, path: &str, expected: &[u8]) {
-        let reply = self.send_request(&format!("GET {path}"), &[], &[]).expect_status(200);
-        assert!(reply.body == expected, "the contents differ");
-    }
-
-    fn open_socket(&self, request: &[u8]) -> TcpStream {
-        let mut socket = TcpStream::connect(&self.address).unwrap();
-        socket.write_all(request).unwrap();
-        socket
-    }
-}
-
-impl Drop for Gateway {
-    fn drop(&mut self) {
-        let _ = self.child.kill().and_then(|()| self.child.wait());
-    }
-}
-
-fn read_to_end(mut socket: TcpStream) -> String {
-    let mut bytes = Vec::new();
-    // A reset after the response also ends it.
-    let _ = socket.read_to_end(&mut bytes);
-    String::from_utf8_lossy(&bytes).into()
-}
 
 #[test]
 fn ranges_and_conditions_follow_rfc_9110() {
@@ -266,6 +151,9 @@ fn browsers_and_other_users_are_refused_and_logs_hold_no_capability() {
     gateway.run_curl("/alias/main", &["-H", "Authorization: Bearer wrong"], &[]).expect_status(401);
     gateway.run_curl("/cap", &["-X", "POST"], &[]).expect_status(401);
     assert_eq!(fs::metadata(&gateway.token_path).unwrap().mode() & 0o777, 0o600);
+    fs::set_permissions(&gateway.token_path, fs::Permissions::from_mode(0o644)).unwrap();
+    let arguments = ["http", "--listen", "127.0.0.1:0", "--token-file", &gateway.token_path];
+    gateway.grid.run(&arguments).expect_failure(1, "mode 0644");
 
     gateway.send_request("PUT /alias/main/expiring", &[], b"text").expect_status(201);
     let expiring = gateway.grid.run(&["cap", "main:expiring", "--read"]).expect_text();

@@ -1,0 +1,62 @@
+//! Preconditions and modes that must stop a write.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
+use crate::harness::Gateway;
+
+const RANGE: &str = "Content-Range: bytes 0-3/*";
+
+#[test]
+fn every_method_evaluates_every_precondition() {
+    let gateway = Gateway::start(&[]);
+    let tag = gateway.send_request("PUT /alias/main/f", &[], b"original").get_header("etag");
+    let old_date = "If-Unmodified-Since: Wed, 21 Oct 2015 07:28:00 GMT";
+    for (headers, status) in [
+        (&[old_date][..], 412),
+        (&["If-Match: \"1\""], 412),
+        (&["If-None-Match: *", "If-None-Match: *"], 412),
+        (&[&format!("If-None-Match: \"a,b\", W/{tag}")], 412),
+        (&[&format!("If-None-Match: {}", tag.trim_matches('"'))], 400),
+    ] {
+        gateway.send_request("PUT /alias/main/f", headers, b"lost").expect_status(status);
+        let patch_headers = [headers, &[RANGE]].concat();
+        gateway.send_request("PATCH /alias/main/f", &patch_headers, b"lost").expect_status(status);
+        let resolve = format!("POST /alias/main/f?resolve=2-{:032}", 0);
+        for line in ["PATCH /alias/main/f?size=0", "DELETE /alias/main/f", &resolve] {
+            gateway.send_request(line, headers, &[]).expect_status(status);
+        }
+    }
+    gateway.send_request("GET /alias/main/f", &[old_date], &[]).expect_status(412);
+    for line in ["MKCOL /alias/main/d", "PUT /alias/main/d", "POST /cap"] {
+        gateway.send_request(line, &["If-Match: *"], &[]).expect_status(412);
+    }
+    gateway.send_request("MKCOL /alias/main/d", &[], b"lost").expect_status(415);
+    gateway.send_request("MKCOL /alias/main/d", &["If-None-Match: *"], &[]).expect_status(201);
+    gateway.send_request("MKCOL /alias/main/d", &["If-None-Match: *"], &[]).expect_status(412);
+
+    let headers = [old_date, &format!("If-Match: {tag}")];
+    gateway.send_request("PUT /alias/main/f", &headers, b"second").expect_status(204);
+    let future_date = "If-Unmodified-Since: Fri, 01 Jan 2100 00:00:00 GMT";
+    gateway.send_request("PUT /alias/main/f", &[future_date], b"third").expect_status(204);
+}
+
+#[test]
+fn file_with_a_read_only_mode_is_not_changed() {
+    let gateway = Gateway::start(&[]);
+    let (grid, path) = (&gateway.grid, gateway.grid.get_path("f"));
+    fs::write(&path, "original").unwrap();
+    fs::set_permissions(&path, Permissions::from_mode(0o400)).unwrap();
+    grid.run(&["cp", "f", "main:"]).expect_text();
+    for (line, headers, body) in [
+        ("PUT /alias/main/f", &[][..], "lost"),
+        ("PUT /alias/main/f", &["If-Match: \"0\""], "lost"),
+        ("PATCH /alias/main/f", &[RANGE], "lost"),
+        ("PATCH /alias/main/f?size=0", &[], ""),
+    ] {
+        let reply = gateway.send_request(line, headers, body.as_bytes()).expect_status(403);
+        assert_eq!(reply.parse_json()["error"], "read_only");
+    }
+    gateway.assert_contents("/alias/main/f", b"original");
+    gateway.send_request("DELETE /alias/main/f", &[], &[]).expect_status(204);
+}

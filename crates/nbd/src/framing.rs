@@ -1,0 +1,156 @@
+//! Reads requests from one connection's socket and writes their replies.
+//!
+//! Replies that are ready together leave in one system call, and payloads are passed on by
+//! reference in both directions.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::SemaphorePermit;
+use tokio_util::io::poll_read_buf;
+
+use crate::wire::{Failure, REQUEST_HEADER_BYTES, Request, Response, Session, encode_reply};
+
+const READ_BUFFER_BYTES: usize = 128 << 10;
+/// The least free space for which the read buffer is used again.
+const MIN_READ_BYTES: usize = 8 << 10;
+const HEADER_BUFFER_BYTES: usize = 8 << 10;
+const MAX_SLICES_PER_WRITE: usize = 64;
+
+pub(crate) enum Input {
+    /// A request with all of its payload.
+    Request(Request, Bytes),
+    /// The next request stays unread, because the caller has no room for it.
+    Backlog,
+    /// The client asks to finish the running requests and close.
+    Disconnect,
+    /// The client has closed its end.
+    EndOfStream,
+}
+
+/// A finished request.
+pub(crate) struct Reply<'a> {
+    pub(crate) request: Request,
+    pub(crate) result: Result<Response, Failure>,
+    /// Accounts for the data in `result` until it is sent.
+    pub(crate) permit: Option<SemaphorePermit<'a>>,
+}
+
+struct QueuedReply<'a> {
+    header: Bytes,
+    data: Bytes,
+    _permit: Option<SemaphorePermit<'a>>,
+}
+
+pub(crate) struct FramedStream<'a, S> {
+    stream: S,
+    session: Session,
+    read_buffer: BytesMut,
+    header_buffer: BytesMut,
+    replies: VecDeque<QueuedReply<'a>>,
+    is_output_closed: bool,
+}
+
+impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
+    pub(crate) fn new(stream: S, session: Session) -> Self {
+        Self {
+            stream,
+            session,
+            read_buffer: BytesMut::new(),
+            header_buffer: BytesMut::with_capacity(HEADER_BUFFER_BYTES),
+            replies: VecDeque::new(),
+            is_output_closed: false,
+        }
+    }
+
+    /// Returns the next input. It reads a request's payload only if `has_room` accepts its header.
+    pub(crate) fn poll_input(
+        &mut self,
+        context: &mut Context<'_>,
+        has_room: impl Fn(&Request) -> bool,
+    ) -> Poll<io::Result<Input>> {
+        loop {
+            let mut missing_bytes = 0;
+            if let Some(header) = self.read_buffer.first_chunk() {
+                let request = Request::parse(header)?;
+                if request.is_disconnect() {
+                    return Poll::Ready(Ok(Input::Disconnect));
+                }
+                if !has_room(&request) {
+                    return Poll::Ready(Ok(Input::Backlog));
+                }
+                let payload_bytes = request.count_payload_bytes();
+                missing_bytes =
+                    (REQUEST_HEADER_BYTES + payload_bytes).saturating_sub(self.read_buffer.len());
+                if missing_bytes == 0 {
+                    self.read_buffer.advance(REQUEST_HEADER_BYTES);
+                    let payload = self.read_buffer.split_to(payload_bytes).freeze();
+                    return Poll::Ready(Ok(Input::Request(request, payload)));
+                }
+            }
+            // Growing the buffer copies its bytes, so a payload that fits is never moved.
+            let needed_bytes = if missing_bytes > 0 { missing_bytes } else { MIN_READ_BYTES };
+            if self.read_buffer.capacity() - self.read_buffer.len() < needed_bytes {
+                self.read_buffer.reserve(missing_bytes.max(READ_BUFFER_BYTES));
+            }
+            let stream = Pin::new(&mut self.stream);
+            if ready!(poll_read_buf(stream, context, &mut self.read_buffer))? == 0 {
+                return Poll::Ready(Ok(Input::EndOfStream));
+            }
+        }
+    }
+
+    pub(crate) fn count_queued_replies(&self) -> usize {
+        self.replies.len()
+    }
+
+    pub(crate) fn queue_reply(&mut self, Reply { request, result, permit }: Reply<'a>) {
+        self.header_buffer.reserve(REQUEST_HEADER_BYTES);
+        let data = encode_reply(&self.session, &request, result, &mut self.header_buffer);
+        let header = self.header_buffer.split().freeze();
+        self.replies.push_back(QueuedReply { header, data, _permit: permit });
+    }
+
+    /// Sends queued replies. After a write error it discards them instead: the socket may still
+    /// hold requests and an `NBD_CMD_DISC`, which obliges the server to carry them out.
+    pub(crate) fn poll_output(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if self.is_output_closed || ready!(self.poll_write_replies(context)).is_err() {
+            self.is_output_closed = true;
+            self.replies.clear();
+        }
+        Poll::Ready(())
+    }
+
+    /// Writes queued replies with one system call.
+    fn poll_write_replies(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut slices = [IoSlice::new(&[]); MAX_SLICES_PER_WRITE];
+        let parts = self.replies.iter().flat_map(|reply| [&reply.header, &reply.data]);
+        let mut slice_count = 0;
+        for (slice, part) in slices.iter_mut().zip(parts.filter(|part| !part.is_empty())) {
+            *slice = IoSlice::new(part);
+            slice_count += 1;
+        }
+        let stream = Pin::new(&mut self.stream);
+        let mut written_bytes =
+            ready!(stream.poll_write_vectored(context, &slices[..slice_count]))?;
+        if written_bytes == 0 {
+            return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+        }
+        while let Some(reply) = self.replies.front_mut() {
+            for part in [&mut reply.header, &mut reply.data] {
+                let count = part.len().min(written_bytes);
+                part.advance(count);
+                written_bytes -= count;
+            }
+            if !reply.header.is_empty() || !reply.data.is_empty() {
+                break;
+            }
+            self.replies.pop_front();
+        }
+        Poll::Ready(Ok(()))
+    }
+}

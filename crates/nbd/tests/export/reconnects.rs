@@ -1,0 +1,134 @@
+//! Connections that end with unanswered writes.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use truckee_testkit::run_simulation;
+
+use crate::fixture::*;
+
+const BLOCK_BYTES: u64 = 512;
+/// Counts below and above the requests that a connection runs at once.
+const BLOCK_COUNTS: [u64; 3] = [200, 600, 5000];
+
+/// Starts an export whose sockets hold all of a test's requests, as the kernel's do.
+async fn start_fixture() -> Fixture {
+    let mut fixture = Fixture::start(4 << 20).await;
+    fixture.socket_buffer_bytes = 4 << 20;
+    fixture
+}
+
+async fn send_blocks(client: &mut RawClient, block_count: u64, value: u8) {
+    for index in 0..block_count {
+        client.send_write(index * BLOCK_BYTES, &[value; BLOCK_BYTES as usize]).await;
+    }
+}
+
+async fn count_blocks(fixture: &Fixture, value: u8) -> u64 {
+    let data = fixture.file.read(0, 4 << 20).await.unwrap().data;
+    data.chunks(BLOCK_BYTES as usize).filter(|block| block[0] == value).count() as u64
+}
+
+#[test]
+fn disconnect_request_applies_all_writes_although_the_socket_is_closed() {
+    run_simulation(async {
+        let fixture = start_fixture().await;
+        for (value, block_count) in (1..).zip(BLOCK_COUNTS) {
+            let mut client = fixture.connect_client(false).await;
+            send_blocks(&mut client, block_count, value).await;
+            client.send_bytes(&encode_request(DISCONNECT, 0, 0, 0, 0)).await;
+            drop(client);
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!(count_blocks(&fixture, value).await, block_count);
+        }
+    });
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Ending {
+    Close,
+    DisconnectRequest,
+    /// The export never learns that the client has left.
+    HalfOpen,
+}
+
+/// The outages end at different phases of the two connections' retries.
+fn check_reconnect_during_outage(ending: Ending) {
+    run_simulation(async move {
+        let fixture = start_fixture().await;
+        let network = fixture.grid.get_network();
+        for block_count in BLOCK_COUNTS {
+            for (old_seconds, new_seconds) in [(1, 1), (6, 2), (3, 6), (13, 2)] {
+                let mut old_client = fixture.connect_client(false).await;
+                network.isolate_nodes(&[fixture.export_node]);
+                send_blocks(&mut old_client, block_count, 1).await;
+                sleep(Duration::from_secs(old_seconds)).await;
+                if ending == Ending::DisconnectRequest {
+                    old_client.send_bytes(&encode_request(DISCONNECT, 0, 0, 0, 0)).await;
+                }
+                let _open_client = (ending == Ending::HalfOpen).then_some(old_client);
+
+                let mut new_client = fixture.connect_client(false).await;
+                for index in (0..block_count).rev() {
+                    new_client.send_write(index * BLOCK_BYTES, &[2; BLOCK_BYTES as usize]).await;
+                }
+                sleep(Duration::from_secs(new_seconds)).await;
+                network.heal_partitions();
+                for _ in 0..block_count {
+                    assert_eq!(new_client.receive_reply(0).await.1, Ok(vec![]));
+                }
+                sleep(Duration::from_secs(5)).await;
+                let new_count = count_blocks(&fixture, 2).await;
+                assert_eq!(new_count, block_count, "after {old_seconds} s and {new_seconds} s");
+            }
+        }
+    });
+}
+
+#[test]
+fn writes_of_a_closed_connection_overwrite_no_later_write() {
+    check_reconnect_during_outage(Ending::Close);
+}
+
+#[test]
+fn writes_before_a_disconnect_request_overwrite_no_later_write() {
+    check_reconnect_during_outage(Ending::DisconnectRequest);
+}
+
+#[test]
+fn writes_of_a_half_open_connection_overwrite_no_later_write() {
+    check_reconnect_during_outage(Ending::HalfOpen);
+}
+
+/// Linux repeats a dead connection's requests on another one that is already open.
+#[test]
+fn unread_writes_precede_those_of_a_connection_that_was_already_open() {
+    run_simulation(async {
+        let fixture = start_fixture().await;
+        let mut spare_client = fixture.connect_client(false).await;
+        let mut client = fixture.connect_client(false).await;
+        fixture.grid.get_network().set_extra_delay(fixture.export_node, Duration::from_millis(50));
+        send_blocks(&mut client, 8000, 1).await;
+        client.send_bytes(&encode_request(DISCONNECT, 0, 0, 0, 0)).await;
+        drop(client);
+        sleep(Duration::from_millis(1)).await;
+        spare_client.write_range(7999 * BLOCK_BYTES, &[2]).await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!((count_blocks(&fixture, 1).await, count_blocks(&fixture, 2).await), (7999, 1));
+    });
+}
+
+#[test]
+fn backlog_of_a_client_that_reads_no_replies_blocks_no_write() {
+    run_simulation(async {
+        let fixture = start_fixture().await;
+        let mut stalled_client = fixture.connect_client(false).await;
+        let reads = encode_request(READ, 0, 0, 0, 4 << 20).repeat(3000);
+        stalled_client.send_bytes(&reads).await;
+        stalled_client.send_write(0, b"old").await;
+        stalled_client.send_bytes(&reads).await;
+        let mut client = fixture.connect_client(false).await;
+        assert_eq!(client.write_range(0, b"new").await, Ok(()));
+        assert_eq!(client.read_range(0, 3).await.unwrap(), b"new");
+    });
+}
