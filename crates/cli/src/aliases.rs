@@ -29,8 +29,17 @@ pub struct AliasStore {
 impl AliasStore {
     /// Finds the aliases for the grid of `client`, which its authority's key identifies.
     pub fn open(client: &Client) -> Result<Self> {
+        Self::open_subdirectory(client, "aliases")
+    }
+
+    /// Finds the capabilities of the files that failed commands have yet to delete.
+    pub fn open_abandoned(client: &Client) -> Result<Self> {
+        Self::open_subdirectory(client, "abandoned")
+    }
+
+    fn open_subdirectory(client: &Client, name: &str) -> Result<Self> {
         let authority = client.get_pool().get_roster().get_authority().to_string();
-        Ok(Self { directory: get_user_directory()?.join("aliases").join(authority) })
+        Ok(Self { directory: get_user_directory()?.join(name).join(authority) })
     }
 
     fn get_path(&self, name: &str) -> Result<PathBuf> {
@@ -63,7 +72,8 @@ impl AliasStore {
     }
 
     pub fn remove_alias(&self, name: &str) -> Result<()> {
-        Ok(fs::remove_file(self.get_existing_path(name)?)?)
+        fs::remove_file(self.get_existing_path(name)?)?;
+        Ok(fs::File::open(&self.directory)?.sync_all()?)
     }
 
     /// Returns the names in ascending order.

@@ -19,6 +19,7 @@ mod signals;
 mod target;
 mod transfer;
 mod units;
+mod unnamed;
 
 use std::process::ExitCode;
 

@@ -2,7 +2,9 @@
 //! panics on a closed pipe.
 
 use std::fmt::Display;
+use std::fs::File;
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow};
@@ -36,10 +38,18 @@ pub fn print_version(version: Version) {
     }
 }
 
-/// Prints the only copy of a new capability. Even a closed pipe is reported.
+/// Prints the only copy of a new capability, durably if standard output is a file. Even a closed
+/// pipe is reported.
 pub fn print_new_capability(capability: &Capability) -> Result<()> {
     writeln!(io::stdout(), "{}", capability.expose_text())
+        .and_then(|()| sync_standard_output())
         .map_err(|error| anyhow!("cannot print the capability, so the file is unusable: {error}"))
+}
+
+/// Syncs standard output if it is a regular file.
+pub fn sync_standard_output() -> io::Result<()> {
+    let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    if file.metadata()?.is_file() { file.sync_all() } else { Ok(()) }
 }
 
 /// Formats `time` as RFC 3339, cut to the years 1970 to 9999.

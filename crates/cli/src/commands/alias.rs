@@ -7,7 +7,7 @@ use truckee_directory::{Attributes, FileKind};
 use crate::aliases::AliasStore;
 use crate::directories::build_directories;
 use crate::options::GlobalOptions;
-use crate::output::print_line;
+use crate::output::{print_line, sync_standard_output};
 use crate::session::{Workload, run_client};
 use crate::target::Target;
 
@@ -63,6 +63,7 @@ impl Arguments {
                 Action::Show { name } => print_line(store.load_alias(&name)?.expose_text()),
                 Action::Remove { name } => {
                     print_line(store.load_alias(&name)?.expose_text())?;
+                    sync_standard_output()?;
                     store.remove_alias(&name)
                 }
             }

@@ -24,6 +24,9 @@ pub struct Arguments {
     /// merged into the destination
     #[arg(long, short)]
     recursive: bool,
+    /// Also replaces files whose mode is read-only
+    #[arg(long, short)]
+    force: bool,
     #[command(flatten)]
     trash: TrashOptions,
 }
@@ -41,18 +44,22 @@ impl Arguments {
             let (source, name) = Node::open_argument(&self.source, &directories).await?;
             let is_directory = source.get_kind() == FileKind::Directory;
             ensure!(self.recursive || !is_directory, "the source is a directory; use -r");
-            let copier = Copier::new(directories.clone());
+            let copier = Copier::new(directories.clone(), self.force);
             if let Some(path) = self.destination.to_local_path() {
-                let path = match name.as_deref() {
-                    Some(name) if path.is_dir() => Slot::join_local(path, name),
-                    _ => path.into(),
+                let slot = match name.as_deref() {
+                    Some(name) if path.is_dir() => Slot::Local(Slot::join_local(path, name)),
+                    None if is_directory && path.is_dir() => Slot::LocalRoot(path.into()),
+                    _ => Slot::Local(path.into()),
                 };
-                return copier.copy_node(source, Slot::Local(path)).await;
+                return copier.copy_node(source, slot).await;
             }
             let destination = &self.destination;
             let slot = match name {
                 None if is_directory => match destination.open_parent(&directories).await? {
-                    Some((parent, name)) => Slot::Entry(parent, name),
+                    Some((parent, name)) => match parent.find_entry(&name).await? {
+                        Some(entry) => Slot::Root(parent.open_directory(&entry).await?),
+                        None => Slot::Entry(parent, name),
+                    },
                     None => Slot::Root(destination.open_directory(&directories).await?),
                 },
                 name => {

@@ -9,10 +9,11 @@ use truckee_directory::{Directories, DirectoryOptions, FileKind, Precondition};
 use crate::directories::purge_expired_trash;
 use crate::exit::{LostRace, UsageError};
 use crate::options::{ConflictOptions, EncodingOptions, GlobalOptions};
-use crate::output::{print_new_capability, print_version};
+use crate::output::print_version;
 use crate::session::{Workload, open_target, run_client};
 use crate::target::Target;
 use crate::transfer::Source;
+use crate::unnamed::create_unnamed_file;
 
 /// Uploads a new file and prints its write capability, or replaces a file's contents
 #[derive(clap::Args)]
@@ -38,31 +39,35 @@ impl Arguments {
         if self.target.as_ref().is_some_and(Target::is_self_contained) {
             check_encoding()?;
         }
+        let (source, settings) = (Source::open(&self.file)?, self.conflict.to_edit());
+        let Some(target) = &self.target else {
+            let stage_edit = async |file: &File| source.stage_first_version(file, settings).await;
+            return create_unnamed_file(options, Workload::Transfer, encoding, stage_edit);
+        };
         run_client(options, Workload::Transfer, async |client| {
-            let source = Source::open(&self.file).await?;
-            let Some(target) = &self.target else {
-                let file = source.write_to_new_file(client, encoding).await?;
-                return print_new_capability(file.get_capability());
-            };
             let directories = Directories::new(
                 client.clone(),
                 DirectoryOptions { encoding, ..Default::default() },
             );
-            let write_source = async |file: &File| {
-                source.write_to_file(file, StreamPosition::Replace, self.conflict.to_edit()).await
-            };
             let Some((parent, name)) = target.open_parent(&directories).await? else {
                 check_encoding()?;
-                print_version(write_source(&open_target(client, target).await?).await?.version);
+                let file = open_target(client, target).await?;
+                let edit = source.stage_edit(&file, StreamPosition::Replace, settings).await?;
+                print_version(file.commit(edit).await?.version);
                 return Ok(());
             };
             let receipt = match parent.find_entry(&name).await? {
                 Some(entry) => {
                     check_encoding()?;
-                    write_source(&parent.open_file(&entry).await?).await?
+                    let file = parent.open_file(&entry).await?;
+                    let edit = source.stage_edit(&file, StreamPosition::Replace, settings).await?;
+                    file.commit(edit).await?
                 }
                 None => {
                     ensure!(!target.has_trailing_slash(), truckee_directory::Error::NotFound(name));
+                    let write_source = async |file: &File| {
+                        file.commit(source.stage_first_version(file, settings).await?).await
+                    };
                     let result = parent.store_file(
                         &name,
                         FileKind::File,

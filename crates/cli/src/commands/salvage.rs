@@ -10,7 +10,8 @@ use crate::output::print_message;
 use crate::progress::Progress;
 use crate::session::{Workload, run_client};
 use crate::target::Target;
-use crate::transfer::Destination;
+use crate::transfer::mode::OWNER_READ_WRITE;
+use crate::transfer::{AttributePolicy, LocalTarget};
 
 /// Copies out the newest version that any k shares can rebuild. It may not be the latest
 #[derive(clap::Args)]
@@ -24,7 +25,9 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         run_client(options, Workload::Transfer, async |client| {
-            let destination = Destination::open(&self.file).await?;
+            // A later version may have a narrower mode than the salvaged one.
+            let policy = AttributePolicy::Restrict { source_mode: OWNER_READ_WRITE };
+            let destination = LocalTarget::open(&self.file).await?.into_destination(policy)?;
             let salvaged =
                 client.salvage_file(&self.target.resolve_capability(client).await?).await?;
             let (version, size) = (salvaged.get_version(), salvaged.get_size());

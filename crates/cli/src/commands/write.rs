@@ -25,11 +25,11 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         run_client(options, Workload::Transfer, async |client| {
-            let source = Source::open_standard_input().await?;
+            let source = Source::open_standard_input()?;
             let file = open_target(client, &self.target).await?;
             let position = StreamPosition::Offset(self.offset);
-            let receipt = source.write_to_file(&file, position, self.conflict.to_edit()).await?;
-            print_version(receipt.version);
+            let edit = source.stage_edit(&file, position, self.conflict.to_edit()).await?;
+            print_version(file.commit(edit).await?.version);
             Ok(())
         })
     }

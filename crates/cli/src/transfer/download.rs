@@ -1,26 +1,24 @@
 //! The local side of a streamed read.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File, Metadata};
 use std::io::{self, IsTerminal, Read, Seek, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::TryStreamExt;
-use tempfile::TempPath;
 use tokio::task::spawn_blocking;
 use truckee_client::PinnedReader;
 
-use super::{LatestVersion, STANDARD_STREAM_PATH};
+use super::replacement::Replacement;
+use super::{AttributePolicy, LatestVersion, STANDARD_STREAM_PATH};
 use crate::progress::Progress;
 
 /// Paths of open descriptors. They may lead to a regular file, which a rename must not replace.
 const DESCRIPTOR_PATHS: [&str; 4] = ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"];
-/// The mode of a new file, before the umask.
-const NEW_FILE_MODE: u32 = 0o666;
+const STANDARD_OUTPUT_NAME: &str = "standard output";
 
 /// Where a download goes. If it is dropped before [`Destination::finish`], a regular file is left
 /// as it was.
@@ -32,45 +30,65 @@ pub struct Destination {
     replacement: Option<Replacement>,
 }
 
-struct Replacement {
-    temporary_path: TempPath,
-    final_path: PathBuf,
+/// A download's path before the source's attributes are known.
+pub struct LocalTarget {
+    name: String,
+    kind: TargetKind,
 }
 
-/// Creates a temporary file beside `final_path`, with the permissions of the file that it replaces.
-fn create_replacement(
-    final_path: PathBuf,
-    old_permissions: Option<Permissions>,
-) -> io::Result<(File, Option<Replacement>)> {
-    let directory = final_path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-    let permissions = old_permissions.clone().unwrap_or(Permissions::from_mode(NEW_FILE_MODE));
-    let mut builder = tempfile::Builder::new();
-    let temporary = builder.prefix(".truckee-").permissions(permissions).tempfile_in(directory)?;
-    let (file, temporary_path) = temporary.into_parts();
-    if let Some(permissions) = old_permissions {
-        // The umask has narrowed the mode given at creation.
-        file.set_permissions(permissions)?;
-    }
-    Ok((file, Some(Replacement { temporary_path, final_path })))
+enum TargetKind {
+    /// A pipe, a device or a descriptor.
+    Stream(File),
+    /// The absolute path of a regular file, and its status if it exists.
+    Regular(PathBuf, Option<Metadata>),
 }
 
-async fn open_path(path: &Path) -> io::Result<(File, Option<Replacement>)> {
+async fn open_path(path: &Path) -> io::Result<TargetKind> {
     let is_descriptor = DESCRIPTOR_PATHS.iter().any(|prefix| path.starts_with(prefix));
     match fs::metadata(path) {
         Ok(metadata) if metadata.is_file() && !is_descriptor => {
-            create_replacement(path.canonicalize()?, Some(metadata.permissions()))
+            Ok(TargetKind::Regular(path.canonicalize()?, Some(metadata)))
         }
         Ok(_) => {
             // Opening a FIFO blocks until it has a reader.
             let mut options = tokio::fs::OpenOptions::new();
             let file = options.write(true).append(is_descriptor).open(path).await?;
-            Ok((file.into_std().await, None))
+            Ok(TargetKind::Stream(file.into_std().await))
         }
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            create_replacement(path::absolute(path)?, None)
+            Ok(TargetKind::Regular(path::absolute(path)?, None))
         }
         Err(error) => Err(error),
     }
+}
+
+impl LocalTarget {
+    /// Examines `path`, where `-` is standard output. A FIFO is opened now, so that its reader does
+    /// not hang if the source cannot be read.
+    pub async fn open(path: &Path) -> Result<Self> {
+        if path == STANDARD_STREAM_PATH {
+            let kind = TargetKind::Stream(duplicate_standard_output()?);
+            return Ok(Self { name: STANDARD_OUTPUT_NAME.into(), kind });
+        }
+        let name = path.display().to_string();
+        let kind = open_path(path).await.with_context(|| format!("cannot write to {name}"))?;
+        Ok(Self { name, kind })
+    }
+
+    /// Begins the download. `policy` applies only to a regular file.
+    pub fn into_destination(self, policy: AttributePolicy) -> Result<Destination> {
+        let (file, replacement) = match self.kind {
+            TargetKind::Stream(file) => (file, None),
+            TargetKind::Regular(path, old) => Replacement::create(path, old.as_ref(), policy)
+                .map(|(file, replacement)| (file, Some(replacement)))
+                .with_context(|| format!("cannot write to {}", self.name))?,
+        };
+        Ok(Destination { file: Arc::new(file), name: self.name, replacement })
+    }
+}
+
+fn duplicate_standard_output() -> io::Result<File> {
+    Ok(io::stdout().as_fd().try_clone_to_owned()?.into())
 }
 
 fn is_all_zeros(bytes: &[u8]) -> bool {
@@ -79,21 +97,10 @@ fn is_all_zeros(bytes: &[u8]) -> bool {
 }
 
 impl Destination {
-    /// Opens `path`, where `-` is standard output.
-    pub async fn open(path: &Path) -> Result<Self> {
-        if path == STANDARD_STREAM_PATH {
-            return Self::open_standard_output();
-        }
-        let name = path.display().to_string();
-        let (file, replacement) =
-            open_path(path).await.with_context(|| format!("cannot write to {name}"))?;
-        Ok(Self { file: Arc::new(file), name, replacement })
-    }
-
     /// Opens standard output, without line buffering.
     pub fn open_standard_output() -> Result<Self> {
-        let file = Arc::new(io::stdout().as_fd().try_clone_to_owned()?.into());
-        Ok(Self { file, name: "standard output".into(), replacement: None })
+        let file = Arc::new(duplicate_standard_output()?);
+        Ok(Self { file, name: STANDARD_OUTPUT_NAME.into(), replacement: None })
     }
 
     /// Appends `bytes`. In a regular file, a chunk of zeros becomes a hole.
@@ -136,19 +143,12 @@ impl Destination {
         Ok(())
     }
 
-    /// Syncs a regular file and gives it its final name.
+    /// Gives a regular file its final name, durably.
     pub async fn finish(mut self) -> Result<()> {
-        let Some(Replacement { temporary_path, final_path }) = self.replacement.take() else {
-            return Ok(());
-        };
-        self.run_blocking(|mut file| {
-            // Seeking over a final hole does not extend the file.
-            let size = file.stream_position()?;
-            file.set_len(size)?;
-            file.sync_all()
-        })
-        .await?;
-        let result = temporary_path.persist(final_path).map_err(|error| error.error);
+        let Some(replacement) = self.replacement.take() else { return Ok(()) };
+        // Seeking over a final hole does not extend the file.
+        self.run_blocking(|mut file| file.set_len(file.stream_position()?)).await?;
+        let result = replacement.commit_file(self.file).await;
         result.with_context(|| format!("cannot write to {}", self.name))
     }
 

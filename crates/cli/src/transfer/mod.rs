@@ -2,10 +2,13 @@
 
 mod download;
 mod latest;
+pub mod mode;
+mod replacement;
 mod upload;
 
-pub use download::Destination;
+pub use download::{Destination, LocalTarget};
 pub use latest::LatestVersion;
+pub use replacement::{AttributePolicy, apply_attributes, sync_parent};
 pub use upload::Source;
 
 /// The path that names standard input or standard output.

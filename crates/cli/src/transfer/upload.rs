@@ -1,71 +1,87 @@
 //! The local side of a streamed write.
 
+use std::fs;
 use std::io::{self, IsTerminal};
 use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use tokio::fs;
 use tokio_util::io::InspectReader;
-use truckee_client::{Client, Edit, Encoding, Error, File, StreamPosition, WriteReceipt};
-use truckee_directory::mark_modified;
+use truckee_client::{Edit, Error, File, StreamPosition};
+use truckee_directory::{Attributes, FileKind, check_modifiable};
 
 use super::STANDARD_STREAM_PATH;
+use super::mode::{OWNER_READ_WRITE, PERMISSION_BITS};
 use crate::progress::Progress;
+
+/// Above this size, a round trip that may save the upload is negligible.
+const MIN_PRECHECK_BYTES: u64 = 4 << 20;
 
 /// An open local file or standard input.
 pub struct Source {
     file: fs::File,
-    /// The size of a regular file.
-    size: Option<u64>,
+    /// The status of a regular file.
+    metadata: Option<fs::Metadata>,
 }
 
 impl Source {
-    /// Opens `path`, where `-` is standard input.
-    pub async fn open(path: &Path) -> Result<Self> {
-        let open_source = async {
-            if path == STANDARD_STREAM_PATH {
-                return Self::open_standard_input().await;
-            }
-            Self::from_file(fs::File::open(path).await?).await
+    /// Opens `path`, where `-` is standard input. A FIFO blocks until it has a writer.
+    pub fn open(path: &Path) -> Result<Self> {
+        let open_source = || match path == STANDARD_STREAM_PATH {
+            true => Self::open_standard_input(),
+            false => Self::from_file(fs::File::open(path)?),
         };
-        open_source.await.with_context(|| format!("cannot read {}", path.display()))
+        open_source().with_context(|| format!("cannot read {}", path.display()))
     }
 
     /// Opens standard input.
-    pub async fn open_standard_input() -> Result<Self> {
-        let descriptor = io::stdin().as_fd().try_clone_to_owned()?;
-        Self::from_file(std::fs::File::from(descriptor).into()).await
+    pub fn open_standard_input() -> Result<Self> {
+        Self::from_file(io::stdin().as_fd().try_clone_to_owned()?.into())
     }
 
-    async fn from_file(file: fs::File) -> Result<Self> {
-        let metadata = file.metadata().await?;
+    fn from_file(file: fs::File) -> Result<Self> {
+        let metadata = file.metadata()?;
         ensure!(!metadata.is_dir(), "the source is a directory");
-        Ok(Self { file, size: metadata.is_file().then_some(metadata.len()) })
+        Ok(Self { file, metadata: metadata.is_file().then_some(metadata) })
     }
 
-    /// Writes all of the source to `file` as one version, with the condition of `settings`.
-    pub async fn write_to_file(
+    /// Uploads all of the source to the existing `file`, and returns the edit that commits it with
+    /// the condition of `settings`.
+    pub async fn stage_edit(
         self,
         file: &File,
         position: StreamPosition,
         settings: Edit,
-    ) -> Result<WriteReceipt, Error> {
-        // A bar would overwrite what the user types.
-        let is_typed = self.file.as_fd().is_terminal();
-        let progress = (!is_typed).then(|| Progress::start("Uploading", self.size));
-        let count_bytes = |bytes: &[u8]| progress.iter().for_each(|bar| bar.add_bytes(bytes.len()));
-        file.write_stream(position, InspectReader::new(self.file, count_bytes), settings).await
+    ) -> Result<Edit, Error> {
+        if self.metadata.as_ref().is_some_and(|metadata| metadata.len() > MIN_PRECHECK_BYTES) {
+            check_modifiable(&file.get_status().await?.metadata)?;
+        }
+        self.stage_stream(file, position, settings).await
     }
 
-    /// Creates a file whose version 1 is the source.
-    pub async fn write_to_new_file(self, client: &Client, encoding: Encoding) -> Result<File> {
-        let file = client.allocate_file(encoding).await?;
-        match self.write_to_file(&file, StreamPosition::Replace, mark_modified(Edit::new())).await {
-            Ok(_) => Ok(file),
-            // The caller never learns the capability, so the outcome does not matter.
-            Err(Error::Indeterminate { cause, .. }) => Err(Error::Unavailable(cause).into()),
-            Err(error) => Err(error.into()),
+    /// Like [`Source::stage_edit`], for a `file` without a version. It gets the permissions of a
+    /// regular source, and is writable by its owner.
+    pub async fn stage_first_version(self, file: &File, settings: Edit) -> Result<Edit, Error> {
+        let mut attributes = Attributes::new(FileKind::File);
+        if let Some(metadata) = &self.metadata {
+            attributes.mode = metadata.mode() as u16 & PERMISSION_BITS | OWNER_READ_WRITE;
         }
+        let settings = settings.set_metadata(attributes.to_metadata());
+        self.stage_stream(file, StreamPosition::Replace, settings).await
+    }
+
+    async fn stage_stream(
+        self,
+        file: &File,
+        position: StreamPosition,
+        settings: Edit,
+    ) -> Result<Edit, Error> {
+        let size = self.metadata.map(|metadata| metadata.len());
+        // A bar would overwrite what the user types.
+        let progress = (!self.file.is_terminal()).then(|| Progress::start("Uploading", size));
+        let count_bytes = |bytes: &[u8]| progress.iter().for_each(|bar| bar.add_bytes(bytes.len()));
+        let reader = InspectReader::new(tokio::fs::File::from(self.file), count_bytes);
+        file.stage_stream(position, reader, settings).await
     }
 }

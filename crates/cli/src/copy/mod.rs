@@ -1,25 +1,25 @@
 //! Copies trees between local directories and the grid.
 
+mod file;
+
 use std::ffi::OsStr;
 use std::fs::{self, Permissions};
 use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::io::AsyncRead;
 use tokio::sync::{Mutex, Semaphore};
-use tokio_util::io::StreamReader;
-use truckee_client::{Capability, Edit, File, FileId, StreamPosition};
-use truckee_directory::{
-    Attributes, Directories, Directory, Error, FileKind, Precondition, escape_name,
-};
+use tokio::task::spawn_blocking;
+use truckee_client::{Capability, Edit, FileId};
+use truckee_directory::{Attributes, Directories, Directory, FileKind, escape_name};
 
 use crate::directories::ensure_directory;
 use crate::target::Target;
-use crate::transfer::{Destination, LatestVersion};
+use crate::transfer::mode::{OWNER_BITS, PERMISSION_BITS, restrict_mode};
+use crate::transfer::{apply_attributes, sync_parent};
 
 /// The files that are copied at once, in all directories together.
 const MAX_CONCURRENT_FILES: usize = 64;
@@ -28,7 +28,6 @@ const MAX_EXTRA_DIRECTORIES: usize = 32;
 /// A file over [`MAX_SMALL_FILE_BYTES`] buffers tens of MiB, so fewer are copied at once.
 const MAX_CONCURRENT_LARGE_FILES: usize = 2;
 const MAX_SMALL_FILE_BYTES: u64 = 1 << 20;
-const MAX_SYMLINK_BYTES: u64 = 4096;
 /// Bounds the recursion, which a directory that another user wrote could make endless.
 const MAX_DEPTH: usize = 256;
 
@@ -42,8 +41,10 @@ pub enum Node {
 pub enum Slot {
     Local(PathBuf),
     Entry(Directory, Vec<u8>),
-    /// An existing directory, into which a directory is merged.
+    /// An existing directory, into which a directory is merged. It keeps its attributes.
     Root(Directory),
+    /// Like `Root`, for a local directory.
+    LocalRoot(PathBuf),
 }
 
 impl Node {
@@ -90,31 +91,72 @@ impl Slot {
 
     pub fn get_directory(&self) -> Option<&Directory> {
         match self {
-            Self::Local(_) => None,
+            Self::Local(_) | Self::LocalRoot(_) => None,
             Self::Entry(directory, _) | Self::Root(directory) => Some(directory),
         }
     }
 }
 
-/// Sets the mode and the modification time. Set-ID bits from the grid are dropped.
-fn apply_local_attributes(path: &Path, attributes: &Attributes) -> io::Result<()> {
-    let file = fs::File::open(path)?;
-    file.set_modified(attributes.modification_time)?;
-    file.set_permissions(Permissions::from_mode(u32::from(attributes.mode) & 0o777))
+/// Creates the directory `path` or restricts an existing one, so that nothing copied into it is
+/// readable by users whom `source_mode` excludes. `is_forced` makes an existing one writable.
+fn prepare_local_directory(path: &Path, source_mode: u16, is_forced: bool) -> io::Result<()> {
+    if !path.is_dir() {
+        let mode = source_mode & PERMISSION_BITS | OWNER_BITS;
+        return fs::DirBuilder::new().mode(mode.into()).create(path);
+    }
+    let old_mode = fs::metadata(path)?.mode() as u16;
+    match restrict_mode(old_mode, source_mode) | if is_forced { OWNER_BITS } else { 0 } {
+        mode if mode == old_mode => Ok(()),
+        mode => fs::set_permissions(path, Permissions::from_mode(mode.into())),
+    }
+}
+
+/// Like [`prepare_local_directory`], for the subdirectory `name` on the grid.
+async fn prepare_grid_directory(
+    parent: &Directory,
+    name: &[u8],
+    source_mode: u16,
+) -> Result<Directory> {
+    let directory = ensure_directory(parent, name).await?;
+    if restrict_mode(PERMISSION_BITS, source_mode) != PERMISSION_BITS {
+        let restrict =
+            move |stored: &mut Attributes| stored.mode = restrict_mode(stored.mode, source_mode);
+        update_attributes(&directory, restrict).await?;
+    }
+    Ok(directory)
+}
+
+async fn update_attributes(
+    directory: &Directory,
+    update: impl Fn(&mut Attributes) + Send + Sync + 'static,
+) -> Result<()> {
+    let edit = Attributes::update_in_edit(Edit::new().retry_on_conflict(), update);
+    directory.get_file().commit(edit).await?;
+    Ok(())
+}
+
+/// Applies `attributes`, and makes the directory `path` durable.
+fn finish_local_directory(path: &Path, attributes: &Attributes) -> io::Result<()> {
+    let directory = fs::File::open(path)?;
+    apply_attributes(&directory, attributes)?;
+    directory.sync_all()?;
+    sync_parent(path)
 }
 
 /// Runs one `cp` command.
 pub struct Copier {
     directories: Directories,
+    replaces_read_only: bool,
     file_permits: Semaphore,
     large_file_permits: Semaphore,
     directory_permits: Semaphore,
 }
 
 impl Copier {
-    pub fn new(directories: Directories) -> Self {
+    pub fn new(directories: Directories, replaces_read_only: bool) -> Self {
         Self {
             directories,
+            replaces_read_only,
             file_permits: Semaphore::new(MAX_CONCURRENT_FILES),
             large_file_permits: Semaphore::new(MAX_CONCURRENT_LARGE_FILES),
             directory_permits: Semaphore::new(MAX_EXTRA_DIRECTORIES),
@@ -191,12 +233,17 @@ impl Copier {
         ancestors: &[FileId],
     ) -> Result<()> {
         let (attributes, children) = self.list_children(&source).await?;
-        let is_merge = matches!(&slot, Slot::Root(_))
+        let is_merge = matches!(&slot, Slot::Root(_) | Slot::LocalRoot(_))
             || matches!(&slot, Slot::Local(path) if depth == 0 && path.is_dir());
         let target = match slot {
-            Slot::Entry(parent, name) => Slot::Root(ensure_directory(&parent, &name).await?),
-            Slot::Local(path) if !path.is_dir() => {
-                fs::create_dir(&path).map(|()| Slot::Local(path))?
+            Slot::Entry(parent, name) => {
+                Slot::Root(prepare_grid_directory(&parent, &name, attributes.mode).await?)
+            }
+            Slot::Local(path) => {
+                let result =
+                    prepare_local_directory(&path, attributes.mode, self.replaces_read_only);
+                result.with_context(|| format!("cannot write to {}", path.display()))?;
+                Slot::LocalRoot(path)
             }
             slot => slot,
         };
@@ -209,7 +256,9 @@ impl Copier {
         }
         let copy_child = async |(name, child): (Vec<u8>, Node)| {
             let slot = match &target {
-                Slot::Local(path) => Slot::Local(Slot::join_local(path, &name)),
+                Slot::Local(path) | Slot::LocalRoot(path) => {
+                    Slot::Local(Slot::join_local(path, &name))
+                }
                 Slot::Root(directory) | Slot::Entry(directory, _) => {
                     Slot::Entry(directory.clone(), name.clone())
                 }
@@ -237,83 +286,14 @@ impl Copier {
         tokio::try_join!(file_copies.try_collect::<()>(), directory_copies.try_collect::<()>())?;
         match target {
             _ if is_merge => {}
-            Slot::Local(path) => apply_local_attributes(&path, &attributes)?,
+            Slot::Local(path) | Slot::LocalRoot(path) => {
+                spawn_blocking(move || finish_local_directory(&path, &attributes)).await??;
+            }
             Slot::Root(directory) | Slot::Entry(directory, _) => {
-                let metadata = Attributes { kind: FileKind::Directory, ..attributes }.to_metadata();
-                directory
-                    .get_file()
-                    .commit(Edit::new().set_metadata(metadata).retry_on_conflict())
-                    .await?;
+                let attributes = Attributes { kind: FileKind::Directory, ..attributes };
+                update_attributes(&directory, move |stored| *stored = attributes).await?;
             }
         }
         Ok(())
-    }
-
-    async fn copy_file(&self, source: Node, slot: Slot) -> Result<()> {
-        let acquire_permit = async |size| match size > MAX_SMALL_FILE_BYTES {
-            true => self.large_file_permits.acquire().await.ok(),
-            false => None,
-        };
-        let capability = match &source {
-            Node::Grid(capability, _) => capability,
-            Node::Local(path, metadata) => {
-                let attributes = source.build_local_attributes(metadata)?;
-                if metadata.is_symlink() {
-                    let text = fs::read_link(path)?.into_os_string().into_vec();
-                    return self.upload_file(&text[..], attributes, slot).await;
-                }
-                ensure!(metadata.is_file(), "it is not a regular file, directory or symbolic link");
-                let _permit = acquire_permit(metadata.len()).await;
-                return self
-                    .upload_file(tokio::fs::File::open(path).await?, attributes, slot)
-                    .await;
-            }
-        };
-        let file = self.directories.get_client().open_file(capability).await?;
-        let version = LatestVersion::open(&file).await?;
-        let (attributes, size) =
-            (Attributes::from_metadata(&version.get_status().metadata), version.get_status().size);
-        ensure!(
-            attributes.kind != FileKind::Directory,
-            "its entry and its attributes differ in type"
-        );
-        let _permit = acquire_permit(size).await;
-        let Slot::Local(path) = slot else {
-            let chunks = version.stream_bytes().map_err(io::Error::other);
-            return self.upload_file(StreamReader::new(chunks), attributes, slot).await;
-        };
-        if attributes.kind == FileKind::Symlink {
-            ensure!(
-                size <= MAX_SYMLINK_BYTES,
-                "the link's target is over {MAX_SYMLINK_BYTES} bytes"
-            );
-            let text = version.stream_bytes().try_collect::<Vec<_>>().await?.concat();
-            return Ok(symlink(OsStr::from_bytes(&text), &path)?);
-        }
-        let destination = Destination::open(&path).await?;
-        destination.write_version(&version).await?;
-        destination.finish().await?;
-        if path.is_file() && !path.is_symlink() {
-            apply_local_attributes(&path, &attributes)?;
-        }
-        Ok(())
-    }
-
-    async fn upload_file(
-        &self,
-        data: impl AsyncRead + Unpin,
-        attributes: Attributes,
-        slot: Slot,
-    ) -> Result<()> {
-        let Slot::Entry(parent, name) = slot else { bail!("the destination needs a name") };
-        let write_data = async |file: &File| {
-            let settings = Edit::new().set_metadata(attributes.to_metadata());
-            file.write_stream(StreamPosition::Replace, data, settings).await
-        };
-        parent
-            .store_file(&name, attributes.kind, Precondition::Any, write_data)
-            .await
-            .map(drop)
-            .map_err(Error::into)
     }
 }

@@ -1,0 +1,56 @@
+//! Failed and killed uploads leave no file that nobody can free.
+
+mod common;
+
+use std::fs;
+use std::io::{self, PipeReader, Write};
+use std::process::Child;
+
+use common::{Grid, Outcome, generate_data, wait_until};
+use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::process::Signal;
+
+/// Starts a grid that has room for the local file `large` once, but not twice.
+fn start_small_grid() -> Grid {
+    let grid = Grid::start_with_options(&["--servers", "10", "--capacity", "80MiB"]);
+    fs::write(grid.get_path("large"), generate_data(24 << 20)).unwrap();
+    grid
+}
+
+/// Starts a `put` without a target, and returns once it blocks on printing its capability.
+fn start_blocked_put(grid: &Grid) -> (Child, PipeReader) {
+    let (reader, mut writer) = io::pipe().unwrap();
+    fcntl_setfl(&writer, OFlags::NONBLOCK).unwrap();
+    while writer.write(&[0; 4096]).is_ok() {}
+    fcntl_setfl(&writer, OFlags::empty()).unwrap();
+    let mut child = grid.build_command(&["put", "large"]).stdout(writer).spawn().unwrap();
+    wait_until("put prints", || {
+        assert!(child.try_wait().unwrap().is_none(), "put has failed");
+        fs::read_to_string(format!("/proc/{}/wchan", child.id())).unwrap().contains("pipe_w")
+    });
+    (child, reader)
+}
+
+#[test]
+fn put_deletes_a_file_whose_capability_it_cannot_print() {
+    let grid = start_small_grid();
+    let (child, reader) = start_blocked_put(&grid);
+    grid.run(&["put", "large"]).expect_failure(1, "no space");
+    drop(reader);
+    Outcome::wait_for_child(child).expect_failure(1, "cannot print the capability");
+    wait_until("the space is free", || grid.run(&["put", "large"]).exit_code == Some(0));
+}
+
+#[test]
+fn next_put_repeats_a_deletion_that_an_outage_prevented() {
+    let grid = start_small_grid();
+    let ((child, reader), servers) = (start_blocked_put(&grid), grid.list_servers());
+    grid.signal_servers(&servers, Signal::STOP);
+    drop(reader);
+    let outcome = Outcome::wait_for_child(child);
+    grid.signal_servers(&servers, Signal::CONT);
+    outcome.expect_failure(1, "cannot print the capability");
+    wait_until("the space is free", || grid.run(&["put", "large"]).exit_code == Some(0));
+    let mut grids = fs::read_dir(grid.get_path("user-config/truckee/abandoned")).unwrap();
+    assert_eq!(fs::read_dir(grids.next().unwrap().unwrap().path()).unwrap().count(), 0);
+}
