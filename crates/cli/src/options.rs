@@ -41,14 +41,14 @@ impl GlobalOptions {
 #[derive(Args)]
 #[group(id = "encoding")]
 pub struct EncodingOptions {
-    /// k: the number of shares that rebuild the file
+    /// k: the number of shares that rebuild the file [default: 3 with -n; otherwise chosen with N
+    /// to survive two racks and f liars]
     #[arg(long, short = 'k', value_name = "K")]
-    #[arg(default_value_t = Encoding::default().needed_shares() as u8)]
-    needed_shares: u8,
-    /// N: the number of shares, each on its own server
+    needed_shares: Option<u8>,
+    /// N: the number of shares, each on its own server [default: 10 with -k or on nine or more
+    /// racks; otherwise chosen with k]
     #[arg(long, short = 'n', value_name = "N")]
-    #[arg(default_value_t = Encoding::default().total_shares() as u8)]
-    total_shares: u8,
+    total_shares: Option<u8>,
     /// f: the number of lying servers under which reads stay fresh and a version has one winner
     #[arg(long, short = 'f', value_name = "F")]
     #[arg(default_value_t = Encoding::default().tolerated_liars() as u8)]
@@ -60,11 +60,15 @@ pub struct EncodingOptions {
 }
 
 impl EncodingOptions {
-    /// Validates the parameters.
+    /// Validates the parameters. Without `-k` and `-n`, the result is adaptive.
     pub fn to_encoding(&self) -> Result<Encoding, UsageError> {
         let Self { needed_shares, total_shares, tolerated_liars, segment_size } = *self;
-        Encoding::new(needed_shares, total_shares, tolerated_liars, segment_size)
-            .map_err(|error| UsageError(error.to_string()))
+        let needed = needed_shares.unwrap_or(Encoding::THREE_OF_TEN.needed_shares() as u8);
+        let total = total_shares.unwrap_or(Encoding::THREE_OF_TEN.total_shares() as u8);
+        let encoding = Encoding::new(needed, total, tolerated_liars, segment_size)
+            .map_err(|error| UsageError(error.to_string()))?;
+        let is_explicit = needed_shares.is_some() || total_shares.is_some();
+        Ok(if is_explicit { encoding } else { encoding.with_adaptive_counts() })
     }
 }
 

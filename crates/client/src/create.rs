@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use truckee_format::{Capability, Encoding, FileId, MAX_FILE_BYTES, WriteKey};
 use truckee_protocol::{
     Epoch, FileRequest, Incarnation, Member, Placement, PlacementCertificate, PlacementError,
-    ServerEntry, ServerState, ShareSet, VerifiedRoster, rank_servers, select_servers,
+    RackLayout, ServerEntry, ServerState, ShareSet, VerifiedRoster, rank_servers, select_servers,
 };
 use truckee_quorum::{Event, Failure, RemoteFile, Round};
 use truckee_transport::{CallError, Lane};
@@ -22,6 +22,8 @@ use crate::{Client, Edit, Error, File, Operation, Result};
 const MAX_PARTIAL_ATTEMPTS: usize = 4;
 /// How long a creation tries for more than W shares, whatever the other servers have said.
 const BARE_QUORUM_DELAY: Duration = Duration::from_secs(1);
+/// The servers that are asked for a newer roster before a creation fails for lack of servers.
+const ROSTER_PROBE_COUNT: usize = 10;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 fn build_placement(
@@ -34,8 +36,56 @@ fn build_placement(
     Placement::new(file_id, Epoch(0), encoding, roster.serial, members)
 }
 
+/// Builds a placement that survives as many liars as `requested` can on the whole roster, with the
+/// fewest of the `unusable` servers. Their shares stay missing until a manager rebuilds them.
+///
+/// Putting those shares in the racks that are up would let two racks hold more of a write quorum.
+fn plan_placement(
+    roster: &VerifiedRoster,
+    file_id: FileId,
+    requested: Encoding,
+    usable: &[&ServerEntry],
+    unusable: &[&ServerEntry],
+) -> Result<Placement, PlacementError> {
+    let layout = RackLayout::from_roster(roster);
+    let encoding = layout.resolve_encoding(requested)?;
+    let liar_count = layout.compute_quorums(&encoding)?.count_survived_liars(&encoding);
+    let total = encoding.total_shares();
+    let preferred = select_servers(usable, &[], total);
+    let complete_placement = |kept: &[&ServerEntry]| {
+        let is_free = |entry: &&ServerEntry| kept.iter().all(|other| other.id != entry.id);
+        let others: Vec<_> = usable.iter().chain(unusable).copied().filter(is_free).collect();
+        let racks: Vec<_> = kept.iter().map(|entry| entry.rack.as_str()).collect();
+        let added = select_servers(&others, &racks, total - kept.len());
+        build_placement(roster, file_id, encoding, &[kept, &added].concat())
+    };
+    let placement = (0..=preferred.len())
+        .rev()
+        .filter_map(|kept_count| complete_placement(&preferred[..kept_count]).ok())
+        .find(|placement| placement.quorums.count_survived_liars(&encoding) >= liar_count)
+        .expect("with no server kept, the spread is the layout's most even one");
+    let usable_shares = usable.iter().filter_map(|entry| placement.find_share_index(&entry.id));
+    if requested.is_adaptive() || placement.quorums.is_write_quorum(usable_shares.collect()) {
+        return Ok(placement);
+    }
+    // Explicit share counts promise only two racks, which every valid placement survives.
+    Ok(build_placement(roster, file_id, encoding, &preferred).unwrap_or(placement))
+}
+
 impl Client {
+    /// Returns the encoding of a file that is created now with `requested`. It differs from
+    /// `requested` only if that is adaptive, as [`Encoding::default`] is.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Placement`] if no share counts survive two racks and f liars on the active servers.
+    pub fn resolve_encoding(&self, requested: Encoding) -> Result<Encoding> {
+        Ok(RackLayout::from_roster(&self.0.pool.get_roster()).resolve_encoding(requested)?)
+    }
+
     /// Creates a file of `size` zero bytes, which take no space, as version 1.
+    ///
+    /// With [`Encoding::default`], every acknowledged write survives any two racks and two liars.
     ///
     /// # Errors
     ///
@@ -70,7 +120,7 @@ impl Client {
 
     async fn place_file(
         &self,
-        encoding: Encoding,
+        requested: Encoding,
         mut generate_key: impl FnMut() -> WriteKey,
     ) -> Result<File> {
         let start_time = Instant::now();
@@ -82,7 +132,8 @@ impl Client {
         let (_, remote, key) = loop {
             // A key signs one epoch-0 placement, so each attempt has a new key.
             let key = generate_key();
-            let placement = self.choose_placement(key.get_file_id(), encoding, deadline).await?;
+            let placement = self.choose_placement(key.get_file_id(), requested, deadline).await?;
+            let encoding = placement.encoding;
             let servers = placement.members.iter().map(|member| member.server);
             usable_servers.extend(servers.filter(|server| self.has_room(server)));
             let signed = Arc::new(
@@ -190,36 +241,28 @@ impl Client {
     async fn choose_placement(
         &self,
         file_id: FileId,
-        encoding: Encoding,
+        requested: Encoding,
         deadline: Instant,
     ) -> Result<Placement> {
-        let total = encoding.total_shares();
         let mut skipped = BTreeSet::new();
         loop {
             let roster = self.0.pool.get_roster();
-            let ranked = rank_servers(&roster, &file_id)
-                .into_iter()
-                .filter(|entry| entry.state == ServerState::Active);
+            let ranked = rank_servers(&roster, &file_id);
+            let active = ranked.iter().filter(|entry| entry.state == ServerState::Active);
             let (unusable, usable): (Vec<_>, Vec<_>) =
-                ranked.partition(|entry| skipped.contains(&entry.id));
-            let selected = select_servers(&usable, &[], total);
-            let Ok(placement) = build_placement(&roster, file_id, encoding, &selected) else {
-                // A write quorum may still answer. A manager later replaces the other members.
-                let everyone = [usable, unusable].concat();
-                return Ok(build_placement(
-                    &roster,
-                    file_id,
-                    encoding,
-                    &select_servers(&everyone, &[], total),
-                )?);
+                active.partition(|entry| skipped.contains(&entry.id));
+            let result = plan_placement(&roster, file_id, requested, &usable, &unusable);
+            let mut probed: Vec<_> = match &result {
+                Ok(placement) => placement.members.iter().map(|member| member.server).collect(),
+                // Any server that answers delivers a newer roster, which may have enough servers.
+                Err(_) => ranked.iter().take(ROSTER_PROBE_COUNT).map(|entry| entry.id).collect(),
             };
-            join_all(selected.iter().map(|entry| self.probe_server(entry.id, deadline))).await;
+            probed.retain(|server| !skipped.contains(server));
+            join_all(probed.iter().map(|server| self.probe_server(*server, deadline))).await;
             let skipped_count = skipped.len();
-            skipped.extend(
-                selected.iter().map(|entry| entry.id).filter(|server| !self.has_room(server)),
-            );
+            skipped.extend(probed.into_iter().filter(|server| !self.has_room(server)));
             if skipped.len() == skipped_count && roster.serial == self.0.pool.get_roster().serial {
-                return Ok(placement);
+                return Ok(result?);
             }
         }
     }

@@ -145,11 +145,8 @@ impl Directories {
         attributes: Attributes,
         root: Option<&Arc<SharedDirectory>>,
     ) -> Result<Directory> {
-        let base = self.0.options.encoding;
-        let [needed, total, liars] =
-            [base.needed_shares(), base.total_shares(), base.tolerated_liars()].map(|n| n as u8);
-        let encoding = Encoding::new(needed, total, liars, PAGE_BYTES as u64)
-            .expect("the share counts come from a valid encoding");
+        let encoding = (self.0.options.encoding.with_segment_bytes(PAGE_BYTES as u64))
+            .expect("a page is a valid segment");
         let (page, attributes) =
             (Page::default(), Attributes { kind: FileKind::Directory, ..attributes });
         let (file, status) = self.create_unlinked_file(encoding, attributes, page.encode()).await?;

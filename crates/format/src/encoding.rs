@@ -1,5 +1,6 @@
 //! A file's coding parameters and the sizes that follow from them.
 
+use std::hash::{Hash, Hasher};
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -16,12 +17,29 @@ pub const MAX_SHARE_COUNT: u8 = 32;
 pub const MAX_FILE_BYTES: u64 = SEGMENT_LIMIT * MIN_SEGMENT_BYTES as u64;
 
 /// Valid coding parameters. They are fixed when a file is created.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize)]
+///
+/// An *adaptive* encoding, such as the default, leaves k and N to the creation, which chooses them
+/// for the grid's racks. That property is neither stored nor compared.
+#[derive(Clone, Copy, Debug, Eq, BorshSerialize)]
 pub struct Encoding {
     needed_shares: u8,
     total_shares: u8,
     tolerated_liars: u8,
     segment_bytes: u32,
+    #[borsh(skip)]
+    is_adaptive: bool,
+}
+
+impl PartialEq for Encoding {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_stored_fields() == other.get_stored_fields()
+    }
+}
+
+impl Hash for Encoding {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.get_stored_fields().hash(hasher);
+    }
 }
 
 /// Why coding parameters are invalid.
@@ -49,13 +67,23 @@ pub enum EncodingError {
 }
 
 impl Default for Encoding {
-    /// 3-of-10 with two liars and 4 KiB segments.
+    /// Two liars, 4 KiB segments and adaptive share counts: 3-of-10 on nine or more racks, and on
+    /// fewer racks the cheapest that survive two racks and two liars.
     fn default() -> Self {
-        Self { needed_shares: 3, total_shares: 10, tolerated_liars: 2, segment_bytes: 4096 }
+        Self::THREE_OF_TEN.with_adaptive_counts()
     }
 }
 
 impl Encoding {
+    /// Exactly 3-of-10 on any grid, with two liars and 4 KiB segments.
+    pub const THREE_OF_TEN: Self = Self {
+        needed_shares: 3,
+        total_shares: 10,
+        tolerated_liars: 2,
+        segment_bytes: MIN_SEGMENT_BYTES,
+        is_adaptive: false,
+    };
+
     /// Validates k (`needed`), N (`total`), f (`liars`) and the segment size.
     pub fn new(
         needed: u8,
@@ -78,7 +106,31 @@ impl Encoding {
             total_shares: total,
             tolerated_liars: liars,
             segment_bytes: segment_bytes as u32,
+            is_adaptive: false,
         })
+    }
+
+    /// Lets a creation replace k and N where they would not survive two racks and f liars.
+    pub fn with_adaptive_counts(self) -> Self {
+        Self { is_adaptive: true, ..self }
+    }
+
+    /// Changes only the segment size. An adaptive encoding stays adaptive.
+    pub fn with_segment_bytes(self, segment_bytes: u64) -> Result<Self, EncodingError> {
+        let (needed, total, liars, _) = self.get_stored_fields();
+        Ok(Self {
+            is_adaptive: self.is_adaptive,
+            ..Self::new(needed, total, liars, segment_bytes)?
+        })
+    }
+
+    /// Returns whether a creation may replace k and N. It is false for an existing file's encoding.
+    pub fn is_adaptive(&self) -> bool {
+        self.is_adaptive
+    }
+
+    fn get_stored_fields(&self) -> (u8, u8, u8, u32) {
+        (self.needed_shares, self.total_shares, self.tolerated_liars, self.segment_bytes)
     }
 
     /// k: the number of shares that rebuild a segment.
@@ -114,6 +166,16 @@ impl Encoding {
     /// The size of a record: a block followed by its path.
     pub fn record_bytes(&self) -> usize {
         self.block_bytes() + 32 * self.block_path_length()
+    }
+
+    /// The size of all N records of one segment.
+    pub fn stored_segment_bytes(&self) -> usize {
+        self.record_bytes() * self.total_shares()
+    }
+
+    /// Returns k and N as text, such as `3-of-10`.
+    pub fn format_counts(&self) -> String {
+        format!("{}-of-{}", self.needed_shares, self.total_shares)
     }
 
     /// Iterates over the N share indexes.

@@ -8,7 +8,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use truckee_format::{Entropy, SigningKey};
-use truckee_protocol::{Role, SignedCredential, SignedPlacement};
+use truckee_protocol::{Role, SignedCredential, SignedPlacement, VerifiedRoster};
 use truckee_quorum::RemoteFile;
 use truckee_transport::Pool;
 
@@ -74,6 +74,11 @@ impl Manager {
         self.probe_grid(false).await;
         self.scan_grid(|_| {}).await;
         self.get_status()
+    }
+
+    /// Returns the newest roster that this manager has seen.
+    pub fn get_roster(&self) -> Arc<VerifiedRoster> {
+        self.pool.get_roster()
     }
 
     pub(crate) fn open_remote_file(&self, placement: &Arc<SignedPlacement>) -> RemoteFile {

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use truckee_format::ShareIndex;
-use truckee_protocol::{Quorums, ServerEntry, ServerState, ShareSet, VerifiedRoster};
+use truckee_protocol::{Quorums, RackLayout, ServerEntry, ServerState, ShareSet, VerifiedRoster};
 
 use crate::file::{FileState, ShareCondition};
 use crate::servers::{BALANCE_TOLERANCE, ServerTable};
@@ -175,6 +175,40 @@ impl<'a> Planner<'a> {
             .is_ok_and(|quorums| quorums.is_write_quorum(self.file.select_voters().union(targets)))
     }
 
+    /// Returns whether `plan` would end the file's survival of two racks and f liars without need.
+    ///
+    /// A missing share costs only availability, since every write still reaches W servers. Crowding
+    /// the shares into fewer racks costs durability, so that waits until the administrator drains or
+    /// revokes servers without which the roster allows nothing better.
+    fn is_weakening_plan(&self, plan: &Plan) -> bool {
+        let encoding = &self.file.placement.encoding;
+        let count_liars = |quorums: Quorums| quorums.count_survived_liars(encoding);
+        let [current_count, planned_count] =
+            [self.racks.clone(), self.list_planned_racks(plan, ShareSet::default())]
+                .map(|racks| Quorums::compute(encoding, racks).ok().map(count_liars));
+        if current_count != Some(encoding.tolerated_liars()) || planned_count == current_count {
+            return false;
+        }
+        let best = RackLayout::from_roster(self.roster).compute_quorums(encoding);
+        best.is_ok_and(|quorums| planned_count < Some(count_liars(quorums)))
+    }
+
+    /// Plans each of `moves` that does not weaken the file, even if no later one finds a target.
+    fn plan_separate_moves(&self, moves: &[(MoveReason, ShareIndex)]) -> Plan {
+        let mut plan = Plan::new();
+        for &(reason, index) in moves {
+            let other_racks = self.list_planned_racks(&plan, ShareSet::from_iter([index]));
+            let Some(target) = self.choose_target(index, &other_racks, &plan, false) else {
+                continue;
+            };
+            plan.push(Replacement { index, target: target.clone(), reason });
+            if self.is_weakening_plan(&plan) {
+                plan.pop();
+            }
+        }
+        plan
+    }
+
     /// Plans the required moves and those that spread the shares over more racks.
     pub(crate) fn plan_repair(&self) -> Option<Plan> {
         let (placement, trusted) = (&self.file.placement, self.file.select_trusted(self.servers));
@@ -191,11 +225,14 @@ impl<'a> Planner<'a> {
         });
         let mut unplaced: ShareSet = moves.iter().map(|(_, index)| *index).collect();
         let mut plan = Plan::new();
-        for (reason, index) in moves {
+        for &(reason, index) in &moves {
             let other_racks = self.list_planned_racks(&plan, unplaced);
             let target = self.choose_target(index, &other_racks, &plan, false);
             plan.extend(target.map(|target| Replacement { index, target: target.clone(), reason }));
             unplaced.remove(index);
+        }
+        if self.is_weakening_plan(&plan) {
+            plan = self.plan_separate_moves(&moves);
         }
         if self.can_improve_spread() {
             for _ in 0..sound_move_limit {
@@ -203,7 +240,7 @@ impl<'a> Planner<'a> {
                 plan.push(replacement);
             }
         }
-        while !self.is_valid_plan(&plan) {
+        while !self.is_valid_plan(&plan) || self.is_weakening_plan(&plan) {
             plan.pop()?;
         }
         (!plan.is_empty() || self.has_stale_racks()).then_some(plan)

@@ -66,6 +66,16 @@ impl<'a> Reservation<'a> {
     pub(crate) fn record_success(self, roster: &VerifiedRoster, decided: &Placement) {
         let (mut state, stored_bytes) = (self.manager.state.lock(), self.file.stored_bytes);
         let assumed_bytes = stored_bytes.saturating_mul(state.servers.manager_count);
+        let [old_liar_count, liar_count] = [self.file.placement.quorums, decided.quorums]
+            .map(|quorums| quorums.count_survived_liars(&decided.encoding));
+        if liar_count < old_liar_count {
+            tracing::warn!(
+                file = %decided.file_id,
+                old_liar_count,
+                liar_count,
+                "a file is now in fewer racks, and survives fewer liars in addition to two racks"
+            );
+        }
         for Replacement { index, target, reason } in &self.plan {
             let source = self.file.get_server(*index);
             tracing::info!(

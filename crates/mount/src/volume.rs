@@ -155,7 +155,8 @@ impl Volume {
             return Err(Errno::EIO.into());
         }
         let encoding = self.directories.get_options().encoding;
-        let stored_bytes = (encoding.record_bytes() * encoding.total_shares()) as u64;
+        let encoding = self.directories.get_client().resolve_encoding(encoding).unwrap_or(encoding);
+        let stored_bytes = encoding.stored_segment_bytes() as u64;
         let to_file_bytes = |raw: u64| raw / stored_bytes * encoding.segment_bytes() as u64;
         Ok((to_file_bytes(capacity), to_file_bytes(free)))
     }

@@ -6,6 +6,7 @@
 mod acceptor;
 mod announcement;
 mod credential;
+mod layout;
 mod lease;
 mod lease_table;
 mod messages;
@@ -25,6 +26,7 @@ pub use announcement::{
     MAX_QUARANTINE_COUNT, Quarantine, SignedAnnouncement,
 };
 pub use credential::{Credential, CredentialError, Role, SignedCredential};
+pub use layout::RackLayout;
 pub use lease::{
     ClientId, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseClaim, LeaseMode, LeaseRequest,
     MAX_HOST_NAME_BYTES,
@@ -34,7 +36,7 @@ pub use messages::*;
 pub use placement::{
     Epoch, Incarnation, Member, Placement, PlacementCertificate, PlacementError, SignedPlacement,
 };
-pub use quorums::{QuorumError, Quorums, ShareSet};
+pub use quorums::{QuorumError, Quorums, ShareSet, count_rack_sizes};
 pub use refusal::Refusal;
 pub use register::{
     ManagerBallot, PlacementProposal, PlacementRegister, SignedManagerBallot,

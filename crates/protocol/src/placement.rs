@@ -7,6 +7,7 @@ use std::ops::Deref;
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{Encoding, FileId, ShareIndex, Signable, Signed};
 
+use crate::layout::MIN_ADAPTIVE_RACK_COUNT;
 use crate::roster::MAX_LABEL_BYTES;
 use crate::{
     CredentialError, QuorumError, Quorums, ServerEntry, ServerId, ShareSet, SignedCredential,
@@ -99,6 +100,19 @@ pub enum PlacementError {
         total: usize,
         /// The number of distinct servers.
         available: usize,
+    },
+    /// No share counts are fully durable on the active servers.
+    #[error(
+        "too few servers or racks: the grid has {server_count} active servers in {rack_count} racks; surviving two racks and {liar_count} lying servers needs {MIN_ADAPTIVE_RACK_COUNT} racks, and {} servers outside the two largest",
+        liar_count + 2
+    )]
+    NoDurableEncoding {
+        /// The number of active servers.
+        server_count: usize,
+        /// The number of their racks.
+        rack_count: usize,
+        /// f.
+        liar_count: usize,
     },
     /// The racks cannot keep the promises.
     #[error(transparent)]

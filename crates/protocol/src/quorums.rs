@@ -106,18 +106,31 @@ pub enum QuorumError {
     },
 }
 
+/// Returns how often each label occurs in `racks`, in descending order.
+pub fn count_rack_sizes<'a>(racks: impl IntoIterator<Item = &'a str>) -> Vec<usize> {
+    let mut rack_sizes = BTreeMap::<&str, usize>::new();
+    for rack in racks {
+        *rack_sizes.entry(rack).or_default() += 1;
+    }
+    let mut sizes: Vec<usize> = rack_sizes.into_values().collect();
+    sizes.sort_unstable_by(|first, second| second.cmp(first));
+    sizes
+}
+
 impl Quorums {
     /// Computes the quorums for shares in `racks`, which has one label for each share.
     pub fn compute<'a>(
         encoding: &Encoding,
         racks: impl IntoIterator<Item = &'a str>,
     ) -> Result<Self, QuorumError> {
-        let mut rack_sizes = BTreeMap::<&str, usize>::new();
-        for rack in racks {
-            *rack_sizes.entry(rack).or_default() += 1;
-        }
-        let mut sizes: Vec<usize> = rack_sizes.into_values().collect();
-        sizes.sort_unstable_by(|first, second| second.cmp(first));
+        Self::from_rack_sizes(encoding, &count_rack_sizes(racks))
+    }
+
+    /// `sizes` has the number of shares in each rack, in descending order.
+    pub(crate) fn from_rack_sizes(
+        encoding: &Encoding,
+        sizes: &[usize],
+    ) -> Result<Self, QuorumError> {
         let (needed, total) = (encoding.needed_shares(), encoding.total_shares());
         let (liars, rack_count) = (encoding.tolerated_liars(), sizes.len());
 
@@ -142,6 +155,30 @@ impl Quorums {
         // A read quorum and a write quorum share more than f servers.
         let read = total - write + liars + 1;
         Ok(Self { write: write as u8, read: read as u8, two_rack_shares: two_racks as u8 })
+    }
+
+    /// Returns how many lying or corrupt servers, up to f, an acknowledged write survives in addition
+    /// to any two racks. Of its W holders, L may be in those racks, and k must be intact.
+    pub fn count_survived_liars(&self, encoding: &Encoding) -> usize {
+        let holder_count = usize::from(self.write.saturating_sub(self.two_rack_shares));
+        holder_count.saturating_sub(encoding.needed_shares()).min(encoding.tolerated_liars())
+    }
+
+    /// Returns whether an acknowledged write survives any two racks and f liars at once.
+    pub fn is_fully_durable(&self, encoding: &Encoding) -> bool {
+        self.count_survived_liars(encoding) == encoding.tolerated_liars()
+    }
+
+    /// Returns whether a write quorum remains when `absent_count` shares are down.
+    pub fn is_writable_without(&self, encoding: &Encoding, absent_count: usize) -> bool {
+        usize::from(self.write) + absent_count <= encoding.total_shares()
+    }
+
+    /// Returns whether `voter_count` voters suffice for a client's first read of a version, which
+    /// writes the root back.
+    pub fn is_readable_with(&self, encoding: &Encoding, voter_count: usize) -> bool {
+        let voters = encoding.list_share_indexes().take(voter_count).collect();
+        self.is_write_quorum(voters) || self.is_reduced_write_back_quorum(encoding, voters)
     }
 
     /// Returns whether `shares` has at least W members.

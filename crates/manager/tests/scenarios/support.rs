@@ -136,7 +136,7 @@ impl ModeledFile {
         let (client, mut files) = (grid.create_client(), Vec::new());
         for _ in 0..file_count {
             let contents = grid.fork_generator().generate_bytes(size as usize);
-            let file = client.allocate_file(Encoding::default()).await.unwrap();
+            let file = client.allocate_file(Encoding::THREE_OF_TEN).await.unwrap();
             file.write(0, contents.clone()).await.unwrap();
             files.push(Self { file, contents });
         }

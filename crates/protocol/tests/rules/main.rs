@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod fixtures;
+mod layout;
 mod placement;
 mod quorums;
 mod roster;

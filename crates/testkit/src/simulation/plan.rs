@@ -87,7 +87,7 @@ impl Plan {
         let encoding = match random.generate_index(10) {
             0 if rack_count >= 10 => Encoding::new(2, 7, 1, 8192),
             1 if rack_count >= 10 => Encoding::new(1, 6, 1, 4096),
-            _ => Ok(Encoding::default()),
+            _ => Ok(Encoding::THREE_OF_TEN),
         };
         let encoding = encoding.expect("the parameters are in range");
         let staged_write_count = u64::from(encoding.needed_shares() > 1 && random.generate_bool(1));

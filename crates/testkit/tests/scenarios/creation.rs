@@ -29,7 +29,7 @@ async fn create_under_resets(
             }
         }
     };
-    join(client.create_file(Encoding::default(), 0), reset_connections).await.0
+    join(client.create_file(Encoding::THREE_OF_TEN, 0), reset_connections).await.0
 }
 
 async fn list_missing_servers(grid: &SimulatedGrid, file: &File) -> Vec<usize> {
@@ -122,7 +122,7 @@ fn creation_falls_back_to_an_earlier_attempt() {
         };
         let client = grid.create_client();
         let file =
-            join(client.allocate_file(Encoding::default()), interrupt_server).await.0.unwrap();
+            join(client.allocate_file(Encoding::THREE_OF_TEN), interrupt_server).await.0.unwrap();
         grid.start_server(3);
         sleep(Duration::from_secs(2)).await;
         file.write(0, vec![1; 4096]).await.unwrap();

@@ -36,7 +36,7 @@ fn streamed_write_survives_connection_resets() {
     run_simulation(async {
         let grid = start_grid(4, 0);
         let (client, data) = (grid.create_client(), grid.fork_generator().generate_bytes(24 << 20));
-        let file = client.create_file(Encoding::default(), 0).await.unwrap();
+        let file = client.create_file(Encoding::THREE_OF_TEN, 0).await.unwrap();
         let (network, node) = (grid.get_network(), client.process.get_node());
         let reset_connections = async {
             // The ten shares of the whole write take 90 MiB.
@@ -62,7 +62,7 @@ fn silent_server_costs_a_streamed_write_only_its_own_share() {
     run_simulation(async {
         let grid = start_grid(5, 0);
         let (client, data) = (grid.create_client(), grid.fork_generator().generate_bytes(24 << 20));
-        let file = client.create_file(Encoding::default(), 0).await.unwrap();
+        let file = client.create_file(Encoding::THREE_OF_TEN, 0).await.unwrap();
         let (network, holders) = (grid.get_network(), grid.list_holders(&file));
         network.isolate_nodes(&[grid.get_node(holders[0])]);
         network.set_extra_delay(grid.get_node(holders[1]), Duration::from_millis(10));
@@ -85,7 +85,7 @@ fn streamed_write_reports_a_deletion() {
     run_simulation(async {
         let grid = start_grid(10, 0);
         let (client, data) = (grid.create_client(), vec![1; 24 << 20]);
-        let file = client.create_file(Encoding::default(), 0).await.unwrap();
+        let file = client.create_file(Encoding::THREE_OF_TEN, 0).await.unwrap();
         let rival = reopen_file(&grid, &file).await;
         let delete_file = async {
             while grid.get_network().get_traffic(client.process.get_node()).sent_bytes < 10 * MIB {

@@ -22,7 +22,7 @@ pub fn start_grid(rack_count: usize, seed: u64) -> SimulatedGrid {
 /// Creates a file of `size` random bytes through a new client, and returns it with its contents.
 pub async fn create_filled_file(grid: &SimulatedGrid, size: u64) -> (File, Vec<u8>) {
     let contents = grid.fork_generator().generate_bytes(size as usize);
-    let file = grid.create_client().allocate_file(Encoding::default()).await.unwrap();
+    let file = grid.create_client().allocate_file(Encoding::THREE_OF_TEN).await.unwrap();
     file.write(0, contents.clone()).await.unwrap();
     (file, contents)
 }
