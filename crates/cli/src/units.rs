@@ -3,22 +3,22 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use truckee_config::{check_duration_text, check_size_text};
 
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 const MAX_INTERVAL: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 /// Parses a byte count such as `4096`, `4KiB` or `1.5GB`. As in `dd`, `4K` is 4096 and `4KB` 4000.
 pub fn parse_size(text: &str) -> Result<u64, String> {
+    check_size_text(text)?;
     let has_bare_prefix = text.to_ascii_lowercase().ends_with(['k', 'm', 'g', 't']);
     let size = format!("{text}{}", if has_bare_prefix { "iB" } else { "" }).parse::<ByteSize>();
-    // `ByteSize` would round a fraction without a unit, which is more likely a mistake.
-    let is_fractional = text.contains('.') && !text.ends_with(char::is_alphabetic);
-    let size = size.ok().filter(|_| !is_fractional);
-    size.map(|size| size.0).ok_or_else(|| "expected a size such as 4096, 4KiB or 60GiB".into())
+    size.map(|size| size.0).map_err(|_| "expected a size such as 4096, 4KiB or 60GiB".into())
 }
 
 /// Parses a duration such as `250ms`, `2s` or `10m`.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    check_duration_text(text)?;
     humantime::parse_duration(text)
         .map_err(|_| "expected a duration such as 250ms, 2s or 10m".into())
 }
@@ -67,7 +67,8 @@ mod tests {
 
     #[test]
     fn malformed_sizes_are_rejected() {
-        for text in ["", "k", "-1", "-4KiB", "1.5", "1,024", "0x10", "4XB", "1e3"] {
+        for text in ["", "k", "-1", "-4KiB", "1.5", "1,024", "0x10", "4XB", "1e3", "9.000MB", "9Gb"]
+        {
             assert!(parse_size(text).is_err(), "{text}");
         }
     }

@@ -46,13 +46,16 @@ fn init_reports_what_the_racks_allow() {
     for (server_count, rack_count, expected) in [
         (12, 12, "stay readable and writable when two racks fail"),
         (12, 6, "writes may be refused"),
-        (12, 3, "cannot place a file with the default 3-of-10 encoding: too few racks"),
-        (9, 9, "too few servers"),
+        (12, 4, "coded 2-of-12 and store 6.4 bytes for each byte"),
+        (12, 4, "12 servers in 9 racks would save 43%: 3-of-10, 3.7 bytes"),
+        (12, 3, "cannot place a file with the default encoding: too few servers or racks"),
+        (9, 9, "coded 3-of-9"),
+        (5, 5, "too few servers"),
     ] {
         let directory = TempDir::new().unwrap();
         run_init(&directory, &build_inventory(server_count, rack_count))
             .expect_failure(0, expected);
-        let config = fs::read_to_string(directory.path().join("servers/s9/server.toml")).unwrap();
+        let config = fs::read_to_string(directory.path().join("servers/s5/server.toml")).unwrap();
         assert!(config.contains("capacity = 1073741824"));
         run_init(&directory, &build_inventory(12, 12)).expect_failure(1, "already holds a grid");
     }
@@ -64,11 +67,69 @@ fn invalid_inventory_creates_no_file() {
     for (row, expected) in [
         ("x,127.0.0.1,r1", "line 13: address"),
         ("x,127.0.0.1:99,R-1", "differ only in case or separators"),
+        ("x,127.0.0.1:99,r\u{2013}01", "line 13: racks \"r1\" and \"r\\u{2013}01\""),
         ("../x,127.0.0.1:99,r1", "contains '/'"),
     ] {
         run_init(&directory, &(build_inventory(12, 12) + row)).expect_failure(1, expected);
         assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
     }
+}
+
+#[test]
+fn init_refuses_settings_with_which_no_server_would_start() {
+    let directory = TempDir::new().unwrap();
+    for (option, expected) in
+        [("--capacity=9MB", "of a server's log"), ("--data-directory=~/data", "is not expanded")]
+    {
+        let mut command = build_command(&["admin", "init", "-", option]);
+        run_command(command.current_dir(&directory), build_inventory(12, 12).as_bytes())
+            .expect_failure(2, expected);
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn later_commands_refuse_second_spellings() {
+    let grid = Grid::start_with_options(&["--servers", "2", "--no-manager"]);
+    let add_server = |row: String| grid.run_with_input(&["admin", "add", "-"], row.as_bytes());
+    for rack in ["rack-1", "rack\u{2013}01", "rack-01\u{200b}"] {
+        run_admin(&grid, &["set", "server-02", "--rack", rack]).expect_failure(1, "one spelling");
+        add_server(format!("new,{},{rack}", find_free_address())).expect_failure(1, "one spelling");
+        run_admin(&grid, &["drain", "--rack", rack]).expect_failure(1, "has no rack");
+    }
+    let address = grid.list_servers()[0].address.replace(':', ":0");
+    add_server(format!("new,{address},rack-03")).expect_failure(1, "has the same address");
+    assert_eq!(get_listing(&grid)["serial"], 1);
+
+    run_admin(&grid, &["set", "server-01", "--rack", "rack-1", "--weight", "9"])
+        .expect_failure(0, "Rack \"rack-1\" is new");
+    run_admin(&grid, &["set", "server-02", "--weight", "9"]).expect_text();
+    add_server(format!("new,{},rack-03", find_free_address())).expect_failure(1, "no weights");
+}
+
+#[test]
+fn every_command_creates_files_with_the_encoding_for_the_racks() {
+    let grid = Grid::start_with_options(&["--servers", "10", "--racks", "5", "--no-manager"]);
+    let get_counts = |target: &str| {
+        let status: Value = grid.run(&["stat", target, "--json"]).expect_json();
+        format!("{}-of-{}", status["needed_shares"], status["total_shares"])
+    };
+    fs::write(grid.get_path("local"), b"data").unwrap();
+    grid.run(&["alias", "create", "main"]).expect_text();
+    for arguments in [
+        &["mkdir", "main:directory"][..],
+        &["create", "--segment-size", "64KiB", "main:sparse"],
+        &["put", "local", "main:uploaded"],
+        &["cp", "local", "main:copied"],
+        &["ls", "main:"],
+    ] {
+        grid.run(arguments).expect_text();
+        assert_eq!(get_counts(arguments.last().unwrap()), "2-of-10", "{arguments:?}");
+    }
+    assert_eq!(get_counts(&grid.put_data(b"data")), "2-of-10");
+    assert_eq!(get_counts(&grid.run(&["create", "-k", "3"]).expect_text()), "3-of-10");
+    run_admin(&grid, &["drain", "server-01"])
+        .expect_failure(0, "existing 2-of-10 files do not fit");
 }
 
 #[test]

@@ -11,6 +11,7 @@ use truckee_transport::{Pool, PoolOptions, TlsNetwork};
 
 use crate::atomic_write::FileKind;
 use crate::file::{PrivateKey, Text, read_toml, relativize_path, resolve_path, write_toml};
+use crate::values::check_path;
 use crate::{ConfigError, load_roster, open_roster};
 
 /// Keeps the credential well within the transport's limit for a hello.
@@ -81,6 +82,8 @@ impl ClientConfig {
     /// Reads the file at `path`, and checks that its keys and credential belong together.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let file: ClientFile = read_toml(path)?;
+        check_path("roster", &file.roster)
+            .map_err(|cause| ConfigError::from_invalid(path, cause))?;
         let CredentialTable { name, role, key, signature } = file.credential;
         let config = Self {
             authority: file.authority.0,

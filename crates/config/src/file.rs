@@ -14,6 +14,7 @@ use zeroize::Zeroizing;
 
 use crate::ConfigError;
 use crate::atomic_write::{FileKind, get_directory, write_atomically};
+use crate::values::check_path;
 
 /// Above the text of a roster at its limits.
 const MAX_FILE_BYTES: u64 = 16 << 20;
@@ -98,5 +99,6 @@ pub(crate) fn resolve_path(path: &Path, value: &Path) -> Result<PathBuf, ConfigE
 /// Undoes [`resolve_path`] for a `value` below the file's directory, so that the two can move.
 pub(crate) fn relativize_path(path: &Path, value: &Path) -> Result<PathBuf, ConfigError> {
     let directory = get_directory(path).map_err(|cause| ConfigError::from_write(path, cause))?;
-    Ok(value.strip_prefix(directory).unwrap_or(value).into())
+    let relative = value.strip_prefix(directory).ok();
+    Ok(relative.filter(|relative| check_path("path", relative).is_ok()).unwrap_or(value).into())
 }

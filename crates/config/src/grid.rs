@@ -8,6 +8,8 @@ use std::sync::Arc;
 use truckee_format::{Entropy, SigningKey};
 use truckee_protocol::{Role, Roster, ServerEntry, ServerId, ServerState, SignedRoster};
 
+use crate::server::{DEFAULT_LOG_BYTES, check_capacity};
+use crate::values::check_path;
 use crate::{
     Authority, ConfigError, MaintenanceConfig, ServerConfig, save_credentials, save_roster,
 };
@@ -46,6 +48,14 @@ pub struct ServerTemplate {
     pub capacity_bytes: Option<u64>,
     /// The address at which to serve metrics.
     pub metrics_address: Option<SocketAddr>,
+}
+
+impl ServerTemplate {
+    /// Fails if a server would refuse to start with these settings.
+    pub fn check_values(&self) -> Result<(), String> {
+        self.data_directory.iter().try_for_each(|path| check_path("data_directory", path))?;
+        self.capacity_bytes.map_or(Ok(()), |bytes| check_capacity(bytes, DEFAULT_LOG_BYTES))
+    }
 }
 
 /// The layout of a grid's directory.

@@ -11,6 +11,7 @@ mod file;
 mod grid;
 mod roster;
 mod server;
+mod values;
 
 pub use atomic_write::create_secret_file;
 pub use authority::Authority;
@@ -19,4 +20,5 @@ pub use credentials::{load_credentials, save_credentials};
 pub use error::ConfigError;
 pub use grid::{GridDirectory, ServerSpec, ServerTemplate, create_grid};
 pub use roster::{load_roster, open_roster, save_roster, save_roster_if_newer};
-pub use server::{MaintenanceConfig, ServerConfig};
+pub use server::{DEFAULT_LOG_BYTES, MaintenanceConfig, ServerConfig};
+pub use values::{check_duration_text, check_size_text};

@@ -6,20 +6,25 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytesize::ByteSize;
-use serde::{Deserialize, Serialize, Serializer};
+use bytesize::{ByteSize, GIB, MIB};
+use serde::{Deserialize, Serialize};
 use truckee_format::{PublicKey, SigningKey};
 use truckee_protocol::{ServerId, VerifiedRoster};
 use truckee_transport::{Pool, PoolOptions, TlsNetwork};
 
 use crate::atomic_write::FileKind;
 use crate::file::{PrivateKey, Text, read_toml, relativize_path, resolve_path, write_toml};
+use crate::values::{Interval, Size, check_path};
 use crate::{ConfigError, load_roster, open_roster};
 
 const INTERVAL_RANGE: RangeInclusive<Duration> =
     Duration::from_millis(100)..=Duration::from_secs(365 * 24 * 60 * 60);
+/// A smaller size or rate is a number whose unit was left out.
+const MIN_SIZE_BYTES: u64 = 4096;
 /// Half of the smallest log holds the largest mutation.
-const LOG_SIZE_RANGE: RangeInclusive<ByteSize> = ByteSize::mib(9)..=ByteSize::gib(1);
+const LOG_SIZE_RANGE: RangeInclusive<u64> = 9 * MIB..=GIB;
+/// The size of the log of a server whose file has no `log_size`.
+pub const DEFAULT_LOG_BYTES: u64 = 64 * MIB;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,52 +34,63 @@ struct ServerFile {
     roster: PathBuf,
     data_directory: PathBuf,
     listen_address: Option<SocketAddr>,
-    #[serde(serialize_with = "serialize_exact_size")]
-    capacity: Option<ByteSize>,
-    #[serde(serialize_with = "serialize_exact_size")]
-    log_size: Option<ByteSize>,
+    capacity: Option<Size>,
+    log_size: Option<Size>,
     metrics_address: Option<SocketAddr>,
-    #[serde(default, with = "humantime_serde")]
-    sweep_interval: Option<Duration>,
-    #[serde(default, with = "humantime_serde")]
-    scrub_interval: Option<Duration>,
-    #[serde(serialize_with = "serialize_exact_size")]
-    scrub_rate: Option<ByteSize>,
-    #[serde(serialize_with = "serialize_exact_size")]
-    move_rate: Option<ByteSize>,
+    sweep_interval: Option<Interval>,
+    scrub_interval: Option<Interval>,
+    scrub_rate: Option<Size>,
+    move_rate: Option<Size>,
+}
+
+/// Fails unless `capacity_bytes` leaves room for shares beside a log of `log_bytes`.
+pub(crate) fn check_capacity(capacity_bytes: u64, log_bytes: u64) -> Result<(), String> {
+    if capacity_bytes <= log_bytes {
+        let (capacity, log_size) = (ByteSize(capacity_bytes), ByteSize(log_bytes));
+        return Err(format!(
+            "capacity is {capacity}; expected more than the {log_size} of a server's log"
+        ));
+    }
+    Ok(())
 }
 
 impl ServerFile {
-    fn check_ranges(&self) -> Result<(), String> {
+    fn check_values(&self) -> Result<(), String> {
+        check_path("roster", &self.roster)?;
+        check_path("data_directory", &self.data_directory)?;
         for (key, size) in [
             ("capacity", self.capacity),
             ("scrub_rate", self.scrub_rate),
             ("move_rate", self.move_rate),
         ] {
-            if size == Some(ByteSize(0)) {
+            if size.is_some_and(|size| size.0 == 0) {
                 return Err(format!("{key} must be above 0"));
             }
+            if let Some(Size(byte_count @ ..MIN_SIZE_BYTES)) = size {
+                return Err(format!(
+                    "{key} is only {byte_count} bytes; give a unit, as in \"{byte_count} MiB\""
+                ));
+            }
         }
-        if self.log_size.is_some_and(|size| !LOG_SIZE_RANGE.contains(&size)) {
+        let log_bytes = self.log_size.map_or(DEFAULT_LOG_BYTES, |size| size.0);
+        if !LOG_SIZE_RANGE.contains(&log_bytes) {
             return Err("log_size must be from 9 MiB to 1 GiB".into());
         }
+        self.capacity.map_or(Ok(()), |size| check_capacity(size.0, log_bytes))?;
         for (key, interval) in
             [("sweep_interval", self.sweep_interval), ("scrub_interval", self.scrub_interval)]
         {
-            if interval.is_some_and(|interval| !INTERVAL_RANGE.contains(&interval)) {
+            if interval.is_some_and(|interval| !INTERVAL_RANGE.contains(&interval.0)) {
                 return Err(format!("{key} must be from 100ms to 365days"));
             }
         }
+        if self.listen_address.is_some_and(|address| address.port() == 0) {
+            return Err(
+                "listen_address has port 0, at which no client would find the server".into()
+            );
+        }
         Ok(())
     }
-}
-
-/// `ByteSize` itself serializes to rounded text.
-fn serialize_exact_size<S: Serializer>(
-    size: &Option<ByteSize>,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    size.map(|size| size.0).serialize(serializer)
 }
 
 /// The pace of a server's background work. `None` selects the server's default.
@@ -117,7 +133,7 @@ impl ServerConfig {
     /// Reads the file at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let file: ServerFile = read_toml(path)?;
-        file.check_ranges().map_err(|cause| ConfigError::from_invalid(path, cause))?;
+        file.check_values().map_err(|cause| ConfigError::from_invalid(path, cause))?;
         Ok(Self {
             authority: file.authority.0,
             private_key: file.private_key.0,
@@ -128,8 +144,8 @@ impl ServerConfig {
             log_bytes: file.log_size.map(|size| size.0),
             metrics_address: file.metrics_address,
             maintenance: MaintenanceConfig {
-                sweep_interval: file.sweep_interval,
-                scrub_interval: file.scrub_interval,
+                sweep_interval: file.sweep_interval.map(|interval| interval.0),
+                scrub_interval: file.scrub_interval.map(|interval| interval.0),
                 scrub_bytes_per_second: file.scrub_rate.map(|size| size.0),
                 move_bytes_per_second: file.move_rate.map(|size| size.0),
             },
@@ -144,13 +160,13 @@ impl ServerConfig {
             roster: relativize_path(path, &self.roster_path)?,
             data_directory: relativize_path(path, &self.data_directory)?,
             listen_address: self.listen_address,
-            capacity: self.capacity_bytes.map(ByteSize),
-            log_size: self.log_bytes.map(ByteSize),
+            capacity: self.capacity_bytes.map(Size),
+            log_size: self.log_bytes.map(Size),
             metrics_address: self.metrics_address,
-            sweep_interval: self.maintenance.sweep_interval,
-            scrub_interval: self.maintenance.scrub_interval,
-            scrub_rate: self.maintenance.scrub_bytes_per_second.map(ByteSize),
-            move_rate: self.maintenance.move_bytes_per_second.map(ByteSize),
+            sweep_interval: self.maintenance.sweep_interval.map(Interval),
+            scrub_interval: self.maintenance.scrub_interval.map(Interval),
+            scrub_rate: self.maintenance.scrub_bytes_per_second.map(Size),
+            move_rate: self.maintenance.move_bytes_per_second.map(Size),
         };
         write_toml(path, "Truckee server. Keep this file secret.", &file, FileKind::Secret)
     }

@@ -16,13 +16,3 @@ mod workload;
 
 pub use driver::{Failure, Inputs, Target, Verdict};
 pub use targets::{TARGETS, find_target};
-
-// The command has no library, so its inventory parser is compiled into this crate as well.
-#[allow(dead_code)]
-#[path = "../../cli/src/commands/admin/inventory.rs"]
-mod inventory;
-
-/// What `inventory` imports from its own crate.
-mod transfer {
-    pub const STANDARD_STREAM_PATH: &str = "-";
-}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use truckee_config::ServerConfig;
+use truckee_config::{DEFAULT_LOG_BYTES, ServerConfig};
 use truckee_store::StoreOptions;
 
 /// Settings of a [`crate::Server`].
@@ -31,7 +31,7 @@ impl ServerOptions {
         Self {
             store: StoreOptions {
                 capacity_bytes: config.capacity_bytes,
-                log_bytes: config.log_bytes.unwrap_or(defaults.store.log_bytes),
+                log_bytes: config.log_bytes.unwrap_or(DEFAULT_LOG_BYTES),
                 ..defaults.store
             },
             sweep_interval: overrides.sweep_interval.unwrap_or(defaults.sweep_interval),

@@ -8,14 +8,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use serde_json::json;
-use truckee_server::ServerOptions;
+use truckee_config::{ClientConfig, ServerTemplate};
 
+use super::admin::print_rack_report;
 use crate::exit::UsageError;
 use crate::local::{LocalGrid, ServerStatus};
 use crate::options::GlobalOptions;
 use crate::output::{print_json, print_message, print_table};
 use crate::runtime::{Threading, run_future};
-use crate::units::{format_size, parse_interval, parse_size};
+use crate::units::{parse_interval, parse_size};
 
 const DEFAULT_SERVER_COUNT: usize = 12;
 const DEFAULT_RACK_COUNT: usize = 12;
@@ -78,11 +79,9 @@ fn build_count_parser() -> RangedU64ValueParser<usize> {
 }
 
 fn parse_capacity(text: &str) -> Result<u64, String> {
-    let (capacity_bytes, log_bytes) = (parse_size(text)?, ServerOptions::default().store.log_bytes);
-    if capacity_bytes <= log_bytes {
-        return Err(format!("expected more than the {} of a server's log", format_size(log_bytes)));
-    }
-    Ok(capacity_bytes)
+    let capacity_bytes = parse_size(text)?;
+    let template = ServerTemplate { capacity_bytes: Some(capacity_bytes), ..Default::default() };
+    template.check_values().map(|()| capacity_bytes)
 }
 
 impl Arguments {
@@ -110,6 +109,8 @@ impl UpArguments {
                 UsageError(format!("--racks {rack_count} is above --servers {server_count}"))
             );
             grid.create_files(server_count, rack_count)?;
+            let roster = ClientConfig::load(&grid.layout.get_client_path())?.load_roster()?;
+            print_rack_report(&roster);
         }
         if let Some(capacity_bytes) = self.capacity {
             grid.set_capacity(capacity_bytes)?;

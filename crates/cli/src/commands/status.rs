@@ -8,6 +8,7 @@ use truckee_config::{ClientConfig, GridDirectory};
 use truckee_manager::{GridStatus, ManagerOptions, ServerHealth};
 use truckee_protocol::Role;
 
+use super::admin::print_spelling_warnings;
 use crate::options::GlobalOptions;
 use crate::output::{print_json, print_line, print_table};
 use crate::runtime::{Threading, run_future};
@@ -35,7 +36,10 @@ impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         let path = find_manager_config(options)?;
         let status = run_future(Threading::Multiple, async {
-            Ok(connect_manager(&path, ManagerOptions::default())?.survey_grid().await)
+            let manager = connect_manager(&path, ManagerOptions::default())?;
+            let status = manager.survey_grid().await;
+            print_spelling_warnings(&manager.get_roster());
+            Ok(status)
         })?;
         if self.json {
             print_json(&status)?;

@@ -107,7 +107,7 @@ pub(super) fn build_inventories() -> Vec<Vec<u8>> {
 }
 
 pub(super) fn load_inventory(bytes: &[u8]) -> Verdict {
-    use_as_file(bytes, crate::inventory::load_inventory).is_ok().into()
+    truckee_inventory::parse_inventory(bytes).is_ok().into()
 }
 
 pub(super) fn build_bench_inputs() -> Vec<Vec<u8>> {

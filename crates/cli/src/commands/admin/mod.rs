@@ -18,6 +18,7 @@ use truckee_protocol::ServerState;
 use crate::options::GlobalOptions;
 use crate::runtime::{Threading, run_future};
 use crate::signals::cancel_on_signal;
+pub use racks::{print_rack_report, print_spelling_warnings};
 use session::AdminSession;
 
 /// Creates a grid, and changes its servers and credentials

@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use truckee_config::{Authority, GridDirectory, ServerSpec, ServerTemplate, load_roster};
 use truckee_format::Entropy;
+use truckee_inventory::{Inventory, check_new_labels};
 use truckee_protocol::{Roster, ServerEntry, ServerState};
 
 use super::inventory::load_inventory;
-use super::racks::{check_rack_spelling, print_rack_report};
+use super::racks::print_rack_report;
 use super::session::AdminSession;
 use crate::exit::UsageError;
 use crate::output::print_message;
@@ -33,12 +34,13 @@ pub struct InventoryArguments {
 
 impl InventoryArguments {
     fn build_template(&self) -> Result<ServerTemplate> {
-        ensure!(self.capacity != Some(0), UsageError("--capacity must be above 0".into()));
-        Ok(ServerTemplate {
+        let template = ServerTemplate {
             data_directory: self.data_directory.clone(),
             capacity_bytes: self.capacity,
             metrics_address: self.metrics_listen,
-        })
+        };
+        template.check_values().map_err(UsageError)?;
+        Ok(template)
     }
 
     pub fn create_grid(&self, directory: &Path) -> Result<()> {
@@ -49,8 +51,7 @@ impl InventoryArguments {
             "{} already holds a grid; add servers with `truckee admin add`",
             directory.display()
         );
-        let servers = load_inventory(&self.inventory)?;
-        check_rack_spelling(servers.iter().map(|server| &server.rack))?;
+        let servers = load_inventory(&self.inventory)?.servers;
         layout.create_files(&servers, &template, &Entropy::from_system())?;
         print_message(format_args!(
             "Created a grid of {} servers. Back up {}, which cannot be replaced.",
@@ -64,7 +65,8 @@ impl InventoryArguments {
     }
 
     pub async fn add_servers(&self, session: &AdminSession) -> Result<()> {
-        let (template, servers) = (self.build_template()?, load_inventory(&self.inventory)?);
+        let template = self.build_template()?;
+        let Inventory { servers, has_weights, .. } = load_inventory(&self.inventory)?;
         let base = session.fetch_roster().await?;
         let (mut changed, mut new_keys) = (Roster::clone(&base), Vec::new());
         for server in &servers {
@@ -79,7 +81,16 @@ impl InventoryArguments {
             }
         }
         changed.validate()?;
-        check_rack_spelling(changed.servers.iter().map(|entry| &entry.rack))?;
+        check_new_labels(&base, &changed)?;
+        // Beside a weight such as 12, the default of 1 would leave a server almost empty.
+        ensure!(
+            has_weights
+                || new_keys.is_empty()
+                || base.servers.iter().any(|it| it.weight == 1)
+                || base.servers.is_empty(),
+            "the inventory has no weights, and every weight in the roster is above the default of \
+             1; add a weight column"
+        );
         // The keys are durable before the roster names them, and no uncommitted roster is on disk.
         let added_count = new_keys.len();
         for (entry, key) in changed.servers[base.servers.len()..].iter().zip(new_keys) {

@@ -1,63 +1,102 @@
-//! Checks a roster's rack labels, and reports which failures its racks tolerate.
+//! Reports what files cost and survive on a roster's racks.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use anyhow::{Result, bail};
 use truckee_format::Encoding;
-use truckee_protocol::{PlacementError, Quorums, Roster, ServerState, select_servers};
+use truckee_inventory::list_spelling_conflicts;
+use truckee_protocol::{PlacementError, RackLayout, Roster};
 
 use crate::output::print_message;
 
-/// Fails if two labels differ only in case, spaces or separators. One rack under two labels would
-/// hold more shares than the quorums allow for.
-pub fn check_rack_spelling<'a>(racks: impl IntoIterator<Item = &'a String>) -> Result<()> {
-    let mut spellings = BTreeMap::new();
-    for rack in racks {
-        // Splitting between digits and letters keeps "1-11" apart from "11-1".
-        let characters: Vec<_> = rack.to_lowercase().chars().collect();
-        let words: Vec<String> = characters
-            .split(|character| character.is_whitespace() || "-_".contains(*character))
-            .flat_map(|word| {
-                word.chunk_by(|first, second| first.is_numeric() == second.is_numeric())
-            })
-            .map(String::from_iter)
-            .collect();
-        if let Some(other) = spellings.insert(words, rack).filter(|other| *other != rack) {
-            bail!(
-                "racks {other:?} and {rack:?} differ only in case or separators; use one spelling"
-            );
+/// The fewest racks on which 3-of-10 is fully durable.
+const MIN_STANDARD_RACK_COUNT: usize = 9;
+
+/// Returns the bytes in all shares for each byte of data.
+fn compute_expansion(encoding: &Encoding) -> f64 {
+    encoding.stored_segment_bytes() as f64 / encoding.segment_bytes() as f64
+}
+
+/// Describes each larger number of racks that makes the default cheaper than `current`.
+fn describe_savings(layout: &RackLayout, current: &Encoding) -> Vec<String> {
+    let (mut lines, mut lowest_expansion) = (Vec::new(), compute_expansion(current));
+    let server_count = layout.count_servers().max(Encoding::THREE_OF_TEN.total_shares());
+    for rack_count in layout.count_racks() + 1..=MIN_STANDARD_RACK_COUNT {
+        let larger = RackLayout::from_counts(server_count, rack_count);
+        if let Ok(encoding) = larger.resolve_encoding(Encoding::default())
+            && compute_expansion(&encoding) < lowest_expansion
+        {
+            lowest_expansion = compute_expansion(&encoding);
+            lines.push(format!(
+                "  {server_count} servers in {rack_count} racks would save {:.0}%: {}, \
+                 {lowest_expansion:.1} bytes for each byte.",
+                100.0 * (1.0 - lowest_expansion / compute_expansion(current)),
+                encoding.format_counts()
+            ));
         }
     }
-    Ok(())
+    lines
+}
+
+fn describe_default_encoding(layout: &RackLayout) -> Result<Vec<String>, PlacementError> {
+    let encoding = layout.resolve_encoding(Encoding::default())?;
+    let mut lines = vec![format!(
+        "With {} active servers in {} racks, new files are coded {} and store {:.1} bytes for each \
+         byte. They survive any two racks and {} lying servers.",
+        layout.count_servers(),
+        layout.count_racks(),
+        encoding.format_counts(),
+        compute_expansion(&encoding),
+        encoding.tolerated_liars()
+    )];
+    lines.extend(describe_savings(layout, &encoding));
+    lines.push(match layout.count_spare_racks(&encoding)? {
+        2 => "Files stay readable and writable when two racks fail.".into(),
+        spare_count => format!(
+            "warning: files stay readable when two racks fail, but writes may be refused while {} \
+             down; 10 racks avoid that",
+            ["one is", "two are"][spare_count]
+        ),
+    });
+    if layout.count_servers() == encoding.total_shares() {
+        lines.push("warning: there is no spare server to which a share could move".into());
+    }
+    Ok(lines)
 }
 
 /// Prints what the active servers of `roster` offer a file with the default encoding.
 pub fn print_rack_report(roster: &Roster) {
-    let encoding = Encoding::default();
-    let (needed, total) = (encoding.needed_shares(), encoding.total_shares());
-    let active: Vec<_> =
-        roster.servers.iter().filter(|entry| entry.state == ServerState::Active).collect();
-    let rack_count = active.iter().map(|entry| &entry.rack).collect::<BTreeSet<_>>().len();
-    let subject = format!("{} active servers in {rack_count} racks", active.len());
-    let racks = select_servers(&active, &[], total).into_iter().map(|entry| entry.rack.as_str());
-    let quorums = match active.len() {
-        available if available < total => Err(PlacementError::TooFewServers { total, available }),
-        _ => Quorums::compute(&encoding, racks).map_err(PlacementError::from),
-    };
-    print_message(match quorums {
-        Err(error) => format!(
-            "warning: {subject} cannot place a file with the default {needed}-of-{total} \
-             encoding: {error}"
-        ),
-        Ok(quorums) if usize::from(quorums.write + quorums.two_rack_shares) > total => format!(
-            "warning: with {subject}, {needed}-of-{total} files stay readable when two racks \
-             fail, but writes may be refused; {total} racks avoid that"
-        ),
-        Ok(_) if active.len() == total => {
-            format!("warning: {subject} leave no spare server to which a share could move")
-        }
-        Ok(_) => format!(
-            "With {subject}, {needed}-of-{total} files stay readable and writable when two racks fail."
-        ),
+    print_message(match describe_default_encoding(&RackLayout::from_roster(roster)) {
+        Ok(lines) => lines.join("\n"),
+        Err(error) => format!("warning: cannot place a file with the default encoding: {error}"),
     });
+    print_spelling_warnings(roster);
+}
+
+/// Like [`print_rack_report`], and warns if the files that were created under `base` get weaker.
+pub fn print_rack_change(base: &Roster, changed: &Roster) {
+    print_rack_report(changed);
+    let Ok(encoding) = RackLayout::from_roster(base).resolve_encoding(Encoding::default()) else {
+        return;
+    };
+    let consequence = match RackLayout::from_roster(changed).compute_quorums(&encoding) {
+        Ok(quorums) if quorums.is_fully_durable(&encoding) => return,
+        Ok(quorums) => format!(
+            "will survive two racks and only {} of {} lying servers",
+            quorums.count_survived_liars(&encoding),
+            encoding.tolerated_liars()
+        ),
+        Err(error) => format!("do not fit on the active servers ({error})"),
+    };
+    print_message(format_args!(
+        "warning: existing {} files {consequence}; add servers, or copy those files to new ones",
+        encoding.format_counts()
+    ));
+}
+
+/// Warns of each rack that `roster` has under two labels.
+pub fn print_spelling_warnings(roster: &Roster) {
+    for error in list_spelling_conflicts(roster) {
+        print_message(format_args!(
+            "warning: {error}. They count as two racks until `truckee admin set SERVER --rack \
+             RACK` corrects them"
+        ));
+    }
 }

@@ -7,7 +7,7 @@ use truckee_manager::ListedFile;
 use truckee_protocol::{Roster, ServerId, ServerState, ShareSet, VerifiedRoster};
 
 use super::files::describe_listing_gap;
-use super::racks::print_rack_report;
+use super::racks::print_rack_change;
 use super::servers::Selection;
 use super::session::AdminSession;
 use crate::output::print_message;
@@ -115,7 +115,7 @@ impl RetireArguments {
         let (ids, mut changed) = (self.selection.resolve_servers(&base)?, Roster::clone(&base));
         self.check_risks(session, &base, &ids).await?;
         change_roster(&mut changed, &ids);
-        print_rack_report(&*session.commit_roster(&base, changed)?);
+        print_rack_change(&base, &*session.commit_roster(&base, changed)?);
         session.publish_roster().await
     }
 

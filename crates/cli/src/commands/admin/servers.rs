@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use truckee_inventory::{check_new_labels, parse_address};
 use truckee_protocol::{Roster, ServerEntry, ServerId, ServerState};
 
-use super::inventory::parse_address;
-use super::racks::{check_rack_spelling, print_rack_report};
+use super::racks::print_rack_change;
 use super::session::AdminSession;
 use crate::output::{print_json, print_message, print_table};
 use crate::units::format_size;
@@ -47,7 +47,10 @@ impl Selection {
         }
         for rack in &self.racks {
             let mut members = roster.servers.iter().filter(|entry| entry.rack == *rack).peekable();
-            ensure!(members.peek().is_some(), "the roster has no rack {rack:?}");
+            ensure!(
+                members.peek().is_some(),
+                "the roster has no rack {rack:?}; see `truckee admin list`"
+            );
             ids.extend(members.map(|entry| entry.id));
         }
         Ok(ids)
@@ -63,7 +66,7 @@ impl Selection {
                 entry.state = state;
             }
         }
-        print_rack_report(&*session.commit_roster(&base, changed)?);
+        print_rack_change(&base, &*session.commit_roster(&base, changed)?);
         session.publish_roster().await
     }
 }
@@ -97,13 +100,16 @@ impl SetArguments {
             weight: self.weight.unwrap_or(old.weight),
             ..old.clone()
         };
-        check_rack_spelling(changed.servers.iter().map(|entry| &entry.rack))?;
+        check_new_labels(&base, &changed)?;
         let roster = session.commit_roster(&base, changed)?;
         let new = &roster.servers[index];
         session.update_server_roster(&self.name)?;
         session.layout.update_listen_address(&self.name, &old.address, &new.address)?;
+        if base.servers.iter().all(|entry| entry.rack != new.rack) {
+            print_message(format_args!("Rack {:?} is new to the roster.", new.rack));
+        }
         if new.rack != old.rack {
-            print_rack_report(&roster);
+            print_rack_change(&base, &roster);
         }
         if new.address != old.address {
             print_message(format_args!(

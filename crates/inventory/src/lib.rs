@@ -1,0 +1,135 @@
+//! Reads a list of servers from CSV, as people type it and spreadsheets save it.
+
+mod labels;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::net::{Ipv6Addr, SocketAddr};
+
+use anyhow::{Context, Result, bail, ensure};
+use truckee_config::ServerSpec;
+
+use labels::{RackLabels, compute_address_key, fold_text, is_invisible};
+pub use labels::{check_new_labels, list_spelling_conflicts};
+use table::{COLUMN_NAMES, REQUIRED_COLUMN_COUNT, Row, Table, is_error_value};
+
+/// The servers of one file.
+#[derive(Debug)]
+pub struct Inventory {
+    /// The servers, in the order of their rows.
+    pub servers: Vec<ServerSpec>,
+    /// Whether the file gives the weights. Otherwise each is 1.
+    pub has_weights: bool,
+    /// A description of each part of the file that has data and was not used.
+    pub omissions: Vec<String>,
+}
+
+/// Parses a file's `bytes`. An error names the line and the value.
+pub fn parse_inventory(bytes: &[u8]) -> Result<Inventory> {
+    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(bytes);
+    ensure!(!is_malformed && !text.contains('\0'), "not UTF-8 text; save it as \"CSV UTF-8\"");
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    let table = Table::parse_text(&text)?;
+    let (mut servers, mut racks) = (Vec::new(), RackLabels::default());
+    let (mut name_lines, mut address_lines) = (BTreeMap::new(), BTreeMap::new());
+    for row in &table.rows {
+        let mut parse_row = || {
+            table.check_field_count(row)?;
+            let server = parse_server(table.get_fields(row))?;
+            for (column, value, key, lines) in [
+                ("name", &server.name, fold_text(&server.name), &mut name_lines),
+                (
+                    "address",
+                    &server.address,
+                    compute_address_key(&server.address),
+                    &mut address_lines,
+                ),
+            ] {
+                if let Some(first_line) = lines.insert(key, row.line) {
+                    bail!("{column} {value:?} is also on line {first_line}");
+                }
+            }
+            racks.add_label(&server.rack).map(|()| server)
+        };
+        servers.push(parse_row().with_context(|| format!("line {}", row.line))?);
+    }
+    let lacks_weight = |row: &Row| table.get_fields(row)[3].is_empty();
+    // Beside a weight such as 12, the default of 1 would leave a server almost empty.
+    if servers.iter().any(|server| server.weight > 1)
+        && let Some(row) = table.rows.iter().find(|row| lacks_weight(row))
+    {
+        bail!("line {}: weight is empty, although other rows have one", row.line);
+    }
+    ensure!(!servers.is_empty(), "no servers; expected rows of name,address,rack[,weight]");
+    let has_weights = !table.rows.iter().all(lacks_weight);
+    Ok(Inventory { servers, has_weights, omissions: describe_omissions(&table, has_weights) })
+}
+
+fn describe_omissions(table: &Table, has_weights: bool) -> Vec<String> {
+    let (mut omissions, columns) = (Vec::new(), table.list_ignored_columns());
+    if !columns.is_empty() {
+        let consequence =
+            if has_weights { "" } else { "; without a weight column, every weight is 1" };
+        omissions.push(format!("ignored the columns {columns:?}{consequence}"));
+    }
+    if !table.commented_lines.is_empty() {
+        let lines = &table.commented_lines;
+        omissions.push(format!("skipped the servers on lines {lines:?}, which start with '#'"));
+    }
+    omissions
+}
+
+fn parse_server(fields: [&str; 4]) -> Result<ServerSpec> {
+    for (column, field) in COLUMN_NAMES.iter().zip(fields).take(REQUIRED_COLUMN_COUNT) {
+        ensure!(!field.is_empty(), "{column} is empty");
+        ensure!(!is_error_value(field), "{column} is the error value {field}");
+        ensure!(!field.contains('"'), "{column} {field:?} has a quote; remove the space before it");
+    }
+    let [name, address, rack, weight] = fields;
+    ensure!(
+        !name.contains(is_invisible),
+        "name \"{}\" has an invisible character",
+        name.escape_default()
+    );
+    // In a row that mixes separators, the weight would become part of the rack.
+    ensure!(!rack.contains([';', '\t', '|']), "rack {rack:?} contains a field separator");
+    Ok(ServerSpec {
+        name: name.into(),
+        address: parse_address(address).with_context(|| format!("address {address:?}"))?,
+        rack: rack.into(),
+        weight: parse_weight(weight).with_context(|| format!("weight {weight:?}"))?,
+    })
+}
+
+/// Checks the form `host:port`, without resolving the host.
+pub fn parse_address(text: &str) -> Result<String> {
+    let is_valid_host = |host: &str| match host.strip_prefix('[') {
+        Some(rest) => rest.strip_suffix(']').is_some_and(|ip| ip.parse::<Ipv6Addr>().is_ok()),
+        None if host.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.') => {
+            text.parse::<SocketAddr>().is_ok()
+        }
+        None => host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte)),
+    };
+    let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
+        is_valid_host(host) && port.parse::<u16>().is_ok_and(|port| port > 0)
+    });
+    ensure!(is_valid, "expected host:port, such as 10.0.0.1:7400 or [2001:db8::1]:7400");
+    ensure!(
+        !text.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()),
+        "expected the address at which other machines reach the server, not a wildcard"
+    );
+    Ok(text.into())
+}
+
+/// An empty field is 1. A spreadsheet may append zero decimals, but three could be a thousands group.
+fn parse_weight(text: &str) -> Result<u32> {
+    let integer = match text.split_once(['.', ',']) {
+        _ if text.is_empty() => "1",
+        Some((integer, "0" | "00")) => integer,
+        _ => text,
+    };
+    let weight = integer.parse().ok().filter(|weight| *weight > 0);
+    weight.context("expected a whole number of at least 1, without separators or a unit")
+}
