@@ -55,6 +55,13 @@ pub struct ContentId {
     tree_root: Hash,
 }
 
+impl std::fmt::Display for ContentId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}-", self.size)?;
+        self.tree_root.0.iter().try_for_each(|byte| write!(formatter, "{byte:02x}"))
+    }
+}
+
 impl ContentId {
     pub(crate) fn from_root(root: &SignedRoot) -> Self {
         Self { size: root.size, tree_root: root.tree_root }

@@ -167,10 +167,13 @@ impl Volume {
         }
         let size = request.size.map(check_file_size).transpose()?;
         let open_file = handle.map(|handle| self.open_files.get_handle(handle)).transpose()?;
-        let session = match open_file.and_then(|open_file| open_file.session.clone()) {
+        let session = match open_file.as_ref().and_then(|open_file| open_file.session.clone()) {
             Some(session) => session,
             None => self.join_session(&node).await?,
         };
+        if let (Some(open_file), Some(0)) = (open_file, size) {
+            open_file.base.check_rewrite(session.get_base_content_id())?;
+        }
         let result = session.apply_change(0, |changes, attributes| {
             size.inspect(|size| changes.set_size(*size));
             update_attributes(attributes);

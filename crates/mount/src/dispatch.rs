@@ -121,17 +121,10 @@ impl Dispatcher {
         });
     }
 
-    fn remove_entry(
-        &self,
-        request: &Request,
-        parent: INodeNo,
-        name: &OsStr,
-        is_directory: bool,
-        reply: ReplyEmpty,
-    ) {
-        let (name, caller) = (name.as_bytes().to_vec(), get_caller(request));
+    fn remove_entry(&self, parent: INodeNo, name: &OsStr, is_directory: bool, reply: ReplyEmpty) {
+        let name = name.as_bytes().to_vec();
         self.run_request(async move |volume| {
-            send_status(reply, volume.remove_entry(parent, &name, is_directory, caller).await);
+            send_status(reply, volume.remove_entry(parent, &name, is_directory).await);
         });
     }
 }
@@ -225,12 +218,12 @@ impl Filesystem for Dispatcher {
         });
     }
 
-    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.remove_entry(request, parent, name, false, reply);
+    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_entry(parent, name, false, reply);
     }
 
-    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.remove_entry(request, parent, name, true, reply);
+    fn rmdir(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_entry(parent, name, true, reply);
     }
 
     fn symlink(

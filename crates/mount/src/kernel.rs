@@ -27,6 +27,11 @@ pub struct Process {
     pub parent_pid: u32,
     /// Its process group ID. An interactive shell starts a new group for each command line.
     pub group_id: u32,
+    /// Whether its parent has redirected its standard output to a pipe, a socket or a file.
+    pub sends_to_parent: bool,
+    /// Whether its parent has redirected its standard input likewise, or has forked it and it has
+    /// not called `exec`.
+    pub receives_from_parent: bool,
 }
 
 /// The kernel's caches and process table. A simulation supplies its own.
@@ -43,5 +48,5 @@ pub trait Kernel: Send + Sync {
     fn invalidate_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>>;
 
     /// Returns the process of `thread_id`, unless it has exited or is hidden from the mount.
-    fn find_process(&self, thread_id: ThreadId) -> Option<Process>;
+    fn find_process(&self, thread_id: ThreadId) -> BoxFuture<'static, Option<Process>>;
 }

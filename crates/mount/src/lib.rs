@@ -5,6 +5,7 @@
 //! and hands them to `recovery` if it cannot.
 
 mod attributes;
+mod base_versions;
 mod changes;
 mod directory_link;
 mod dispatch;
@@ -17,9 +18,9 @@ mod lookup;
 mod namespace;
 mod nodes;
 mod open_file;
-mod open_history;
 mod prefetch;
 mod recovery;
+mod rename;
 mod session;
 mod volume;
 mod write_back;
@@ -137,7 +138,10 @@ impl Mount {
             MountOption::NoAtime,
             if options.is_read_only { MountOption::RO } else { MountOption::RW },
         ];
-        let kernel = Arc::new(LinuxKernel::default());
+        let kernel = Arc::new(LinuxKernel {
+            mount_point: mount_point.clone(),
+            notifier: Default::default(),
+        });
         let volume = Arc::new(Volume::new(root, mount_point.clone(), options, kernel.clone()));
         let dispatcher = Dispatcher::new(volume.clone());
         let mut session = Session::new(dispatcher, &mount_point, &config).map_err(to_error)?;

@@ -9,11 +9,14 @@ use parking_lot::Mutex;
 use truckee_client::{File, FileId, PinnedReader, Version};
 use truckee_directory::{Attributes, Directory, Entry, FileKind, escape_name};
 
+use crate::base_versions::Contents;
 use crate::directory_link::{build_target_name, is_directory_link};
 use crate::errno::Result;
 use crate::kernel_cache::RecentLookup;
 use crate::listing::ListedPage;
-use crate::open_history::EntryKey;
+
+/// A directory and a name in it.
+pub(crate) type EntryKey = (FileId, Vec<u8>);
 
 /// Identifies an inode.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -135,6 +138,12 @@ impl Node {
 
     pub(crate) fn get_directory(&self) -> Result<&Directory> {
         Ok(self.directory.as_ref().ok_or(Errno::ENOTDIR)?)
+    }
+
+    /// Returns the newest contents of a regular file that this mount has seen, with no round trip.
+    pub(crate) fn get_newest_contents(&self) -> Option<Contents> {
+        let view = self.file.get_newest_view().filter(|_| self.kind == FileKind::File)?;
+        Some((self.get_file_id(), view.get_status().content_id))
     }
 
     pub(crate) fn get_location(&self) -> Location {

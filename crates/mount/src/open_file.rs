@@ -9,10 +9,11 @@ use fuser::{
     WriteFlags,
 };
 use rustix::fs::OFlags;
-use truckee_client::{PinnedReader, Version};
+use truckee_client::PinnedReader;
 use truckee_directory::{FileHold, FileKind};
 
 use crate::attributes::{check_file_size, drop_privileges};
+use crate::base_versions::BaseTracker;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::namespace::Creation;
@@ -26,6 +27,7 @@ pub(crate) struct OpenFile {
     reader: Prefetcher,
     /// It is `None` unless the file is open for writing.
     pub(crate) session: Option<Arc<WriteSession>>,
+    pub(crate) base: BaseTracker,
     _hold: FileHold,
 }
 
@@ -60,12 +62,11 @@ impl Volume {
     fn register_open_file(
         &self,
         node: Arc<Node>,
-        version: Version,
+        base: BaseTracker,
         pin: Option<Arc<PinnedReader>>,
         session: Option<Arc<WriteSession>>,
     ) -> Result<FileHandle> {
         let file_id = node.get_file_id();
-        self.write_back.open_history.record_open(node.get_location().entry, file_id, version);
         if let Some(session) = &session {
             session.writer_count.fetch_add(1, Ordering::Relaxed);
         }
@@ -73,7 +74,7 @@ impl Volume {
         let reader = Prefetcher::new(source, self.prefetch_budget.clone());
         let hold = self.directories.hold_file(file_id);
         node.state.lock().open_count += 1;
-        let open_file = OpenFile { node, reader, session, _hold: hold };
+        let open_file = OpenFile { node, reader, session, base, _hold: hold };
         self.publish_size(&open_file.node)?;
         Ok(self.open_files.insert_handle(open_file))
     }
@@ -98,9 +99,10 @@ impl Volume {
         &self,
         number: INodeNo,
         flags: OpenFlags,
-        _caller: ThreadId,
+        caller: ThreadId,
     ) -> Result<FileHandle> {
         let (node, truncates) = (self.get_node(number)?, has_flag(flags, OFlags::TRUNC));
+        let base = self.track_base(&node, flags, caller).await;
         if flags.acc_mode() != OpenAccMode::O_RDONLY || truncates {
             let session = self.join_session(&node).await?;
             if node.get_pin().is_some() {
@@ -108,8 +110,8 @@ impl Volume {
                 self.nodes.lock().detach_node(&node);
                 return Err(Errno::ESTALE.into());
             }
-            let version = session.get_base_version();
             if truncates {
+                base.check_rewrite(session.get_base_content_id())?;
                 let result = session.apply_change(0, |changes, attributes| {
                     changes.set_size(0);
                     attributes.touch_times();
@@ -117,20 +119,12 @@ impl Volume {
                 });
                 result.await?;
             }
-            self.register_open_file(node, version, None, Some(session))
+            self.register_open_file(node, base, None, Some(session))
         } else if self.options.pins_open_files {
             let pin = self.join_pin(&node).await?;
-            self.register_open_file(node, pin.get_status().version, Some(pin), None)
+            self.register_open_file(node, base, Some(pin), None)
         } else {
-            // The lookup or the permission check of this `open` call has fetched the version.
-            let reported_version = node.state.lock().version;
-            let version = match reported_version {
-                Some(version) if self.write_back.find_session(node.get_file_id()).is_none() => {
-                    version
-                }
-                _ => node.file.get_status().await?.version,
-            };
-            self.register_open_file(node, version, None, None)
+            self.register_open_file(node, base, None, None)
         }
     }
 
@@ -149,6 +143,7 @@ impl Volume {
                 }
                 result => result?,
             };
+        let base = self.track_base(&node, flags, creation.caller).await;
         let path = node.get_location().path;
         let session = (flags.acc_mode() != OpenAccMode::O_RDONLY)
             .then(|| WriteSession::start(&self.write_back, &node.file, &status, path));
@@ -156,13 +151,26 @@ impl Volume {
             true => Some(self.join_pin(&node).await?),
             false => None,
         };
-        Ok((file_attr, self.register_open_file(node, status.version, pin, session)?))
+        Ok((file_attr, self.register_open_file(node, base, pin, session)?))
     }
 
     /// Reads up to `length` bytes at `offset`.
     pub async fn read_file(&self, handle: FileHandle, offset: u64, length: u32) -> Result<Bytes> {
         let open_file = self.open_files.get_handle(handle)?;
-        let (reader, bytes) = (&open_file.reader, offset..offset.saturating_add(length.into()));
+        let data =
+            self.read_range(&open_file, offset..offset.saturating_add(length.into())).await?;
+        let contents = match open_file.reader.get_source() {
+            Source::Pinned(pin) => Some(pin.get_status().content_id),
+            Source::Latest(_) => {
+                open_file.node.get_newest_contents().map(|(_, content_id)| content_id)
+            }
+        };
+        contents.inspect(|content_id| open_file.base.record_read(offset, *content_id));
+        Ok(data)
+    }
+
+    async fn read_range(&self, open_file: &OpenFile, bytes: std::ops::Range<u64>) -> Result<Bytes> {
+        let reader = &open_file.reader;
         if let Some(session) = open_file.session.as_ref().filter(|_| self.options.pins_open_files) {
             return Ok(session.read_range(reader, bytes).await?.ok_or(Errno::ESTALE)?);
         }

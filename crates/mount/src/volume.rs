@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use fuser::{Errno, FileHandle, INodeNo};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use truckee_directory::{Directories, Directory};
+use truckee_directory::{Directories, Directory, escape_name};
 
 use crate::MountOptions;
 use crate::errno::Result;
@@ -83,7 +83,7 @@ impl Volume {
         let location = Location {
             entry: (root.get_file_id(), Vec::new()),
             parent: INodeNo::ROOT,
-            path: mount_point.display().to_string(),
+            path: escape_name(mount_point.as_os_str().as_encoded_bytes()),
         };
         nodes.register_lookup(NodeKey::from_root(&root), Content::Directory(root), location);
         Self {

@@ -14,8 +14,8 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use truckee_client::FileId;
 
+use crate::base_versions::BaseVersions;
 use crate::errno::Result;
-use crate::open_history::OpenHistory;
 use crate::session::WriteSession;
 
 /// The uncommitted data of all files, past which writes wait.
@@ -26,7 +26,7 @@ const FAILURE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) struct WriteBack {
     /// The newest session of each file. A session removes itself when it is dropped.
     pub(crate) sessions: Mutex<HashMap<FileId, Weak<WriteSession>>>,
-    pub(crate) open_history: OpenHistory,
+    pub(crate) base_versions: Arc<BaseVersions>,
     pub(crate) recovery_directory: PathBuf,
     /// One task for each session that has uncommitted changes.
     pub(crate) tasks: TaskTracker,
@@ -42,7 +42,7 @@ impl WriteBack {
     pub(crate) fn new(recovery_directory: PathBuf) -> Self {
         Self {
             sessions: Mutex::default(),
-            open_history: OpenHistory::new(),
+            base_versions: BaseVersions::new(),
             recovery_directory,
             tasks: TaskTracker::new(),
             shutdown: CancellationToken::new(),

@@ -61,12 +61,13 @@ fn save_by_rename_fails_over_a_changed_or_replaced_file() {
     let [first, second] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
     let change_in_place: fn(&Mount) = |mount| fs::write(mount.get_path("scene"), "theirs").unwrap();
     let replace_file: fn(&Mount) = |mount| {
-        File::open(mount.get_path("scene")).unwrap();
+        fs::read(mount.get_path("scene")).unwrap();
         save_by_rename(mount, "theirs").unwrap();
     };
     for interfere in [change_in_place, replace_file] {
         // The mount's own saves, in place or by rename, are no conflict.
         fs::write(first.get_path("scene"), "own 1").unwrap();
+        fs::read(first.get_path("scene")).unwrap();
         save_by_rename(&first, "own 2").unwrap();
         save_by_rename(&first, "own 3").unwrap();
         interfere(&second);

@@ -12,5 +12,6 @@ mod harness;
 mod history;
 mod paths;
 mod programs;
+mod saves;
 mod shell;
 mod sizes;

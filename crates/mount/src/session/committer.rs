@@ -13,7 +13,7 @@ use truckee_client::{Edit, Error, PendingWrite, StreamPosition, Version};
 
 use super::{Batch, State, WriteSession};
 use crate::errno::{Failure, Result};
-use crate::recovery::RecoveryFiles;
+use crate::recovery::{RecoveryFiles, RecoveryOrigin};
 
 /// How long changes wait for a background commit, and the pause between failed attempts.
 const COMMIT_DELAY: Duration = Duration::from_secs(1);
@@ -142,7 +142,6 @@ impl WriteSession {
     }
 
     fn advance_base(&self, state: &mut State, version: Version) {
-        self.write_back.open_history.record_commit(self.get_file_id(), state.base.version, version);
         state.base.version = version;
     }
 
@@ -186,7 +185,10 @@ impl WriteSession {
         if let Err(Error::Indeterminate { pending: attempt, .. }) = &result {
             *pending = Some(*attempt);
         }
-        Ok(result?.version)
+        let receipt = result?;
+        let parent = std::mem::replace(&mut self.state.lock().base.content_id, receipt.content_id);
+        self.write_back.base_versions.record_commit(self.get_file_id(), parent, receipt.content_id);
+        Ok(receipt.version)
     }
 
     async fn end_session(&self, committer: &mut Committer, failure: Failure, reason: &str) {
@@ -206,14 +208,19 @@ impl WriteSession {
             let state = &mut *self.state.lock();
             let sealed = state.sealed.take();
             Self::seal_batch(state);
-            ([sealed, state.sealed.take()], state.base.version)
+            ([sealed, state.sealed.take()], state.base)
         };
-        let header = format!("changes to version {base} of {}", self.path);
+        let origin = RecoveryOrigin {
+            path: self.path.clone(),
+            file_id: self.get_file_id(),
+            version: base.version,
+            content_id: base.content_id,
+        };
         let (parent, existing) =
             (self.write_back.recovery_directory.clone(), committer.recovery.take());
         let is_first = existing.is_none();
         let save = move || {
-            let mut files = existing.map_or_else(|| RecoveryFiles::create(&parent, &header), Ok)?;
+            let mut files = existing.map_or_else(|| RecoveryFiles::create(&parent, &origin), Ok)?;
             batches.iter().flatten().try_for_each(|batch| files.save_changes(&batch.changes))?;
             Ok::<_, std::io::Error>(files)
         };

@@ -120,6 +120,10 @@ impl WriteSession {
         self.file.get_capability().get_file_id()
     }
 
+    pub(crate) fn get_base_content_id(&self) -> truckee_client::ContentId {
+        self.state.lock().base.content_id
+    }
+
     pub(crate) fn get_base_version(&self) -> Version {
         self.state.lock().base.version
     }

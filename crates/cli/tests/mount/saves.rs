@@ -1,0 +1,169 @@
+//! Which saves conflict: those of a process that has read a version that another client replaced.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use rustix::io::Errno;
+
+use crate::common::Outcome;
+use crate::harness::{Mount, assert_errno, close_file, open_read_write, read_range, start_grid};
+use crate::shell::{build_script, run_script};
+
+type Save = fn(&Path, &str) -> io::Result<()>;
+
+const SAVES: [Save; 4] = [save_by_rename, save_with_backup, save_by_open_flag, save_by_ftruncate];
+
+fn save_by_rename(path: &Path, contents: &str) -> io::Result<()> {
+    fs::write(path.with_extension("tmp"), contents)?;
+    fs::rename(path.with_extension("tmp"), path)
+}
+
+fn save_with_backup(path: &Path, contents: &str) -> io::Result<()> {
+    fs::rename(path, path.with_extension("backup"))?;
+    save_by_rename(path, contents)
+}
+
+fn save_by_open_flag(path: &Path, contents: &str) -> io::Result<()> {
+    fs::write(path, contents)
+}
+
+fn save_by_ftruncate(path: &Path, contents: &str) -> io::Result<()> {
+    let mut file = open_read_write(path);
+    file.set_len(0)?;
+    file.write_all(contents.as_bytes())?;
+    close_file(file)
+}
+
+/// Reads `path` in a child process whose output this process receives.
+fn run_cat(path: &Path) -> Vec<u8> {
+    Command::new("cat").arg(path).output().unwrap().stdout
+}
+
+#[test]
+fn second_save_of_one_version_conflicts_until_the_saver_reads_again() {
+    let (grid, root) = start_grid();
+    let [first, second] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let [winner, loser] = [&first, &second].map(|mount| mount.get_path("scene"));
+    fs::write(&winner, "base").unwrap();
+    for (save_first, save_second) in SAVES.iter().flat_map(|save| SAVES.map(|other| (save, other)))
+    {
+        assert_eq!(fs::read(&winner).unwrap(), fs::read(&loser).unwrap());
+        save_first(&winner, "first").unwrap();
+        assert_eq!(run_cat(&loser), b"first");
+        for _ in 0..2 {
+            let result =
+                std::thread::scope(|scope| scope.spawn(|| save_second(&loser, "second")).join());
+            assert_errno(result.unwrap(), Errno::STALE);
+        }
+        assert_eq!(fs::read(&loser).unwrap(), b"first");
+        save_second(&loser, "merged").unwrap();
+    }
+}
+
+#[test]
+fn saves_by_a_process_that_never_read_the_file_all_succeed() {
+    let (grid, root) = start_grid();
+    let [first, second] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    fs::write(first.get_path("layer"), "base").unwrap();
+    for save in SAVES {
+        for (index, mount) in [&first, &second, &first, &first].into_iter().enumerate() {
+            save(&mount.get_path("layer"), &index.to_string()).unwrap();
+            assert_eq!(run_script(&mount.get_path(""), "cat layer"), index.to_string());
+        }
+    }
+}
+
+#[test]
+fn base_follows_attribute_changes_and_changes_on_the_same_mount() {
+    let (grid, root) = start_grid();
+    let [local, remote] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let path = local.get_path("f");
+    fs::write(&path, "base").unwrap();
+    for save in SAVES {
+        fs::read(&path).unwrap();
+        let local_changes = "echo 1 > f; echo 2 >> f; sed -i s/1/3/ f; rm f; echo 4 > f";
+        run_script(&local.get_path(""), local_changes);
+        fs::set_permissions(remote.get_path("f"), Permissions::from_mode(0o600)).unwrap();
+        save(&path, "own 1").unwrap();
+        save(&path, "own 2").unwrap();
+
+        // Local changes on top of another client's change do not hide it.
+        run_script(&remote.get_path(""), "echo remote >> f");
+        run_script(&local.get_path(""), local_changes);
+        assert_errno(save(&path, "own 3"), Errno::STALE);
+    }
+    fs::remove_file(remote.get_path("f")).unwrap();
+    SAVES.iter().for_each(|save| save(&path, "recreated").unwrap());
+}
+
+#[test]
+fn only_a_read_from_the_start_renews_the_base_of_a_descriptor() {
+    let (grid, root) = start_grid();
+    let [local, remote] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    fs::write(remote.get_path("f"), "old old").unwrap();
+    let (file, path) = (File::open(local.get_path("f")).unwrap(), local.get_path("f"));
+    read_range(&file, 0, 3).unwrap();
+    fs::write(remote.get_path("f"), "new new").unwrap();
+    read_range(&file, 4, 3).unwrap();
+    assert_errno(save_by_rename(&path, "old new"), Errno::STALE);
+    read_range(&file, 0, 7).unwrap();
+    save_by_rename(&path, "merged").unwrap();
+}
+
+/// Runs `first_part` and `second_part` in one `shell` on `local`. Between them, `remote` appends to
+/// the file `f` and an unrelated process reads it. Returns the outcome and the final contents.
+fn run_around_remote_change(
+    [local, remote]: &[Mount; 2],
+    shell: &str,
+    first_part: &str,
+    second_part: &str,
+) -> (Outcome, String) {
+    run_script(&remote.get_path(""), "echo base > f");
+    let script = format!("{first_part}; echo; read line; {second_part}");
+    let mut child =
+        build_script(shell, &local.get_path(""), &script).stdin(Stdio::piped()).spawn().unwrap();
+    child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    run_script(&remote.get_path(""), "echo remote >> f");
+    run_cat(&local.get_path("f"));
+    child.stdin.take().unwrap().write_all(b"\n").unwrap();
+    (Outcome::wait_for_child(child), run_script(&remote.get_path(""), "cat f"))
+}
+
+#[test]
+fn base_passes_between_the_processes_of_a_script() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    for shell in ["sh", "bash"] {
+        for (load, save) in [
+            ("sed s/base/edited/ f > t", "mv t f"),
+            ("sed s/base/edited/ < f > t", "mv t f"),
+            ("cat f | sed s/base/edited/ | sort > t", "mv t f"),
+            ("cp f t; sed -i s/base/edited/ t", "mv t f"),
+            ("sed s/base/edited/ f > t", "cat t > f"),
+            ("x=$(sed s/base/edited/ f)", "echo \"$x\" > f"),
+            ("x=$(sed s/base/edited/ f)", "echo \"$x\" | dd of=f"),
+        ] {
+            let second_part = format!("{save} || {{ {load}; {save}; echo repeated; }}");
+            let (outcome, contents) = run_around_remote_change(&mounts, shell, load, &second_part);
+            assert_eq!(contents, "edited\nremote", "{shell}: {load}; {save}");
+            assert_eq!(outcome.expect_text(), "repeated");
+        }
+    }
+}
+
+#[test]
+fn read_whose_output_is_discarded_is_no_base_for_a_script() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    // With job control, as in an interactive shell, each pipeline has its own process group.
+    for (shell, read) in [("sh", "cat f > /dev/null"), ("bash", "set -m; cat f | wc > /dev/null")] {
+        for save in ["echo new > f", "echo new | sort > t; mv t f"] {
+            let (outcome, contents) = run_around_remote_change(&mounts, shell, read, save);
+            outcome.expect_text();
+            assert_eq!(contents, "new");
+        }
+    }
+}

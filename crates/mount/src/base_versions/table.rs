@@ -1,0 +1,229 @@
+//! What each reader last read under each name.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+
+use hashlink::{LinkedHashMap, LruCache};
+use parking_lot::Mutex;
+use truckee_client::{ContentId, FileId};
+
+use super::caller::{Caller, Reader};
+use crate::kernel::ProcessId;
+use crate::nodes::EntryKey;
+
+/// The pairs of a reader and a name, past which the table is cut to half.
+const MAX_RECORD_COUNT: usize = 1 << 18;
+/// The most recently written files whose writers are remembered.
+const MAX_WRITTEN_FILE_COUNT: usize = 1 << 14;
+const MAX_WRITERS_PER_FILE: usize = 8;
+/// The most recently read bases of one file that follow this mount's changes.
+const MAX_BASES_PER_FILE: usize = 16;
+
+/// Identifies the bytes of one file. Versions that differ only in their attributes are equal.
+pub(crate) type Contents = (FileId, ContentId);
+
+/// What must be under a name for a save to lose no change of another client. All readers of the
+/// same contents share one, and it follows this mount's own changes.
+struct Base {
+    entry: EntryKey,
+    contents: Mutex<Contents>,
+}
+
+struct Record {
+    base: Arc<Base>,
+    /// The saver that a record of [`Reader::Descendants`] has refused. Such a record does not prove
+    /// that a descendant has received the contents, so it refuses no second one.
+    refused_saver: Option<ProcessId>,
+}
+
+/// The record that applies to one save.
+pub(crate) struct SaveBase {
+    pub(super) saver: ProcessId,
+    reader: Reader,
+    base: Arc<Base>,
+}
+
+impl SaveBase {
+    pub(crate) fn get_contents(&self) -> Contents {
+        *self.base.contents.lock()
+    }
+}
+
+pub(crate) struct BaseTable {
+    /// Each reader's records, the least recently read first.
+    records: BTreeMap<Reader, LinkedHashMap<EntryKey, Record>>,
+    record_count: usize,
+    by_file: BTreeMap<FileId, Vec<Weak<Base>>>,
+    /// The bases that were current when this mount removed their name.
+    by_removed_entry: LruCache<EntryKey, Vec<Weak<Base>>>,
+    /// The processes that opened each file for writing since its last truncation, the newest first.
+    writers: LruCache<FileId, Vec<Arc<Caller>>>,
+}
+
+impl BaseTable {
+    pub(crate) fn new() -> Self {
+        Self {
+            records: BTreeMap::new(),
+            record_count: 0,
+            by_file: BTreeMap::new(),
+            by_removed_entry: LruCache::new(MAX_WRITTEN_FILE_COUNT),
+            writers: LruCache::new(MAX_WRITTEN_FILE_COUNT),
+        }
+    }
+
+    /// Returns the bases that have `contents`.
+    fn list_bases(&self, contents: Contents) -> impl Iterator<Item = Arc<Base>> {
+        let bases = self.by_file.get(&contents.0).into_iter().flatten().filter_map(Weak::upgrade);
+        bases.filter(move |base| *base.contents.lock() == contents)
+    }
+
+    fn index_base(&mut self, file_id: FileId, base: Weak<Base>) {
+        // Each live base has a record, so this removes about half of the keys.
+        if self.by_file.len() > 2 * MAX_RECORD_COUNT {
+            self.by_file.retain(|file_id, bases| {
+                bases
+                    .iter()
+                    .filter_map(Weak::upgrade)
+                    .any(|base| base.contents.lock().0 == *file_id)
+            });
+        }
+        let bases = self.by_file.entry(file_id).or_default();
+        bases.retain(|other| other.strong_count() > 0 && !other.ptr_eq(&base));
+        bases.truncate(MAX_BASES_PER_FILE - 1);
+        bases.insert(0, base);
+    }
+
+    pub(super) fn record_read(&mut self, caller: &Caller, entry: &EntryKey, contents: Contents) {
+        let base = self.list_bases(contents).find(|base| base.entry == *entry);
+        let base = base
+            .unwrap_or_else(|| Arc::new(Base { entry: entry.clone(), contents: contents.into() }));
+        for reader in caller.list_recipients() {
+            let record = Record { base: base.clone(), refused_saver: None };
+            let previous = self.records.entry(reader).or_default().insert(entry.clone(), record);
+            self.record_count += usize::from(previous.is_none());
+        }
+        self.index_base(contents.0, Arc::downgrade(&base));
+    }
+
+    /// Records that this mount has changed `file_id` from `parent` to `content_id`.
+    pub(crate) fn record_commit(&self, file_id: FileId, parent: ContentId, content_id: ContentId) {
+        self.list_bases((file_id, parent)).for_each(|base| base.contents.lock().1 = content_id);
+    }
+
+    /// Records that this mount has removed or replaced `contents` under `entry`.
+    pub(crate) fn record_removal(&mut self, entry: &EntryKey, contents: Contents) {
+        let bases = self.list_bases(contents).filter(|base| base.entry == *entry);
+        let bases: Vec<_> = bases.map(|base| Arc::downgrade(&base)).collect();
+        self.by_removed_entry.insert(entry.clone(), bases);
+    }
+
+    /// Records that this mount has put `contents` under `entry`, in a save that `save_base` applied to.
+    pub(crate) fn record_insertion(
+        &mut self,
+        entry: &EntryKey,
+        contents: Contents,
+        save_base: Option<SaveBase>,
+    ) {
+        let bases = self.by_removed_entry.remove(entry).unwrap_or_default();
+        let mut bases: Vec<_> = bases.iter().filter_map(Weak::upgrade).collect();
+        // The saver's base is stale if another client had removed the name. Other readers may share it.
+        if let Some(record) = save_base.and_then(|save_base| self.find_record(&save_base)) {
+            if bases.is_empty() {
+                bases.push(Arc::new(Base { entry: entry.clone(), contents: contents.into() }));
+            }
+            record.base = bases[0].clone();
+        }
+        for base in bases {
+            *base.contents.lock() = contents;
+            self.index_base(contents.0, Arc::downgrade(&base));
+        }
+    }
+
+    pub(super) fn record_writer(&mut self, file_id: FileId, caller: &Arc<Caller>, truncates: bool) {
+        let mut writers = self.writers.remove(&file_id).filter(|_| !truncates).unwrap_or_default();
+        writers.retain(|writer| writer.get_process_id() != caller.get_process_id());
+        writers.truncate(MAX_WRITERS_PER_FILE - 1);
+        writers.insert(0, caller.clone());
+        self.writers.insert(file_id, writers);
+    }
+
+    /// Records that `file_id` was derived from `replaced_id`, as in `cp f t; sed -i t; mv t f`.
+    pub(crate) fn inherit_writers(&mut self, file_id: FileId, replaced_id: FileId) {
+        let inherited = self.writers.remove(&replaced_id).unwrap_or_default();
+        if let Some(writers) = self.writers.get_mut(&file_id) {
+            writers.extend(inherited);
+            // The oldest writer is the one that has read the original.
+            writers.drain(..writers.len().saturating_sub(MAX_WRITERS_PER_FILE));
+        }
+    }
+
+    fn find_record(&mut self, save_base: &SaveBase) -> Option<&mut Record> {
+        self.records.get_mut(&save_base.reader)?.get_mut(&save_base.base.entry)
+    }
+
+    /// Returns the base of a save by `caller` under `entry`. If `caller` has none, and the save
+    /// renames the file `source_id`, it is that of a process that wrote this file.
+    pub(crate) fn find_base(
+        &self,
+        caller: &Caller,
+        entry: &EntryKey,
+        source_id: Option<FileId>,
+    ) -> Option<SaveBase> {
+        let writers = source_id.and_then(|file_id| self.writers.peek(&file_id));
+        let mut savers =
+            std::iter::once(caller).chain(writers.into_iter().flatten().map(Arc::as_ref));
+        savers.find_map(|caller| {
+            let saver = caller.get_process_id();
+            caller.list_sources().find_map(|reader| {
+                let record = self.records.get(&reader)?.get(entry)?;
+                (reader.get_process_id() == saver
+                    || record.refused_saver.is_none_or(|id| id == saver))
+                .then(|| SaveBase { saver, reader, base: record.base.clone() })
+            })
+        })
+    }
+
+    pub(super) fn record_refusal(&mut self, save_base: &SaveBase) {
+        if matches!(save_base.reader, Reader::Descendants(..))
+            && let Some(record) = self.find_record(save_base)
+        {
+            record.refused_saver = Some(save_base.saver);
+        }
+    }
+
+    pub(super) fn is_over_limit(&self) -> bool {
+        self.record_count > MAX_RECORD_COUNT
+    }
+
+    /// Returns the processes that have records, if there are too many records.
+    pub(super) fn list_eviction_candidates(&self) -> Option<BTreeSet<ProcessId>> {
+        self.is_over_limit()
+            .then(|| self.records.keys().map(|reader| reader.get_process_id()).collect())
+    }
+
+    /// Cuts the table to half its limit. The records of `exited` processes go first, the oldest
+    /// process first. Then the readers with the most records lose their oldest, so that a scan of
+    /// many files evicts nothing of an editor.
+    pub(super) fn evict_records(&mut self, exited: &BTreeSet<ProcessId>) {
+        let mut readers: Vec<_> = self.records.keys().copied().collect();
+        readers.retain(|reader| exited.contains(&reader.get_process_id()));
+        readers.sort_by_key(|reader| Reverse(reader.get_process_id().start_time));
+        let mut max_per_reader = MAX_RECORD_COUNT;
+        while self.record_count > MAX_RECORD_COUNT / 2 {
+            if let Some(records) = readers.pop().and_then(|reader| self.records.remove(&reader)) {
+                self.record_count -= records.len();
+                continue;
+            }
+            max_per_reader /= 2;
+            self.records.retain(|_, records| {
+                while records.len() > max_per_reader {
+                    records.pop_front();
+                    self.record_count -= 1;
+                }
+                records.shrink_to_fit();
+                !records.is_empty()
+            });
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Renames entries, and checks a save by rename against its base version.
+
+use fuser::{Errno, INodeNo, RenameFlags};
+use truckee_directory::{Entry, Error, Precondition};
+
+use crate::base_versions::{Caller, SaveBase};
+use crate::errno::Result;
+use crate::kernel::ThreadId;
+use crate::nodes::Node;
+use crate::volume::Volume;
+
+/// How often a rename starts again after a change to its target that is no conflict.
+const MAX_ATTEMPT_COUNT: usize = 16;
+
+impl Volume {
+    /// Returns the precondition under which replacing `entry` of `parent` loses no change that
+    /// another client made after `save_base`, or `None` if there is such a change.
+    async fn compare_with_base(
+        &self,
+        parent: &Node,
+        entry: &Entry,
+        save_base: &SaveBase,
+    ) -> Result<Option<Precondition>> {
+        let file_id = entry.file_id;
+        if save_base.get_contents().0 != file_id {
+            return Ok(None);
+        }
+        self.flush_file(file_id).await?;
+        let contents = save_base.get_contents();
+        let status = parent.get_directory()?.open_file(entry).await?.get_status().await?;
+        if contents == (file_id, status.content_id) {
+            // A version precondition fences the replaced file, which would fail this mount's writers.
+            if self.write_back.find_session(file_id).is_some_and(|session| session.has_writers()) {
+                return Ok(Some(Precondition::File(file_id)));
+            }
+            return Ok(Some(Precondition::Version(file_id, status.version)));
+        }
+        Ok(None)
+    }
+
+    /// Moves the entry `name` of `parent` to `new_name` in `new_parent`.
+    pub async fn rename_entry(
+        &self,
+        (parent, name): (INodeNo, &[u8]),
+        (new_parent, new_name): (INodeNo, &[u8]),
+        flags: RenameFlags,
+        caller: ThreadId,
+    ) -> Result<()> {
+        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+            return Err(Errno::EINVAL.into());
+        }
+        let rename = Rename {
+            volume: self,
+            parent: &*self.get_node(parent)?,
+            name,
+            new_parent: &*self.get_node(new_parent)?,
+            new_name,
+            may_replace: flags.is_empty(),
+            caller: Caller::from_thread(&*self.kernel, caller).await,
+        };
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            if rename.try_rename().await? {
+                return Ok(());
+            }
+        }
+        Err(Errno::EBUSY.into())
+    }
+}
+
+struct Rename<'a> {
+    volume: &'a Volume,
+    parent: &'a Node,
+    name: &'a [u8],
+    new_parent: &'a Node,
+    new_name: &'a [u8],
+    may_replace: bool,
+    caller: Caller,
+}
+
+impl Rename<'_> {
+    /// Makes one attempt. Returns `false` if the target changed after it was checked.
+    async fn try_rename(&self) -> Result<bool> {
+        let Self { volume, parent, name, new_parent, new_name, .. } = *self;
+        let (directory, destination) = (parent.get_directory()?, new_parent.get_directory()?);
+        let (source, target) =
+            tokio::try_join!(biased; directory.get_entry(name), destination.find_entry(new_name))?;
+        // Otherwise a crash could leave the new name with an incomplete file.
+        volume.flush_file(source.file_id).await?;
+        self.check_backup(&source).await?;
+        let (base_versions, location) =
+            (&volume.write_back.base_versions, new_parent.locate_child(new_name));
+        let save_base = base_versions.lock_table().find_base(
+            &self.caller,
+            &location.entry,
+            Some(source.file_id),
+        );
+        let precondition = match (&save_base, &target) {
+            _ if !self.may_replace => Precondition::Absent,
+            (None, _) => Precondition::Any,
+            (Some(_), None) => Precondition::Absent,
+            (Some(save_base), Some(target)) => {
+                volume.compare_with_base(new_parent, target, save_base).await?.ok_or_else(|| {
+                    let outcome = format!("unsaved data is in {}", parent.locate_child(name).path);
+                    base_versions.refuse_save(save_base, &location.path, &outcome)
+                })?
+            }
+        };
+        match directory.rename_entry(name, destination, new_name, precondition).await {
+            Err(Error::EntryChanged(_) | Error::AlreadyExists(_)) if self.may_replace => {
+                return Ok(false);
+            }
+            result => result?,
+        }
+        if target.as_ref().is_none_or(|target| target.file_id != source.file_id) {
+            self.record_rename(&source, target.as_ref(), save_base);
+        }
+        Ok(true)
+    }
+
+    /// Checks a rename such as `f` to `f~` or `f.blend` to `f.blend1`, with which a program that
+    /// keeps a backup starts to save. Refusing its next step would leave the name missing.
+    async fn check_backup(&self, source: &Entry) -> Result<()> {
+        if self.parent.number != self.new_parent.number || !self.new_name.starts_with(self.name) {
+            return Ok(());
+        }
+        let (base_versions, location) =
+            (&self.volume.write_back.base_versions, self.parent.locate_child(self.name));
+        let save_base = base_versions.lock_table().find_base(&self.caller, &location.entry, None);
+        if let Some(save_base) = save_base
+            && self.volume.compare_with_base(self.parent, source, &save_base).await?.is_none()
+        {
+            return Err(base_versions.refuse_save(
+                &save_base,
+                &location.path,
+                "the file was not renamed",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Updates the base versions and the nodes after `source` has replaced `target`.
+    fn record_rename(&self, source: &Entry, target: Option<&Entry>, save_base: Option<SaveBase>) {
+        let (volume, location) = (self.volume, self.new_parent.locate_child(self.new_name));
+        if let Some(target) = target {
+            volume.record_removal(self.new_parent, target);
+        }
+        let Some(node) = volume.find_entry_node(self.parent, source) else { return };
+        if let Some(contents) = node.get_newest_contents() {
+            let old_entry = self.parent.locate_child(self.name).entry;
+            let mut table = volume.write_back.base_versions.lock_table();
+            if let Some(target) = target.filter(|_| save_base.is_some()) {
+                table.inherit_writers(source.file_id, target.file_id);
+            }
+            table.record_removal(&old_entry, contents);
+            table.record_insertion(&location.entry, contents, save_base);
+        }
+        node.state.lock().location = location;
+    }
+}
