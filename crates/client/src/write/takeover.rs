@@ -85,8 +85,8 @@ impl Proposer {
                 Err(Setback::Overtaken(error)) if Instant::now() < *deadline => error,
                 Err(Setback::Overtaken(error) | Setback::Failed(error)) => return Err(error),
             };
-            // The first ballot is a guess that usually meets only a writer who has left.
-            if attempt_count > 0 {
+            // A ballot that follows a pause is a guess, and may meet only a writer who has left.
+            if attempt_count % 2 == 1 {
                 if own.is_none() {
                     self.check_contention()?;
                 }

@@ -1,0 +1,36 @@
+//! `truckee lock`, and the commands that meet a lease.
+
+mod common;
+
+use common::Grid;
+use serde_json::{Value, json};
+use truckee_client::LeaseMode;
+
+#[test]
+fn refusal_names_the_holder_until_the_lease_is_broken() {
+    let grid = Grid::start();
+    let capability = &grid.put_data(b"base");
+    let read_capability = &grid.run(&["cap", capability, "--read"]).expect_text();
+    let list_holders =
+        || grid.run(&["lock", "list", read_capability, "--json"]).expect_json::<Value>();
+    assert_eq!(list_holders(), json!({ "holders": [] }));
+
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (holder, _lease) = runtime.block_on(async {
+        let client = grid.connect_client();
+        let file = client.open_file(&capability.parse().unwrap()).await.unwrap();
+        (client.describe_self().unwrap(), file.acquire_lease(LeaseMode::Exclusive).await.unwrap())
+    });
+    let expected =
+        json!({ "credential": holder.credential, "host": holder.host, "mode": "exclusive" });
+    assert_eq!(list_holders(), json!({ "holders": [expected] }));
+    let write_data = || grid.run_with_input(&["write", capability, "--offset", "0"], b"next");
+    write_data().expect_failure(3, &holder.to_string());
+    grid.run(&["lock", "break", read_capability]).expect_failure(1, "needs a write capability");
+    grid.assert_contents(capability, b"base");
+
+    grid.run(&["lock", "break", capability]).expect_bytes();
+    assert_eq!(list_holders(), json!({ "holders": [] }));
+    write_data().expect_bytes();
+    grid.assert_contents(capability, b"next");
+}
