@@ -58,5 +58,13 @@ to half the timeout, and each new version that the writer sees restarts the time
 ballot was always out of date after a long pause, and it took that for a rival and paused again. A ballot that follows a
 pause now gets one immediate retry.
 
+| Processes, writes of 4 KiB | Longer backoff alone | With the immediate retry |
+|---|---|---|
+| 32, 160 | 17 s | 5 s |
+| 100, 300 | 36 s | 6 s |
+| 200, 200 | 53 s | 5 s |
+
+Every write succeeded in both columns. These are single runs of a development build on a busy machine.
+
 A queue on the servers would be fairer, but ten servers see arrivals in ten orders, so it
 needs its own agreement.
