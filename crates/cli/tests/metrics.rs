@@ -157,6 +157,7 @@ fn metrics_count_operations_and_nothing_reveals_a_key() {
     ] {
         server.wait_for_metric(&format!("truckee_server_{series}"), 1.0);
     }
+    grid.run(&["lock", "break", &target]).expect_text();
     grid.run(&["delete", &target]).expect_text();
     assert!(!copy_data([uri, "output"]).success());
     grid.run(&["admin", "tombstone", &"0".repeat(64), "--force"]).expect_failure(1, "no reachable");

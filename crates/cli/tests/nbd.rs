@@ -128,6 +128,8 @@ fn nbdcopy_and_qemu_img_copy_a_sparse_image_both_ways() {
 
     assert_eq!(export.stop_process(), "");
     assert!(!grid.get_path("export.sock").exists());
+    // The export has released its lease.
+    grid.run(&["truncate", &capability, "--size", "0"]).expect_text();
 }
 
 #[test]
@@ -190,14 +192,19 @@ fn rival_writer_makes_fio_fail_and_keeps_the_last_version() {
     let grid = Grid::start();
     let capability = create_file(&grid, "16MiB");
     let export = Export::start(&grid, &capability, "127.0.0.1:0");
-    let fio = start_tool(&grid, &build_fio_command(&export, "--time_based --runtime=120"));
+    let mut fio = start_tool(&grid, &build_fio_command(&export, "--time_based --runtime=120"));
     wait_until("fio has written", || get_version(&grid, &capability) > 5);
     let arguments = ["write", &capability, "--offset", "0", "--retry", "--timeout", "60s"];
-    let rival_version = grid.run_with_input(&arguments, b"rival").expect_text();
+    grid.run_with_input(&arguments[..4], b"lost").expect_failure(3, "locked by");
+    grid.run(&["nbd", &capability, "--listen", "x.sock"]).expect_failure(3, "locked by");
+    assert!(fio.try_wait().unwrap().is_none(), "a refused writer has made fio fail");
+    grid.run(&["lock", "break", &capability]).expect_text();
+    grid.run_with_input(&arguments, b"rival").expect_text();
+    let rival_contents = grid.run(&["get", &capability, "-"]).expect_bytes();
     assert_ne!(Outcome::wait_for_child(fio).exit_code, Some(0));
 
     assert_ne!(run_tool(&grid, &build_fio_command(&export, "")).exit_code, Some(0));
-    assert_eq!(get_version(&grid, &capability).to_string(), rival_version);
+    grid.assert_contents(&capability, &rival_contents);
     assert_eq!(
         &run_tool(&grid, &format!("nbdcopy {} -", export.uri)).expect_bytes()[..5],
         b"rival"

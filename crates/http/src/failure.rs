@@ -92,6 +92,8 @@ impl From<ClientError> for Failure {
             ClientError::Conflict { .. } | ClientError::Replaced => {
                 (StatusCode::CONFLICT, CONFLICT_CODE)
             }
+            ClientError::Leased { .. } => (StatusCode::CONFLICT, "locked"),
+            ClientError::Contended { .. } => (StatusCode::CONFLICT, "contended"),
             ClientError::Rejected { reason: READ_ONLY_REASON } => {
                 (StatusCode::FORBIDDEN, "read_only")
             }

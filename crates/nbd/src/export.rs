@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use truckee_client::{Edit, Error, File};
 use truckee_directory::{READ_ONLY_REASON, check_modifiable, touch_metadata};
 
+use crate::lease::ExportLease;
 use crate::wire::{Command, Errno, ExportInfo, Extent, Failure, Request, Response};
 use crate::write_order::WriteOrder;
 
@@ -39,8 +40,11 @@ pub struct ExportOptions {
 
 /// One file as a block device. All connections share it.
 pub struct Export {
-    /// For a writable export, an exclusive handle: it fails for good after another writer's commit.
+    /// For a writable export, an exclusive handle: it fails for good once another writer changes
+    /// the bytes.
     file: File,
+    /// It is `None` for a read-only export.
+    lease: Option<ExportLease>,
     info: ExportInfo,
     outage_timeout: Duration,
     pub(crate) write_order: WriteOrder,
@@ -89,7 +93,8 @@ impl Export {
     /// Exports the latest version of `file`, read-only unless its capability and its mode allow
     /// writing.
     ///
-    /// A writable export commits an empty version, which fails the writes of any earlier export.
+    /// A writable export takes the exclusive lease and commits an empty version. It fails with
+    /// [`Error::Leased`] if another holder keeps renewing its lease.
     pub async fn open(file: File, options: ExportOptions) -> Result<Self, Error> {
         if file.get_capability().get_read_key().is_none() {
             return Err(Error::PermissionDenied { required: "read" });
@@ -101,21 +106,31 @@ impl Export {
                 Err(Error::Rejected { reason: READ_ONLY_REASON }) => true,
                 result => result.map(|()| false)?,
             };
-        let (version, size) = if is_read_only {
-            (status.version, status.size)
+        let (lease, status) = if is_read_only {
+            (None, status)
         } else {
+            let lease = ExportLease::acquire(&file).await?;
             // The unfinished write of an export that was killed must not count as a rival's.
-            file.fence_writes().await.map(|receipt| (receipt.version, receipt.size))?
+            file.fence_writes().await?;
+            (Some(lease), file.get_status().await?)
         };
         let preferred_block_bytes = file.get_encoding().segment_bytes() as u32;
         Ok(Self {
-            file: file.to_exclusive(version),
-            info: ExportInfo { size, is_read_only, preferred_block_bytes },
+            file: file.to_content_exclusive(&status),
+            lease,
+            info: ExportInfo { size: status.size, is_read_only, preferred_block_bytes },
             outage_timeout: options.outage_timeout,
             write_order: WriteOrder::default(),
             zero_fill_permits: Semaphore::new(MAX_ZERO_FILL_COUNT),
             log_state: Mutex::new((Instant::now(), 0)),
         })
+    }
+
+    /// Lets other clients write at once. Later writes of this export fail.
+    pub(crate) async fn release_lease(&self) {
+        if let Some(lease) = &self.lease {
+            lease.end_lease(Error::Rejected { reason: "the export has stopped" }).await;
+        }
     }
 
     /// Returns the export's attributes at the time when it was opened.
@@ -203,8 +218,17 @@ impl Export {
     async fn commit_edit(&self, edit: Edit) -> Result<Response, Failure> {
         let edit = edit.update_metadata(|metadata| Ok(touch_metadata(metadata)));
         let deadline = Instant::now() + self.outage_timeout;
+        let lease = self.lease.as_ref().ok_or(Error::PermissionDenied { required: "write" })?;
         loop {
-            let error = match self.file.commit(edit.clone()).await {
+            let commit = async {
+                lease.ensure_held(&self.file).await?;
+                self.file.commit(edit.clone()).await
+            };
+            let error = match commit.await {
+                Err(error @ (Error::Conflict { .. } | Error::Replaced)) => {
+                    Box::pin(lease.end_lease(error.clone())).await;
+                    error
+                }
                 Ok(_) => return Ok(Response::Empty),
                 Err(Error::Indeterminate { pending, cause }) => {
                     let resolve = || self.file.resolve_write(pending);

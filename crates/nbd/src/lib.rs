@@ -6,6 +6,7 @@
 mod connection;
 mod export;
 mod framing;
+mod lease;
 mod listener;
 mod peer;
 mod transmission;

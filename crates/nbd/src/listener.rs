@@ -138,7 +138,8 @@ impl Listener {
         }
     }
 
-    /// Serves `export` until `shutdown` completes, and then finishes the running requests.
+    /// Serves `export` until `shutdown` completes. Then it finishes the running requests and
+    /// releases the lease.
     pub async fn serve_export(self, export: Export, shutdown: impl Future<Output = ()>) {
         let (export, tasks, token) =
             (Arc::new(export), TaskTracker::new(), CancellationToken::new());
@@ -174,6 +175,7 @@ impl Listener {
         if timeout(DRAIN_TIMEOUT, tasks.wait()).await.is_err() {
             tracing::warn!("some requests were not answered within {DRAIN_TIMEOUT:?}");
         }
+        export.release_lease().await;
     }
 }
 

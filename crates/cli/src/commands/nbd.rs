@@ -1,6 +1,6 @@
 //! `truckee nbd`.
 
-use std::io;
+use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
@@ -72,6 +72,11 @@ impl Arguments {
             let listener = self.bind_listener().await;
             let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
             let (is_read_only, outage_timeout) = (self.read_only, self.outage_timeout);
+            if !is_read_only && io::stderr().is_terminal() {
+                for holder in file.list_leases().await.unwrap_or_default() {
+                    print_message(format_args!("the file is locked by {holder}"));
+                }
+            }
             let export = Export::open(file, ExportOptions { is_read_only, outage_timeout }).await?;
             let shutdown = listen_for_shutdown()?;
             if !listener.is_local()? {

@@ -3,6 +3,10 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
+use tokio::runtime::Runtime;
+use truckee_client::{Edit, LeaseMode};
+use truckee_directory::Attributes;
+
 use crate::harness::Gateway;
 
 const RANGE: &str = "Content-Range: bytes 0-3/*";
@@ -59,4 +63,34 @@ fn file_with_a_read_only_mode_is_not_changed() {
     }
     gateway.assert_contents("/alias/main/f", b"original");
     gateway.send_request("DELETE /alias/main/f", &[], &[]).expect_status(204);
+}
+
+#[test]
+fn write_is_refused_only_while_a_lease_or_a_read_only_mode_lasts() {
+    let (gateway, runtime) = (Gateway::start(&[]), Runtime::new().unwrap());
+    gateway.send_request("PUT /alias/main/f", &[], b"original").expect_status(201);
+    gateway.grid.run(&["alias", "add", "f", "main:f"]).expect_text();
+    let capability = gateway.grid.run(&["alias", "show", "f"]).expect_text();
+    runtime.block_on(async {
+        let client = gateway.grid.connect_client();
+        let file = client.open_file(&capability.parse().unwrap()).await.unwrap();
+        let lease = file.acquire_lease(LeaseMode::Exclusive).await.unwrap();
+        let holder = client.describe_self().unwrap().to_string();
+        for (line, headers) in [("PUT /alias/main/f", &[][..]), ("PATCH /alias/f", &[RANGE])] {
+            let error =
+                gateway.send_request(line, headers, b"lost").expect_status(409).parse_json();
+            assert!(
+                error["error"] == "locked" && error["message"].as_str().unwrap().contains(&holder),
+                "{error}"
+            );
+        }
+        gateway.grid.run_with_input(&["put", "-", "main:f"], b"lost").expect_failure(3, &holder);
+        lease.release().await;
+        for (mode, status) in [(0o444, 403), (0o644, 204)] {
+            let edit = Attributes::update_in_edit(Edit::new(), move |stored| stored.mode = mode);
+            file.commit(edit).await.unwrap();
+            gateway.send_request("PATCH /alias/f", &[RANGE], b"marg").expect_status(status);
+        }
+    });
+    gateway.assert_contents("/alias/main/f", b"marginal");
 }

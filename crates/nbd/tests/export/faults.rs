@@ -14,6 +14,7 @@ fn rival_write_fails_all_later_writes_but_not_reads() {
         let mut fixture = Fixture::start(8192).await;
         let mut client = fixture.connect_client(true).await;
         client.write_range(0, b"export").await.unwrap();
+        fixture.file.break_leases().await.unwrap();
         let rival = fixture.file.write(6, "rival").await.unwrap();
         for client in [&mut client, &mut fixture.connect_client(false).await] {
             assert_eq!(client.write_range(0, &[1; 4096]).await, Err(EIO));
@@ -21,26 +22,11 @@ fn rival_write_fails_all_later_writes_but_not_reads() {
             assert_eq!(client.read_range(0, 11).await.unwrap(), b"exportrival");
             assert_eq!(client.write_range(0, b"again").await, Err(EIO));
         }
-        assert_eq!(fixture.file.get_status().await.unwrap().version, rival.version);
+        assert_eq!(fixture.file.get_status().await.unwrap().content_id, rival.content_id);
 
         fixture.reopen_export(fixture.file.get_capability().clone()).await;
         assert_eq!(fixture.connect_client(true).await.write_range(0, b"new").await, Ok(()));
         assert_eq!(client.write_range(0, b"old").await, Err(EIO));
-    });
-}
-
-#[test]
-fn only_a_writable_second_export_fences_the_first() {
-    run_simulation(async {
-        let mut fixture = Fixture::start(8192).await;
-        let mut client = fixture.connect_client(true).await;
-        client.write_range(0, b"one").await.unwrap();
-        let capability = fixture.file.get_capability().clone();
-        fixture.reopen_export(capability.to_read().unwrap()).await;
-        assert_eq!(client.write_range(0, b"two").await, Ok(()));
-        fixture.reopen_export(capability).await;
-        assert_eq!(client.write_range(0, b"old").await, Err(EIO));
-        assert_eq!(client.read_range(0, 3).await.unwrap(), b"two");
     });
 }
 

@@ -9,7 +9,7 @@ use bytes::{Buf, BufMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
-use truckee_client::{Capability, Encoding, File, Version};
+use truckee_client::{Capability, Encoding, Error, File, Version};
 use truckee_nbd::{Export, ExportOptions, serve_connection};
 use truckee_testkit::{GridOptions, Node, SimulatedGrid};
 
@@ -42,18 +42,21 @@ pub struct Fixture {
     export: Arc<Export>,
 }
 
-async fn open_export(grid: &SimulatedGrid, capability: &Capability) -> (Arc<Export>, Node) {
+pub async fn open_export(
+    grid: &SimulatedGrid,
+    capability: &Capability,
+) -> Result<(Arc<Export>, Node), Error> {
     let client = grid.create_client();
     let options = ExportOptions { is_read_only: false, outage_timeout: OUTAGE_TIMEOUT };
     let export = Export::open(client.open_file(capability).await.unwrap(), options).await;
-    (Arc::new(export.unwrap()), client.process.get_node())
+    Ok((Arc::new(export?), client.process.get_node()))
 }
 
 impl Fixture {
     pub async fn start(size: u64) -> Self {
         let grid = SimulatedGrid::start(GridOptions::default());
         let file = grid.create_client().create_file(Encoding::default(), size).await.unwrap();
-        let (export, export_node) = open_export(&grid, file.get_capability()).await;
+        let (export, export_node) = open_export(&grid, file.get_capability()).await.unwrap();
         Self {
             grid,
             file,
@@ -66,7 +69,7 @@ impl Fixture {
 
     /// Makes later connections go to a new export on a new client.
     pub async fn reopen_export(&mut self, capability: Capability) {
-        (self.export, self.export_node) = open_export(&self.grid, &capability).await;
+        (self.export, self.export_node) = open_export(&self.grid, &capability).await.unwrap();
     }
 
     /// Connects, checks the greeting and sends `client_flags`.

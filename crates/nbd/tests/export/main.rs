@@ -5,5 +5,6 @@ mod commands;
 mod faults;
 mod fixture;
 mod handshake;
+mod leases;
 mod parsers;
 mod reconnects;
