@@ -9,7 +9,8 @@ use tokio::time::{Instant, sleep};
 use truckee_format::{Capability, Encoding, FileId, MAX_FILE_BYTES, WriteKey};
 use truckee_protocol::{
     Epoch, FileRequest, Incarnation, Member, Placement, PlacementCertificate, PlacementError,
-    RackLayout, ServerEntry, ServerState, ShareSet, VerifiedRoster, rank_servers, select_servers,
+    RackLayout, Refusal, ServerEntry, ServerState, ShareSet, VerifiedRoster, rank_servers,
+    select_servers,
 };
 use truckee_quorum::{Event, Failure, RemoteFile, Round};
 use truckee_transport::{CallError, Lane};
@@ -158,6 +159,9 @@ impl Client {
                     has_lost_connection |=
                         usable_servers.contains(&signed.get_member(index).server);
                 }
+                if let Event::Failed(index, Failure::Refused(Refusal::DiskFull)) = event {
+                    self.remember_full_disk(signed.get_member(index).server);
+                }
                 match event {
                     Event::Reply(index, _) => {
                         created.insert(index);
@@ -186,7 +190,9 @@ impl Client {
                 .collect();
             let may_improve =
                 has_lost_connection || missing.iter().any(|server| self.has_room(server));
-            missing.iter().for_each(|server| self.remember_status(*server, None));
+            for server in missing.iter().filter(|server| !self.is_full(server)) {
+                self.remember_status(*server, None);
+            }
             attempt_count += 1;
             let is_last_attempt = Instant::now() + 2 * RETRY_DELAY >= deadline;
             if signed.quorums.is_write_quorum(created) {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
-use truckee_protocol::{Reply, Request, ServerId, ServerState, ServerStatus};
+use truckee_format::Encoding;
+use truckee_protocol::{RackLayout, Reply, Request, ServerId, ServerState, ServerStatus};
 use truckee_transport::{CallError, Lane};
 
 use crate::Client;
@@ -20,20 +21,27 @@ impl Client {
     /// Returns the bytes that the grid's active servers can hold, and how many of them are free.
     ///
     /// They are raw bytes, before the expansion by the erasure code, of the servers that answer.
+    /// A server that refuses new data has no free bytes, and neither has a grid in which fewer than
+    /// a write quorum accept it.
     pub async fn measure_capacity(&self) -> (u64, u64) {
         let (roster, deadline) = (self.0.pool.get_roster(), Instant::now() + PROBE_TIMEOUT);
         let servers = roster.servers.iter().filter(|entry| entry.state == ServerState::Active);
         join_all(servers.clone().map(|entry| self.probe_server(entry.id, deadline))).await;
         let statuses = self.0.server_statuses.lock();
-        servers.filter_map(|entry| statuses.get(&entry.id)?.1).fold(
-            (0, 0),
-            |(capacity, free), status| {
-                (
-                    status.capacity_bytes.saturating_add(capacity),
-                    status.free_bytes.saturating_add(free),
-                )
-            },
-        )
+        let (mut capacity, mut free, mut accepting_count) = (0, 0, 0);
+        for status in servers.filter_map(|entry| statuses.get(&entry.id)?.1) {
+            capacity = status.capacity_bytes.saturating_add(capacity);
+            if status.accepts_new_shares {
+                free = status.free_bytes.saturating_add(free);
+                accepting_count += 1;
+            }
+        }
+        let layout = RackLayout::from_roster(&roster);
+        let quorums = layout
+            .resolve_encoding(Encoding::default())
+            .and_then(|encoding| layout.compute_quorums(&encoding));
+        let is_full = quorums.is_ok_and(|quorums| accepting_count < usize::from(quorums.write));
+        (capacity, if is_full { 0 } else { free })
     }
 
     pub(crate) async fn probe_server(&self, server: ServerId, deadline: Instant) {
@@ -64,6 +72,17 @@ impl Client {
 
     pub(crate) fn remember_status(&self, server: ServerId, status: Option<ServerStatus>) {
         self.0.server_statuses.lock().insert(server, (Instant::now(), status));
+    }
+
+    pub(crate) fn remember_full_disk(&self, server: ServerId) {
+        if let Some((time, Some(status))) = self.0.server_statuses.lock().get_mut(&server) {
+            (*time, status.accepts_new_shares) = (Instant::now(), false);
+        }
+    }
+
+    pub(crate) fn is_full(&self, server: &ServerId) -> bool {
+        let status = self.0.server_statuses.lock().get(server).and_then(|(_, status)| *status);
+        status.is_some_and(|status| !status.accepts_new_shares)
     }
 
     pub(crate) fn has_room(&self, server: &ServerId) -> bool {
