@@ -32,6 +32,13 @@ Exit codes:
 #[error("{0}")]
 pub struct UsageError(pub String);
 
+/// The target of `recover` is not the version that the changes were made to, for this reason.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "conflict: {0}; nothing was written. Write the result elsewhere with --output, or pass --force"
+)]
+pub struct ChangedBase(pub String);
+
 /// Another client created a name after this command found it free.
 #[derive(Debug, thiserror::Error)]
 #[error("conflict: another client has just created the name; nothing was written")]
@@ -118,7 +125,7 @@ fn get_exit_code(error: &anyhow::Error) -> u8 {
         ) => Some(CONFLICT),
         Some(Error::Indeterminate { .. }) => Some(INDETERMINATE),
         _ if cause.is::<Unavailable>() => Some(UNAVAILABLE),
-        _ if cause.is::<LostRace>() => Some(CONFLICT),
+        _ if cause.is::<LostRace>() || cause.is::<ChangedBase>() => Some(CONFLICT),
         _ if cause.is::<DirectoryError>() => cause.downcast_ref().and_then(get_directory_exit_code),
         _ if cause.is::<UsageError>() => Some(USAGE),
         _ => cause.downcast_ref().map(|Interrupted(signal)| get_signal_code(*signal)),

@@ -22,6 +22,7 @@ mod prefetch;
 mod recovery;
 mod rename;
 mod session;
+mod unsaved;
 mod volume;
 mod write_back;
 
@@ -40,6 +41,7 @@ pub use crate::kernel_cache::{Ttls, add_attribute_ttl};
 use crate::linux::LinuxKernel;
 pub use crate::listing::ListedEntry;
 pub use crate::namespace::Creation;
+pub use crate::unsaved::{BaseComparison, ExtentSource, UnsavedChanges};
 pub use crate::volume::Volume;
 
 /// The threads that read kernel requests. None of them waits for the grid.

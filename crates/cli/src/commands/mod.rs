@@ -25,6 +25,7 @@ mod mv;
 mod nbd;
 mod put;
 mod read;
+mod recover;
 mod resolve;
 mod rm;
 mod salvage;
@@ -81,6 +82,7 @@ register_commands! {
     Cp => cp,
     Trash => trash,
     Mount => mount,
+    Recover => recover,
     Nbd => nbd,
     Http => http,
     Bench => bench,

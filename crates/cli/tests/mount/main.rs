@@ -5,6 +5,7 @@ mod common;
 
 mod benchmark;
 mod caching;
+mod capacity;
 mod conflicts;
 mod faults;
 mod files;
@@ -12,6 +13,7 @@ mod harness;
 mod history;
 mod paths;
 mod programs;
+mod recovery;
 mod saves;
 mod shell;
 mod sizes;
