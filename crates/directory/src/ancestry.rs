@@ -1,110 +1,141 @@
-//! Finds a directory's ancestors and descendants, so that no rename creates a cycle.
+//! Checks that moving a directory creates no cycle.
+//!
+//! A move checks after it has written its intents, and decides every other transaction that it
+//! meets. So of several moves that would form a cycle, the last to write its intents sees the others.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use bytes::Bytes;
 use truckee_client::FileId;
 
+use crate::decision::TransactionId;
+use crate::entry::{KeySpace, StoredEntry};
+use crate::tree::{Tree, TreeResult};
 use crate::{Directory, Entry, Error, FileKind, Result};
 
 /// The most ancestors of a directory that is the destination of a directory rename.
 pub(crate) const MAX_PATH_DEPTH: usize = 4096;
 
 /// How the recorded path from the root to a directory compares with the grid.
+#[derive(PartialEq, Eq)]
 enum PathState {
     Owned,
     ThroughLink,
     Stale,
     ThroughMovedDirectory,
-    /// This entry of this ancestor has a marker.
-    Blocked(Directory, Vec<u8>),
 }
 
-impl Directory {
-    /// Fails if `destination` is inside the directory of `entry`, which is marked. Returns `false` if
-    /// the move must start again.
-    ///
-    /// Each rename marks its source before it checks its destination's path. So of several renames
-    /// that would form a cycle, the last to set its marker finds another's marker or a stale path.
-    pub(crate) async fn check_for_cycle(&self, entry: &Entry, destination: &Self) -> Result<bool> {
-        // A link may point at its own ancestor, and only ownership has to form a tree.
-        let moved_id = entry.is_owner.then_some(entry.file_id);
-        let is_path_owned = match destination.verify_path(moved_id, (self, &entry.name)).await? {
-            PathState::ThroughMovedDirectory => return Err(Error::IntoOwnSubtree),
-            PathState::Stale => return Err(Error::StalePath),
-            PathState::Blocked(parent, name) => {
-                parent.settle_move(&name, &parent.get_root()).await?;
-                return Ok(false);
-            }
-            state => matches!(state, PathState::Owned),
-        };
-        let is_proven = !entry.is_owner
-            || (is_path_owned
-                && Arc::ptr_eq(&self.root, &destination.root)
-                && matches!(self.verify_path(None, (self, &entry.name)).await?, PathState::Owned));
-        // A link or a second root may lead into the subtree without passing its top.
-        if !is_proven && self.list_subtree(entry).await?.0.contains(&destination.get_file_id()) {
-            return Err(Error::IntoOwnSubtree);
+/// The move of the subdirectory `entry` from `parent` to another directory.
+pub(crate) struct DirectoryMove {
+    pub(crate) parent: Directory,
+    pub(crate) entry: Entry,
+    pub(crate) destination: Directory,
+}
+
+impl Tree<'_> {
+    /// Notes that `entry` was renamed or restored to here, so a concurrent search may have missed it.
+    pub(crate) fn record_arrival(&mut self, entry: &StoredEntry, id: u128) -> TreeResult<()> {
+        if entry.kind != FileKind::Directory || !entry.is_owner {
+            return Ok(());
         }
-        Ok(true)
+        self.put_value(&KeySpace::LastArrival.build_key(&[]), id.to_le_bytes().to_vec())
     }
 
-    /// Checks each entry from this directory up to its root against the moved directory and the
-    /// `source` entry.
+    fn get_last_arrival(&self) -> TreeResult<Option<Bytes>> {
+        self.get_value(&KeySpace::LastArrival.build_key(&[]))
+    }
+}
+
+impl DirectoryMove {
+    /// Fails if the destination is inside the moved directory. Returns `false` if the transaction
+    /// `id` must start again.
+    pub(crate) async fn check_for_cycle(&self, id: TransactionId) -> Result<bool> {
+        // A link may point at its own ancestor, and only ownership has to form a tree.
+        let moved_id = self.entry.is_owner.then_some(self.entry.file_id);
+        let is_path_owned = match self.verify_path(&self.destination, moved_id, id).await? {
+            PathState::ThroughMovedDirectory => return Err(Error::IntoOwnSubtree),
+            state => state == PathState::Owned,
+        };
+        let is_proven = !self.entry.is_owner
+            || (is_path_owned
+                && Arc::ptr_eq(&self.parent.root, &self.destination.root)
+                && self.verify_path(&self.parent, None, id).await? == PathState::Owned);
+        // A link, a second root or a stale path may lead into the subtree without passing its top.
+        Ok(is_proven || self.search_subtree(id).await?)
+    }
+
+    /// Checks each entry from `start` up to its root against the moved directory and its entry.
     async fn verify_path(
         &self,
+        start: &Directory,
         moved_id: Option<FileId>,
-        source: (&Self, &[u8]),
+        id: TransactionId,
     ) -> Result<PathState> {
-        let (mut directory, mut state) = (self.clone(), PathState::Owned);
+        let (mut directory, mut state) = (start.clone(), PathState::Owned);
         for _ in 0..MAX_PATH_DEPTH {
             let file_id = directory.get_file_id();
             if Some(file_id) == moved_id {
                 return Ok(PathState::ThroughMovedDirectory);
             }
-            if file_id == self.root.get_file_id() {
+            if file_id == start.root.get_file_id() {
                 return Ok(state);
             }
             let Some(location) = directory.shared.location.lock().clone() else { break };
-            directory = self.with_shared(location.parent);
-            if (directory.get_file_id(), &location.name[..]) == (source.0.get_file_id(), source.1) {
+            directory = start.with_shared(location.parent);
+            let entry =
+                directory.read_settled_tree(Some(id), |tree| tree.get_entry(&location.name));
+            let Some(entry) = entry.await?.filter(|entry| entry.file_id == file_id) else { break };
+            if directory.get_file_id() == self.parent.get_file_id()
+                && location.name == self.entry.name
+            {
                 return Ok(PathState::ThroughMovedDirectory);
             }
-            match directory.find_entry(&location.name).await? {
-                Some(entry) if entry.file_id != file_id => break,
-                Some(entry) if entry.stored.marker.is_some() => {
-                    return Ok(PathState::Blocked(directory, location.name));
-                }
-                Some(entry) if !entry.is_owner => state = PathState::ThroughLink,
-                Some(_) => {}
-                None => break,
+            if !entry.is_owner || entry.marker.is_some() {
+                state = PathState::ThroughLink;
             }
         }
         Ok(PathState::Stale)
     }
 
-    /// Opens the directory of `entry` and all that it owns, parents first, with their identifiers.
-    pub(crate) async fn list_subtree(
-        &self,
-        entry: &Entry,
-    ) -> Result<(BTreeSet<FileId>, Vec<Self>)> {
-        let mut file_ids = BTreeSet::from([entry.file_id]);
-        let mut directories = vec![self.open_directory(entry).await?];
-        let mut index = 0;
-        while let Some(directory) = directories.get(index).cloned() {
-            let mut entries = directory.stream_entries();
-            while let Some(entry) = match entries.try_next().await {
-                Err(error) if error.is_deleted() => None,
-                result => result?,
-            } {
-                let is_owned_directory = entry.kind == FileKind::Directory && entry.stored.is_owner;
-                if is_owned_directory && file_ids.insert(entry.file_id) {
-                    directories.push(directory.open_directory(&entry).await?);
-                }
+    /// Fails if the moved directory owns the destination. Returns `false` if a directory moved within
+    /// the subtree during the search.
+    async fn search_subtree(&self, id: TransactionId) -> Result<bool> {
+        let (directories, root) = (&self.parent.directories, Some(&self.parent.root));
+        let (mut visited, mut arrivals) = (BTreeSet::new(), Vec::new());
+        let mut pending = vec![self.entry.get_capability()?];
+        while let Some(capability) = pending.pop() {
+            if capability.get_file_id() == self.destination.get_file_id() {
+                return Err(Error::IntoOwnSubtree);
             }
-            index += 1;
+            if !visited.insert(capability.get_file_id()) {
+                continue;
+            }
+            let list_directory = async {
+                let directory = directories.open_below_root(&capability, root).await?;
+                let arrival = read_last_arrival(&directory, id).await?;
+                let files = directory.collect_owned_files(Some(id)).await?;
+                arrivals.push((directory, arrival));
+                Ok::<_, Error>(files)
+            };
+            let mut files = match list_directory.await {
+                Err(error) if error.is_deleted() => continue,
+                result => result?,
+            };
+            files.retain(|file| file.kind == FileKind::Directory);
+            pending.extend(files.into_iter().map(|file| file.capability));
         }
-        Ok((file_ids, directories))
+        for (directory, arrival) in arrivals {
+            match read_last_arrival(&directory, id).await {
+                Ok(current) if current == arrival => {}
+                Err(error) if !error.is_deleted() => return Err(error),
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
     }
+}
+
+async fn read_last_arrival(directory: &Directory, id: TransactionId) -> Result<Option<Bytes>> {
+    directory.read_settled_tree(Some(id), |tree| tree.get_last_arrival()).await
 }

@@ -6,6 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_client::{Edit, Error};
 use truckee_format::encode_to_vec;
 
+use crate::file_intent::FileState;
+
 /// Opens the metadata: a tag and the format version.
 const MAGIC: [u8; 4] = *b"tka\x01";
 
@@ -121,7 +123,7 @@ impl Attributes {
         edit.update_metadata(move |metadata| {
             let mut attributes = Self::from_metadata(metadata);
             update(&mut attributes);
-            Ok(attributes.to_metadata())
+            Ok(FileState::split_metadata(metadata).1.append_to(attributes.to_metadata()))
         })
     }
 
@@ -154,13 +156,14 @@ pub fn check_modifiable(metadata: &[u8]) -> Result<(), Error> {
 
 /// Returns `metadata` with the current modification time. Another application's is unchanged.
 pub fn touch_metadata(metadata: &[u8]) -> Vec<u8> {
-    let mut attributes = match Attributes::parse_metadata(metadata) {
+    let (body, state) = FileState::split_metadata(metadata);
+    let mut attributes = match Attributes::parse_metadata(body) {
         Some(attributes) => attributes,
-        None if metadata.is_empty() => Attributes::new(FileKind::File),
+        None if body.is_empty() => Attributes::new(FileKind::File),
         None => return metadata.to_vec(),
     };
     attributes.touch_times();
-    attributes.to_metadata()
+    state.append_to(attributes.to_metadata())
 }
 
 /// Makes `edit` apply [`check_modifiable`] and [`touch_metadata`]. It costs no round trip.

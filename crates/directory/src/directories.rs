@@ -47,12 +47,19 @@ struct DirectoryCache {
     eviction_threshold: usize,
 }
 
+#[derive(Default)]
+struct HoldState {
+    count: usize,
+    /// Whether this process replaced the file, so that it may still write to it.
+    is_replaced_locally: bool,
+}
+
 struct State {
     client: Client,
     options: DirectoryOptions,
     allocator: Allocator,
     cache: Mutex<DirectoryCache>,
-    hold_counts: Mutex<BTreeMap<FileId, usize>>,
+    holds: Mutex<BTreeMap<FileId, HoldState>>,
 }
 
 /// A client's access to directories. Clones share page caches and batch their changes.
@@ -67,9 +74,9 @@ pub struct FileHold {
 
 impl Drop for FileHold {
     fn drop(&mut self) {
-        let mut hold_counts = self.directories.0.hold_counts.lock();
-        if let Some(count @ 2..) = hold_counts.remove(&self.file_id) {
-            hold_counts.insert(self.file_id, count - 1);
+        let mut holds = self.directories.0.holds.lock();
+        if let Some(hold) = holds.remove(&self.file_id).filter(|hold| hold.count > 1) {
+            holds.insert(self.file_id, HoldState { count: hold.count - 1, ..hold });
         }
     }
 }
@@ -77,8 +84,8 @@ impl Drop for FileHold {
 impl Directories {
     /// Builds the directory layer on `client`.
     pub fn new(client: Client, options: DirectoryOptions) -> Self {
-        let (allocator, cache, hold_counts) = Default::default();
-        Self(Arc::new(State { client, options, allocator, cache, hold_counts }))
+        let (allocator, cache, holds) = Default::default();
+        Self(Arc::new(State { client, options, allocator, cache, holds }))
     }
 
     /// Returns the client, which opens the capabilities of entries.
@@ -94,12 +101,20 @@ impl Directories {
     /// Places a file that has no version yet, like [`Client::allocate_file`]. A series of calls
     /// allocates one file ahead, which saves each a round trip.
     pub async fn allocate_file(&self) -> Result<File, truckee_client::Error> {
-        self.0.allocator.allocate_file(&self.0.client, self.0.options.encoding).await
+        self.allocate_with_encoding(self.0.options.encoding).await
+    }
+
+    pub(crate) async fn allocate_with_encoding(
+        &self,
+        encoding: Encoding,
+    ) -> Result<File, truckee_client::Error> {
+        self.0.allocator.allocate_file(&self.0.client, encoding).await
     }
 
     /// Creates an empty directory that has no parent.
     pub async fn create_root(&self, attributes: Attributes) -> Result<Directory> {
-        self.create_unlinked_directory(attributes, None).await
+        let file = self.allocate_with_encoding(self.get_directory_encoding()).await?;
+        self.format_directory(file, attributes, None).await
     }
 
     /// Opens the directory that `capability` names. If the file is not a directory, operations on
@@ -110,46 +125,45 @@ impl Directories {
 
     /// Protects `file_id` from purges by this process until the result is dropped.
     pub fn hold_file(&self, file_id: FileId) -> FileHold {
-        *self.0.hold_counts.lock().entry(file_id).or_default() += 1;
+        self.0.holds.lock().entry(file_id).or_default().count += 1;
         FileHold { directories: self.clone(), file_id }
     }
 
     pub(crate) fn is_held(&self, file_id: &FileId) -> bool {
-        self.0.hold_counts.lock().contains_key(file_id)
+        self.0.holds.lock().contains_key(file_id)
     }
 
-    /// Creates a file whose version 1 has `attributes` and `data`, in two or three round trips.
-    pub(crate) async fn create_unlinked_file(
-        &self,
-        encoding: Encoding,
-        attributes: Attributes,
-        data: Bytes,
-    ) -> Result<(File, FileStatus)> {
-        let file = self.0.allocator.allocate_file(&self.0.client, encoding).await?;
-        let metadata = attributes.to_metadata();
-        let result = file.commit(Edit::new().write(0, data).set_metadata(metadata.clone())).await;
-        let receipt = result.map_err(|error| Error::from(error).into_definite())?;
-        Ok((
-            file,
-            FileStatus {
-                version: receipt.version,
-                size: receipt.size,
-                metadata,
-                content_id: receipt.content_id,
-            },
-        ))
+    pub(crate) fn is_replaced_locally(&self, file_id: &FileId) -> bool {
+        self.0.holds.lock().get(file_id).is_some_and(|hold| hold.is_replaced_locally)
     }
 
-    pub(crate) async fn create_unlinked_directory(
+    pub(crate) fn set_replaced_locally(&self, file_id: &FileId, is_replaced: bool) {
+        if let Some(hold) = self.0.holds.lock().get_mut(file_id) {
+            hold.is_replaced_locally = is_replaced;
+        }
+    }
+
+    /// Returns the text that names this client in the trash.
+    pub(crate) fn describe_client(&self) -> Option<String> {
+        let holder = self.0.client.describe_self().ok()?;
+        Some(format!("{}@{}", holder.credential, holder.host))
+    }
+
+    pub(crate) fn get_directory_encoding(&self) -> Encoding {
+        let encoding = self.0.options.encoding.with_segment_bytes(PAGE_BYTES as u64);
+        encoding.expect("a page is a valid segment")
+    }
+
+    /// Commits an empty directory as version 1 of `file`.
+    pub(crate) async fn format_directory(
         &self,
+        file: File,
         attributes: Attributes,
         root: Option<&Arc<SharedDirectory>>,
     ) -> Result<Directory> {
-        let encoding = (self.0.options.encoding.with_segment_bytes(PAGE_BYTES as u64))
-            .expect("a page is a valid segment");
         let (page, attributes) =
             (Page::default(), Attributes { kind: FileKind::Directory, ..attributes });
-        let (file, status) = self.create_unlinked_file(encoding, attributes, page.encode()).await?;
+        let status = write_first_version(&file, attributes, page.encode()).await?;
         let directory = self.register_directory(file, root);
         directory.shared.store.cache_own_version(status.version, Pages::from([(0, page.into())]));
         Ok(directory)
@@ -194,4 +208,21 @@ impl Directories {
         cache.entries.insert(key, shared.clone());
         Directory { directories: self.clone(), root: root.unwrap_or(&shared).clone(), shared }
     }
+}
+
+/// Commits `attributes` and `data` to a file that has no version and no name.
+pub(crate) async fn write_first_version(
+    file: &File,
+    attributes: Attributes,
+    data: Bytes,
+) -> Result<FileStatus> {
+    let metadata = attributes.to_metadata();
+    let result = file.commit(Edit::new().write(0, data).set_metadata(metadata.clone())).await;
+    let receipt = result.map_err(|error| Error::from(error).into_definite())?;
+    Ok(FileStatus {
+        version: receipt.version,
+        size: receipt.size,
+        metadata,
+        content_id: receipt.content_id,
+    })
 }

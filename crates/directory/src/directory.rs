@@ -8,8 +8,10 @@ use parking_lot::Mutex;
 use truckee_client::{Capability, File, FileId};
 use truckee_format::Entropy;
 
-use crate::entry::{KeySpace, Sealer, StoredEntry, decode_value};
+use crate::entry::{KeySpace, Sealer, StoredEntry};
+use crate::page::Record;
 use crate::store::PageStore;
+use crate::tree::{Tree, TreeResult};
 use crate::{Directories, Entry, Error, FileKind, Result, validate_name};
 
 /// The most entries that one call of [`Directory::list_entries`] returns.
@@ -30,15 +32,17 @@ pub(crate) struct SharedDirectory {
     pub(crate) location: Mutex<Option<Location>>,
     /// The time of the last purge that this process scheduled, in milliseconds since 1970.
     pub(crate) scheduled_purge_ms: AtomicU64,
+    /// The same for the reclamation of unfinished creations.
+    pub(crate) scheduled_reclamation_ms: AtomicU64,
 }
 
 impl SharedDirectory {
     pub(crate) fn new(file: File, entropy: &Entropy) -> Arc<Self> {
         let write_key = file.get_capability().get_write_key();
         let sealer = write_key.map(|key| Sealer::new(key, entropy.clone()));
-        let (location, scheduled_purge_ms) = Default::default();
+        let (location, scheduled_purge_ms, scheduled_reclamation_ms) = Default::default();
         let store = PageStore::new(file, entropy.clone());
-        Arc::new(Self { store, sealer, location, scheduled_purge_ms })
+        Arc::new(Self { store, sealer, location, scheduled_purge_ms, scheduled_reclamation_ms })
     }
 
     pub(crate) fn get_file_id(&self) -> FileId {
@@ -109,7 +113,7 @@ impl Directory {
     /// Returns the entry with `name`. It takes one round trip if the directory has not changed.
     pub async fn find_entry(&self, name: &[u8]) -> Result<Option<Entry>> {
         validate_name(name)?;
-        let stored = self.shared.store.read_tree(|tree| tree.get_entry(name)).await?;
+        let stored = self.read_tree(|tree| tree.get_entry(name)).await?;
         stored.map(|stored| self.build_found_entry(name, stored)).transpose()
     }
 
@@ -129,11 +133,24 @@ impl Directory {
     /// than that ends the listing.
     pub async fn list_entries(&self, after: &[u8], limit: usize) -> Result<Vec<Entry>> {
         let (after, limit) = (KeySpace::Name.build_key(after), limit.min(MAX_LIST_ENTRIES));
-        let records = self.shared.store.read_tree(|tree| tree.scan_records(&after, limit)).await?;
-        let decode_entry = |record: &crate::page::Record| {
-            Entry::new(&record.key[1..], decode_value(&record.value)?, self.shared.sealer.clone())
-        };
-        records.iter().map(decode_entry).collect()
+        self.read_tree(|tree| {
+            let records = tree.scan_values(&after, limit)?;
+            records.iter().map(|record| self.decode_listed_entry(tree, record)).collect()
+        })
+        .await
+    }
+
+    /// Returns whether a transaction involves a name in the range of [`Directory::list_entries`]. If
+    /// not, that listing cannot change without a new version of the directory.
+    pub async fn has_intents(&self, after: &[u8], limit: usize) -> Result<bool> {
+        let (after, limit) = (KeySpace::Name.build_key(after), limit.min(MAX_LIST_ENTRIES));
+        let records = self.read_tree(|tree| tree.scan_records(&after, limit)).await?;
+        Ok(records.iter().any(|record| record.is_intent))
+    }
+
+    pub(crate) fn decode_listed_entry(&self, tree: &Tree, record: &Record) -> TreeResult<Entry> {
+        let name = &record.key[1..];
+        Ok(Entry::new(name, tree.decode_entry(name, &record.value)?, self.shared.sealer.clone())?)
     }
 
     /// Streams all entries in byte order. One that exists throughout appears exactly once.

@@ -1,10 +1,15 @@
-//! Frees a name for a removal, a replacement or a rename, and undoes that if a precondition fails.
+//! Frees a name: checks its entry, moves an owning one to the trash, and makes the displaced file a
+//! participant of the transaction.
 
-use truckee_client::{Edit, Error as ClientError, FileId, Version};
+use std::sync::Arc;
 
-use crate::change::Attempt;
+use parking_lot::Mutex;
+use truckee_client::{FileId, Version};
+
 use crate::entry::{Sealer, StoredEntry};
+use crate::intent::check_plan;
 use crate::page::DirectoryState;
+use crate::transaction::{Attempt, FileStep, Transaction};
 use crate::trash::{TrashId, TrashedEntry};
 use crate::tree::{Tree, TreeResult};
 use crate::{Directory, Entry, Error, FileKind, Result, validate_name};
@@ -20,165 +25,197 @@ pub enum Precondition {
     File(FileId),
     /// This file at this version, or the change fails with [`Error::EntryChanged`].
     ///
-    /// The displaced file then gets one more version, so that a writer who still has it open gets a
-    /// conflict instead of writing to the trash. That includes exclusive handles in this process.
+    /// Of the change and a racing [`crate::Directories::commit_edit`], only one succeeds.
     Version(FileId, Version),
 }
 
-/// Frees a name inside a change: checks its entry, and moves an owning one to the trash.
-#[derive(Clone)]
-pub(crate) struct Displacement {
-    pub(crate) name: Vec<u8>,
-    precondition: Precondition,
-    /// Whether the entry must be a directory, or must not be. `None` accepts both.
-    expects_directory: Option<bool>,
-    sealer: Sealer,
-    trash_id: TrashId,
-}
-
-/// What a [`Displacement`] found.
-pub(crate) enum Displaced {
-    Nothing,
-    Link,
-    Owner(Box<TrashedEntry>),
-}
-
-impl Displacement {
-    /// Removes the entry. If the result is `Blocked`, `tree` is unchanged.
-    pub(crate) fn remove_entry(&self, tree: &mut Tree) -> TreeResult<Attempt<Displaced>> {
-        let (name, stored) = (self.name.clone(), tree.get_entry(&self.name)?);
-        let file_id = stored.as_ref().map(|stored| stored.file_id);
-        match self.precondition {
-            Precondition::Absent if file_id.is_some() => Err(Error::AlreadyExists(name.clone()))?,
-            Precondition::File(expected) | Precondition::Version(expected, _)
-                if file_id != Some(expected) =>
-            {
-                Err(Error::EntryChanged(name.clone()))?
+impl Precondition {
+    /// Checks all but the version.
+    pub(crate) fn check_entry(self, name: &[u8], stored: Option<&StoredEntry>) -> Result<()> {
+        let file_id = stored.map(|stored| stored.file_id);
+        match self {
+            Self::Absent if file_id.is_some() => Err(Error::AlreadyExists(name.to_vec())),
+            Self::File(expected) | Self::Version(expected, _) if file_id != Some(expected) => {
+                Err(Error::EntryChanged(name.to_vec()))
             }
-            _ => {}
-        }
-        let Some(stored) = stored else { return Ok(Attempt::Applied(Displaced::Nothing)) };
-        match (self.expects_directory, stored.kind == FileKind::Directory) {
-            (Some(true), false) => return Err(Error::NotDirectory.into()),
-            (Some(false), true) => return Err(Error::IsDirectory(name).into()),
-            _ if stored.marker.is_some() => return Ok(Attempt::Blocked(name)),
-            _ => tree.remove_entry(&name)?,
-        }
-        if !stored.is_owner {
-            return Ok(Attempt::Applied(Displaced::Link));
-        }
-        let entry = Entry::new(&name, stored, Some(self.sealer.clone()))?;
-        let trashed = TrashedEntry::new(self.trash_id, entry);
-        tree.put_trashed_entry(&trashed, &self.sealer)?;
-        Ok(Attempt::Applied(Displaced::Owner(Box::new(trashed))))
-    }
-
-    /// Stores `entry` under the name. If the result is `Blocked`, `tree` is unchanged.
-    pub(crate) fn replace_entry(
-        &self,
-        tree: &mut Tree,
-        entry: &StoredEntry,
-    ) -> TreeResult<Attempt<Displaced>> {
-        if tree.get_state()? != DirectoryState::Active {
-            return Err(Error::Removed.into());
-        }
-        let attempt = self.remove_entry(tree)?;
-        if matches!(attempt, Attempt::Applied(_)) {
-            tree.has_changed_names = true;
-            tree.put_entry(&self.name, entry)?;
-        }
-        Ok(attempt)
-    }
-}
-
-impl Directory {
-    /// Checks the conditions that depend on the displaced file: its version, or that it is empty.
-    pub(crate) async fn prepare_displacement(
-        &self,
-        name: &[u8],
-        mut precondition: Precondition,
-        expects_directory: Option<bool>,
-    ) -> Result<Displacement> {
-        validate_name(name)?;
-        let sealer = self.get_sealer()?.clone();
-        if let Precondition::Version(file_id, version) = precondition {
-            let entry = self.find_entry(name).await?.filter(|entry| entry.file_id == file_id);
-            let Some(entry) = entry else { return Err(Error::EntryChanged(name.to_vec())) };
-            if self.open_file(&entry).await?.get_status().await?.version != version {
-                return Err(Error::EntryChanged(name.to_vec()));
-            }
-        }
-        if expects_directory == Some(true)
-            && precondition != Precondition::Absent
-            && let Some(entry) = self.find_entry(name).await?
-        {
-            let child = self.open_directory(&entry).await?;
-            match child.shared.store.read_tree(|tree| tree.has_entries()).await {
-                Ok(true) => return Err(Error::NotEmpty(name.to_vec())),
-                Err(error) if !error.is_deleted() => return Err(error),
-                _ if precondition == Precondition::Any => {
-                    precondition = Precondition::File(entry.file_id);
-                }
-                _ => {}
-            }
-        }
-        Ok(self.build_displacement(name, precondition, expects_directory, sealer))
-    }
-
-    pub(crate) fn build_displacement(
-        &self,
-        name: &[u8],
-        precondition: Precondition,
-        expects_directory: Option<bool>,
-        sealer: Sealer,
-    ) -> Displacement {
-        let retention = self.directories.get_options().trash_retention;
-        let trash_id = TrashId::generate(retention, self.get_entropy());
-        Displacement { name: name.to_vec(), precondition, expects_directory, sealer, trash_id }
-    }
-
-    /// Fences the displaced file, because another client may have written to it since it was checked.
-    ///
-    /// On an error the caller must undo its change. If the grid cannot answer, the change stands,
-    /// and any such write is in the trash.
-    pub(crate) async fn confirm_displacement(
-        &self,
-        displaced: Displaced,
-        precondition: Precondition,
-    ) -> Result<(), (Error, TrashId)> {
-        let Displaced::Owner(trashed) = displaced else { return Ok(()) };
-        let name = trashed.entry.name.clone();
-        let fence_file = async {
-            if trashed.entry.kind == FileKind::Directory {
-                let child = self.open_directory(&trashed.entry).await?;
-                let close_directory = move |tree: &mut Tree| match tree.has_entries()? {
-                    true => Err(Error::NotEmpty(name.clone()).into()),
-                    false => tree.set_state(DirectoryState::Removed),
-                };
-                child.shared.store.change_tree(close_directory).await?;
-            } else if let Precondition::Version(_, version) = precondition {
-                let file = self.open_file(&trashed.entry).await?;
-                match file.commit(Edit::new().if_version(version)).await {
-                    Err(ClientError::Conflict { .. }) => return Err(Error::EntryChanged(name)),
-                    result => result?,
-                };
-            }
-            Ok(())
-        };
-        match tokio::join!(biased; fence_file, self.schedule_purge(trashed.id)).0 {
-            Err(error @ (Error::NotEmpty(_) | Error::EntryChanged(_))) => Err((error, trashed.id)),
             _ => Ok(()),
         }
     }
 
-    /// Puts a displaced entry back. If that fails, the change may stand, so the error says that.
-    pub(crate) async fn undo_displacement(
-        &self,
-        trash_id: TrashId,
+    fn get_version(self) -> Option<Version> {
+        if let Self::Version(_, version) = self { Some(version) } else { None }
+    }
+}
+
+/// Why a name is freed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// An entry of this type takes the name.
+    Replace(FileKind),
+    RemoveFile,
+    RemoveEmptyDirectory,
+    RemoveTree,
+}
+
+/// The plan to free one name. Clones share the result.
+#[derive(Clone)]
+pub(crate) struct Displacement {
+    directory: Directory,
+    sealer: Sealer,
+    pub(crate) name: Vec<u8>,
+    precondition: Precondition,
+    pub(crate) purpose: Purpose,
+    trash_id: TrashId,
+    /// The entry whose file the transaction has checked or has a step for.
+    participant: Option<StoredEntry>,
+    /// The owning entry that the last run of the step moved to the trash.
+    trashed: Arc<Mutex<Option<Entry>>>,
+}
+
+impl Displacement {
+    pub(crate) fn new(
+        directory: &Directory,
         name: &[u8],
         precondition: Precondition,
-    ) -> Result<()> {
-        let result = self.restore_record(trash_id, name, precondition).await;
-        result.map(drop).map_err(|error| Error::Incomplete(Box::new(error)))
+        purpose: Purpose,
+    ) -> Result<Self> {
+        validate_name(name)?;
+        let (sealer, name) = (directory.get_sealer()?.clone(), name.to_vec());
+        let (directory, (trash_id, participant, trashed)) = (directory.clone(), Default::default());
+        Ok(Self { directory, sealer, name, precondition, purpose, trash_id, participant, trashed })
+    }
+
+    /// Looks up the entry, unless the plan cannot depend on it.
+    pub(crate) async fn find_target(&self) -> Result<Option<Entry>> {
+        let is_unlink =
+            self.purpose == Purpose::RemoveFile && self.precondition.get_version().is_none();
+        if is_unlink || self.precondition == Precondition::Absent {
+            return Ok(None);
+        }
+        self.directory.find_entry(&self.name).await
+    }
+
+    fn check_entry(&self, stored: Option<&StoredEntry>) -> Result<()> {
+        self.precondition.check_entry(&self.name, stored)?;
+        let is_directory = stored.map(|stored| stored.kind == FileKind::Directory);
+        match (self.purpose, is_directory) {
+            (Purpose::Replace(_), None) | (Purpose::RemoveTree, Some(_)) => Ok(()),
+            (_, None) => Err(Error::NotFound(self.name.clone())),
+            (
+                Purpose::Replace(FileKind::Directory) | Purpose::RemoveEmptyDirectory,
+                Some(value),
+            ) => value.then_some(()).ok_or(Error::NotDirectory),
+            (_, Some(true)) => Err(Error::IsDirectory(self.name.clone())),
+            (_, Some(false)) => Ok(()),
+        }
+    }
+
+    /// Returns whether the file of `stored` must learn of its removal in the same transaction. An
+    /// unlinked file need not: as in POSIX, it stays writable for those who have it open.
+    fn needs_participant(&self, stored: &StoredEntry) -> bool {
+        let is_replaced_file =
+            stored.kind == FileKind::File && matches!(self.purpose, Purpose::Replace(_));
+        self.precondition.get_version().is_some()
+            || (stored.is_owner && (stored.kind == FileKind::Directory || is_replaced_file))
+    }
+
+    /// Starts a transaction for `target`, the entry that a lookup has found. The caller adds a step
+    /// that calls [`Self::remove_entry`] or [`Self::replace_entry`] on a clone made afterwards.
+    pub(crate) async fn plan_transaction(&mut self, target: Option<Entry>) -> Result<Transaction> {
+        let mut transaction = Transaction::new(&self.directory);
+        let retention = self.directory.directories.get_options().trash_retention;
+        self.trash_id = TrashId::generate(retention, self.directory.get_entropy());
+        self.participant = None;
+        if let Some(target) = &target {
+            self.check_entry(Some(&target.stored))?;
+            if self.needs_participant(&target.stored) {
+                self.participant = Some(target.stored.clone());
+                match Box::pin(self.add_participant(&mut transaction, target)).await {
+                    Err(error)
+                        if error.is_deleted() && self.precondition.get_version().is_none() => {}
+                    result => result?,
+                }
+            }
+        }
+        if target.map_or(self.purpose == Purpose::RemoveFile, |target| target.is_owner) {
+            self.directory.schedule_purge(self.trash_id).await?;
+        }
+        Ok(transaction)
+    }
+
+    async fn add_participant(&self, transaction: &mut Transaction, target: &Entry) -> Result<()> {
+        let (name, expected_version) = (self.name.clone(), self.precondition.get_version());
+        let file = self.directory.open_file(target).await?;
+        if let Some(expected) = expected_version
+            && file.get_status().await?.version != expected
+        {
+            return Err(Error::EntryChanged(name));
+        }
+        // The file of a link keeps its owner, so no write to it can be lost.
+        if target.is_link() {
+            return Ok(());
+        }
+        if target.kind != FileKind::Directory {
+            transaction.file_step =
+                Some(FileStep { file, name, expected_version, is_replaced: true });
+            return Ok(());
+        }
+        let child = self.directory.open_directory(target).await?;
+        let must_be_empty = self.purpose != Purpose::RemoveTree;
+        if child.read_tree(|tree| Ok(must_be_empty && tree.has_entries()?)).await? {
+            return Err(Error::NotEmpty(name));
+        }
+        transaction.add_step(&child, move |tree| {
+            check_plan(expected_version.is_none_or(|version| tree.is_at_version(version)))?;
+            check_plan(!(must_be_empty && tree.has_entries()?))?;
+            tree.set_state(DirectoryState::Removed)
+        });
+        Ok(())
+    }
+
+    pub(crate) fn remove_entry(&self, tree: &mut Tree) -> TreeResult<()> {
+        *self.trashed.lock() = None;
+        let stored = tree.get_entry(&self.name)?;
+        self.check_entry(stored.as_ref())?;
+        let participant = stored.as_ref().filter(|stored| self.needs_participant(stored));
+        check_plan(participant == self.participant.as_ref())?;
+        let Some(stored) = stored else { return Ok(()) };
+        tree.remove_entry(&self.name)?;
+        if stored.is_owner {
+            let entry = Entry::new(&self.name, stored, Some(self.sealer.clone()))?;
+            let remover = self.directory.directories.describe_client();
+            let trashed = TrashedEntry::new(self.trash_id, entry.clone(), remover);
+            tree.put_trashed_entry(&trashed, &self.sealer)?;
+            *self.trashed.lock() = Some(entry);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn replace_entry(&self, tree: &mut Tree, entry: &StoredEntry) -> TreeResult<()> {
+        tree.check_active()?;
+        self.remove_entry(tree)?;
+        tree.put_entry(&self.name, entry)
+    }
+
+    /// Commits `transaction`. Returns `false` if the caller must plan again.
+    pub(crate) async fn commit_transaction(&mut self, transaction: Transaction) -> Result<bool> {
+        let Attempt::Aborted { file_version } = transaction.commit().await? else {
+            if self.get_trashed_entry().is_some() {
+                // With a short retention, the purge that was scheduled first may already have run.
+                let _ = self.directory.schedule_purge(self.trash_id).await;
+            }
+            return Ok(true);
+        };
+        if let (Precondition::Version(_, expected), Some(version)) =
+            (&mut self.precondition, file_version)
+        {
+            *expected = version;
+        }
+        Ok(false)
+    }
+
+    /// Returns the owning entry that the committed change moved to the trash.
+    pub(crate) fn get_trashed_entry(&self) -> Option<Entry> {
+        self.trashed.lock().clone()
     }
 }

@@ -7,6 +7,7 @@ use truckee_format::{
     Capability, EncryptedMetadata, Entropy, FileId, ReadKey, WriteKey, encode_to_vec,
 };
 
+use crate::intent::Obstacle;
 use crate::tree::{Tree, TreeResult};
 use crate::{Error, FileKind, Result, encode_name, validate_name};
 
@@ -17,6 +18,9 @@ pub(crate) enum KeySpace {
     Trash = 1,
     PurgeSchedule = 2,
     MoveOutcome = 3,
+    Creation = 4,
+    State = 5,
+    LastArrival = 6,
 }
 
 impl KeySpace {
@@ -56,7 +60,7 @@ impl Sealer {
     }
 }
 
-/// Marks the source entry of a rename across directories.
+/// Marks the source entry of a rename across directories, in format 1.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct MoveMarker {
     pub(crate) move_id: u128,
@@ -64,7 +68,7 @@ pub(crate) struct MoveMarker {
     pub(crate) sealed_destination: Vec<u8>,
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredEntry {
     pub(crate) kind: FileKind,
     pub(crate) is_owner: bool,
@@ -75,23 +79,49 @@ pub(crate) struct StoredEntry {
     pub(crate) marker: Option<MoveMarker>,
 }
 
+impl StoredEntry {
+    /// Returns a write capability if the entry has one and `sealer` is given, or else a read capability.
+    pub(crate) fn get_capability(&self, sealer: Option<&Sealer>) -> Result<Capability> {
+        let Some((sealer, sealed)) = sealer.zip(self.sealed_write_secret.as_ref()) else {
+            return Ok(Capability::Read(self.file_id, ReadKey::from_secret(self.read_secret)));
+        };
+        let capability = sealer.unseal_capability(sealed)?;
+        if capability.get_file_id() != self.file_id {
+            return Err(Error::Malformed("an entry's write secret belongs to another file"));
+        }
+        Ok(capability)
+    }
+}
+
 impl Tree<'_> {
+    /// Decodes the record of `name`. A marker that the caller has not dealt with is an obstacle.
+    pub(crate) fn decode_entry(&self, name: &[u8], value: &[u8]) -> TreeResult<StoredEntry> {
+        let entry: StoredEntry = decode_value(value)?;
+        match entry.marker {
+            Some(marker) if !self.context.outcomes.contains_key(&marker.move_id) => {
+                Err(Obstacle::Marker { name: name.to_vec(), marker }.into())
+            }
+            _ => Ok(entry),
+        }
+    }
+
     pub(crate) fn get_entry(&self, name: &[u8]) -> TreeResult<Option<StoredEntry>> {
         let value = self.get_value(&KeySpace::Name.build_key(name))?;
-        Ok(value.map(|value| decode_value(&value)).transpose()?)
+        value.map(|value| self.decode_entry(name, &value)).transpose()
     }
 
     pub(crate) fn put_entry(&mut self, name: &[u8], entry: &StoredEntry) -> TreeResult<()> {
+        self.has_changed_names |= self.context.decision.is_none();
         self.put_value(&KeySpace::Name.build_key(name), encode_to_vec(entry))
     }
 
     pub(crate) fn remove_entry(&mut self, name: &[u8]) -> TreeResult<()> {
-        self.has_changed_names = true;
+        self.has_changed_names |= self.context.decision.is_none();
         self.remove_value(&KeySpace::Name.build_key(name))
     }
 
     pub(crate) fn has_entries(&self) -> TreeResult<bool> {
-        Ok(!self.scan_records(&KeySpace::Name.build_key(&[]), 1)?.is_empty())
+        Ok(!self.scan_values(&KeySpace::Name.build_key(&[]), 1)?.is_empty())
     }
 }
 
@@ -134,7 +164,7 @@ pub struct Entry {
     pub kind: FileKind,
     /// The file's identifier, which no rename changes.
     pub file_id: FileId,
-    /// Whether removing the entry deletes the file. It is false during a rename across directories.
+    /// Whether removing the entry deletes the file. An unfinished rename of format 1 clears it.
     pub is_owner: bool,
     pub(crate) stored: StoredEntry,
     sealer: Option<Sealer>,
@@ -149,7 +179,7 @@ impl Entry {
         Ok(Self { name: name.to_vec(), kind, file_id, is_owner, stored, sealer })
     }
 
-    /// Returns whether the entry was made as a link. Unlike `is_owner`, a rename does not affect it.
+    /// Returns whether the entry was made as a link. Unlike `is_owner`, no rename affects it.
     pub fn is_link(&self) -> bool {
         !self.stored.is_owner
     }
@@ -161,15 +191,7 @@ impl Entry {
 
     /// Returns the file's capability: a read capability if the entry or its directory has no more.
     pub fn get_capability(&self) -> Result<Capability> {
-        let (Some(sealer), Some(sealed)) = (&self.sealer, &self.stored.sealed_write_secret) else {
-            let read_key = ReadKey::from_secret(self.stored.read_secret);
-            return Ok(Capability::Read(self.file_id, read_key));
-        };
-        let capability = sealer.unseal_capability(sealed)?;
-        if capability.get_file_id() != self.file_id {
-            return Err(Error::Malformed("an entry's write secret belongs to another file"));
-        }
-        Ok(capability)
+        self.stored.get_capability(self.sealer.as_ref())
     }
 
     /// Returns the entry's form in a JSON listing.

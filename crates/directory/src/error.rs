@@ -54,16 +54,17 @@ pub enum Error {
     /// `EBUSY`: a file to purge has a [`crate::FileHold`].
     #[error("a file to purge is still open")]
     InUse,
-    /// `EIO`: a change of several steps stopped after a visible one. No file is lost.
+    /// `EIO`: the grid failed during the decision of a transaction, which is applied wholly or not
+    /// at all. The next change to one of its names decides it.
     #[error(
-        "the change is partly applied and no file is lost; list the directory and its trash: {0}"
+        "indeterminate: the change may or may not be applied; list the directory, and repeat the change if it is missing: {0}"
     )]
     Incomplete(Box<Error>),
     /// `EIO`: a holder of the write capability stored bytes that are not a valid directory.
     #[error("the directory is malformed: {0}")]
     Malformed(&'static str),
     /// `EIO`: a newer release wrote the directory.
-    #[error("the directory has format version {0}, expected {expected}", expected = crate::page::FORMAT_VERSION)]
+    #[error("the directory has format version {0}, expected at most {expected}", expected = crate::page::FORMAT_VERSION)]
     UnsupportedFormat(u8),
     /// The grid failed, or the capability is too weak.
     #[error(transparent)]
@@ -72,7 +73,7 @@ pub enum Error {
 
 impl Error {
     /// Returns whether the change may have been applied. For an indeterminate write,
-    /// `resolve_write` on the file of the changed (destination) directory tells.
+    /// `resolve_write` on the file of the changed directory tells.
     pub fn is_indeterminate(&self) -> bool {
         matches!(
             self,
@@ -85,12 +86,17 @@ impl Error {
         matches!(self, Self::Client(truckee_client::Error::Deleted))
     }
 
+    pub(crate) fn is_unavailable(&self) -> bool {
+        matches!(self, Self::Client(truckee_client::Error::Unavailable(_)))
+    }
+
     /// Converts the failure of a preparatory write, whose outcome no caller can observe.
     pub(crate) fn into_definite(self) -> Self {
         match self {
             Self::Client(truckee_client::Error::Indeterminate { cause, .. }) => {
                 Self::Client(cause.into())
             }
+            Self::Incomplete(cause) => *cause,
             error => error,
         }
     }

@@ -1,5 +1,5 @@
 //! Directories: mutable files that map names to capabilities. `docs/directories.md` specifies the
-//! stored format and the rename protocol.
+//! stored format and the transactions.
 //!
 //! ```no_run
 //! use truckee_directory::{Attributes, Directories, DirectoryOptions, FileKind, Precondition};
@@ -21,18 +21,32 @@
 mod allocator;
 mod ancestry;
 mod attributes;
+mod backoff;
 mod change;
+mod creation;
+mod decision;
 mod directories;
 mod directory;
 mod displacement;
 mod entry;
+mod entry_commit;
 mod error;
+mod file_intent;
+mod intent;
+mod marker;
 mod name;
+mod ownership;
 mod page;
 mod path;
 mod purge;
+mod reclamation;
 mod rename;
+mod resolution;
+mod restore;
+mod schedule;
 mod store;
+mod subtree_state;
+mod transaction;
 mod trash;
 mod tree;
 
@@ -40,11 +54,13 @@ pub use attributes::{
     Attributes, FileKind, READ_ONLY_REASON, check_modifiable, is_read_only_mode, mark_modified,
     touch_metadata,
 };
+pub use creation::Creation;
 pub use directories::{Directories, DirectoryOptions, FileHold};
 pub use directory::{Directory, MAX_LIST_ENTRIES};
 pub use displacement::Precondition;
 pub use entry::{Entry, EntrySummary, NewEntry};
 pub use error::{Error, Result};
 pub use name::{MAX_NAME_BYTES, encode_name, escape_name, split_path, validate_name};
+pub use ownership::{OwnedFile, Owner};
 pub use purge::PurgeReport;
 pub use trash::{TrashId, TrashedEntry};

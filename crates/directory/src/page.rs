@@ -10,7 +10,11 @@ use truckee_format::encode_to_vec;
 
 use crate::{Error, Result};
 
-pub(crate) const FORMAT_VERSION: u8 = 1;
+pub(crate) const FORMAT_VERSION: u8 = 2;
+/// Format 1 has the same layout, without intents.
+const OLDEST_FORMAT_VERSION: u8 = 1;
+/// The bit of a value length that marks an intent.
+const INTENT_FLAG: u16 = 1 << 15;
 /// One page is one segment.
 pub(crate) const PAGE_BYTES: usize = 4096;
 /// The longest key and value of one record. Each half of a split page then fits a page.
@@ -31,6 +35,8 @@ pub(crate) enum DirectoryState {
     Removed,
     /// Its files are being deleted, and it never changes again.
     Purging,
+    /// Only in a header: an intent holds the state.
+    InIntent,
 }
 
 /// In a branch, `value` is the index of the child with the keys from `key` on. The first key of a
@@ -39,11 +45,16 @@ pub(crate) enum DirectoryState {
 pub(crate) struct Record {
     pub(crate) key: Bytes,
     pub(crate) value: Bytes,
+    pub(crate) is_intent: bool,
 }
 
 impl Record {
+    pub(crate) fn new(key: Bytes, value: Bytes) -> Self {
+        Self { key, value, is_intent: false }
+    }
+
     pub(crate) fn for_child(key: Bytes, child: PageIndex) -> Self {
-        Self { key, value: Bytes::copy_from_slice(&child.to_le_bytes()) }
+        Self::new(key, Bytes::copy_from_slice(&child.to_le_bytes()))
     }
 
     pub(crate) fn get_child(&self) -> PageIndex {
@@ -57,6 +68,8 @@ impl Record {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Page {
+    /// Whether the stored page has an older format. Encoding it upgrades it.
+    pub(crate) has_old_format: bool,
     pub(crate) state: DirectoryState,
     /// The next page on the free list, or 0.
     pub(crate) next_free: PageIndex,
@@ -75,9 +88,9 @@ impl Page {
         let count = self.records.len() as u16;
         let mut bytes =
             encode_to_vec(&(MAGIC, FORMAT_VERSION, self.state, self.next_free, self.level, count));
-        for Record { key, value } in &self.records {
+        for Record { key, value, is_intent } in &self.records {
             bytes.put_u16_le(key.len() as u16);
-            bytes.put_u16_le(value.len() as u16);
+            bytes.put_u16_le(value.len() as u16 | if *is_intent { INTENT_FLAG } else { 0 });
             bytes.put_slice(key);
             bytes.put_slice(value);
         }
@@ -90,29 +103,32 @@ impl Page {
         if bytes.len() != PAGE_BYTES || bytes[..2] != MAGIC {
             return Err(Error::Malformed("a page is missing or has no header"));
         }
-        if bytes[2] != FORMAT_VERSION {
+        if !(OLDEST_FORMAT_VERSION..=FORMAT_VERSION).contains(&bytes[2]) {
             return Err(Error::UnsupportedFormat(bytes[2]));
         }
         Self::decode_fields(bytes).ok_or(Error::Malformed("a page has invalid records"))
     }
 
     fn decode_fields(mut bytes: Bytes) -> Option<Self> {
+        let has_old_format = bytes[2] < FORMAT_VERSION;
         let (state, next_free, level, count): (_, _, u8, u16) =
             borsh::from_slice(&bytes.split_to(PREFIX_BYTES)[3..]).ok()?;
         let decode_record = |_| {
             let key_length = usize::from(bytes.try_get_u16_le().ok()?);
-            let value_length = usize::from(bytes.try_get_u16_le().ok()?);
+            let value_field = bytes.try_get_u16_le().ok()?;
+            let value_length = usize::from(value_field & !INTENT_FLAG);
             let is_valid = key_length + value_length <= bytes.len().min(MAX_RECORD_BYTES)
                 && (level == 0 || value_length == 4);
             is_valid.then(|| Record {
                 key: bytes.split_to(key_length),
                 value: bytes.split_to(value_length),
+                is_intent: value_field & INTENT_FLAG != 0,
             })
         };
         let records: Vec<Record> = (0..count).map(decode_record).collect::<Option<_>>()?;
         let is_valid = level <= MAX_LEVEL
             && records.is_sorted_by(|left, right| left.key < right.key)
             && (level == 0 || records.first()?.key.is_empty());
-        is_valid.then_some(Self { state, next_free, level, records })
+        is_valid.then_some(Self { has_old_format, state, next_free, level, records })
     }
 }

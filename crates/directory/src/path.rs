@@ -3,6 +3,7 @@
 //! A read below a cached entry starts while its directory is validated. If the directory still has
 //! the cached version, the entry was current from before that read began, so the result is the one
 //! that a lookup followed by the read could have had. Any other version discards the result.
+//! An entry with an intent can change without a new version, so it starts no such read.
 
 use std::future::ready;
 use std::pin::pin;
@@ -30,7 +31,7 @@ impl Directory {
     {
         validate_name(name)?;
         let store = &self.shared.store;
-        let mut lookup = pin!(store.read_versioned_tree(|tree| tree.get_entry(name)));
+        let mut lookup = pin!(self.read_versioned_tree(|tree| tree.get_entry(name)));
         let stored = match store.read_cached_tree(|tree| tree.get_entry(name)) {
             Some((cached_version, Some(cached))) => {
                 let entry = self.build_found_entry(name, cached)?;

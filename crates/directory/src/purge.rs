@@ -1,22 +1,18 @@
 //! Deletes the files of expired trash entries.
 //!
-//! A root keeps a schedule of the directories below it that have trash, so finding the work costs
-//! one lookup and no walk. Each step can be repeated, so any client may resume an interrupted purge.
+//! Each step can be repeated, so any client may resume an interrupted purge.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::time::sleep;
 use truckee_client::{Error as ClientError, File};
 
-use crate::entry::KeySpace;
-use crate::page::{DirectoryState, Record};
+use crate::page::DirectoryState;
 use crate::trash::get_current_time_ms;
 use crate::tree::Tree;
-use crate::{Directory, Entry, Error, FileKind, Result, TrashId};
+use crate::{Directory, Entry, Error, FileKind, OwnedFile, Owner, Result, TrashId};
 
 pub(crate) const MAX_CONCURRENT_FILES: usize = 32;
 const PURGE_PAGE_ENTRIES: usize = 256;
@@ -33,7 +29,7 @@ pub struct PurgeReport {
 }
 
 impl PurgeReport {
-    fn record_result(&mut self, result: Result<usize>) {
+    pub(crate) fn record_result(&mut self, result: Result<usize>) {
         match result {
             Ok(count) => self.purged_count += count,
             Err(error) => _ = self.first_error.get_or_insert(error),
@@ -41,7 +37,7 @@ impl PurgeReport {
     }
 }
 
-async fn delete_file(file: &File) -> Result<()> {
+pub(crate) async fn delete_file(file: &File) -> Result<()> {
     match file.delete().await {
         Ok(_) | Err(ClientError::Deleted) => Ok(()),
         Err(error) => Err(error.into()),
@@ -60,11 +56,11 @@ impl Directory {
         }
     }
 
-    /// Purges the expired trash of this directory, and of those that were changed through it as
-    /// their root. With nothing to do it takes two round trips.
+    /// Frees the expired trash and creations of this directory, and of those that were changed
+    /// through it as their root. With nothing to do it takes two round trips.
     pub async fn purge_expired_trash(&self) -> PurgeReport {
         let (mut report, now_ms) = (PurgeReport::default(), get_current_time_ms());
-        let mut result = self.purge_own_trash(now_ms, &mut report).await.map(drop);
+        let mut result = self.free_expired_files(now_ms, &mut report).await.map(drop);
         if result.is_ok() {
             result = self.run_purge_schedule(now_ms, &mut report).await;
         }
@@ -86,36 +82,38 @@ impl Directory {
             }
             Ok(Some(trashed.entry))
         };
-        let Some(entry) = self.shared.store.change_tree(claim_entry).await? else {
+        let Some(entry) = self.apply_change(claim_entry).await? else {
             return Ok(false);
         };
-        self.destroy_tree(entry).await?;
-        self.shared.store.change_tree(move |tree| tree.remove_value(&id.to_key())).await?;
+        Box::pin(self.destroy_tree(id, entry)).await?;
+        self.apply_change(move |tree| tree.remove_value(&id.to_key())).await?;
         Ok(true)
     }
 
     /// Deletes the file of `entry` and all that it owns, children before their parents.
-    async fn destroy_tree(&self, entry: Entry) -> Result<()> {
+    async fn destroy_tree(&self, id: TrashId, entry: Entry) -> Result<()> {
         let (mut visited, mut directories) = (BTreeSet::new(), Vec::new());
-        let mut pending = vec![vec![entry]];
-        while let Some(entries) = pending.pop() {
+        let (capability, kind) = (entry.get_capability()?, entry.kind);
+        let mut pending = vec![vec![OwnedFile { capability, kind, owner: Owner::Trash(id) }]];
+        while let Some(files) = pending.pop() {
             let (subdirectories, files): (Vec<_>, Vec<_>) =
-                entries.into_iter().partition(|entry| entry.kind == FileKind::Directory);
-            let destroy_file = |entry: Entry| async move {
-                if self.directories.is_held(&entry.file_id) {
-                    return Err(Error::InUse);
+                files.into_iter().partition(|file| file.kind == FileKind::Directory);
+            let deletions = stream::iter(files).map(|file| self.destroy_file(file));
+            deletions.buffered(MAX_CONCURRENT_FILES).try_collect::<()>().await?;
+            for OwnedFile { capability, .. } in subdirectories {
+                if !visited.insert(capability.get_file_id()) {
+                    continue;
                 }
-                delete_file(&self.open_file(&entry).await?).await
-            };
-            let deletions = stream::iter(files).map(destroy_file).buffered(MAX_CONCURRENT_FILES);
-            deletions.try_collect::<()>().await?;
-            for entry in subdirectories.into_iter().filter(|entry| visited.insert(entry.file_id)) {
-                let directory = self.directories.open_root(&entry.get_capability()?).await?;
-                match directory.freeze_directory().await {
+                let freeze_directory = async {
+                    let directory =
+                        self.directories.open_below_root(&capability, Some(&self.root)).await?;
+                    directories.push(directory.get_file().clone());
+                    directory.freeze_directory().await
+                };
+                match freeze_directory.await {
                     Err(error) if error.is_deleted() => {}
                     result => pending.push(result?),
                 }
-                directories.push(directory.get_file().clone());
             }
         }
         for file in directories.iter().rev() {
@@ -124,13 +122,39 @@ impl Directory {
         Ok(())
     }
 
-    /// Stops all changes, so that no entry can be renamed away, and returns the owned entries.
-    async fn freeze_directory(&self) -> Result<Vec<Entry>> {
-        self.shared.store.change_tree(|tree| tree.set_state(DirectoryState::Purging)).await?;
-        let mut entries: Vec<Entry> = self.stream_entries().try_collect().await?;
-        entries.retain(|entry| entry.is_owner);
-        entries.extend(self.list_trash().await?.into_iter().map(|trashed| trashed.entry));
-        Ok(entries)
+    async fn destroy_file(&self, file: OwnedFile) -> Result<()> {
+        if self.directories.is_held(&file.capability.get_file_id()) {
+            return Err(Error::InUse);
+        }
+        if file.owner == Owner::Creation {
+            return self.delete_unfinished_file(&file.capability).await;
+        }
+        match self.directories.get_client().open_file(&file.capability).await {
+            Err(ClientError::Deleted) => Ok(()),
+            file => delete_file(&file?).await,
+        }
+    }
+
+    /// Stops all changes, so that no entry can be renamed away, and returns the owned files.
+    async fn freeze_directory(&self) -> Result<Vec<OwnedFile>> {
+        // Unlike an intent, a marker of format 1 cannot be settled afterwards.
+        self.list_owning_entries(None).await?;
+        self.apply_change(|tree| tree.set_state(DirectoryState::Purging)).await?;
+        self.list_owned_files().await
+    }
+
+    /// Frees the trash and the creations that expire by `now_ms`, and returns the next expiry time.
+    pub(crate) async fn free_expired_files(
+        &self,
+        now_ms: u64,
+        report: &mut PurgeReport,
+    ) -> Result<Option<u64>> {
+        let (trash, creations) = tokio::join!(
+            biased;
+            Box::pin(self.purge_own_trash(now_ms, report)),
+            Box::pin(self.reclaim_expired_creations(now_ms))
+        );
+        Ok(trash?.into_iter().chain(creations?.1).min())
     }
 
     /// Purges the entries that expire by `now_ms`, and returns the earliest expiry that remains.
@@ -150,73 +174,6 @@ impl Directory {
                 return Ok(retry_ms.or(retained.first().map(|id| id.get_expiry_ms())));
             }
             (after, limit) = (ids[limit - 1], PURGE_PAGE_ENTRIES);
-        }
-    }
-
-    async fn run_purge_schedule(&self, now_ms: u64, report: &mut PurgeReport) -> Result<()> {
-        let end_key = KeySpace::PurgeSchedule.build_key(&(now_ms + 1).to_be_bytes());
-        let mut after = KeySpace::PurgeSchedule.build_key(&[]);
-        loop {
-            let records = self.shared.store.read_tree(|tree| tree.scan_records(&after, 1)).await?;
-            let Some(record) = records.into_iter().find(|record| record.key < end_key) else {
-                return Ok(());
-            };
-            after = record.key.to_vec();
-            let result = self.run_scheduled_purge(record, now_ms, report).await;
-            report.record_result(result.map(|()| 0));
-        }
-    }
-
-    async fn run_scheduled_purge(
-        &self,
-        record: Record,
-        now_ms: u64,
-        report: &mut PurgeReport,
-    ) -> Result<()> {
-        let capability = self.get_sealer()?.unseal_capability(&record.value)?;
-        let directory = self.directories.open_below_root(&capability, Some(&self.shared)).await?;
-        let next_ms = match directory.purge_own_trash(now_ms, report).await {
-            Err(error) if error.is_deleted() => None,
-            result => result?,
-        };
-        let next_key = next_ms.map(|time_ms| directory.build_schedule_key(time_ms));
-        let reschedule = move |tree: &mut Tree| {
-            if let Some(key) = &next_key {
-                tree.put_value(key, record.value.to_vec())?;
-            }
-            tree.remove_value(&record.key)
-        };
-        self.shared.store.change_tree(reschedule).await
-    }
-
-    /// The random part keeps a purge from removing a record that was added while it ran.
-    fn build_schedule_key(&self, time_ms: u64) -> Vec<u8> {
-        let suffix = [time_ms.to_be_bytes(), self.get_entropy().generate_bytes()].concat();
-        KeySpace::PurgeSchedule.build_key(&suffix)
-    }
-
-    /// Makes the root's schedule cover the trash entry `id` of this directory.
-    ///
-    /// A purge that is still in the future covers it, since that purge schedules the next one.
-    pub(crate) async fn schedule_purge(&self, id: TrashId) {
-        let (root, scheduled_ms) = (self.get_root(), &self.shared.scheduled_purge_ms);
-        if Arc::ptr_eq(&self.shared, &self.root)
-            || get_current_time_ms() < scheduled_ms.load(Ordering::Relaxed)
-        {
-            return;
-        }
-        let (Ok(sealer), Some(write_key)) =
-            (root.get_sealer(), self.get_capability().get_write_key())
-        else {
-            return;
-        };
-        scheduled_ms.store(id.get_expiry_ms(), Ordering::Relaxed);
-        let key = self.build_schedule_key(id.get_expiry_ms());
-        let value = sealer.seal_value(write_key.expose_secret());
-        let result = root.shared.store.change_tree(move |tree| tree.put_value(&key, value.clone()));
-        if let Err(error) = result.await {
-            scheduled_ms.store(0, Ordering::Relaxed);
-            tracing::warn!("cannot schedule the purge of a removed file: {error}");
         }
     }
 }

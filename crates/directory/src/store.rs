@@ -5,15 +5,14 @@ use std::any::Any;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
 use truckee_client::{Edit, Error as ClientError, File, Version, VersionView};
 use truckee_format::Entropy;
 
+use crate::backoff::Backoff;
 use crate::page::{DirectoryState, PAGE_BYTES, Page, PageIndex};
 use crate::tree::{Interruption, Pages, Tree, TreeResult};
 use crate::{Attributes, Error, FileKind, Result};
@@ -24,18 +23,17 @@ const MAX_CONCURRENT_READS: usize = 64;
 /// A change touches a few pages, so a batch stays far below the limits of an edit.
 const MAX_BATCH_CHANGES: usize = 128;
 const MAX_QUEUED_CHANGES: usize = 65536;
-/// How long a batch retries while other clients win its version.
-const CONTENTION_TIMEOUT: Duration = Duration::from_secs(60);
-const MAX_BACKOFF: Duration = Duration::from_millis(200);
+/// The failure of an operation that meets an intent and does not resolve it.
+const BLOCKED: Error = Error::Contended { attempt_count: 1 };
 
 /// The pages that have been loaded from one version.
-struct Snapshot {
+pub(crate) struct Snapshot {
     view: VersionView,
     pages: Mutex<Pages>,
 }
 
 impl Snapshot {
-    fn get_version(&self) -> Version {
+    pub(crate) fn get_version(&self) -> Version {
         self.view.get_status().version
     }
 
@@ -46,15 +44,19 @@ impl Snapshot {
     /// Runs `operation` on the pages that are loaded.
     fn try_operation<T>(&self, operation: impl Fn(Tree) -> TreeResult<T>) -> TreeResult<T> {
         let page_count = (self.view.get_status().size / PAGE_BYTES as u64) as PageIndex;
-        operation(Tree::new(&self.pages.lock(), page_count))
+        operation(Tree::new(&self.pages.lock(), page_count, self.get_version()))
     }
 
     /// Runs `operation` until it has all the pages that it needs.
-    async fn run_operation<T>(&self, operation: impl Fn(Tree) -> TreeResult<T>) -> Result<T> {
+    pub(crate) async fn run_operation<T>(
+        &self,
+        operation: impl Fn(Tree) -> TreeResult<T>,
+    ) -> Result<T> {
         loop {
             let missing_pages = match self.try_operation(&operation) {
                 Ok(output) => return Ok(output),
                 Err(Interruption::Failed(error)) => return Err(error),
+                Err(Interruption::Blocked(_)) => return Err(BLOCKED),
                 Err(Interruption::MissingPages(indexes)) => indexes,
             };
             let load_page = |index| async move {
@@ -97,7 +99,7 @@ fn get_page_offset(index: PageIndex) -> u64 {
 /// Applies each change atomically: one that fails leaves no trace.
 fn plan_batch(mut tree: Tree, changes: &[QueuedChange]) -> TreeResult<BatchPlan> {
     let (mut outputs, mut missing_pages) = (Vec::new(), BTreeSet::new());
-    let is_purging = tree.get_state()? == DirectoryState::Purging;
+    let is_purging = tree.get_header_state()? == DirectoryState::Purging;
     for change in changes {
         let mut attempt = tree.clone();
         match (change.function)(&mut attempt) {
@@ -109,20 +111,16 @@ fn plan_batch(mut tree: Tree, changes: &[QueuedChange]) -> TreeResult<BatchPlan>
                 outputs.push(Ok(output));
             }
             Err(Interruption::Failed(error)) => outputs.push(Err(error)),
+            Err(Interruption::Blocked(_)) => outputs.push(Err(BLOCKED)),
             Err(Interruption::MissingPages(indexes)) => missing_pages.extend(indexes),
         }
     }
     if !missing_pages.is_empty() {
         return Err(Interruption::MissingPages(missing_pages));
     }
+    tree.upgrade_format()?;
     let Tree { changed_pages, page_count, has_changed_names, .. } = tree;
     Ok(BatchPlan { outputs, changed_pages, page_count, has_changed_names })
-}
-
-/// Sleeps for a random time that grows with `attempt_count`.
-pub(crate) async fn back_off(entropy: &Entropy, attempt_count: u32) {
-    let limit = MAX_BACKOFF.min(Duration::from_millis(1 << attempt_count.min(10)));
-    sleep(Duration::from_micros(entropy.generate_below(limit.as_micros() as u64))).await;
 }
 
 /// One directory's file, with its page cache and its queue of changes.
@@ -169,7 +167,7 @@ impl PageStore {
     }
 
     /// Like [`Self::fetch_latest_snapshot`], but moves no page while the cache stays current.
-    async fn validate_snapshot(&self) -> Result<Arc<Snapshot>> {
+    pub(crate) async fn validate_snapshot(&self) -> Result<Arc<Snapshot>> {
         if self.get_cached_version().is_some() && !self.was_cache_stale.load(Ordering::Relaxed) {
             let version = self.file.get_status().await?.version;
             let cached = self.snapshot.lock().clone();
@@ -192,7 +190,7 @@ impl PageStore {
     }
 
     /// Returns whether `error` may only mean that servers no longer retain the version that was read.
-    fn is_superseded(&self, error: &Error, version: Version) -> bool {
+    pub(crate) fn is_superseded(&self, error: &Error, version: Version) -> bool {
         matches!(error, Error::Client(ClientError::Unavailable(_)))
             && self.file.get_newest_view().is_some_and(|view| view.get_status().version > version)
     }
@@ -206,28 +204,10 @@ impl PageStore {
         Some((snapshot.get_version(), snapshot.try_operation(|tree| operation(&tree)).ok()?))
     }
 
-    /// Runs `operation` on the latest version.
-    pub(crate) async fn read_tree<T>(
-        &self,
-        operation: impl Fn(&Tree) -> TreeResult<T>,
-    ) -> Result<T> {
-        Ok(self.read_versioned_tree(operation).await?.1)
-    }
-
-    /// Like [`Self::read_tree`], and also returns the version.
-    pub(crate) async fn read_versioned_tree<T>(
-        &self,
-        operation: impl Fn(&Tree) -> TreeResult<T>,
-    ) -> Result<(Version, T)> {
-        let mut may_retry = true;
-        loop {
-            let snapshot = self.validate_snapshot().await?;
-            match snapshot.run_operation(|tree| operation(&tree)).await {
-                Err(error) if may_retry && self.is_superseded(&error, snapshot.get_version()) => {}
-                result => return Ok((snapshot.get_version(), result?)),
-            }
-            may_retry = false;
-        }
+    /// Returns whether the cached version is final, because the directory is being purged.
+    pub(crate) fn is_purging(&self) -> bool {
+        let state = self.read_cached_tree(|tree| tree.get_header_state());
+        matches!(state, Some((_, DirectoryState::Purging)))
     }
 
     /// Applies `change` atomically to the latest version. It may run many times.
@@ -282,13 +262,12 @@ impl PageStore {
 
     /// Moves queued changes into `batch` and commits them, retrying conflicts.
     async fn commit_batch(&self, batch: &mut Vec<QueuedChange>) -> Result<Vec<Result<Output>>> {
-        let deadline = Instant::now() + CONTENTION_TIMEOUT;
+        let mut backoff = Backoff::new(&self.entropy);
         // The conditional edit validates the cached version, so the first attempt reads nothing.
         let mut cached = self.snapshot.lock().clone().filter(|snapshot| {
             let newest_version = self.file.get_newest_view().map(|view| view.get_status().version);
             newest_version == Some(snapshot.get_version())
         });
-        let mut attempt_count = 0;
         loop {
             {
                 let changes = &mut self.queue.lock().changes;
@@ -306,13 +285,9 @@ impl PageStore {
                 Err(error) if self.is_superseded(&error, snapshot.get_version()) => {}
                 Err(error) => return Err(error),
             }
-            attempt_count += 1;
-            if Instant::now() >= deadline {
-                return Err(Error::Contended { attempt_count });
-            }
-            // A lost attempt has just preempted the winner, so an immediate retry tends to win.
-            if attempt_count % 2 == 0 {
-                back_off(&self.entropy, attempt_count).await;
+            // A stale cache is no sign of contention.
+            if is_fresh {
+                backoff.wait_for_retry().await?;
             }
         }
     }
@@ -329,7 +304,7 @@ impl PageStore {
         }
         let is_applied = match self.file.commit(edit).await {
             Ok(_) => true,
-            Err(ClientError::Conflict { .. }) => false,
+            Err(ClientError::Conflict { .. } | ClientError::Contended { .. }) => false,
             Err(error @ ClientError::Indeterminate { pending, .. }) => {
                 self.file.resolve_write(pending).await.map_err(|_| error)?
             }

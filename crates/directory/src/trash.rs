@@ -4,19 +4,16 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use futures::stream::{self, StreamExt, TryStreamExt};
+use borsh::BorshDeserialize;
 use truckee_format::Entropy;
 
-use crate::change::Attempt;
-use crate::displacement::Displaced;
 use crate::entry::{KeySpace, Sealer, StoredEntry};
-use crate::page::DirectoryState;
-use crate::purge::MAX_CONCURRENT_FILES;
+use crate::page::Record;
 use crate::tree::{Tree, TreeResult};
-use crate::{
-    Directory, Entry, Error, FileKind, MAX_LIST_ENTRIES, Precondition, Result, validate_name,
-};
+use crate::{Directory, Entry, Error, MAX_LIST_ENTRIES, Result};
 
+/// The longest description of a remover. A trash record then fits a page's limit inside an intent.
+const MAX_REMOVER_BYTES: usize = 200;
 /// The last millisecond of the year 9999, to which stored times are cut.
 const MAX_TIME_MS: u64 = 253_402_300_799_999;
 
@@ -71,12 +68,28 @@ pub struct TrashedEntry {
     pub entry: Entry,
     /// Whether a purge has begun, so that it cannot be restored.
     pub is_purging: bool,
+    /// The credential and host that removed it, as that client states them. Format 1 has none.
+    pub remover: Option<String>,
     removal_time_ms: u64,
 }
 
+/// The last field of a trash record, which format 1 lacks.
+struct StoredRemover(Option<String>);
+
+impl BorshDeserialize for StoredRemover {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes)?;
+        Ok(Self(if bytes.is_empty() { None } else { borsh::from_slice(&bytes)? }))
+    }
+}
+
 impl TrashedEntry {
-    pub(crate) fn new(id: TrashId, entry: Entry) -> Self {
-        Self { id, entry, is_purging: false, removal_time_ms: get_current_time_ms() }
+    pub(crate) fn new(id: TrashId, entry: Entry, mut remover: Option<String>) -> Self {
+        if let Some(text) = &mut remover {
+            text.truncate(text.floor_char_boundary(MAX_REMOVER_BYTES));
+        }
+        Self { id, entry, is_purging: false, remover, removal_time_ms: get_current_time_ms() }
     }
 
     /// Returns when the entry was removed.
@@ -89,11 +102,22 @@ impl TrashedEntry {
         convert_time(self.id.get_expiry_ms())
     }
 
+    pub(crate) fn from_record(record: &Record, sealer: &Sealer) -> Result<Self> {
+        let id = record.key[1..].try_into();
+        let id = id.map_err(|_| Error::Malformed("a trash key has the wrong length"))?;
+        Self::decode(TrashId(u128::from_be_bytes(id)), &record.value, sealer)
+    }
+
     fn decode(id: TrashId, value: &[u8], sealer: &Sealer) -> Result<Self> {
-        let (name, removal_time_ms, is_purging, stored): (Vec<u8>, _, _, StoredEntry) =
-            sealer.unseal_value(value)?;
+        let (name, removal_time_ms, is_purging, stored, StoredRemover(remover)): (
+            Vec<u8>,
+            _,
+            _,
+            StoredEntry,
+            _,
+        ) = sealer.unseal_value(value)?;
         let entry = Entry::new(&name, stored, Some(sealer.clone()))?;
-        Ok(Self { id, entry, is_purging, removal_time_ms })
+        Ok(Self { id, entry, is_purging, remover, removal_time_ms })
     }
 }
 
@@ -112,8 +136,9 @@ impl Tree<'_> {
         trashed: &TrashedEntry,
         sealer: &Sealer,
     ) -> TreeResult<()> {
-        let TrashedEntry { id, entry, is_purging, removal_time_ms } = trashed;
-        let value = sealer.seal_value(&(&entry.name, removal_time_ms, is_purging, &entry.stored));
+        let TrashedEntry { id, entry, is_purging, remover, removal_time_ms } = trashed;
+        let value =
+            sealer.seal_value(&(&entry.name, removal_time_ms, is_purging, &entry.stored, remover));
         self.put_value(&id.to_key(), value)
     }
 }
@@ -139,70 +164,7 @@ impl Directory {
         limit: usize,
     ) -> Result<Vec<TrashedEntry>> {
         let (sealer, after) = (self.get_sealer()?, after.to_key());
-        let records = self.shared.store.read_tree(|tree| tree.scan_records(&after, limit)).await?;
-        let decode_record = |record: &crate::page::Record| {
-            let id = record.key[1..]
-                .try_into()
-                .map_err(|_| Error::Malformed("a trash key has the wrong length"))?;
-            TrashedEntry::decode(TrashId(u128::from_be_bytes(id)), &record.value, sealer)
-        };
-        records.iter().map(decode_record).collect()
-    }
-
-    /// Moves an entry out of this directory's trash, to `name`, which must be free.
-    pub async fn restore_entry(&self, id: TrashId, name: &[u8]) -> Result<Entry> {
-        let entry = self.restore_record(id, name, Precondition::Absent).await?;
-        let result = self.set_subtree_state(&entry, DirectoryState::Active).await;
-        result.map_err(|error| Error::Incomplete(Box::new(error)))?;
-        Ok(entry)
-    }
-
-    pub(crate) async fn restore_record(
-        &self,
-        id: TrashId,
-        name: &[u8],
-        precondition: Precondition,
-    ) -> Result<Entry> {
-        validate_name(name)?;
-        let sealer = self.get_sealer()?.clone();
-        let displacement = self.build_displacement(name, precondition, None, sealer.clone());
-        let restore = move |tree: &mut Tree| {
-            let trashed =
-                tree.get_trashed_entry(id, &sealer)?.filter(|trashed| !trashed.is_purging);
-            let stored = trashed.ok_or(Error::NotFound(displacement.name.clone()))?.entry.stored;
-            Ok(match displacement.replace_entry(tree, &stored)? {
-                Attempt::Applied(displaced) => {
-                    tree.remove_value(&id.to_key())?;
-                    let entry = Entry::new(&displacement.name, stored, Some(sealer.clone()))?;
-                    Attempt::Applied((entry, displaced))
-                }
-                Attempt::Blocked(name) => Attempt::Blocked(name),
-            })
-        };
-        let (entry, displaced) = self.apply_change(restore).await?;
-        if let Displaced::Owner(trashed) = displaced {
-            self.schedule_purge(trashed.id).await;
-        }
-        self.record_location(&entry);
-        Ok(entry)
-    }
-
-    /// Sets the state of the directory of `entry`, if it is one, and of all that it owns.
-    pub(crate) async fn set_subtree_state(
-        &self,
-        entry: &Entry,
-        state: DirectoryState,
-    ) -> Result<()> {
-        if entry.kind != FileKind::Directory {
-            return Ok(());
-        }
-        let set_state = |directory: Self| async move {
-            match directory.shared.store.change_tree(move |tree| tree.set_state(state)).await {
-                Err(error) if error.is_deleted() => Ok(()),
-                result => result,
-            }
-        };
-        let directories = stream::iter(self.list_subtree(entry).await?.1);
-        directories.map(set_state).buffered(MAX_CONCURRENT_FILES).try_collect().await
+        let records = self.read_tree(|tree| tree.scan_values(&after, limit)).await?;
+        records.iter().map(|record| TrashedEntry::from_record(record, sealer)).collect()
     }
 }

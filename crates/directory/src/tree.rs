@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use truckee_client::Version;
 
 use crate::Error;
+use crate::intent::{IntentContext, Obstacle};
 use crate::page::{DirectoryState, MAX_RECORD_BYTES, PAGE_BYTES, Page, PageIndex, Record};
 
 /// The records that a scan expects in a leaf, when it estimates how many leaves to load at once.
@@ -18,6 +20,7 @@ pub(crate) type Pages = BTreeMap<PageIndex, Arc<Page>>;
 #[derive(Debug)]
 pub(crate) enum Interruption {
     MissingPages(BTreeSet<PageIndex>),
+    Blocked(Obstacle),
     Failed(Error),
 }
 
@@ -34,6 +37,9 @@ pub(crate) type TreeResult<T> = Result<T, Interruption>;
 #[derive(Clone)]
 pub(crate) struct Tree<'a> {
     loaded_pages: &'a Pages,
+    /// The version of the loaded pages.
+    version: Version,
+    pub(crate) context: IntentContext,
     pub(crate) changed_pages: Pages,
     pub(crate) page_count: PageIndex,
     /// Whether a change affects the listing, and so the modification time.
@@ -67,8 +73,23 @@ fn split_page(page: &mut Page) -> (Bytes, Page) {
 }
 
 impl<'a> Tree<'a> {
-    pub(crate) fn new(loaded_pages: &'a Pages, page_count: PageIndex) -> Self {
-        Self { loaded_pages, changed_pages: Pages::new(), page_count, has_changed_names: false }
+    pub(crate) fn new(loaded_pages: &'a Pages, page_count: PageIndex, version: Version) -> Self {
+        let (context, changed_pages, has_changed_names) = Default::default();
+        Self { loaded_pages, version, context, changed_pages, page_count, has_changed_names }
+    }
+
+    /// Returns whether the tree is that of `version`, with no change on top.
+    pub(crate) fn is_at_version(&self, version: Version) -> bool {
+        self.version == version && self.changed_pages.is_empty()
+    }
+
+    /// Rewrites the root page of a changed tree in the current format, so that a client of an older
+    /// release refuses the whole directory.
+    pub(crate) fn upgrade_format(&mut self) -> TreeResult<()> {
+        if !self.changed_pages.is_empty() && self.get_page(0)?.has_old_format {
+            self.get_page_mut(0)?.has_old_format = false;
+        }
+        Ok(())
     }
 
     fn get_page(&self, index: PageIndex) -> TreeResult<&Arc<Page>> {
@@ -104,20 +125,20 @@ impl<'a> Tree<'a> {
         Ok((path, index))
     }
 
-    pub(crate) fn get_state(&self) -> TreeResult<DirectoryState> {
+    pub(crate) fn get_header_state(&self) -> TreeResult<DirectoryState> {
         Ok(self.get_page(0)?.state)
     }
 
-    pub(crate) fn set_state(&mut self, state: DirectoryState) -> TreeResult<()> {
-        if self.get_state()? != state {
+    pub(crate) fn set_header_state(&mut self, state: DirectoryState) -> TreeResult<()> {
+        if self.get_header_state()? != state {
             self.get_page_mut(0)?.state = state;
         }
         Ok(())
     }
 
-    pub(crate) fn get_value(&self, key: &[u8]) -> TreeResult<Option<Bytes>> {
+    pub(crate) fn get_record(&self, key: &[u8]) -> TreeResult<Option<Record>> {
         let leaf = self.get_page(self.find_leaf(key)?.1)?;
-        Ok(search_leaf(leaf, key).ok().map(|position| leaf.records[position].value.clone()))
+        Ok(search_leaf(leaf, key).ok().map(|position| leaf.records[position].clone()))
     }
 
     /// Returns the first `limit` records after the key `after` that share its first byte.
@@ -177,13 +198,13 @@ impl<'a> Tree<'a> {
         Ok(true)
     }
 
-    pub(crate) fn put_value(&mut self, key: &[u8], value: Vec<u8>) -> TreeResult<()> {
-        if key.len() + value.len() > MAX_RECORD_BYTES {
+    pub(crate) fn put_record(&mut self, record: Record) -> TreeResult<()> {
+        let key = &record.key.clone();
+        if key.len() + record.value.len() > MAX_RECORD_BYTES {
             return Err(Error::Malformed("a record is over the size limit").into());
         }
         let (mut path, mut index) = self.find_leaf(key)?;
         let leaf = self.get_page_mut(index)?;
-        let record = Record { key: Bytes::copy_from_slice(key), value: value.into() };
         match search_leaf(leaf, key) {
             Ok(position) => leaf.records[position] = record,
             Err(position) => leaf.records.insert(position, record),
@@ -207,7 +228,7 @@ impl<'a> Tree<'a> {
     }
 
     /// Removes `key` if it exists. Empty pages are freed; pages that are not empty are not merged.
-    pub(crate) fn remove_value(&mut self, key: &[u8]) -> TreeResult<()> {
+    pub(crate) fn remove_record(&mut self, key: &[u8]) -> TreeResult<()> {
         let (mut path, mut index) = self.find_leaf(key)?;
         let Ok(position) = search_leaf(self.get_page(index)?, key) else { return Ok(()) };
         self.get_page_mut(index)?.records.remove(position);
@@ -288,7 +309,7 @@ mod tests {
         ) -> crate::Result<T> {
             let mut pages = Pages::new();
             loop {
-                let mut tree = Tree::new(&pages, self.0.len() as PageIndex);
+                let mut tree = Tree::new(&pages, self.0.len() as PageIndex, Version(1));
                 match operation(&mut tree) {
                     Ok(output) => {
                         self.0.resize(tree.page_count as usize, Bytes::new());
@@ -297,6 +318,7 @@ mod tests {
                         }
                         return Ok(output);
                     }
+                    Err(Interruption::Blocked(_)) => return Err(Error::Malformed("an intent")),
                     Err(Interruption::Failed(error)) => return Err(error),
                     Err(Interruption::MissingPages(indexes)) => {
                         assert!(!indexes.is_empty());

@@ -47,7 +47,8 @@ impl Failure {
         }
     }
 
-    pub(crate) fn is_transient(&self) -> bool {
+    /// Returns whether a later attempt may not meet this failure.
+    pub fn is_transient(&self) -> bool {
         match self {
             Self::Call(error) => matches!(
                 error,

@@ -115,7 +115,10 @@ fn a_directory_cannot_enter_its_own_subtree_by_any_path() {
         // Another client moves an open destination into the directory that is then moved.
         let destination = create_directory(root, "destination").await;
         other_root.rename_entry(b"destination", &through_link, b"moved", Any).await.unwrap();
-        assert_error!(root.rename_entry(b"top", &destination, b"x", Any).await, Error::StalePath);
+        assert_error!(
+            root.rename_entry(b"top", &destination, b"x", Any).await,
+            Error::IntoOwnSubtree
+        );
         assert!(root.get_entry(b"top").await.unwrap().is_owner);
     });
 }

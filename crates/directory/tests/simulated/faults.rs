@@ -74,13 +74,8 @@ fn a_rename_that_crashes_at_any_point_loses_no_file_and_leaves_one_owner() {
                 break;
             }
         }
-        let expected = [
-            (Some(true), None),
-            (Some(false), None),
-            (Some(false), Some(true)),
-            (None, Some(true)),
-        ];
-        assert_eq!(states, expected.into(), "the crashes reach each step");
+        let expected = [(Some(true), None), (None, Some(true))];
+        assert_eq!(states, expected.into(), "the file always has one name, which owns it");
     });
 }
 
@@ -91,7 +86,7 @@ fn a_paused_rename_cannot_link_a_file_that_was_purged_meanwhile() {
         let (root, network) = (&fixture.root, fixture.grid.get_network());
         let destination = create_directory(root, "destination").await;
         let mut outcomes = BTreeSet::new();
-        for delay_ms in 0..80 {
+        for delay_ms in 0..100 {
             let (file, name) = (create_file(root, "old").await, format!("new-{delay_ms}"));
             let (client, from) = fixture.connect_client(Duration::ZERO).await;
             let to = open_path(&from, "destination").await;
@@ -99,20 +94,20 @@ fn a_paused_rename_cannot_link_a_file_that_was_purged_meanwhile() {
             let interfere = async {
                 sleep(Duration::from_millis(delay_ms)).await;
                 network.isolate_nodes(&[client.process.get_node()]);
-                let was_marked = find_role(root, b"old", &file).await == Some(false);
+                let has_intent = root.has_intents(b"", 10).await.unwrap();
                 let _ = root.remove_file(b"old", Any).await;
                 purge_trash(root).await;
                 network.heal_partitions();
-                was_marked
+                has_intent
             };
-            let (result, was_marked) = tokio::join!(biased; rename, interfere);
+            let (result, has_intent) = tokio::join!(biased; rename, interfere);
             let role = find_role(&destination, name.as_bytes(), &file).await;
             assert_eq!(
                 (role, is_deleted(&file).await),
                 (result.is_ok().then_some(true), result.is_err()),
                 "{result:?}"
             );
-            outcomes.insert((was_marked, result.is_ok()));
+            outcomes.insert((has_intent, result.is_ok()));
         }
         assert!(
             outcomes.contains(&(true, false)) && outcomes.contains(&(true, true)),
@@ -185,15 +180,19 @@ fn a_creation_that_races_with_rmdir_is_kept_or_refused() {
         let (root, (_client, other_root)) =
             (&fixture.root, fixture.connect_client(LONG_RETENTION).await);
         let mut outcomes = BTreeSet::new();
-        for delay_ms in 0..50 {
-            let name = delay_ms.to_string();
+        for offset_ms in -50..50_i64 {
+            let name = offset_ms.to_string();
             create_directory(root, &name).await;
             let directory = open_path(&other_root, &name).await;
             let removal = async {
-                sleep(Duration::from_millis(delay_ms)).await;
+                sleep(Duration::from_millis(offset_ms.max(0) as u64)).await;
                 root.remove_directory(name.as_bytes()).await
             };
-            let (creation, removal) = tokio::join!(biased; directory.create_file(b"file", Attributes::default(), ""), removal);
+            let creation = async {
+                sleep(Duration::from_millis((-offset_ms).max(0) as u64)).await;
+                directory.create_file(b"file", Attributes::default(), "").await
+            };
+            let (creation, removal) = tokio::join!(biased; creation, removal);
             assert_ne!(creation.is_ok(), removal.is_ok(), "{removal:?}");
             assert_eq!(creation.is_ok(), root.find_entry(name.as_bytes()).await.unwrap().is_some());
             outcomes.insert(creation.is_ok());

@@ -1,0 +1,275 @@
+//! Creates files and directories.
+//!
+//! A *creation record* owns a new file from before its first byte. The change that adds the name
+//! removes the record, and fails if a reclaimer has claimed it.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+use truckee_client::{Encoding, Error as ClientError, File, FileId, FileStatus, WriteReceipt};
+use truckee_format::encode_to_vec;
+
+use crate::directories::write_first_version;
+use crate::entry::{KeySpace, Sealer};
+use crate::purge::delete_file;
+use crate::trash::get_current_time_ms;
+use crate::tree::{Tree, TreeResult};
+use crate::{
+    Attributes, Directory, Entry, Error, FileKind, NewEntry, Precondition, Result, validate_name,
+};
+
+pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+/// How long after its last renewal a record expires. It allows for clocks that differ.
+pub(crate) const CREATION_LIFETIME_MS: u64 = 3_600_000;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct CreationRecord {
+    pub(crate) write_secret: [u8; 32],
+    pub(crate) expiry_ms: u64,
+    /// Whether a reclaimer has begun to delete the file.
+    pub(crate) is_claimed: bool,
+}
+
+pub(crate) fn build_creation_key(file_id: FileId) -> Vec<u8> {
+    KeySpace::Creation.build_key(&encode_to_vec(&file_id))
+}
+
+impl Tree<'_> {
+    /// Stores a creation record with a new expiry time and a new ciphertext.
+    pub(crate) fn put_creation(
+        &mut self,
+        key: &[u8],
+        write_secret: [u8; 32],
+        is_claimed: bool,
+        sealer: &Sealer,
+    ) -> TreeResult<()> {
+        let expiry_ms = get_current_time_ms() + CREATION_LIFETIME_MS;
+        self.put_value(
+            key,
+            sealer.seal_value(&CreationRecord { write_secret, expiry_ms, is_claimed }),
+        )
+    }
+
+    pub(crate) fn has_unclaimed_creation(&self, key: &[u8], sealer: &Sealer) -> TreeResult<bool> {
+        let Some(value) = self.get_value(key)? else { return Ok(false) };
+        Ok(!sealer.unseal_value::<CreationRecord>(&value)?.is_claimed)
+    }
+}
+
+/// Renews a file's creation record. Dropping it deletes the file in the background.
+pub(crate) struct PendingFile {
+    directory: Directory,
+    file: File,
+    renewal: JoinHandle<()>,
+    should_delete_on_drop: bool,
+}
+
+impl PendingFile {
+    /// Records `file`, which has no version, in a version of `directory` that satisfies `check`.
+    pub(crate) async fn record_file(
+        directory: &Directory,
+        file: File,
+        check: impl Fn(&Tree) -> TreeResult<()> + Clone + Send + Sync + 'static,
+    ) -> Result<Self> {
+        let write_key = file.get_capability().get_write_key().expect("the file was just allocated");
+        let (key, secret) =
+            (build_creation_key(write_key.get_file_id()), *write_key.expose_secret());
+        let (sealer, store) = (directory.get_sealer()?.clone(), directory.shared.store.clone());
+        let put_record = {
+            let (key, sealer) = (key.clone(), sealer.clone());
+            move |tree: &mut Tree| {
+                check(tree)?;
+                tree.put_creation(&key, secret, false, &sealer)
+            }
+        };
+        directory.schedule_reclamation().await?;
+        directory.apply_change(put_record).await.map_err(Error::into_definite)?;
+        let renew_record =
+            move |tree: &mut Tree| match tree.has_unclaimed_creation(&key, &sealer)? {
+                true => tree.put_creation(&key, secret, false, &sealer),
+                false => Ok(()),
+            };
+        let renewal = tokio::spawn(async move {
+            loop {
+                sleep(RENEWAL_INTERVAL).await;
+                let _ = store.change_tree(renew_record.clone()).await;
+            }
+        });
+        Ok(Self { directory: directory.clone(), file, renewal, should_delete_on_drop: true })
+    }
+
+    /// Removes the record of a file that is deleted. After a failure, a reclaimer does.
+    pub(crate) async fn remove_record(mut self) {
+        self.should_delete_on_drop = false;
+        let _ = self.directory.remove_creation(self.file.get_capability().get_file_id()).await;
+    }
+}
+
+impl Drop for PendingFile {
+    fn drop(&mut self) {
+        self.renewal.abort();
+        if self.should_delete_on_drop
+            && let Ok(runtime) = Handle::try_current()
+        {
+            let (directory, file) = (self.directory.clone(), self.file.clone());
+            runtime.spawn(async move { directory.delete_pending_file(&file).await });
+        }
+    }
+}
+
+/// A new file that has no name yet. If this process dies, another client frees the file.
+///
+/// Dropping it frees the file in the background.
+pub struct Creation {
+    pending: PendingFile,
+    name: Vec<u8>,
+    kind: FileKind,
+    precondition: Precondition,
+}
+
+impl Creation {
+    /// Returns the file, whose first version the caller commits.
+    pub fn get_file(&self) -> &File {
+        &self.pending.file
+    }
+
+    /// Makes the name the file's owning entry. If that definitely fails, it frees the file.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::EntryChanged`] also if this process stalled and another client reclaimed the file.
+    pub async fn link_file(mut self) -> Result<Entry> {
+        // The change may commit even if this future is dropped.
+        self.pending.should_delete_on_drop = false;
+        let capability = self.get_file().get_capability().clone();
+        let entry = NewEntry { kind: self.kind, capability, is_owner: true };
+        match self.pending.directory.store_entry(&self.name, &entry, self.precondition, true).await
+        {
+            Err(error) if !error.is_indeterminate() => Err(self.discard_after_error(error).await),
+            result => result,
+        }
+    }
+
+    /// Commits `attributes` and `data` as version 1, and calls [`Creation::link_file`].
+    pub async fn write_and_link(
+        self,
+        attributes: Attributes,
+        data: Bytes,
+    ) -> Result<(Entry, File, FileStatus)> {
+        let file = self.get_file().clone();
+        let result = write_first_version(&file, attributes, data).await;
+        let (entry, status) = self.link_after_write(result).await?;
+        Ok((entry, file, status))
+    }
+
+    /// Frees the file. If the grid is unavailable, another client does so later.
+    pub async fn discard_file(mut self) {
+        self.pending.should_delete_on_drop = false;
+        let _ = self.pending.directory.delete_pending_file(&self.pending.file).await;
+    }
+
+    async fn link_after_write<T>(self, result: Result<T>) -> Result<(Entry, T)> {
+        match result {
+            Ok(output) => Ok((self.link_file().await?, output)),
+            Err(error) => Err(self.discard_after_error(error.into_definite()).await),
+        }
+    }
+
+    async fn discard_after_error(mut self, error: Error) -> Error {
+        // During an outage, waiting for the deletion would only add a second timeout.
+        match error.is_unavailable() {
+            true => self.pending.should_delete_on_drop = true,
+            false => self.discard_file().await,
+        }
+        error
+    }
+}
+
+impl Directory {
+    /// Allocates a regular file or a symbolic link for `name`, and records it in this directory.
+    /// `precondition` is checked now, and again by [`Creation::link_file`].
+    pub async fn begin_creation(
+        &self,
+        name: &[u8],
+        kind: FileKind,
+        precondition: Precondition,
+    ) -> Result<Creation> {
+        if kind == FileKind::Directory {
+            return Err(Error::IsDirectory(name.to_vec()));
+        }
+        let encoding = self.directories.get_options().encoding;
+        Box::pin(self.allocate_creation(name, kind, precondition, encoding)).await
+    }
+
+    async fn allocate_creation(
+        &self,
+        name: &[u8],
+        kind: FileKind,
+        precondition: Precondition,
+        encoding: Encoding,
+    ) -> Result<Creation> {
+        validate_name(name)?;
+        self.get_sealer()?;
+        let file = self.directories.allocate_with_encoding(encoding).await?;
+        let checked_name = name.to_vec();
+        let check_name = move |tree: &Tree| {
+            tree.check_active()?;
+            Ok(precondition.check_entry(&checked_name, tree.get_entry(&checked_name)?.as_ref())?)
+        };
+        let pending = PendingFile::record_file(self, file, check_name).await?;
+        Ok(Creation { pending, name: name.to_vec(), kind, precondition })
+    }
+
+    /// Creates a file, or a symbolic link whose target is `data`, unless `name` exists. It takes
+    /// six or seven round trips. For a larger file, call [`Directory::store_file`].
+    pub async fn create_file(
+        &self,
+        name: &[u8],
+        attributes: Attributes,
+        data: impl Into<Bytes>,
+    ) -> Result<(Entry, File, FileStatus)> {
+        let creation = self.begin_creation(name, attributes.kind, Precondition::Absent).await?;
+        creation.write_and_link(attributes, data.into()).await
+    }
+
+    /// Allocates a file, lets `write` commit its first version, and makes `name` its owning entry.
+    pub async fn store_file(
+        &self,
+        name: &[u8],
+        kind: FileKind,
+        precondition: Precondition,
+        write: impl AsyncFnOnce(&File) -> Result<WriteReceipt, ClientError>,
+    ) -> Result<(File, WriteReceipt)> {
+        let creation = self.begin_creation(name, kind, precondition).await?;
+        let file = creation.get_file().clone();
+        let result = write(&file).await.map_err(Error::from);
+        Ok((file, creation.link_after_write(result).await?.1))
+    }
+
+    /// Creates an empty subdirectory, unless `name` exists.
+    pub async fn create_directory(
+        &self,
+        name: &[u8],
+        attributes: Attributes,
+    ) -> Result<(Entry, Self)> {
+        let (kind, encoding) = (FileKind::Directory, self.directories.get_directory_encoding());
+        let creation =
+            Box::pin(self.allocate_creation(name, kind, Precondition::Absent, encoding)).await?;
+        let file = creation.get_file().clone();
+        let result = self.directories.format_directory(file, attributes, Some(&self.root)).await;
+        creation.link_after_write(result).await
+    }
+
+    async fn delete_pending_file(&self, file: &File) -> Result<()> {
+        delete_file(file).await?;
+        self.remove_creation(file.get_capability().get_file_id()).await
+    }
+
+    pub(crate) async fn remove_creation(&self, file_id: FileId) -> Result<()> {
+        self.apply_change(move |tree| tree.remove_value(&build_creation_key(file_id))).await
+    }
+}

@@ -1,0 +1,120 @@
+//! The one write that decides a transaction, and how others read or force it.
+//!
+//! A *decision record* is an empty file. Deleting it decides the transaction, and the metadata of
+//! that final version is the outcome. Servers keep final versions, so an outcome stays readable and
+//! nobody needs to know when the last intent is gone. The record's capability grants nothing else.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::time::{Instant, sleep};
+use truckee_client::{Edit, Error as ClientError, File, Result as ClientResult, Version};
+
+use crate::entry::{Sealer, StoredEntry};
+use crate::{Directory, FileKind, NewEntry, Result};
+
+/// How long a writer waits for an undecided transaction before it aborts it.
+pub(crate) const DECISION_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The final metadata of a committed record. Any other means aborted.
+const COMMITTED: &[u8] = b"committed";
+
+pub(crate) type TransactionId = u128;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Outcome {
+    Committed,
+    Aborted,
+}
+
+/// The file whose next version decides a transaction.
+#[derive(Clone)]
+pub(crate) struct Decision {
+    pub(crate) id: TransactionId,
+    pub(crate) file: File,
+    /// If set, `file` is a regular file, and any successor of this version ends the transaction.
+    /// Its intents change no record, so both outcomes have the same effect on them.
+    pub(crate) base_version: Option<Version>,
+}
+
+/// A [`Decision`] in a directory. Its readers can read the outcome, and its writers can abort.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredDecision {
+    pub(crate) id: TransactionId,
+    link: StoredEntry,
+    base_version: Option<Version>,
+}
+
+impl StoredDecision {
+    /// Returns whether a decision record decides the transaction.
+    pub(crate) fn has_record(&self) -> bool {
+        self.base_version.is_none()
+    }
+
+    /// Returns `None` if the grid authority has deleted the file, which aborts the transaction.
+    pub(crate) async fn open_decision(&self, directory: &Directory) -> Result<Option<Decision>> {
+        let capability = self.link.get_capability(directory.get_sealer().ok())?;
+        match directory.directories.get_client().open_file(&capability).await {
+            Err(ClientError::Deleted) => Ok(None),
+            file => {
+                Ok(Some(Decision { id: self.id, file: file?, base_version: self.base_version }))
+            }
+        }
+    }
+}
+
+impl Decision {
+    pub(crate) fn to_stored(&self, sealer: &Sealer) -> Result<StoredDecision> {
+        let capability = self.file.get_capability().clone();
+        let link =
+            NewEntry { kind: FileKind::File, capability, is_owner: false }.to_stored(sealer)?;
+        Ok(StoredDecision { id: self.id, link, base_version: self.base_version })
+    }
+
+    /// Returns `None` while the transaction is undecided.
+    pub(crate) async fn read_outcome(&self) -> ClientResult<Option<Outcome>> {
+        let decode_outcome = |metadata: Vec<u8>| match metadata == COMMITTED {
+            true => Outcome::Committed,
+            false => Outcome::Aborted,
+        };
+        let result = match self.base_version {
+            None => self.file.get_final_metadata().await.map(|value| value.map(decode_outcome)),
+            Some(base) => (self.file.get_status().await)
+                .map(|status| (status.version > base).then_some(Outcome::Aborted)),
+        };
+        match result {
+            Err(ClientError::Deleted) => Ok(Some(Outcome::Aborted)),
+            result => result,
+        }
+    }
+
+    /// Tries to decide the transaction as `proposed`, and returns the outcome that won.
+    pub(crate) async fn propose_outcome(&self, proposed: Outcome) -> ClientResult<Outcome> {
+        let metadata = if proposed == Outcome::Committed { COMMITTED } else { b"" };
+        let edit = match self.base_version {
+            None => Edit::new().delete_file().set_metadata(metadata).retry_on_conflict(),
+            Some(base) => Edit::new().if_version(base).ignore_leases(),
+        };
+        match self.file.commit(edit).await {
+            Ok(_) => Ok(proposed),
+            Err(error @ (ClientError::Deleted | ClientError::Conflict { .. })) => {
+                self.read_outcome().await?.ok_or(error)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Waits up to `timeout` for the outcome, and then aborts the transaction.
+    pub(crate) async fn force_outcome(&self, timeout: Duration) -> ClientResult<Outcome> {
+        let (deadline, mut interval) = (Instant::now() + timeout, MIN_POLL_INTERVAL);
+        while Instant::now() < deadline {
+            if let Some(outcome) = self.read_outcome().await? {
+                return Ok(outcome);
+            }
+            sleep(interval).await;
+            interval = MAX_POLL_INTERVAL.min(2 * interval);
+        }
+        self.propose_outcome(Outcome::Aborted).await
+    }
+}

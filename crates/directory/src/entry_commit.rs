@@ -1,0 +1,77 @@
+//! Commits an edit only while a name refers to the file.
+//!
+//! Data cannot wait in an intent, so the edit itself is the decision of this transaction. Its only
+//! intent locks the entry, and a client that needs the entry aborts it with an empty version.
+
+use truckee_client::{Edit, Error as ClientError, File, WriteReceipt};
+
+use crate::backoff::Backoff;
+use crate::decision::{Decision, Outcome};
+use crate::entry::KeySpace;
+use crate::intent::check_plan;
+use crate::tree::Tree;
+use crate::{Directory, Entry, Error, Result};
+
+impl Directory {
+    /// Like [`crate::Directories::commit_edit`] on the file of `entry`, but fails with
+    /// [`Error::EntryChanged`] unless the name still refers to that file when the edit commits.
+    ///
+    /// It makes two versions of the directory. An indeterminate write is always one of the file.
+    pub async fn commit_to_entry(&self, entry: &Entry, edit: Edit) -> Result<WriteReceipt> {
+        if !entry.is_writable() {
+            return Err(ClientError::PermissionDenied { required: "write" }.into());
+        }
+        let file = self.open_file(entry).await?;
+        let may_retry = edit.should_retry_conflicts() && edit.get_base_version().is_none();
+        let mut backoff = Backoff::new(self.get_entropy());
+        loop {
+            match Box::pin(self.commit_under_lock(entry, &file, edit.clone())).await {
+                Err(Error::Client(ClientError::Conflict { .. })) if may_retry => {}
+                result => return result,
+            }
+            backoff.wait_for_retry().await?;
+        }
+    }
+
+    async fn commit_under_lock(
+        &self,
+        entry: &Entry,
+        file: &File,
+        edit: Edit,
+    ) -> Result<WriteReceipt> {
+        let base = match edit.get_base_version() {
+            Some(version) => version,
+            None => {
+                // Aborting a dead writer's lock makes a version, so it precedes the choice of `base`.
+                self.read_settled_tree(None, |tree| tree.get_entry(&entry.name)).await?;
+                file.settle_writes()
+                    .await
+                    .map_err(|error| Error::from(error).into_definite())?
+                    .version
+            }
+        };
+        // Nobody could abort a lock on a version that the file does not have yet.
+        if edit.get_base_version().is_some() {
+            let current = file.get_status().await?.version;
+            if current != base {
+                return Err(ClientError::Conflict { base, current }.into());
+            }
+        }
+        let id = self.get_entropy().generate_u128();
+        let decision = Decision { id, file: file.clone(), base_version: Some(base) };
+        let (name, file_id) = (entry.name.clone(), entry.file_id);
+        let lock_entry = move |tree: &mut Tree| {
+            check_plan(tree.get_entry(&name)?.is_some_and(|stored| stored.file_id == file_id))?;
+            tree.check_active()?;
+            tree.lock_value(&KeySpace::Name.build_key(&name))
+        };
+        let keys = self.write_intents(&decision, lock_entry).await?;
+        let keys = keys.ok_or_else(|| Error::EntryChanged(entry.name.clone()))?;
+        let result = self.directories.commit_edit(file, edit.if_version(base)).await;
+        // An indeterminate edit may still commit, so its lock stays.
+        if !matches!(result, Err(ClientError::Indeterminate { .. } | ClientError::Unavailable(_))) {
+            let _ = self.apply_intents(keys, id, Outcome::Aborted).await;
+        }
+        Ok(result?)
+    }
+}

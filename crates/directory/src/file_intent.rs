@@ -1,0 +1,185 @@
+//! A regular file's part in a transaction: a suffix of its metadata that every writer checks.
+//!
+//! Metadata has no room for a sealed capability, so the key of the decision record derives from the
+//! file's write key and the transaction's id.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use truckee_client::{
+    Capability, Edit, Error, File, FileId, FileStatus, MAX_METADATA_BYTES, Result, WriteReceipt,
+};
+use truckee_format::{WriteKey, encode_to_vec};
+
+use crate::Directories;
+use crate::decision::{DECISION_TIMEOUT, Decision, Outcome, TransactionId};
+use crate::intent::Outcomes;
+
+/// Ends the suffix: a tag and the format version.
+const MAGIC: [u8; 10] = *b"tk-intent\x02";
+const SUFFIX_BYTES: usize = size_of::<TransactionId>() + 2 + MAGIC.len();
+
+/// Whether a file counts as replaced, for each outcome of the transaction `id`. If both are equal,
+/// the state is final.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct FileState {
+    id: TransactionId,
+    was_replaced: bool,
+    is_replaced: bool,
+}
+
+impl FileState {
+    /// Separates the state from the application's metadata.
+    pub(crate) fn split_metadata(metadata: &[u8]) -> (&[u8], Self) {
+        let (body, suffix) = metadata.split_at(metadata.len().saturating_sub(SUFFIX_BYTES));
+        match borsh::from_slice(suffix) {
+            Ok((id, was_replaced, is_replaced, MAGIC)) => {
+                (body, Self { id, was_replaced, is_replaced })
+            }
+            _ => (metadata, Self::default()),
+        }
+    }
+
+    /// Appends the state to `body`. Another application's metadata may leave no room. The new
+    /// version then stops only conditional and exclusive writers.
+    pub(crate) fn append_to(self, mut body: Vec<u8>) -> Vec<u8> {
+        if !self.is_live() && body.len() + SUFFIX_BYTES <= MAX_METADATA_BYTES {
+            body.extend(encode_to_vec(&(self.id, self.was_replaced, self.is_replaced, MAGIC)));
+        }
+        body
+    }
+
+    /// Returns whether the file is neither replaced nor in a transaction.
+    pub(crate) fn is_live(self) -> bool {
+        !self.was_replaced && !self.is_replaced
+    }
+
+    fn apply_outcome(self, outcome: Outcome) -> Self {
+        let is_replaced =
+            if outcome == Outcome::Committed { self.is_replaced } else { self.was_replaced };
+        Self { was_replaced: is_replaced, is_replaced, ..self }
+    }
+
+    /// Returns the final state, unless it depends on an outcome that is not in `outcomes`.
+    fn resolve_state(self, outcomes: &Outcomes) -> Option<Self> {
+        if self.was_replaced == self.is_replaced {
+            return Some(self);
+        }
+        outcomes.get(&self.id).map(|outcome| self.apply_outcome(*outcome))
+    }
+}
+
+pub(crate) fn derive_record_key(file_key: &WriteKey, id: TransactionId) -> WriteKey {
+    let key = file_key.derive_key("truckee/2/decision-record");
+    WriteKey::from_secret(blake3::keyed_hash(&key, &id.to_le_bytes()).into())
+}
+
+/// Makes the intent of the transaction `id` final. It fails if another writer already has.
+pub(crate) async fn apply_file_intent(
+    file: &File,
+    id: TransactionId,
+    outcome: Outcome,
+) -> Result<WriteReceipt> {
+    let edit =
+        Edit::new().update_metadata(move |metadata| match FileState::split_metadata(metadata) {
+            (body, state) if state.id == id => {
+                Ok(state.apply_outcome(outcome).append_to(body.to_vec()))
+            }
+            _ => Err(Error::Rejected { reason: "the intent is already applied" }),
+        });
+    file.commit(edit.retry_on_conflict().ignore_leases()).await
+}
+
+impl Directories {
+    /// Like [`File::commit`], for a regular file that a directory may own. It takes no further round
+    /// trip unless a transaction involves the file.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Replaced`] if the file is in the trash because another one took its name. A file
+    /// that these `Directories` replaced stays writable for them while it has a [`crate::FileHold`].
+    pub async fn commit_edit(&self, file: &File, edit: Edit) -> Result<WriteReceipt> {
+        let (directories, file_id) = (self.clone(), file.get_capability().get_file_id());
+        let check_state =
+            move |state: FileState| directories.is_writable(&file_id, state).then_some(state);
+        self.commit_with_state(file, edit, check_state).await
+    }
+
+    /// Fails as [`Self::commit_edit`] would on the version of `status`. It takes no round trip unless
+    /// a transaction involves that version.
+    pub async fn check_writable(&self, file: &File, status: &FileStatus) -> Result<()> {
+        let mut state = FileState::split_metadata(&status.metadata).1;
+        if state.was_replaced != state.is_replaced {
+            state = state.apply_outcome(Box::pin(self.force_file_outcome(file, state.id)).await?);
+        }
+        let file_id = file.get_capability().get_file_id();
+        self.is_writable(&file_id, state).then_some(()).ok_or(Error::Replaced)
+    }
+
+    fn is_writable(&self, file_id: &FileId, state: FileState) -> bool {
+        !state.is_replaced || self.is_replaced_locally(file_id)
+    }
+
+    /// Commits `edit` with an intent to make the file replaced or live.
+    pub(crate) async fn write_file_intent(
+        &self,
+        file: &File,
+        edit: Edit,
+        id: TransactionId,
+        is_replaced: bool,
+    ) -> Result<WriteReceipt> {
+        // A lease holder may have accepted writes that it has not committed yet.
+        let edit = if is_replaced { edit } else { edit.ignore_leases() };
+        let add_intent = move |state| Some(FileState { id, is_replaced, ..state });
+        self.commit_with_state(file, edit, add_intent).await
+    }
+
+    /// Commits `edit` with the state that `update_state` computes from the file's final state.
+    /// `None` refuses a replaced file.
+    async fn commit_with_state(
+        &self,
+        file: &File,
+        edit: Edit,
+        update_state: impl Fn(FileState) -> Option<FileState> + Clone + Send + Sync + 'static,
+    ) -> Result<WriteReceipt> {
+        let mut outcomes = Outcomes::new();
+        loop {
+            let undecided_id = Arc::new(Mutex::new(None));
+            let attempt = edit.clone().update_metadata({
+                let (edit, outcomes) = (edit.clone(), outcomes.clone());
+                let (update_state, undecided_id) = (update_state.clone(), undecided_id.clone());
+                move |metadata| {
+                    let (body, state) = FileState::split_metadata(metadata);
+                    let final_state = state.resolve_state(&outcomes);
+                    *undecided_id.lock() = final_state.is_none().then_some(state.id);
+                    let state = final_state.and_then(&update_state).ok_or(Error::Replaced)?;
+                    // The caller may pass on metadata that it has read, suffix included.
+                    let metadata = edit.compute_metadata(body)?;
+                    Ok(state.append_to(FileState::split_metadata(&metadata).0.to_vec()))
+                }
+            });
+            match file.commit(attempt).await {
+                Err(Error::Replaced) => {}
+                result => return result,
+            }
+            let id = undecided_id.lock().ok_or(Error::Replaced)?;
+            outcomes.insert(id, Box::pin(self.force_file_outcome(file, id)).await?);
+        }
+    }
+
+    async fn force_file_outcome(&self, file: &File, id: TransactionId) -> Result<Outcome> {
+        let file_key = file.get_capability().get_write_key();
+        let file_key = file_key.ok_or(Error::PermissionDenied { required: "write" })?;
+        let capability = Capability::Write(derive_record_key(file_key, id));
+        let force_outcome = async {
+            let file = self.get_client().open_file(&capability).await?;
+            Decision { id, file, base_version: None }.force_outcome(DECISION_TIMEOUT).await
+        };
+        match force_outcome.await {
+            Err(Error::Deleted) => Ok(Outcome::Aborted),
+            // The caller's own edit has not left this process.
+            Err(Error::Indeterminate { cause, .. }) => Err(Error::Unavailable(cause)),
+            result => result,
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Moves entries out of the trash.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::backoff::Backoff;
+use crate::file_intent::FileState;
+use crate::intent::check_plan;
+use crate::page::DirectoryState;
+use crate::transaction::{Attempt, FileStep, Transaction};
+use crate::{
+    Directory, Entry, Error, FileKind, Precondition, Result, TrashId, TrashedEntry, validate_name,
+};
+
+/// The longest pause between two removals that count as one recursive removal.
+const MAX_REMOVAL_GAP: Duration = Duration::from_secs(60);
+
+impl Directory {
+    /// Moves an entry out of this directory's trash, to `name`, which must be free.
+    pub async fn restore_entry(&self, id: TrashId, name: &[u8]) -> Result<Entry> {
+        validate_name(name)?;
+        let (sealer, mut backoff) = (self.get_sealer()?, Backoff::new(self.get_entropy()));
+        loop {
+            let entry = self.get_restorable_entry(id, name).await?.entry;
+            let mut transaction = Transaction::new(self);
+            match self.add_restored_file(&mut transaction, &entry).await {
+                Err(error) if error.is_deleted() => {}
+                result => result?,
+            }
+            let (sealer, new_name) = (sealer.clone(), name.to_vec());
+            let (stored, arrival_id) = (entry.stored.clone(), self.get_entropy().generate_u128());
+            transaction.add_step(self, move |tree| {
+                let trashed = tree.get_trashed_entry(id, &sealer)?;
+                check_plan(trashed.is_some_and(|trashed| !trashed.is_purging))?;
+                tree.check_active()?;
+                Precondition::Absent.check_entry(&new_name, tree.get_entry(&new_name)?.as_ref())?;
+                tree.remove_value(&id.to_key())?;
+                tree.put_entry(&new_name, &stored)?;
+                tree.record_arrival(&stored, arrival_id)
+            });
+            if transaction.commit().await? == Attempt::Committed {
+                let entry = self.build_found_entry(name, entry.stored)?;
+                self.propagate_state(&entry, DirectoryState::Active).await;
+                return Ok(entry);
+            }
+            backoff.wait_for_retry().await?;
+        }
+    }
+
+    async fn get_restorable_entry(&self, id: TrashId, name: &[u8]) -> Result<TrashedEntry> {
+        let sealer = self.get_sealer()?;
+        let trashed = self.read_tree(|tree| tree.get_trashed_entry(id, sealer)).await?;
+        trashed.filter(|trashed| !trashed.is_purging).ok_or_else(|| Error::NotFound(name.to_vec()))
+    }
+
+    /// Adds the step after which the file of `entry` accepts changes again.
+    async fn add_restored_file(&self, transaction: &mut Transaction, entry: &Entry) -> Result<()> {
+        let file = self.open_file(entry).await?;
+        let metadata = file.get_status().await?.metadata;
+        if entry.kind == FileKind::Directory {
+            transaction.add_step(&self.open_directory(entry).await?, |tree| {
+                check_plan(tree.get_state()? != DirectoryState::Purging)?;
+                tree.set_state(DirectoryState::Active)
+            });
+        } else if !FileState::split_metadata(&metadata).1.is_live() {
+            let name = entry.name.clone();
+            transaction.file_step =
+                Some(FileStep { file, name, expected_version: None, is_replaced: false });
+        }
+        Ok(())
+    }
+
+    /// Returns the trash entries that can be restored, the last removed first.
+    pub async fn list_restorable_entries(&self) -> Result<Vec<TrashedEntry>> {
+        let mut trash = self.list_trash().await?;
+        trash.retain(|trashed| !trashed.is_purging);
+        trash.sort_by_key(|trashed| Reverse(trashed.get_removal_time()));
+        Ok(trash)
+    }
+
+    /// Like [`Directory::restore_entry`], and also undoes a bottom-up removal such as `rm -r` through
+    /// a mount.
+    ///
+    /// In a directory that was removed empty, it restores the last entry of each name, going back in
+    /// time until the removals in the tree pause for more than 60 s.
+    pub async fn restore_tree(&self, id: TrashId, name: &[u8]) -> Result<Entry> {
+        let mut earliest_time = self.get_restorable_entry(id, name).await?.get_removal_time();
+        let entry = self.restore_entry(id, name).await?;
+        let mut pending = self.list_removed_children(&entry).await?;
+        while let Some((directory, trashed)) = pending.pop() {
+            if trashed.get_removal_time() + MAX_REMOVAL_GAP < earliest_time {
+                continue;
+            }
+            earliest_time = earliest_time.min(trashed.get_removal_time());
+            match directory.restore_entry(trashed.id, &trashed.entry.name).await {
+                Err(Error::AlreadyExists(_) | Error::NotFound(_)) => {}
+                child => pending.extend(directory.list_removed_children(&child?).await?),
+            }
+        }
+        Ok(entry)
+    }
+
+    /// If `entry` is an empty directory, returns the last trash entry of each name, oldest first.
+    async fn list_removed_children(&self, entry: &Entry) -> Result<Vec<(Self, TrashedEntry)>> {
+        if entry.kind != FileKind::Directory {
+            return Ok(Vec::new());
+        }
+        let directory = self.open_directory(entry).await?;
+        if directory.read_tree(|tree| tree.has_entries()).await? {
+            return Ok(Vec::new());
+        }
+        let (mut trash, mut names) = (directory.list_restorable_entries().await?, BTreeSet::new());
+        trash.retain(|trashed| names.insert(trashed.entry.name.clone()));
+        Ok(trash.into_iter().rev().map(|trashed| (directory.clone(), trashed)).collect())
+    }
+}

@@ -1,0 +1,111 @@
+//! The schedule in which a root lists the directories below it that have trash or unfinished
+//! creations, so that finding the work costs one lookup and no walk.
+//!
+//! A directory is scheduled before the change that needs it, so a crash leaves nothing unscheduled.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use truckee_format::encode_to_vec;
+
+use crate::creation::CREATION_LIFETIME_MS;
+use crate::entry::KeySpace;
+use crate::page::Record;
+use crate::trash::get_current_time_ms;
+use crate::tree::Tree;
+use crate::{Directory, Error, PurgeReport, Result, TrashId};
+
+fn build_schedule_key(due_ms: u64, suffix: &[u8]) -> Vec<u8> {
+    KeySpace::PurgeSchedule.build_key(&[&due_ms.to_be_bytes(), suffix].concat())
+}
+
+impl Directory {
+    /// Visits the directories that are due by `now_ms`.
+    pub(crate) async fn run_purge_schedule(
+        &self,
+        now_ms: u64,
+        report: &mut PurgeReport,
+    ) -> Result<()> {
+        let end_key = build_schedule_key(now_ms + 1, &[]);
+        let mut after = KeySpace::PurgeSchedule.build_key(&[]);
+        loop {
+            let records = self.read_tree(|tree| tree.scan_values(&after, 1)).await?;
+            let Some(record) = records.into_iter().find(|record| record.key < end_key) else {
+                return Ok(());
+            };
+            after = record.key.to_vec();
+            let result = self.run_scheduled_purge(record, now_ms, report).await;
+            report.record_result(result.map(|()| 0));
+        }
+    }
+
+    async fn run_scheduled_purge(
+        &self,
+        record: Record,
+        now_ms: u64,
+        report: &mut PurgeReport,
+    ) -> Result<()> {
+        let capability = self.get_sealer()?.unseal_capability(&record.value)?;
+        let directory = self.directories.open_below_root(&capability, Some(&self.shared)).await?;
+        let next_ms = match directory.free_expired_files(now_ms, report).await {
+            Err(error) if error.is_deleted() => None,
+            result => result?,
+        };
+        let next_key = next_ms.map(|due_ms| directory.build_shared_key(due_ms));
+        let reschedule = move |tree: &mut Tree| {
+            if let Some(key) = &next_key {
+                tree.put_value(key, record.value.to_vec())?;
+            }
+            tree.remove_value(&record.key)
+        };
+        self.shared.store.change_tree(reschedule).await
+    }
+
+    /// Builds the key that every client uses for this directory and the future time `due_ms`.
+    fn build_shared_key(&self, due_ms: u64) -> Vec<u8> {
+        build_schedule_key(due_ms, &encode_to_vec(&self.get_file_id())[..8])
+    }
+
+    /// Makes the root's schedule cover the trash entry `id` of this directory.
+    ///
+    /// A purge that is still in the future covers it, since that purge schedules the next one.
+    pub(crate) async fn schedule_purge(&self, id: TrashId) -> Result<()> {
+        let scheduled_ms = &self.shared.scheduled_purge_ms;
+        if get_current_time_ms() >= scheduled_ms.load(Ordering::Relaxed) {
+            // The random part keeps a purge from removing a record that was added while it ran.
+            let suffix: [u8; 8] = self.get_entropy().generate_bytes();
+            self.add_to_schedule(build_schedule_key(id.get_expiry_ms(), &suffix)).await?;
+            scheduled_ms.store(id.get_expiry_ms(), Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Makes the root's schedule cover a creation that begins now. The due time is rounded up, so all
+    /// creations in this directory within one period share a record.
+    pub(crate) async fn schedule_reclamation(&self) -> Result<()> {
+        let due_ms = (get_current_time_ms() / CREATION_LIFETIME_MS + 2) * CREATION_LIFETIME_MS;
+        let scheduled_ms = &self.shared.scheduled_reclamation_ms;
+        if scheduled_ms.load(Ordering::Relaxed) != due_ms {
+            self.add_to_schedule(self.build_shared_key(due_ms)).await?;
+            scheduled_ms.store(due_ms, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    async fn add_to_schedule(&self, key: Vec<u8>) -> Result<()> {
+        if Arc::ptr_eq(&self.shared, &self.root) {
+            return Ok(());
+        }
+        let write_key = self.get_capability().get_write_key().expect("the caller checked it");
+        let value = self.get_root().get_sealer()?.seal_value(write_key.expose_secret());
+        let add_record = move |tree: &mut Tree| match tree.get_value(&key)? {
+            Some(_) => Ok(()),
+            None => tree.put_value(&key, value.clone()),
+        };
+        match self.root.store.change_tree(add_record).await {
+            // This directory may have been moved out of a root that is purged since.
+            Err(error) if matches!(error, Error::Removed) || error.is_deleted() => Ok(()),
+            result => result.map_err(Error::into_definite),
+        }
+    }
+}

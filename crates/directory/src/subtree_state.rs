@@ -1,0 +1,106 @@
+//! Passes a directory's removed or active state down to its subdirectories.
+//!
+//! Each step is a transaction that locks the child's entry while the parent has the state. So a
+//! paused remover cannot close a directory that has been restored since.
+
+use std::collections::BTreeSet;
+
+use futures::future::BoxFuture;
+use futures::stream::{self, StreamExt, TryStreamExt};
+
+use crate::backoff::Backoff;
+use crate::entry::KeySpace;
+use crate::intent::check_plan;
+use crate::page::DirectoryState;
+use crate::purge::MAX_CONCURRENT_FILES;
+use crate::transaction::{Attempt, Transaction};
+use crate::tree::{Tree, TreeResult};
+use crate::{Directory, Entry, Error, FileKind, Result};
+
+impl Directory {
+    /// Fails with [`Error::Removed`] if the directory is in the trash. If the version that the last
+    /// lookup or listing read is active, it takes no round trip.
+    pub async fn check_active(&self) -> Result<()> {
+        if self.shared.store.read_cached_tree(|tree| tree.check_active()).is_some() {
+            return Ok(());
+        }
+        match self.read_tree(|tree| tree.check_active()).await {
+            Err(Error::Removed) if self.is_writable() => self.reactivate_directory().await,
+            result => result,
+        }
+    }
+
+    /// Gives `state` to all below the directory of `entry`, which has just been removed or restored.
+    /// That change is complete whether or not this succeeds.
+    pub(crate) async fn propagate_state(&self, entry: &Entry, state: DirectoryState) {
+        let propagate = async {
+            let mut visited = BTreeSet::from([entry.file_id]);
+            let mut pending = vec![self.open_directory(entry).await?];
+            while let Some(parent) = pending.pop() {
+                let mut entries = parent.list_owning_entries(None).await?;
+                entries.retain(|entry| {
+                    entry.kind == FileKind::Directory && visited.insert(entry.file_id)
+                });
+                let steps = stream::iter(entries).map(|entry| parent.set_child_state(entry, state));
+                let children: Vec<_> = steps.buffered(MAX_CONCURRENT_FILES).try_collect().await?;
+                pending.extend(children.into_iter().flatten());
+            }
+            Ok::<_, Error>(())
+        };
+        if entry.kind == FileKind::Directory
+            && let Err(error) = Box::pin(propagate).await
+            && !error.is_deleted()
+        {
+            tracing::warn!("cannot set the state of every subdirectory to {state:?}: {error}");
+        }
+    }
+
+    /// Gives `state` to the subdirectory of `entry` and returns it, provided that this directory has
+    /// that state and still owns it.
+    async fn set_child_state(&self, entry: Entry, state: DirectoryState) -> Result<Option<Self>> {
+        let child = self.open_directory(&entry).await?;
+        let key = KeySpace::Name.build_key(&entry.name);
+        let is_applicable = move |tree: &Tree| -> TreeResult<bool> {
+            Ok(tree.get_state()? == state
+                && tree.get_entry(&entry.name)?.as_ref() == Some(&entry.stored))
+        };
+        let mut backoff = Backoff::new(self.get_entropy());
+        while self.read_tree(&is_applicable).await? {
+            match child.read_settled_tree(None, |tree| tree.get_state()).await {
+                Ok(current) if current == state => return Ok(Some(child)),
+                Ok(DirectoryState::Purging) => break,
+                Err(error) if error.is_deleted() => break,
+                result => result?,
+            };
+            let (mut transaction, is_applicable, key) =
+                (Transaction::new(self), is_applicable.clone(), key.clone());
+            transaction.add_step(self, move |tree| {
+                check_plan(is_applicable(tree)?)?;
+                tree.lock_value(&key)
+            });
+            transaction.add_step(&child, move |tree| tree.set_state(state));
+            if transaction.commit().await? == Attempt::Committed {
+                return Ok(Some(child));
+            }
+            backoff.wait_for_retry().await?;
+        }
+        Ok(None)
+    }
+
+    /// Clears the removed state of a directory that an active directory owns, as an interrupted
+    /// restore leaves it. Any other directory gives [`Error::Removed`].
+    pub(crate) fn reactivate_directory(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let location = self.shared.location.lock().clone().ok_or(Error::Removed)?;
+            let parent = self.with_shared(location.parent);
+            let entry = parent.find_entry(&location.name).await?;
+            let entry = entry.filter(|entry| entry.is_owner && entry.file_id == self.get_file_id());
+            let entry = entry.ok_or(Error::Removed)?;
+            if parent.read_tree(|tree| tree.get_state()).await? != DirectoryState::Active {
+                parent.reactivate_directory().await?;
+            }
+            let result = parent.set_child_state(entry, DirectoryState::Active).await;
+            result.map_err(Error::into_definite)?.map(drop).ok_or(Error::Removed)
+        })
+    }
+}

@@ -1,0 +1,226 @@
+//! Changes several files atomically.
+//!
+//! 1. Each participant gets intents, in the version that checks its conditions.
+//! 2. One write to the decision record commits or aborts them all.
+//! 3. The intents are replaced with their final values. Whoever meets one can do that.
+//!
+//! Directories are prepared in the order of their ids and a regular file last, so transactions do not
+//! wait for each other in a cycle. A change to one directory needs none of this, and is one version.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all};
+use truckee_client::{Edit, Error as ClientError, File, FileId, Version};
+use truckee_format::WriteKey;
+
+use crate::ancestry::DirectoryMove;
+use crate::creation::PendingFile;
+use crate::decision::{Decision, Outcome};
+use crate::file_intent::{apply_file_intent, derive_record_key};
+use crate::tree::{Tree, TreeResult};
+use crate::{Directory, Error, Result};
+
+type Step = Arc<dyn Fn(&mut Tree) -> TreeResult<()> + Send + Sync>;
+
+/// What a transaction does to a regular file.
+pub(crate) struct FileStep {
+    pub(crate) file: File,
+    pub(crate) name: Vec<u8>,
+    pub(crate) expected_version: Option<Version>,
+    /// Whether the file enters the trash or leaves it.
+    pub(crate) is_replaced: bool,
+}
+
+/// The result of [`Transaction::commit`].
+#[derive(PartialEq, Eq)]
+pub(crate) enum Attempt {
+    Committed,
+    /// Nothing changed, and the caller plans again.
+    Aborted {
+        /// The regular file's version, if only this transaction has advanced it.
+        file_version: Option<Version>,
+    },
+}
+
+/// A planned change.
+pub(crate) struct Transaction {
+    /// The participant that owns the decision record until the decision.
+    home: Directory,
+    steps: BTreeMap<FileId, (Directory, Vec<Step>)>,
+    pub(crate) file_step: Option<FileStep>,
+    pub(crate) directory_move: Option<DirectoryMove>,
+}
+
+/// The intents that a transaction has written.
+#[derive(Default)]
+struct Intents {
+    keys: Vec<(Directory, BTreeSet<Bytes>)>,
+    file_version: Option<Version>,
+}
+
+fn combine_steps(steps: &[Step]) -> impl Fn(&mut Tree) -> TreeResult<()> + Clone + use<> {
+    let steps = steps.to_vec();
+    move |tree| steps.iter().try_for_each(|step| step(tree))
+}
+
+impl Transaction {
+    pub(crate) fn new(home: &Directory) -> Self {
+        Self { home: home.clone(), steps: BTreeMap::new(), file_step: None, directory_move: None }
+    }
+
+    /// Adds `step` after the earlier steps of `directory`. It may run many times.
+    pub(crate) fn add_step(
+        &mut self,
+        directory: &Directory,
+        step: impl Fn(&mut Tree) -> TreeResult<()> + Send + Sync + 'static,
+    ) {
+        let entry = self.steps.entry(directory.get_file_id());
+        entry.or_insert_with(|| (directory.clone(), Vec::new())).1.push(Arc::new(step));
+    }
+
+    /// Applies all steps or none.
+    pub(crate) fn commit(self) -> BoxFuture<'static, Result<Attempt>> {
+        Box::pin(async move {
+            if self.steps.len() > 1 || self.file_step.is_some() {
+                return self.commit_with_intents().await;
+            }
+            let (directory, steps) = self.steps.values().next().expect("a transaction has a step");
+            Ok(match directory.run_change(None, combine_steps(steps)).await? {
+                Some(()) => Attempt::Committed,
+                None => Attempt::Aborted { file_version: None },
+            })
+        })
+    }
+
+    async fn commit_with_intents(self) -> Result<Attempt> {
+        let (decision, record) = match self.create_record().await.map_err(Error::into_definite)? {
+            Some(created) => created,
+            None => return Ok(Attempt::Aborted { file_version: None }),
+        };
+        let mut intents = Intents::default();
+        match self.write_intents(&decision, &mut intents).await.map_err(Error::into_definite) {
+            Ok(true) => self.decide_and_apply(decision, record, intents, Outcome::Committed).await,
+            Ok(false) => self.decide_and_apply(decision, record, intents, Outcome::Aborted).await,
+            Err(error) => {
+                let abort = self.decide_and_apply(decision, record, intents, Outcome::Aborted);
+                let task = tokio::spawn(abort);
+                // During an outage, waiting would only add a second timeout.
+                if !error.is_unavailable() {
+                    let _ = task.await;
+                }
+                Err(error)
+            }
+        }
+    }
+
+    /// Creates the decision record. Returns `None` if it was reclaimed at once.
+    async fn create_record(&self) -> Result<Option<(Decision, PendingFile)>> {
+        let entropy = self.home.get_entropy();
+        let file_key =
+            self.file_step.as_ref().and_then(|step| step.file.get_capability().get_write_key());
+        let mut ids = BTreeMap::new();
+        let generate_key = || {
+            let id = entropy.generate_u128();
+            let key = file_key
+                .map_or_else(|| WriteKey::generate(entropy), |key| derive_record_key(key, id));
+            ids.insert(key.get_file_id(), id);
+            key
+        };
+        let (client, encoding) =
+            (self.home.directories.get_client(), self.home.get_file().get_encoding());
+        let file = client.allocate_file_with_keys(encoding, generate_key).await?;
+        let record = PendingFile::record_file(&self.home, file.clone(), |_| Ok(())).await?;
+        // Servers discard a file without a version, and no intent may name a file that can vanish.
+        match file.commit(Edit::new()).await {
+            Err(ClientError::Deleted | ClientError::Conflict { .. }) => return Ok(None),
+            result => result?,
+        };
+        let id = ids[&file.get_capability().get_file_id()];
+        Ok(Some((Decision { id, file, base_version: None }, record)))
+    }
+
+    /// Step 1. Returns whether the plan was current.
+    async fn write_intents(&self, decision: &Decision, intents: &mut Intents) -> Result<bool> {
+        for (directory, steps) in self.steps.values() {
+            match directory.write_intents(decision, combine_steps(steps)).await? {
+                Some(keys) => intents.keys.push((directory.clone(), keys)),
+                None => return Ok(false),
+            }
+        }
+        if let Some(directory_move) = &self.directory_move
+            && !directory_move.check_for_cycle(decision.id).await?
+        {
+            return Ok(false);
+        }
+        let Some(step) = &self.file_step else { return Ok(true) };
+        let edit = match step.expected_version {
+            Some(version) => Edit::new().if_version(version),
+            None => Edit::new().retry_on_conflict(),
+        };
+        let directories = &self.home.directories;
+        match directories.write_file_intent(&step.file, edit, decision.id, step.is_replaced).await {
+            Ok(receipt) => intents.file_version = Some(receipt.version),
+            Err(ClientError::Deleted) if step.expected_version.is_none() => {}
+            Err(ClientError::Conflict { .. } | ClientError::Deleted) => {
+                return Err(Error::EntryChanged(step.name.clone()));
+            }
+            Err(error) => return Err(error.into()),
+        }
+        Ok(true)
+    }
+
+    fn set_replaced_locally(&self, outcome: Outcome) {
+        if let Some(step) = &self.file_step {
+            let is_replaced = step.is_replaced && outcome == Outcome::Committed;
+            let file_id = step.file.get_capability().get_file_id();
+            self.home.directories.set_replaced_locally(&file_id, is_replaced);
+        }
+    }
+
+    /// Step 2.
+    async fn decide_outcome(&self, decision: &Decision, proposed: Outcome) -> Result<Outcome> {
+        if proposed == Outcome::Aborted {
+            let result = decision.propose_outcome(proposed).await;
+            return result.map_err(|error| Error::from(error).into_definite());
+        }
+        // A local writer may learn the outcome before this task does.
+        self.set_replaced_locally(proposed);
+        let result = match decision.propose_outcome(proposed).await {
+            Err(ClientError::Indeterminate { cause, .. }) => {
+                let result = decision.propose_outcome(proposed).await;
+                Ok(result.map_err(|_| Error::Incomplete(Box::new(Error::Client(cause.into()))))?)
+            }
+            result => result,
+        };
+        self.set_replaced_locally(*result.as_ref().unwrap_or(&Outcome::Aborted));
+        Ok(result?)
+    }
+
+    /// Steps 2 and 3. A failure of step 3 leaves intents for others, and changes no result.
+    async fn decide_and_apply(
+        self,
+        decision: Decision,
+        record: PendingFile,
+        intents: Intents,
+        proposed: Outcome,
+    ) -> Result<Attempt> {
+        let (id, outcome) = (decision.id, self.decide_outcome(&decision, proposed).await?);
+        let apply_in_directories =
+            join_all(intents.keys.into_iter().map(|(directory, keys)| async move {
+                directory.apply_intents(keys, id, outcome).await
+            }));
+        let apply_in_file = async {
+            let (step, intent_version) = self.file_step.as_ref().zip(intents.file_version)?;
+            let version = apply_file_intent(&step.file, id, outcome).await.ok()?.version;
+            (version == intent_version.get_next()).then_some(version)
+        };
+        let (_, _, file_version) =
+            tokio::join!(biased; apply_in_directories, record.remove_record(), apply_in_file);
+        Ok(match outcome {
+            Outcome::Committed => Attempt::Committed,
+            Outcome::Aborted => Attempt::Aborted { file_version },
+        })
+    }
+}
