@@ -47,6 +47,9 @@ fn change_of_mode_elsewhere_does_not_break_the_export() {
             fixture.file.break_leases().await.unwrap();
             fixture.file.commit(edit).await.unwrap();
             assert_eq!(client.write_range(1, b"b").await, Ok(()));
+            // A renewal reveals the loss, and the next write takes the lease back.
+            sleep(PAUSE).await;
+            assert_eq!(client.write_range(2, b"c").await, Ok(()));
             let status = fixture.file.get_status().await.unwrap();
             assert_eq!(Attributes::from_metadata(&status.metadata).mode, mode);
         }
