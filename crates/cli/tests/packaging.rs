@@ -3,6 +3,7 @@
 mod common;
 
 use std::fs;
+use std::path::Path;
 
 use common::{build_command, run_command};
 use tempfile::TempDir;
@@ -22,5 +23,20 @@ fn each_command_has_a_man_page() {
     for (name, expected) in [("truckee.1", "Indeterminate"), ("truckee-admin-init.1", "CSV")] {
         let page = fs::read_to_string(directory.path().join("man1").join(name)).unwrap();
         assert!(page.contains(expected), "{name}");
+    }
+}
+
+/// systemd applies `PREFIX-.service.d` to every unit with that prefix, whoever wrote it.
+#[test]
+fn drop_ins_apply_to_exactly_the_packaged_units() {
+    let unit_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging/systemd");
+    for entry in fs::read_dir(unit_directory).unwrap() {
+        let path = entry.unwrap().path();
+        if path.is_dir() {
+            assert!(path.with_extension("").is_file(), "{path:?} names no packaged unit");
+        } else {
+            let drop_in = path.with_extension("service.d").join("10-common.conf");
+            assert!(fs::read_to_string(drop_in).unwrap().contains("\nUser=truckee\n"), "{path:?}");
+        }
     }
 }
