@@ -1,6 +1,5 @@
 //! `truckee server`.
 
-use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -15,11 +14,6 @@ use crate::units::parse_duration;
 /// Runs the storage server that --config describes, in the foreground
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The number of threads that answer requests
-    // More threads cost up to 28% more CPU and gained nothing in journal/threading-model.md. Raise it
-    // only if a server saturates one core while its disk is idle.
-    #[arg(long, value_name = "COUNT", default_value = "1", env = "TRUCKEE_SERVER_THREADS")]
-    threads: NonZeroUsize,
     /// Commits on the event loop while the log's syncs average less than this; 0s never does
     #[arg(long, value_name = "DURATION", default_value = "1ms", env = "TRUCKEE_INLINE_SYNC_LIMIT")]
     #[arg(value_parser = parse_duration)]
@@ -31,7 +25,8 @@ impl Arguments {
         let path = options.config.as_deref();
         let path = path.ok_or_else(|| UsageError("a server needs --config FILE".into()))?;
         let config = ServerConfig::load(path)?;
-        run_future(Threading::from_count(self.threads), async {
+        // Replacing a share is atomic only on one thread.
+        run_future(Threading::Single, async {
             let signal = listen_for_shutdown()?;
             Ok(truckee_server::run_server(config, self.inline_sync_limit, async {
                 _ = signal.await
