@@ -96,7 +96,8 @@ impl ReadKey {
 
     /// Seals `plaintext` under a fresh salt.
     pub fn encrypt_metadata(&self, plaintext: &[u8], entropy: &Entropy) -> EncryptedMetadata {
-        let salt: [u8; SALT_BYTES] = entropy.generate_bytes();
+        let mut salt = [0; SALT_BYTES];
+        entropy.fill_salts(&mut salt, plaintext);
         let mut buffer = [&salt, plaintext, &[0; TAG_BYTES]].concat();
         self.seal_in_place(METADATA_POSITION, &mut buffer);
         EncryptedMetadata(buffer)

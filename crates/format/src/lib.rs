@@ -1,6 +1,6 @@
 //! The stored format: capabilities, the segment codec, the hash tree and signed records.
 //!
-//! This crate does no I/O and reads no clock. `docs/format.md` specifies every byte.
+//! Only [`Entropy::from_system`] does I/O or reads a clock. `docs/format.md` specifies every byte.
 
 mod batch;
 mod blob;

@@ -62,7 +62,7 @@ impl SegmentCodec {
     ) -> EncodedSegments {
         let segment_bytes = self.encoding.segment_bytes();
         let mut salts = vec![[0; SALT_BYTES]; plaintext.len().div_ceil(segment_bytes)];
-        entropy.fill_bytes(salts.as_flattened_mut());
+        entropy.fill_salts(salts.as_flattened_mut(), plaintext);
         self.build_shares(first_segment, salts.len(), |offset, sealed| {
             let remainder = &plaintext[offset * segment_bytes..];
             let segment = &remainder[..segment_bytes.min(remainder.len())];

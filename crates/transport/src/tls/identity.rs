@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group, sign};
+use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, sign};
 use rustls::crypto::{
     CryptoProvider, WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key,
 };
@@ -20,6 +20,8 @@ use rustls::{
 use truckee_format::{PublicKey, SigningKey};
 use zeroize::Zeroizing;
 
+use super::randomness::{SystemEntropy, X25519Group};
+
 /// The DER that precedes an Ed25519 public key in a SubjectPublicKeyInfo (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// The DER that precedes an Ed25519 seed in a PKCS #8 document (RFC 8410).
@@ -31,7 +33,8 @@ const CHANNEL_BINDING_LABEL: &[u8] = b"EXPORTER-Channel-Binding";
 fn create_provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
         cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
-        kx_groups: vec![kx_group::X25519],
+        kx_groups: vec![&X25519Group],
+        secure_random: &SystemEntropy,
         ..default_provider()
     })
 }

@@ -1,6 +1,7 @@
 //! Links over TLS 1.3 and TCP.
 
 mod identity;
+mod randomness;
 mod socket;
 
 use std::io;
@@ -10,11 +11,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use rustix::process::{Resource, getrlimit};
 use rustls::pki_types::ServerName;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, ToSocketAddrs, lookup_host};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use truckee_format::SigningKey;
 use truckee_protocol::ServerEntry;
@@ -28,6 +30,11 @@ const LISTEN_BACKLOG: u32 = 4096;
 const MAX_HANDSHAKE_COUNT: usize = 1024;
 /// Further connections are closed at once.
 const MAX_CONNECTION_COUNT: usize = 32768;
+/// The descriptors that incoming connections leave to the store and to outgoing connections, if
+/// that is under half of the process's limit.
+const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 2048;
+/// The least time between two warnings about closed connections.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The pause after an accept error such as `EMFILE`, which would otherwise repeat at once.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -95,6 +102,7 @@ impl TlsListener {
         let budget = ServeBudget::default();
         let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
         let mut connections = JoinSet::new();
+        let mut next_warning_time = Instant::now();
         loop {
             let permit = handshake_permits.clone().acquire_owned().await;
             let (stream, address) = match self.listener.accept().await {
@@ -106,8 +114,12 @@ impl TlsListener {
                 }
             };
             while connections.try_join_next().is_some() {}
-            if connections.len() >= MAX_CONNECTION_COUNT {
-                tracing::debug!(%address, limit = MAX_CONNECTION_COUNT, "too many connections");
+            let limit = get_connection_limit();
+            if connections.len() >= limit {
+                if Instant::now() >= next_warning_time {
+                    next_warning_time = Instant::now() + WARNING_INTERVAL;
+                    tracing::warn!(limit, "too many connections; check the limit of open files");
+                }
                 continue;
             }
             // Boxed, so that the handshake's state is freed when it ends.
@@ -124,6 +136,13 @@ impl TlsListener {
             });
         }
     }
+}
+
+/// Reads `RLIMIT_NOFILE` each time, because `prlimit` can change it while the server runs.
+fn get_connection_limit() -> usize {
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let reserved_count = MAX_RESERVED_DESCRIPTOR_COUNT.min(descriptor_limit / 2);
+    (descriptor_limit - reserved_count).min(MAX_CONNECTION_COUNT as u64) as usize
 }
 
 async fn accept_link(acceptor: TlsAcceptor, stream: TcpStream) -> io::Result<Link> {
