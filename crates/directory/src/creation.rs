@@ -16,7 +16,6 @@ use truckee_format::encode_to_vec;
 use crate::directories::write_first_version;
 use crate::entry::{KeySpace, Sealer};
 use crate::purge::delete_file;
-use crate::trash::get_current_time_ms;
 use crate::tree::{Tree, TreeResult};
 use crate::{
     Attributes, Directory, Entry, Error, FileKind, NewEntry, Precondition, Result, validate_name,
@@ -39,19 +38,17 @@ pub(crate) fn build_creation_key(file_id: FileId) -> Vec<u8> {
 }
 
 impl Tree<'_> {
-    /// Stores a creation record with a new expiry time and a new ciphertext.
+    /// Stores a creation record of `directory` with a new expiry time and a new ciphertext.
     pub(crate) fn put_creation(
         &mut self,
         key: &[u8],
         write_secret: [u8; 32],
         is_claimed: bool,
-        sealer: &Sealer,
+        directory: &Directory,
     ) -> TreeResult<()> {
-        let expiry_ms = get_current_time_ms() + CREATION_LIFETIME_MS;
-        self.put_value(
-            key,
-            sealer.seal_value(&CreationRecord { write_secret, expiry_ms, is_claimed }),
-        )
+        let expiry_ms = directory.directories.get_time_ms() + CREATION_LIFETIME_MS;
+        let record = CreationRecord { write_secret, expiry_ms, is_claimed };
+        self.put_value(key, directory.get_sealer()?.seal_value(&record))
     }
 
     pub(crate) fn has_unclaimed_creation(&self, key: &[u8], sealer: &Sealer) -> TreeResult<bool> {
@@ -78,21 +75,21 @@ impl PendingFile {
         let write_key = file.get_capability().get_write_key().expect("the file was just allocated");
         let (key, secret) =
             (build_creation_key(write_key.get_file_id()), *write_key.expose_secret());
-        let (sealer, store) = (directory.get_sealer()?.clone(), directory.shared.store.clone());
         let put_record = {
-            let (key, sealer) = (key.clone(), sealer.clone());
-            move |tree: &mut Tree| {
-                check(tree)?;
-                tree.put_creation(&key, secret, false, &sealer)
+            let (key, directory) = (key.clone(), directory.clone());
+            move |tree: &mut Tree| tree.put_creation(&key, secret, false, &directory)
+        };
+        let renew_record = {
+            let (put_record, sealer) = (put_record.clone(), directory.get_sealer()?.clone());
+            move |tree: &mut Tree| match tree.has_unclaimed_creation(&key, &sealer)? {
+                true => put_record(tree),
+                false => Ok(()),
             }
         };
         directory.schedule_reclamation().await?;
-        directory.apply_change(put_record).await.map_err(Error::into_definite)?;
-        let renew_record =
-            move |tree: &mut Tree| match tree.has_unclaimed_creation(&key, &sealer)? {
-                true => tree.put_creation(&key, secret, false, &sealer),
-                false => Ok(()),
-            };
+        let add_record = move |tree: &mut Tree| check(tree).and_then(|()| put_record(tree));
+        directory.apply_change(add_record).await.map_err(Error::into_definite)?;
+        let store = directory.shared.store.clone();
         let renewal = tokio::spawn(async move {
             loop {
                 sleep(RENEWAL_INTERVAL).await;

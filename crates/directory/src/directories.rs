@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -54,7 +54,11 @@ struct HoldState {
     is_replaced_locally: bool,
 }
 
+/// A source of the wall-clock time.
+pub type Clock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
+
 struct State {
+    clock: Clock,
     client: Client,
     options: DirectoryOptions,
     allocator: Allocator,
@@ -84,8 +88,13 @@ impl Drop for FileHold {
 impl Directories {
     /// Builds the directory layer on `client`.
     pub fn new(client: Client, options: DirectoryOptions) -> Self {
+        Self::with_clock(client, options, Arc::new(SystemTime::now))
+    }
+
+    /// Like [`Directories::new`], with the clock by which trash and unfinished creations expire.
+    pub fn with_clock(client: Client, options: DirectoryOptions, clock: Clock) -> Self {
         let (allocator, cache, holds) = Default::default();
-        Self(Arc::new(State { client, options, allocator, cache, holds }))
+        Self(Arc::new(State { clock, client, options, allocator, cache, holds }))
     }
 
     /// Returns the client, which opens the capabilities of entries.
@@ -127,6 +136,11 @@ impl Directories {
     pub fn hold_file(&self, file_id: FileId) -> FileHold {
         self.0.holds.lock().entry(file_id).or_default().count += 1;
         FileHold { directories: self.clone(), file_id }
+    }
+
+    /// Returns the milliseconds since 1970.
+    pub(crate) fn get_time_ms(&self) -> u64 {
+        (self.0.clock)().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
     }
 
     pub(crate) fn is_held(&self, file_id: &FileId) -> bool {

@@ -124,7 +124,8 @@ impl Displacement {
     pub(crate) async fn plan_transaction(&mut self, target: Option<Entry>) -> Result<Transaction> {
         let mut transaction = Transaction::new(&self.directory);
         let retention = self.directory.directories.get_options().trash_retention;
-        self.trash_id = TrashId::generate(retention, self.directory.get_entropy());
+        let now_ms = self.directory.directories.get_time_ms();
+        self.trash_id = TrashId::generate(now_ms, retention, self.directory.get_entropy());
         self.participant = None;
         if let Some(target) = &target {
             self.check_entry(Some(&target.stored))?;
@@ -183,8 +184,9 @@ impl Displacement {
         tree.remove_entry(&self.name)?;
         if stored.is_owner {
             let entry = Entry::new(&self.name, stored, Some(self.sealer.clone()))?;
-            let remover = self.directory.directories.describe_client();
-            let trashed = TrashedEntry::new(self.trash_id, entry.clone(), remover);
+            let directories = &self.directory.directories;
+            let (remover, now_ms) = (directories.describe_client(), directories.get_time_ms());
+            let trashed = TrashedEntry::new(self.trash_id, entry.clone(), remover, now_ms);
             tree.put_trashed_entry(&trashed, &self.sealer)?;
             *self.trashed.lock() = Some(entry);
         }

@@ -55,7 +55,7 @@ pub use attributes::{
     touch_metadata,
 };
 pub use creation::Creation;
-pub use directories::{Directories, DirectoryOptions, FileHold};
+pub use directories::{Clock, Directories, DirectoryOptions, FileHold};
 pub use directory::{Directory, MAX_LIST_ENTRIES};
 pub use displacement::Precondition;
 pub use entry::{Entry, EntrySummary, NewEntry};

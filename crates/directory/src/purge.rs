@@ -10,7 +10,6 @@ use tokio::time::sleep;
 use truckee_client::{Error as ClientError, File};
 
 use crate::page::DirectoryState;
-use crate::trash::get_current_time_ms;
 use crate::tree::Tree;
 use crate::{Directory, Entry, Error, FileKind, OwnedFile, Owner, Result, TrashId};
 
@@ -59,7 +58,7 @@ impl Directory {
     /// Frees the expired trash and creations of this directory, and of those that were changed
     /// through it as their root. With nothing to do it takes two round trips.
     pub async fn purge_expired_trash(&self) -> PurgeReport {
-        let (mut report, now_ms) = (PurgeReport::default(), get_current_time_ms());
+        let (mut report, now_ms) = (PurgeReport::default(), self.directories.get_time_ms());
         let mut result = self.free_expired_files(now_ms, &mut report).await.map(drop);
         if result.is_ok() {
             result = self.run_purge_schedule(now_ms, &mut report).await;

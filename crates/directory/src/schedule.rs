@@ -11,7 +11,6 @@ use truckee_format::encode_to_vec;
 use crate::creation::CREATION_LIFETIME_MS;
 use crate::entry::KeySpace;
 use crate::page::Record;
-use crate::trash::get_current_time_ms;
 use crate::tree::Tree;
 use crate::{Directory, Error, PurgeReport, Result, TrashId};
 
@@ -71,7 +70,7 @@ impl Directory {
     /// A purge that is still in the future covers it, since that purge schedules the next one.
     pub(crate) async fn schedule_purge(&self, id: TrashId) -> Result<()> {
         let scheduled_ms = &self.shared.scheduled_purge_ms;
-        if get_current_time_ms() >= scheduled_ms.load(Ordering::Relaxed) {
+        if self.directories.get_time_ms() >= scheduled_ms.load(Ordering::Relaxed) {
             // The random part keeps a purge from removing a record that was added while it ran.
             let suffix: [u8; 8] = self.get_entropy().generate_bytes();
             self.add_to_schedule(build_schedule_key(id.get_expiry_ms(), &suffix)).await?;
@@ -83,7 +82,8 @@ impl Directory {
     /// Makes the root's schedule cover a creation that begins now. The due time is rounded up, so all
     /// creations in this directory within one period share a record.
     pub(crate) async fn schedule_reclamation(&self) -> Result<()> {
-        let due_ms = (get_current_time_ms() / CREATION_LIFETIME_MS + 2) * CREATION_LIFETIME_MS;
+        let due_ms =
+            (self.directories.get_time_ms() / CREATION_LIFETIME_MS + 2) * CREATION_LIFETIME_MS;
         let scheduled_ms = &self.shared.scheduled_reclamation_ms;
         if scheduled_ms.load(Ordering::Relaxed) != due_ms {
             self.add_to_schedule(self.build_shared_key(due_ms)).await?;

@@ -17,10 +17,6 @@ const MAX_REMOVER_BYTES: usize = 200;
 /// The last millisecond of the year 9999, to which stored times are cut.
 const MAX_TIME_MS: u64 = 253_402_300_799_999;
 
-pub(crate) fn get_current_time_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
-}
-
 fn convert_time(time_ms: u64) -> SystemTime {
     UNIX_EPOCH + Duration::from_millis(time_ms.min(MAX_TIME_MS))
 }
@@ -31,8 +27,8 @@ fn convert_time(time_ms: u64) -> SystemTime {
 pub struct TrashId(u128);
 
 impl TrashId {
-    pub(crate) fn generate(retention: Duration, entropy: &Entropy) -> Self {
-        let expiry_ms = u128::from(get_current_time_ms()) + retention.as_millis();
+    pub(crate) fn generate(now_ms: u64, retention: Duration, entropy: &Entropy) -> Self {
+        let expiry_ms = u128::from(now_ms) + retention.as_millis();
         Self(expiry_ms.min(MAX_TIME_MS.into()) << 64 | entropy.generate_u128() >> 64)
     }
 
@@ -85,11 +81,16 @@ impl BorshDeserialize for StoredRemover {
 }
 
 impl TrashedEntry {
-    pub(crate) fn new(id: TrashId, entry: Entry, mut remover: Option<String>) -> Self {
+    pub(crate) fn new(
+        id: TrashId,
+        entry: Entry,
+        mut remover: Option<String>,
+        removal_time_ms: u64,
+    ) -> Self {
         if let Some(text) = &mut remover {
             text.truncate(text.floor_char_boundary(MAX_REMOVER_BYTES));
         }
-        Self { id, entry, is_purging: false, remover, removal_time_ms: get_current_time_ms() }
+        Self { id, entry, is_purging: false, remover, removal_time_ms }
     }
 
     /// Returns when the entry was removed.
