@@ -73,7 +73,7 @@ impl File {
     /// Asks every share for its state. It needs only a verify capability.
     pub async fn check(&self) -> Result<CheckReport> {
         let root = self.fetch_latest_root().await?;
-        let states = self.inspect_shares(root.version).await;
+        let states = self.inspect_shares(root.version).await?;
         Ok(self.build_report(root.version, root.size, states))
     }
 
@@ -84,7 +84,7 @@ impl File {
     pub async fn verify(&self, mut report_progress: impl FnMut(u64, u64)) -> Result<CheckReport> {
         let reader = self.pin_latest().await?;
         let (root, encoding) = (reader.get_root(), self.get_encoding());
-        let mut states = self.inspect_shares(root.version).await;
+        let mut states = self.inspect_shares(root.version).await?;
         let source = self.build_source(root, Lane::Bulk);
         let mut walk = TreeWalk::from_root(&self.shared.remote, &source);
         loop {
@@ -125,7 +125,7 @@ impl File {
         CheckReport { version, size, shares: shares.collect() }
     }
 
-    async fn inspect_shares(&self, version: Version) -> Vec<ShareState> {
+    async fn inspect_shares(&self, version: Version) -> Result<Vec<ShareState>> {
         let remote = &self.shared.remote;
         'placement: loop {
             let mut round =
@@ -141,6 +141,11 @@ impl File {
                         continue 'placement;
                     }
                     Event::Reply(index, Reply::Share(report)) => {
+                        // This compares the root with those of the other shares.
+                        report
+                            .acceptor
+                            .latest_root
+                            .inspect(|root| _ = remote.authenticate_root(root));
                         let applied_version = report.acceptor.applied_version;
                         let state = if report.incarnation != placement.get_member(index).incarnation
                         {
@@ -174,7 +179,9 @@ impl File {
                     Event::Reply(index, _) => (index, ShareState::Corrupt),
                     Event::Failed(index, failure) => (index, classify_failure(&failure)),
                     Event::Moved => continue 'placement,
-                    Event::Timer | Event::Ended => return states,
+                    Event::Timer | Event::Ended => {
+                        return Ok(remote.check_fork().map(|()| states)?);
+                    }
                 };
                 states[index.as_usize()] = state;
             }

@@ -96,6 +96,13 @@ pub enum Error {
     /// A directory has replaced or removed the file, which is now in its trash.
     #[error("conflict: another client has replaced or removed the file; nothing was written")]
     Replaced,
+    /// The file has two histories, after more rollbacks or lies than its encoding tolerates. Copy one
+    /// out with [`crate::Client::salvage_branch`].
+    #[error("forked: version {version} of the file has two signed roots; see `truckee salvage`")]
+    Forked {
+        /// The version that was written twice.
+        version: Version,
+    },
     /// The file's creator has not committed a first version.
     #[error("the file has no version: its creation has not finished")]
     NoVersion,
@@ -161,7 +168,11 @@ impl Error {
 
 impl From<Unavailable> for Error {
     fn from(cause: Unavailable) -> Self {
-        if cause.has_tombstone() { Self::Deleted } else { Self::Unavailable(cause) }
+        match cause.get_fork() {
+            _ if cause.has_tombstone() => Self::Deleted,
+            Some(fork) => Self::Forked { version: fork.get_version() },
+            None => Self::Unavailable(cause),
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 //! It sends servers no root. A share that applied one would drop its older version, which may be the
 //! only one that k shares still have.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -17,7 +17,8 @@ use truckee_format::{
     SignedRoot, Version, View, list_siblings,
 };
 use truckee_protocol::{
-    FileRequest, Refusal, Reply, Request, ServerId, ServerState, Standing, get_max_range_segments,
+    FileRequest, Fork, Refusal, Reply, Request, ServerId, ServerState, Standing,
+    get_max_range_segments,
 };
 use truckee_quorum::{Failure, RangeCollector, Unavailable, VerifiedRange};
 use truckee_transport::{Lane, Pool};
@@ -34,6 +35,8 @@ struct Holder {
     share_index: ShareIndex,
     applied_version: Version,
     accepted_digest: Option<Hash>,
+    /// The authentic roots of its latest and applied versions.
+    roots: Vec<Arc<SignedRoot>>,
     /// Whether a request to it has had no response, so that it is asked last.
     is_unresponsive: AtomicBool,
 }
@@ -76,8 +79,27 @@ impl Client {
     /// Asks every server of the roster for its share of the file, and returns the newest version
     /// that they can supply. Shares may be unsynced, retired or at different versions.
     ///
-    /// It reads a candidate in full before it chooses that one. A busy writer makes it fail.
+    /// It reads a candidate in full before it chooses that one. A busy writer makes it fail. If the
+    /// servers hold two histories, it fails with [`Error::Forked`].
     pub async fn salvage_file(&self, capability: &Capability) -> Result<SalvagedVersion> {
+        self.salvage_version(capability, None).await
+    }
+
+    /// Like [`Client::salvage_file`], for the version that `server` holds. This selects one branch
+    /// of a forked file.
+    pub async fn salvage_branch(
+        &self,
+        capability: &Capability,
+        server: ServerId,
+    ) -> Result<SalvagedVersion> {
+        self.salvage_version(capability, Some(server)).await
+    }
+
+    async fn salvage_version(
+        &self,
+        capability: &Capability,
+        branch_server: Option<ServerId>,
+    ) -> Result<SalvagedVersion> {
         let read_key =
             capability.get_read_key().ok_or(Error::PermissionDenied { required: "read" })?.clone();
         let mut survivors = Survivors {
@@ -86,7 +108,12 @@ impl Client {
             timeout: self.0.options.timeout,
             holders: Vec::new(),
         };
-        let roots = survivors.find_holders().await?;
+        survivors.find_holders().await?;
+        let roots = match branch_server {
+            Some(server) => vec![survivors.get_applied_root(server)?],
+            None => survivors.list_consistent_roots().await?,
+        };
+        let roots: BTreeMap<_, _> = roots.into_iter().map(|root| (root.version, root)).collect();
         let highest = roots.last_key_value().ok_or(Error::NoVersion)?.1;
         if highest.deleted {
             return Err(Error::Deleted);
@@ -172,8 +199,42 @@ impl Survivors {
         Unavailable { operation, needed_count, usable_count, failures }.into()
     }
 
-    /// Fills `holders`, and returns the authentic roots of their latest and applied versions.
-    async fn find_holders(&mut self) -> Result<BTreeMap<Version, Arc<SignedRoot>>> {
+    fn get_applied_root(&self, server: ServerId) -> Result<Arc<SignedRoot>> {
+        let Some(holder) = self.holders.iter().find(|holder| holder.server == server) else {
+            let failures = vec![(server, Failure::Refused(Refusal::NoSuchShare))];
+            return Err(self.build_error("locating the branch", 1, 0, failures));
+        };
+        let root = holder.roots.iter().find(|root| root.version == holder.applied_version);
+        root.cloned().ok_or(Error::NoVersion)
+    }
+
+    /// Returns the holders' roots, unless they contradict each other or a holder's history.
+    async fn list_consistent_roots(&self) -> Result<Vec<Arc<SignedRoot>>> {
+        let roots: Vec<_> = self.holders.iter().flat_map(|holder| holder.roots.clone()).collect();
+        let mut fetches = Vec::new();
+        for version in BTreeSet::from_iter(roots.iter().map(|root| root.version)) {
+            let newer = self.holders.iter().filter(|holder| holder.applied_version > version);
+            fetches.extend(newer.map(|holder| self.fetch_root(holder.server, version)));
+        }
+        let historic_roots = join_all(fetches).await;
+        for other in historic_roots.iter().flatten().chain(&roots) {
+            if let Some(fork) = roots.iter().find_map(|root| Fork::from_roots(root, other)) {
+                return Err(Error::Forked { version: fork.get_version() });
+            }
+        }
+        Ok(roots)
+    }
+
+    /// Returns the unverified root of `version` from the history of `server`.
+    async fn fetch_root(&self, server: ServerId, version: Version) -> Option<Arc<SignedRoot>> {
+        match self.call_server(server, FileRequest::GetRoots { newest: version, count: 1 }).await {
+            Ok(Reply::Roots(history)) => history.into_iter().next(),
+            _ => None,
+        }
+    }
+
+    /// Fills `holders`.
+    async fn find_holders(&mut self) -> Result<()> {
         let (mut results, mut serial) = (BTreeMap::new(), None);
         // The first replies may bring a newer roster, with more servers.
         while serial.replace(self.pool.get_roster().serial) != Some(self.pool.get_roster().serial) {
@@ -186,26 +247,20 @@ impl Survivors {
                 join_all(servers.iter().map(|server| self.inspect_server(*server))).await;
             results.extend(servers.into_iter().zip(inspections));
         }
-        let (mut roots, mut failures) = (BTreeMap::new(), Vec::new());
+        let mut failures = Vec::new();
         for (server, result) in results {
             match result {
-                Ok((holder, holder_roots)) => {
-                    self.holders.push(holder);
-                    roots.extend(holder_roots.into_iter().map(|root| (root.version, root)));
-                }
+                Ok(holder) => self.holders.push(holder),
                 Err(failure) => failures.push((server, failure)),
             }
         }
         match self.build_error("locating the file", 1, 0, failures) {
             error if self.holders.is_empty() || matches!(error, Error::Deleted) => Err(error),
-            _ => Ok(roots),
+            _ => Ok(()),
         }
     }
 
-    async fn inspect_server(
-        &self,
-        server: ServerId,
-    ) -> Result<(Holder, Vec<Arc<SignedRoot>>), Failure> {
+    async fn inspect_server(&self, server: ServerId) -> Result<Holder, Failure> {
         let Reply::Share(report) = self.call_server(server, FileRequest::Inspect).await? else {
             return Err(Failure::InvalidReply);
         };
@@ -215,14 +270,12 @@ impl Survivors {
         let applied_version = report.acceptor.applied_version;
         let mut roots = Vec::from_iter(report.acceptor.latest_root);
         if roots.first().is_some_and(|latest| latest.version != applied_version) {
-            let request = FileRequest::GetRoots { newest: applied_version, count: 1 };
-            if let Ok(Reply::Roots(history)) = self.call_server(server, request).await {
-                roots.extend(history.into_iter().take(1));
-            }
+            roots.extend(self.fetch_root(server, applied_version).await);
         }
         roots.retain(|root| root.is_valid_for(&self.file_id));
-        let holder = Holder {
+        Ok(Holder {
             server,
+            roots,
             share_index: report.share_index,
             applied_version,
             accepted_digest: report
@@ -230,8 +283,7 @@ impl Survivors {
                 .accepted
                 .map(|proposal| proposal.body.compute_digest()),
             is_unresponsive: AtomicBool::new(false),
-        };
-        Ok((holder, roots))
+        })
     }
 
     /// Yields ranges that, with the holes after them, cover the version of `root` in order.

@@ -4,11 +4,14 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
+use crate::restart_catalog::{
+    build_detected_scenario, build_undetected_scenario, find_mutated_restart_scenario,
+};
 use crate::scenario::Model;
 use crate::{Move, Mutation, Scenario};
 
 /// Returns k-of-N with one share in each rack, f liars, and no process.
-fn build_grid(needed_shares: u8, share_count: u8, tolerated_liars: u8) -> Scenario {
+pub(crate) fn build_grid(needed_shares: u8, share_count: u8, tolerated_liars: u8) -> Scenario {
     let liars = (0..tolerated_liars).map(|liar| usize::from(share_count - 1 - liar)).collect();
     Scenario {
         needed_shares,
@@ -20,13 +23,13 @@ fn build_grid(needed_shares: u8, share_count: u8, tolerated_liars: u8) -> Scenar
 }
 
 /// Moves each of the share `indexes` to a rack of its own.
-fn build_move(epoch: u8, indexes: &[u8]) -> Move {
+pub(crate) fn build_move(epoch: u8, indexes: &[u8]) -> Move {
     let targets = indexes.iter().map(|index| (*index, 10 * epoch + index)).collect();
     Move { epoch, targets, reincarnated_indexes: Vec::new() }
 }
 
 /// The creator writes once, and a second writer has one ballot.
-fn add_creator_and_rival(grid: Scenario) -> Scenario {
+pub(crate) fn add_creator_and_rival(grid: Scenario) -> Scenario {
     Scenario { writers: vec![(1, 0), (1, 1)], has_creator: true, ..grid }
 }
 
@@ -78,6 +81,7 @@ pub fn list_exhaustive_scenarios() -> Vec<(&'static str, Scenario)> {
                 ..with_liar()
             },
         ),
+        ("rollbacks-with-liar", build_detected_scenario()),
     ]
 }
 
@@ -93,6 +97,7 @@ pub fn list_large_exhaustive_scenarios() -> Vec<(&'static str, Scenario)> {
             "move-after-loss",
             Scenario { loss_count: 2, ..add_creator_and_move(smallest(), &[0, 1]) },
         ),
+        ("undetected-rollbacks", build_undetected_scenario()),
         ("retries-with-liar", Scenario { writers: vec![(1, 2), (1, 2)], ..with_liar() }),
         (
             "three-writers",
@@ -209,7 +214,7 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
         | CatchUpIgnoresFormerMembers
         | QuorumMixesEpochs
         | SuccessorDenies => add_moves(vec![build_move(1, &[0, 1, 2])], majority),
-        _ => add_race(majority),
+        _ => find_mutated_restart_scenario(mutation).unwrap_or_else(|| add_race(majority)),
     };
     Scenario { mutation: Some(mutation), ..scenario }
 }

@@ -9,7 +9,7 @@ use crate::transition::Transition;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Property {
     /// Promise 1: W - L shares of an acknowledged version remain after any two racks fail. Servers
-    /// that lie, were wiped or are lost count against that margin.
+    /// that lie, were wiped or rolled back, or are lost count against that margin.
     Durability,
     /// Promise 1: no read quorum of any epoch misses an acknowledged version.
     Freshness,
@@ -102,6 +102,7 @@ impl Transition<'_> {
         for (node, server) in self.state.nodes.iter().zip(&self.model.servers) {
             if server.is_liar
                 || node.was_wiped
+                || node.was_rolled_back
                 || node.is_lost
                 || self.state.holds_blocks(&node.share, root)
             {

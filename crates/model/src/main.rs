@@ -6,8 +6,8 @@ use std::time::Instant;
 use clap::{Parser, ValueEnum};
 use truckee_model::{
     Counterexample, Coverage, Milestone, Mutation, Scenario, build_default_scenario,
-    build_mutated_scenario, build_small_scenario, explore_all_states, explore_random_runs,
-    list_exhaustive_scenarios, list_large_exhaustive_scenarios,
+    build_mutated_scenario, build_restart_scenario, build_small_scenario, explore_all_states,
+    explore_random_runs, list_exhaustive_scenarios, list_large_exhaustive_scenarios,
 };
 
 /// Checks the protocol on more and larger scenarios than the tests do.
@@ -18,7 +18,7 @@ enum Command {
         /// The scenarios to run. The default is all of them.
         names: Vec<String>,
     },
-    /// Runs small grids, and 3-of-10 in 4, 5 and 10 racks, on random schedules.
+    /// Runs restarts, small grids, and 3-of-10 in 4, 5 and 10 racks, on random schedules.
     Random {
         /// The first seed.
         #[arg(long, default_value_t = 0)]
@@ -94,19 +94,19 @@ fn main() -> ExitCode {
                 .collect()
         }
         Command::Random { first_seed, seed_count, mutation } => {
-            let check_grid = |rack_count: Option<u8>| {
-                let build_scenario = |seed| match rack_count {
-                    Some(rack_count) => build_default_scenario(rack_count, seed),
-                    None => build_small_scenario(seed),
-                };
-                let name =
-                    rack_count.map_or("small grids".into(), |count| format!("{count} racks"));
+            let check_grid = |name: &str, build_scenario: fn(u64) -> Scenario| {
                 let seeds = first_seed..first_seed.saturating_add(seed_count);
-                report_exploration(&name, || {
+                report_exploration(name, || {
                     explore_random_runs(|seed| Scenario { mutation, ..build_scenario(seed) }, seeds)
                 })
             };
-            [None, Some(4), Some(5), Some(10)].map(check_grid).into()
+            vec![
+                check_grid("restarts", build_restart_scenario),
+                check_grid("small grids", build_small_scenario),
+                check_grid("4 racks", |seed| build_default_scenario(4, seed)),
+                check_grid("5 racks", |seed| build_default_scenario(5, seed)),
+                check_grid("10 racks", |seed| build_default_scenario(10, seed)),
+            ]
         }
         Command::Mutations { mutation: Some(mutation) } => vec![report_mutation(mutation, true)],
         Command::Mutations { mutation: None } => Mutation::value_variants()

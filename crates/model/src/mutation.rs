@@ -68,4 +68,20 @@ pub enum Mutation {
     CatchUpIgnoresFormerMembers,
     /// A writer and the shares continue after a deletion.
     WriteAfterDeletion,
+    /// A restarted share votes after any R - 1 answers, as in release 0.1.0.
+    RestartedPeerCountsAsSynced,
+    /// A share whose server has detected a rollback counts like one that has only restarted.
+    RolledBackShareCounts,
+    /// A sync does not adopt the highest ballot.
+    SyncSkipsBallot,
+    /// A sync ignores the peers' accepted proposals.
+    SyncSkipsProposal,
+    /// A sync does not adopt the peers' votes on the placement register.
+    SyncSkipsRegister,
+    /// A sync does not install a peer's later placement.
+    SyncSkipsPlacement,
+    /// A handover trusts members that have not synced since they restarted.
+    HandoverSkipsSyncRule,
+    /// A share that was rolled back to before its handover votes after repeating only that.
+    HandoverCountsAsSync,
 }

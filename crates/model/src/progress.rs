@@ -79,14 +79,14 @@ impl Transition<'_> {
     }
 }
 
-/// Returns `None` if no move is decided or too many servers have failed, and else whether the
-/// newest move finishes.
+/// Returns `None` if no move is decided, a server has restarted or too many have failed, and else
+/// whether the newest move finishes.
 pub(crate) fn check_progress(model: &Model, state: &State) -> Option<bool> {
     let mut run = Transition { model, state: state.clone(), milestones: 0, violation: None };
     let mut decided: Vec<_> = state.list_decided_placements().collect();
     let (newest, previous) = (decided.pop()?, decided.pop()?);
     let joiner = model.roles.iter().position(|role| *role == Role::Joiner)?;
-    run.has_enough_survivors(previous).then_some(())?;
+    (state.restart_count == 0 && run.has_enough_survivors(previous)).then_some(())?;
     for actor in
         (joiner..model.roles.len()).filter(|actor| state.actors[*actor].phase != Phase::Idle)
     {

@@ -20,7 +20,7 @@ use crate::transition::{Action, Transition};
 use crate::{Counterexample, Coverage, Milestone, Property, Scenario};
 
 const BURSTS_PER_RUN: usize = 200;
-const STEP_KIND_COUNT: usize = 15;
+const STEP_KIND_COUNT: usize = 18;
 
 /// Draws 2 to the power of a uniform exponent.
 fn draw_weight(generator: &mut Xoshiro256PlusPlus, exponents: Range<f64>) -> f64 {
@@ -33,7 +33,9 @@ fn classify_action(action: Action) -> (usize, Range<f64>, Option<usize>) {
         Action::Actor(_, ActorStep::Ask(server, None)) => (0, 0.0..1.0, Some(server)),
         Action::Actor(_, ActorStep::Ask(server, Some(_))) => (1, -8.0..0.0, Some(server)),
         Action::Actor(_, ActorStep::ReceiveDenial(_)) => (2, -4.0..8.0, None),
-        Action::Actor(_, ActorStep::BeginHandover(server, _)) => (3, 0.0..1.0, Some(server)),
+        Action::Actor(_, ActorStep::BeginHandover(server, _) | ActorStep::BeginSync(server)) => {
+            (3, 0.0..1.0, Some(server))
+        }
         Action::Actor(_, ActorStep::Begin | ActorStep::LearnRoot) => (4, 0.0..1.0, None),
         Action::Actor(_, ActorStep::Decide) => (5, -6.0..6.0, None),
         Action::Actor(_, ActorStep::FollowMove(_)) => (6, -14.0..0.0, None),
@@ -49,6 +51,9 @@ fn classify_action(action: Action) -> (usize, Range<f64>, Option<usize>) {
                 ServerStep::Release => (12, -4.0..6.0),
                 ServerStep::Wipe => (13, -12.0..0.0),
                 ServerStep::Die => (14, -10.0..2.0),
+                ServerStep::TakeSnapshot => (15, -12.0..0.0),
+                ServerStep::Restart => (16, -18.0..-4.0),
+                ServerStep::RollBack => (17, -12.0..2.0),
             };
             (kind, exponents, Some(server))
         }
@@ -70,7 +75,8 @@ impl Scheduler {
             .roles
             .iter()
             .map(|role| {
-                draw_weight(&mut generator, if *role == Role::Joiner { 2.0..6.0 } else { 0.0..4.0 })
+                let is_repair = matches!(role, Role::Joiner | Role::Syncer);
+                draw_weight(&mut generator, if is_repair { 2.0..6.0 } else { 0.0..4.0 })
             })
             .collect();
         process_weights.push(draw_weight(&mut generator, 0.0..5.0));

@@ -37,6 +37,10 @@ fn get_ballot_id(ballot: &Ballot) -> BallotId {
     ballot.counter as u8 * BALLOTS_PER_COUNTER + ballot.writer_id as u8
 }
 
+pub(crate) fn parse_vote(proposal: &SignedProposal) -> Vote {
+    Vote { ballot: get_ballot_id(&proposal.ballot), value: proposal.body.write_id.0 as u8 }
+}
+
 fn sign_ballot(id: BallotId) -> Option<SignedBallot> {
     (id != 0).then(|| wrap_record(build_ballot(id)))
 }
@@ -81,12 +85,20 @@ impl Transition<'_> {
         (write != 0).then(|| Arc::new(wrap_record(build_root())))
     }
 
-    fn sign_proposal(&self, vote: Vote) -> Option<Arc<SignedProposal>> {
+    pub(crate) fn sign_proposal(&self, vote: Vote) -> Option<Arc<SignedProposal>> {
         let ballot = sign_ballot(vote.ballot)?;
         let parent = self.sign_root(self.state.get_write(vote.value).parent);
         let body =
             self.build_body(vote.value, parent.map_or(Hash::HOLE, |root| root.compute_digest()));
         Some(Arc::new(wrap_record(Proposal { ballot, body })))
+    }
+
+    pub(crate) fn build_acceptor_report(&self, share: &Share) -> AcceptorReport {
+        AcceptorReport {
+            accepted: self.sign_proposal(share.accepted),
+            latest_root: self.sign_root(share.latest_root),
+            ..AcceptorReport::default()
+        }
     }
 
     /// Returns whether `promised` must rise, or `None` if `share` refuses.
@@ -232,10 +244,7 @@ impl Transition<'_> {
             }
             TakeoverStep::Wait => return None,
             TakeoverStep::Proceed => None,
-            TakeoverStep::Recover { candidate, .. } => Some(Vote {
-                ballot: get_ballot_id(&candidate.ballot),
-                value: candidate.body.write_id.0 as u8,
-            }),
+            TakeoverStep::Recover { candidate, .. } => Some(parse_vote(&candidate)),
         };
         Some(Verdict {
             head: takeover.get_head().map_or(0, |root| root.write_id.0 as u8),
@@ -250,26 +259,15 @@ impl Transition<'_> {
         })
     }
 
-    /// Promises `ballot` on the register of `server`, and accepts `proposed` if there is one.
-    pub(crate) fn update_register(
-        &mut self,
-        server: usize,
-        ballot: BallotId,
-        proposed: Option<PlacementId>,
-    ) -> Option<()> {
-        let share = &self.state.nodes[server].share;
-        let promised =
-            (share.register_promised != 0).then(|| sign_manager_ballot(share.register_promised));
-        let mut register = PlacementRegister {
-            promised,
+    fn build_register(&self, share: &Share) -> PlacementRegister {
+        let ballot = share.register_promised;
+        PlacementRegister {
+            promised: (ballot != 0).then(|| sign_manager_ballot(ballot)),
             accepted: self.sign_placement_proposal(share.register_accepted),
-        };
-        match proposed {
-            Some(value) => register
-                .accept_proposal(&self.sign_placement_proposal(Vote { ballot, value })?)
-                .ok()?,
-            None => register.promise_ballot(&sign_manager_ballot(ballot)).ok()?,
         }
+    }
+
+    fn store_register(&mut self, server: usize, register: PlacementRegister) {
         let share = &mut self.state.nodes[server].share;
         share.register_promised =
             register.promised.map_or(0, |promised| get_ballot_id(&promised.ballot));
@@ -277,7 +275,34 @@ impl Transition<'_> {
             ballot: get_ballot_id(&accepted.ballot.ballot),
             value: accepted.placement.roster_serial as u8,
         });
+    }
+
+    /// Promises `ballot` on the register of `server`, and accepts `proposed` if there is one.
+    pub(crate) fn update_register(
+        &mut self,
+        server: usize,
+        ballot: BallotId,
+        proposed: Option<PlacementId>,
+    ) -> Option<()> {
+        let mut register = self.build_register(&self.state.nodes[server].share);
+        match proposed {
+            Some(value) => register
+                .accept_proposal(&self.sign_placement_proposal(Vote { ballot, value })?)
+                .ok()?,
+            None => register.promise_ballot(&sign_manager_ballot(ballot)).ok()?,
+        }
+        self.store_register(server, register);
         Some(())
+    }
+
+    /// Raises the register of `server` to that of `other`, if both are in the same placement.
+    pub(crate) fn adopt_register(&mut self, server: usize, other: &Share) {
+        let own = &self.state.nodes[server].share;
+        if own.placement == other.placement {
+            let mut register = self.build_register(own);
+            register.adopt_votes(&self.build_register(other));
+            self.store_register(server, register);
+        }
     }
 
     /// Returns the placement that the replies of the manager `actor` oblige it to propose.

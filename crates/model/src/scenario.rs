@@ -24,6 +24,18 @@ pub struct Move {
     pub reincarnated_indexes: Vec<u8>,
 }
 
+/// Whether a server that restarts on an old disk learns of that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Rollbacks {
+    /// A witness always tells it.
+    #[default]
+    Detected,
+    /// No witness does.
+    Undetected,
+    /// No witness does, and over two racks are silent in each round that counts its old disk.
+    UndetectedInLargeOutage,
+}
+
 /// A grid, the processes that use one file on it, and the faults that may occur.
 #[derive(Clone, Debug, Default)]
 pub struct Scenario {
@@ -55,6 +67,12 @@ pub struct Scenario {
     pub wipe_count: u8,
     /// The servers that may die and be marked lost in the roster.
     pub loss_count: u8,
+    /// The number of restarts, each on the server's own disk or on an old one.
+    pub restart_count: u8,
+    /// Whether an old disk may have any earlier state, rather than only the initial one.
+    pub has_snapshots: bool,
+    /// Whether servers detect an old disk.
+    pub rollbacks: Rollbacks,
     /// The unsafe variant to run, if any.
     pub mutation: Option<Mutation>,
 }
@@ -67,6 +85,8 @@ pub(crate) enum Role {
     Manager(PlacementId),
     /// Runs the handover of one share at a time.
     Joiner,
+    /// Runs the sync of one restarted share at a time.
+    Syncer,
 }
 
 pub(crate) struct Server {
@@ -132,6 +152,7 @@ impl Model {
             model.add_placement(planned.epoch, members);
             model.roles.push(Role::Manager(id));
         }
+        model.roles.extend((scenario.restart_count > 0).then_some(Role::Syncer));
         if !scenario.moves.is_empty() && !scenario.writers.is_empty() {
             model
                 .roles

@@ -1,11 +1,11 @@
 //! What a server does by itself or on a message whose reply is lost, and its faults.
 
-use truckee_protocol::ShareSet;
+use truckee_protocol::{ShareSet, SyncState};
 
 use crate::scenario::Model;
 use crate::state::{Actor, PlacementId, Reply, Share, State, Vote, WriteId};
 use crate::transition::{Action, Transition, require};
-use crate::{Milestone, Mutation};
+use crate::{Milestone, Mutation, Rollbacks};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ServerStep {
@@ -19,6 +19,10 @@ pub(crate) enum ServerStep {
     Wipe,
     /// Dies, and is marked lost in the roster.
     Die,
+    TakeSnapshot,
+    Restart,
+    /// Restarts on the snapshot, or on the initial share if it has taken none.
+    RollBack,
 }
 
 impl Model {
@@ -27,12 +31,19 @@ impl Model {
             < self.scenario.wipe_count.into();
         let can_die = state.nodes.iter().filter(|node| node.is_lost).count()
             < self.scenario.loss_count.into();
+        let can_restart = state.restart_count < self.scenario.restart_count;
         for (server, node) in state.nodes.iter().enumerate() {
             let share = &node.share;
-            if self.servers[server].is_liar || share.incarnation == 0 || share.is_released {
+            if self.servers[server].is_liar || share.incarnation == 0 {
                 continue;
             }
             let mut add_step = |step| actions.push(Action::Server(server, step));
+            if can_restart && node.replies.iter().all(|reply| !reply.is_present) {
+                add_step(ServerStep::RollBack);
+            }
+            if share.is_released {
+                continue;
+            }
             let (epoch, latest_version) =
                 (self.get_placement(share.placement).epoch, state.get_version(share.latest_root));
             let is_unapplied =
@@ -66,6 +77,8 @@ impl Model {
                 (self.scenario.has_release && is_retired, ServerStep::Release),
                 (can_wipe && !node.was_wiped, ServerStep::Wipe),
                 (can_die, ServerStep::Die),
+                (can_restart && self.scenario.has_snapshots, ServerStep::TakeSnapshot),
+                (can_restart, ServerStep::Restart),
             ];
             optional_steps
                 .into_iter()
@@ -85,6 +98,11 @@ impl State {
 
     /// Returns whether the honest `server` answers a vote in the placement `id`.
     pub(crate) fn is_voting(&self, model: &Model, server: usize, id: PlacementId) -> bool {
+        self.has_joined(model, server, id) && self.nodes[server].sync_state == SyncState::Synced
+    }
+
+    /// Returns whether `server` has finished the handover to its installed placement `id`.
+    pub(crate) fn has_joined(&self, model: &Model, server: usize, id: PlacementId) -> bool {
         let share = &self.nodes[server].share;
         share.placement == id
             && share.voted_epoch_end == model.get_placement(id).epoch + 1
@@ -205,13 +223,35 @@ impl Transition<'_> {
                 self.state.nodes[server].is_lost = true;
                 self.replace_share(server, Share::default());
             }
+            ServerStep::TakeSnapshot => self.state.nodes[server].snapshot = share,
+            ServerStep::Restart => self.restart_server(server, share, SyncState::Restarted),
+            ServerStep::RollBack => {
+                let snapshot = self.state.nodes[server].snapshot;
+                require(snapshot != share)?;
+                self.state.nodes[server].was_rolled_back = true;
+                let is_detected = self.model.scenario.rollbacks == Rollbacks::Detected;
+                let state = if is_detected { SyncState::RolledBack } else { SyncState::Restarted };
+                self.restart_server(server, snapshot, state);
+            }
         }
         Some(())
     }
 
-    /// Replaces the share of `server`, and ends its handover.
+    fn restart_server(&mut self, server: usize, share: Share, min_state: SyncState) {
+        let sync_state = &mut self.state.nodes[server].sync_state;
+        *sync_state = min_state.max(*sync_state);
+        self.state.restart_count += 1;
+        self.replace_share(server, share);
+    }
+
+    /// Replaces the share of `server`, and ends its handover or sync.
     fn replace_share(&mut self, server: usize, share: Share) {
         *self.get_share(server) = share;
+        self.end_repair(server);
+    }
+
+    /// Frees the actor that runs the handover or the sync of `server`, if there is one.
+    pub(crate) fn end_repair(&mut self, server: usize) {
         if let Some(actor) = std::mem::take(&mut self.state.nodes[server].joiner).checked_sub(1) {
             self.state.actors[usize::from(actor)] = Actor::default();
             self.state

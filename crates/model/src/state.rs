@@ -3,12 +3,13 @@
 use std::hash::{BuildHasher, Hash, Hasher};
 
 use arrayvec::ArrayVec;
+use truckee_protocol::SyncState;
 
 use crate::Mutation;
 use crate::scenario::{Model, Role};
 
 pub(crate) const MAX_SERVERS: usize = 18;
-pub(crate) const MAX_ACTORS: usize = 9;
+pub(crate) const MAX_ACTORS: usize = 10;
 pub(crate) const MAX_WRITES_PER_WRITER: u8 = 3;
 const MAX_WRITERS: usize = 3;
 const MAX_PLACEMENTS: usize = 4;
@@ -37,6 +38,9 @@ pub(crate) struct Reply {
     pub(crate) root: WriteId,
     /// Whether the server then failed to prove that it holds `accepted`.
     pub(crate) has_denied: bool,
+    pub(crate) sync_state: SyncState,
+    /// Whether the server had no votes to report to a sync.
+    pub(crate) is_abstention: bool,
 }
 
 /// Everything on one server's disk.
@@ -64,7 +68,11 @@ pub(crate) struct Node {
     pub(crate) last_incarnation: u8,
     pub(crate) was_wiped: bool,
     pub(crate) is_lost: bool,
-    /// One more than the index of the actor that runs this share's handover.
+    pub(crate) sync_state: SyncState,
+    /// The share to which a rollback returns.
+    pub(crate) snapshot: Share,
+    pub(crate) was_rolled_back: bool,
+    /// One more than the index of the actor that runs this share's handover or sync.
     pub(crate) joiner: u8,
     pub(crate) replies: [Reply; MAX_ACTORS],
 }
@@ -129,6 +137,7 @@ pub(crate) struct State {
     pub(crate) acknowledged_version: u8,
     /// The highest version that a reader has returned after a full write-back.
     pub(crate) returned_version: u8,
+    pub(crate) restart_count: u8,
 }
 
 /// Lists the votes for `value`, given a bit for each ballot.
@@ -149,11 +158,12 @@ impl State {
             placements: model.placements.iter().map(|_| PlacementRecord::default()).collect(),
             acknowledged_version: 0,
             returned_version: 0,
+            restart_count: 0,
         };
         state.placements[0].is_decided = true;
         for node in &mut state.nodes[..model.encoding.total_shares()] {
             node.share = Share { incarnation: 1, voted_epoch_end: 1, ..Share::default() };
-            node.last_incarnation = 1;
+            (node.last_incarnation, node.snapshot) = (1, node.share);
         }
         if model.scenario.has_creator {
             state.actors[0].session_head = Some(0);
@@ -200,12 +210,13 @@ impl State {
             let mut hasher = hashing.build_hasher();
             (server.symmetry_class as u8, node.share, node.last_incarnation).hash(&mut hasher);
             (node.was_wiped, node.is_lost, node.joiner).hash(&mut hasher);
+            (node.sync_state, node.snapshot, node.was_rolled_back).hash(&mut hasher);
             Reply::hash_slice(&node.replies[..self.actors.len()], &mut hasher);
             hasher.finish()
         };
         let node_sum =
             self.nodes.iter().zip(&model.servers).map(hash_node).fold(0, u64::wrapping_add);
-        let versions = (self.acknowledged_version, self.returned_version);
-        hashing.hash_one((node_sum, &self.actors, &self.writes, &self.placements, versions))
+        let counters = (self.acknowledged_version, self.returned_version, self.restart_count);
+        hashing.hash_one((node_sum, &self.actors, &self.writes, &self.placements, counters))
     }
 }

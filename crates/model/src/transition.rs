@@ -50,6 +50,17 @@ pub enum Milestone {
     Release,
     /// A move was shown to finish from the last state of a run.
     FinishedMove,
+    /// A share voted again after a rollback.
+    SyncAfterRollback,
+    /// A restarted share adopted an unfinished write.
+    SyncRecovery,
+}
+
+impl Milestone {
+    /// Returns whether only a scenario with restarts reaches the milestone.
+    pub fn needs_restart(self) -> bool {
+        matches!(self, Self::SyncAfterRollback | Self::SyncRecovery)
+    }
 }
 
 /// What an exploration that found no violation has visited.

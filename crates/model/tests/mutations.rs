@@ -31,6 +31,7 @@ fn exhaustive_search_catches_mutations() {
         ("read-with-liar", Mutation::NoWriteBack),
         ("move", Mutation::ReleaseAtAppliedVersion),
         ("managers-with-liar", Mutation::ManagerIgnoresRegister),
+        ("rollbacks-with-liar", Mutation::RolledBackShareCounts),
     ] {
         let (_, scenario) =
             list_exhaustive_scenarios().into_iter().find(|entry| entry.0 == name).unwrap();
@@ -59,4 +60,12 @@ fn lost_and_lying_servers_beyond_the_margin_lose_a_write() {
         ..Scenario::default()
     };
     assert_eq!(find_property(build_scenario), Some(Property::Durability));
+}
+
+/// With two racks silent, W - L undetected old disks equal a grid that has only lost power.
+#[test]
+fn undetected_old_disks_in_all_but_two_racks_break_freshness() {
+    let scenario = build_mutated_scenario(Mutation::RestartedPeerCountsAsSynced);
+    let build_scenario = |_| Scenario { restart_count: 3, mutation: None, ..scenario.clone() };
+    assert_eq!(find_property(build_scenario), Some(Property::Freshness));
 }

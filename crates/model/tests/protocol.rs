@@ -15,7 +15,12 @@ fn check_exhaustively(name: &str, expected_milestones: &[Milestone]) {
 fn check_default_encoding(rack_count: u8) {
     let coverage =
         explore_random_runs(|seed| build_default_scenario(rack_count, seed), 0..SEED_COUNT);
-    assert_reached(coverage.unwrap(), Milestone::value_variants());
+    assert_reached(coverage.unwrap(), &list_milestones_without_restarts());
+}
+
+fn list_milestones_without_restarts() -> Vec<Milestone> {
+    let milestones = Milestone::value_variants().iter().copied();
+    milestones.filter(|milestone| !milestone.needs_restart()).collect()
 }
 
 fn assert_reached(coverage: Coverage, expected_milestones: &[Milestone]) {
@@ -76,5 +81,17 @@ fn default_encoding_is_safe_in_ten_racks() {
 #[test]
 fn small_grids_are_safe_with_all_faults_combined() {
     let coverage = explore_random_runs(build_small_scenario, 0..3 * SEED_COUNT);
-    assert_reached(coverage.unwrap(), Milestone::value_variants());
+    assert_reached(coverage.unwrap(), &list_milestones_without_restarts());
+}
+
+#[test]
+fn more_than_f_old_disks_hide_no_write() {
+    check_exhaustively("rollbacks-with-liar", &[Acknowledgement, SyncAfterRollback, SyncRecovery]);
+}
+
+#[test]
+fn restarts_on_old_disks_are_safe_with_races_and_moves() {
+    let coverage = explore_random_runs(build_restart_scenario, 0..SEED_COUNT).unwrap();
+    let milestones = [SyncAfterRollback, SyncRecovery, AcknowledgementAfterMove, Deletion, Release];
+    assert_reached(coverage, &milestones);
 }

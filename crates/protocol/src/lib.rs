@@ -6,16 +6,19 @@
 mod acceptor;
 mod announcement;
 mod credential;
+mod fork;
 mod layout;
 mod lease;
 mod lease_table;
 mod messages;
 mod placement;
+mod position;
 mod quorums;
 mod refusal;
 mod register;
 mod roster;
 mod selection;
+mod sync;
 mod takeover;
 mod tombstone;
 mod wire_version;
@@ -26,6 +29,7 @@ pub use announcement::{
     MAX_QUARANTINE_COUNT, Quarantine, SignedAnnouncement,
 };
 pub use credential::{Credential, CredentialError, Role, SignedCredential};
+pub use fork::Fork;
 pub use layout::RackLayout;
 pub use lease::{
     ClientId, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseClaim, LeaseMode, LeaseRequest,
@@ -35,6 +39,10 @@ pub use lease_table::{LeaseTable, MAX_FILE_LEASES};
 pub use messages::*;
 pub use placement::{
     Epoch, Incarnation, Member, Placement, PlacementCertificate, PlacementError, SignedPlacement,
+};
+pub use position::{
+    BootHistory, DurablePosition, MAX_BOOT_COUNT, MAX_LISTED_FORKS, MAX_WITNESS_COUNT,
+    SignedPosition, SyncStatus, select_witnesses,
 };
 pub use quorums::{QuorumError, Quorums, ShareSet, count_rack_sizes};
 pub use refusal::Refusal;
@@ -47,6 +55,7 @@ pub use roster::{
     VerifiedRoster,
 };
 pub use selection::{rank_servers, select_servers};
+pub use sync::{SyncRound, SyncState, SyncStep};
 pub use takeover::{Takeover, TakeoverStep};
 pub use tombstone::{SignedTombstone, Tombstone};
 pub use wire_version::{WireVersion, downgrade_request, downgrade_response};

@@ -11,9 +11,9 @@ use truckee_format::{
 };
 
 use crate::{
-    AcceptorReport, Epoch, Incarnation, LeaseClaim, LeaseRequest, Placement, PlacementRegister,
-    Refusal, SignedAnnouncement, SignedManagerBallot, SignedPlacement, SignedPlacementProposal,
-    SignedTombstone,
+    AcceptorReport, DurablePosition, Epoch, Incarnation, LeaseClaim, LeaseRequest, Placement,
+    PlacementRegister, Refusal, SignedAnnouncement, SignedManagerBallot, SignedPlacement,
+    SignedPlacementProposal, SignedPosition, SignedTombstone, SyncState, SyncStatus,
 };
 
 /// The largest encoded request or reply.
@@ -55,6 +55,18 @@ pub enum Request {
     /// Records the caller's announcement, if any, and asks for [`Reply::Announcements`]. Only a
     /// manager may.
     ExchangeAnnouncements(Option<Arc<SignedAnnouncement>>),
+    /// Stores the caller's position, and asks for [`Reply::Position`]. Only a server may.
+    KeepPosition {
+        /// The position to store, if any.
+        position: Option<Arc<SignedPosition>>,
+        /// The only position that it may replace.
+        checked: Option<DurablePosition>,
+    },
+    /// Shows the server a position that it signed earlier, and asks for [`Reply::SyncStatus`]. Only a
+    /// manager may.
+    GetSyncStatus(Option<Arc<SignedPosition>>),
+    /// Declares the server's disk current, so that its shares count as synced. Only a manager may.
+    TrustDisk,
 }
 
 /// A request about one file.
@@ -263,6 +275,19 @@ pub enum Reply {
     },
     /// The leases that exclude other clients.
     Leases(Vec<Arc<LeaseClaim>>),
+    /// What a server receives in place of [`Reply::Share`].
+    PeerShare {
+        /// The share's durable state.
+        report: Box<ShareReport>,
+        /// Whether that state may be old.
+        sync_state: SyncState,
+        /// The caller's position, if this server is one of its witnesses.
+        caller_position: Option<Arc<SignedPosition>>,
+    },
+    /// The caller's position that the server now holds.
+    Position(Option<Arc<SignedPosition>>),
+    /// The server's position, rollbacks and blocked shares.
+    SyncStatus(Box<SyncStatus>),
 }
 
 /// The hashes that turn a parent's tree root into that of its child.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use strum::{EnumDiscriminants, VariantNames};
 use truckee_format::{SignedBallot, SignedRoot};
 
-use crate::{LeaseClaim, SignedManagerBallot, SignedPlacement, SignedTombstone};
+use crate::{Fork, LeaseClaim, SignedManagerBallot, SignedPlacement, SignedTombstone};
 
 /// The most characters of a server's text that a message repeats.
 const MAX_SHOWN_CHARACTERS: usize = 200;
@@ -80,6 +80,9 @@ pub enum Refusal {
     /// The lease was broken, or another client has used the file since it expired.
     #[error("has revoked the lease")]
     LeaseRevoked,
+    /// The file has two histories, so the share no longer votes.
+    #[error("has two signed roots for version {}", .0.get_version())]
+    Forked(Fork),
 }
 
 fn escape_text(text: &str) -> String {

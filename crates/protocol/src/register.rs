@@ -69,6 +69,18 @@ impl PlacementRegister {
         Ok(())
     }
 
+    /// Raises the promise and the accepted candidate to those of the authenticated `other`. A share
+    /// does this after a restart, since it may have cast the same votes and lost them.
+    pub fn adopt_votes(&mut self, other: &Self) {
+        let promises = [&other.promised, &self.promised].into_iter().flatten();
+        let proposals = [&other.accepted, &self.accepted].into_iter().flatten();
+        let ballots = proposals.clone().map(|proposal| &proposal.ballot).chain(promises);
+        *self = Self {
+            promised: ballots.max_by_key(|promised| promised.ballot).cloned(),
+            accepted: proposals.max_by_key(|proposal| proposal.ballot.ballot).cloned(),
+        };
+    }
+
     /// Returns the candidate that a manager must propose again, given the authenticated registers
     /// of a quorum that promised its ballot.
     pub fn find_required_placement<'a>(

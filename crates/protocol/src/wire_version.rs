@@ -7,7 +7,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{FileRequest, Refusal, Reply, Request, Response};
+use crate::{FileRequest, Refusal, Reply, Request, Response, SyncState};
 
 /// The version of a connection's frames and messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -46,6 +46,9 @@ pub fn downgrade_request(request: Request, version: WireVersion) -> Option<Reque
     match request {
         Request::File(file_id, request) => {
             Some(Request::File(file_id, downgrade_file_request(request, version)?))
+        }
+        Request::KeepPosition { .. } | Request::GetSyncStatus(_) | Request::TrustDisk => {
+            (version >= WireVersion::V2).then_some(request)
         }
         Request::GetStatus | Request::ListShares { .. } | Request::ExchangeAnnouncements(_) => {
             (version >= WireVersion::V1).then_some(request)
@@ -94,6 +97,12 @@ pub fn downgrade_response(response: Response, version: WireVersion) -> Response 
 
 fn downgrade_reply_to_v1(reply: Reply) -> Reply {
     match reply {
+        // A version-1 peer would count any report as evidence. It ignores this reply.
+        Reply::PeerShare { sync_state: SyncState::Copied | SyncState::RolledBack, .. } => {
+            Reply::Done
+        }
+        Reply::PeerShare { report, .. } => Reply::Share(report),
+        Reply::Position(_) | Reply::SyncStatus(_) => Reply::Done,
         Reply::Done
         | Reply::Status(_)
         | Reply::Shares(_)
@@ -113,6 +122,9 @@ fn downgrade_reply_to_v1(reply: Reply) -> Reply {
 
 fn downgrade_refusal_to_v1(refusal: Refusal) -> Refusal {
     match refusal {
+        Refusal::Forked(fork) => {
+            Refusal::Invalid(format!("version {} has two signed roots", fork.get_version()))
+        }
         Refusal::NoSuchShare
         | Refusal::Syncing
         | Refusal::Moved(_)

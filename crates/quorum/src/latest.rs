@@ -149,6 +149,7 @@ impl RemoteFile {
         range: Option<SegmentRange>,
         deadline: Instant,
     ) -> Result<LatestRead, Unavailable> {
+        self.check_fork()?;
         let Some(root) = survey.head.clone() else {
             return Ok(LatestRead { root: None, collector: None });
         };
@@ -204,7 +205,10 @@ impl RemoteFile {
         let hedge_delay = self.begin_hedged_round(&ranking);
         let mut unasked = ranking.shares.into_iter();
         let head = self.get_readable_root();
-        let known_version = get_root_version(head.as_ref());
+        // A share omits a root that the reader has, which would hide another root of that version.
+        let compares_roots = scope == Scope::Quorum && self.is_root_comparison_due();
+        let known_version =
+            Version(get_root_version(head.as_ref()).0.saturating_sub(compares_roots.into()));
         let mut survey = Survey { epoch, head, versions: Vec::new(), answers: Vec::new() };
 
         let root_count = if scope == Scope::Data { 0 } else { self.count_root_requests(quorums) };
@@ -243,6 +247,9 @@ impl RemoteFile {
                     for index in late.intersection(round.get_awaited_shares()).iter() {
                         self.penalize_share(index, LATE_REPLY_PENALTY);
                     }
+                    if compares_roots {
+                        self.0.state.lock().last_root_comparison = Some(Instant::now());
+                    }
                     return Ok(Some(survey));
                 }
             }
@@ -274,6 +281,7 @@ impl RemoteFile {
                 Event::Moved => return Ok(None),
                 Event::Ended if quorums.is_read_quorum(answered) => return Ok(Some(survey)),
                 Event::Ended => {
+                    self.check_fork()?;
                     self.refresh_placement_until(deadline).await;
                     if self.get_placement().epoch > epoch {
                         return Ok(None);

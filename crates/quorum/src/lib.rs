@@ -6,6 +6,7 @@
 mod collector;
 mod congestion;
 mod fetch;
+mod fork;
 mod latest;
 mod lookup;
 mod pin;

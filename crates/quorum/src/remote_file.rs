@@ -1,6 +1,6 @@
 //! What one process knows of a file: its placement, its highest root and its servers' conduct.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -10,7 +10,8 @@ use truckee_format::{
     Version,
 };
 use truckee_protocol::{
-    AcceptorReport, FileRequest, Placement, Request, ShareSet, SignedPlacement, get_root_version,
+    AcceptorReport, FileRequest, Fork, Placement, Request, ShareSet, SignedPlacement,
+    get_root_version,
 };
 use truckee_transport::{Lane, Pool};
 
@@ -37,11 +38,12 @@ pub(crate) struct Shared {
     pub(crate) write_back_lock: tokio::sync::Mutex<()>,
     pub(crate) rounds: SharedRounds,
     pub(crate) congestion_gate: CongestionGate,
+    pub(crate) fork: OnceLock<Fork>,
 }
 
 pub(crate) struct State {
     placement: Arc<SignedPlacement>,
-    highest_root: Option<Arc<SignedRoot>>,
+    pub(crate) highest_root: Option<Arc<SignedRoot>>,
     /// The highest root that a read may return without writing it back.
     pub(crate) readable_root: Option<Arc<SignedRoot>>,
     /// The highest version whose root is known to be on a write quorum.
@@ -49,6 +51,8 @@ pub(crate) struct State {
     pub(crate) conduct: Conduct,
     pub(crate) own_commit: Option<OwnCommit>,
     pub(crate) last_lookup: Option<Instant>,
+    /// When a read quorum last returned its roots in full.
+    pub(crate) last_root_comparison: Option<Instant>,
 }
 
 /// The highest version that this process has signed, and is therefore committing.
@@ -78,11 +82,13 @@ impl RemoteFile {
                 conduct: Conduct::new(encoding.total_shares()),
                 own_commit: None,
                 last_lookup: None,
+                last_root_comparison: None,
             }),
             confirmation: Notify::new(),
             write_back_lock: tokio::sync::Mutex::new(()),
             rounds: SharedRounds::default(),
             congestion_gate: CongestionGate::default(),
+            fork: OnceLock::new(),
         }))
     }
 
@@ -144,6 +150,7 @@ impl RemoteFile {
 
     /// Remembers a root that the caller has authenticated.
     pub fn remember_root(&self, root: &Arc<SignedRoot>) {
+        self.compare_root(root);
         let mut state = self.0.state.lock();
         if root.version > get_root_version(state.highest_root.as_ref()) {
             state.highest_root = Some(root.clone());
@@ -157,7 +164,8 @@ impl RemoteFile {
             Some(OwnCommit { version: root.version, time: Instant::now(), key: key.clone() });
     }
 
-    /// Returns whether the file's key signed `root`, and remembers it if so.
+    /// Returns whether the file's key signed `root`, and remembers it if so. Once a fork is known,
+    /// it accepts no root.
     pub fn authenticate_root(&self, root: &Arc<SignedRoot>) -> bool {
         let is_known = {
             let state = self.0.state.lock();
@@ -165,14 +173,13 @@ impl RemoteFile {
                 .iter()
                 .any(|known| known.as_ref() == Some(root))
         };
-        if is_known {
-            return true;
-        }
-        let is_valid = root.encoding == self.0.encoding && root.is_valid_for(&self.0.file_id);
-        if is_valid {
+        if !is_known {
+            if root.encoding != self.0.encoding || !root.is_valid_for(&self.0.file_id) {
+                return false;
+            }
             self.remember_root(root);
         }
-        is_valid
+        self.get_fork().is_none()
     }
 
     /// Returns whether the file's key signed `ballot`.

@@ -33,7 +33,7 @@ pub enum Event {
     Moved,
     /// The time given to [`Round::receive_event`] has come.
     Timer,
-    /// The deadline has passed, or no request is outstanding.
+    /// The deadline has passed, no request is outstanding, or the file is forked.
     Ended,
 }
 
@@ -167,6 +167,9 @@ impl Round {
         needed_count: usize,
         usable: ShareSet,
     ) -> Unavailable {
+        if let Err(error) = self.file.check_fork() {
+            return error;
+        }
         let roster = self.file.get_pool().get_roster();
         let asked = self.get_outstanding_shares().union(self.failures.keys().copied().collect());
         let describe_share = |index: ShareIndex| {
@@ -183,6 +186,9 @@ impl Round {
     }
 
     fn poll_event(&mut self, context: &mut Context<'_>, timer: Option<Instant>) -> Poll<Event> {
+        if self.file.get_fork().is_some() {
+            return Poll::Ready(Event::Ended);
+        }
         loop {
             let now = Instant::now();
             let mut wake_time = timer.unwrap_or(self.deadline).min(self.deadline);
@@ -251,6 +257,9 @@ impl Round {
             }
             Err(error) => Failure::Call(error),
         };
+        if let Failure::Refused(Refusal::Forked(fork)) = &failure {
+            self.file.report_fork(fork);
+        }
         if failure.get_tombstone().is_some() {
             // No other reply can change the outcome.
             self.deadline = Instant::now();

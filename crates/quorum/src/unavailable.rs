@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use truckee_format::FileId;
-use truckee_protocol::{Refusal, SignedTombstone, VerifiedRoster};
+use truckee_protocol::{Fork, Refusal, SignedTombstone, VerifiedRoster};
 use truckee_transport::CallError;
 
 /// The most server names that a message lists for one reason.
@@ -29,12 +29,13 @@ pub enum Failure {
 }
 
 impl Failure {
-    /// Classifies a refusal about `file_id`. A tombstone that `roster` rejects is an invalid reply.
+    /// Classifies a refusal about `file_id`. A forged tombstone or fork is an invalid reply.
     pub fn from_refusal(refusal: Refusal, roster: &VerifiedRoster, file_id: &FileId) -> Self {
         match refusal {
             Refusal::Tombstoned(tombstone) if !roster.is_valid_tombstone(file_id, &tombstone) => {
                 Self::InvalidReply
             }
+            Refusal::Forked(fork) if !fork.is_valid_for(file_id) => Self::InvalidReply,
             refusal => Self::Refused(refusal),
         }
     }
@@ -78,6 +79,21 @@ pub struct Unavailable {
 }
 
 impl Unavailable {
+    /// Describes the failure of any step on a file with the verified `fork`.
+    pub fn from_fork(fork: &Fork) -> Self {
+        let failure = Failure::Refused(Refusal::Forked(fork.clone()));
+        let failures = vec![("the file".into(), failure)];
+        Self { operation: "comparing roots", needed_count: 1, usable_count: 0, failures }
+    }
+
+    /// Returns the proof that the file has two histories, if that is the cause.
+    pub fn get_fork(&self) -> Option<&Fork> {
+        self.failures.iter().find_map(|(_, failure)| match failure {
+            Failure::Refused(Refusal::Forked(fork)) => Some(fork),
+            _ => None,
+        })
+    }
+
     /// Returns whether some server failed in a way that a later attempt may not meet.
     pub fn may_be_transient(&self) -> bool {
         !self.has_tombstone() && self.failures.iter().any(|(_, failure)| failure.is_transient())
@@ -99,6 +115,9 @@ impl Unavailable {
 
 impl fmt::Display for Unavailable {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(fork) = self.get_fork() {
+            return write!(formatter, "version {} has two signed roots", fork.get_version());
+        }
         let Self { operation, needed_count, usable_count, failures } = self;
         write!(
             formatter,

@@ -7,7 +7,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use truckee_format::{FileId, NodeId, SignedRoot, encode_to_vec};
 use truckee_protocol::{
-    Acceptor, Epoch, Refusal, ShareReport, SignedPlacement, SignedTombstone, Standing,
+    Acceptor, Epoch, Refusal, ShareReport, SignedPlacement, SignedTombstone, Standing, SyncState,
     get_root_version,
 };
 use truckee_store::{Share, ShareGuard, StoreError};
@@ -125,7 +125,11 @@ impl LockedShare<'_> {
     }
 
     pub(crate) fn is_synced(&self) -> bool {
-        self.state.control.synced_boot_id == self.server.boot_id
+        self.state.control.synced_boot_id == self.server.rollback_detector.get_boot_id()
+    }
+
+    pub(crate) fn get_sync_state(&self) -> SyncState {
+        self.server.rollback_detector.get_sync_state(self.state.control.synced_boot_id)
     }
 
     pub(crate) fn is_behind(&self) -> bool {
@@ -157,6 +161,7 @@ impl LockedShare<'_> {
 
     /// Fails unless the share may vote in `epoch`.
     pub(crate) fn check_vote(&mut self, epoch: Epoch) -> Result<(), Refusal> {
+        self.check_fork()?;
         let placement = &self.state.control.placement;
         if epoch < placement.epoch {
             return Err(Refusal::Moved(placement.clone()));
@@ -176,9 +181,12 @@ impl LockedShare<'_> {
         Err(Refusal::Syncing)
     }
 
-    /// Records an authenticated root, and applies whatever it commits.
+    /// Records an authenticated root, and applies whatever it commits. A forked share records none.
     pub(crate) fn record_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), StoreError> {
-        if root.version <= self.store.get_applied_version() || self.state.control.is_released {
+        if self.compare_with_head(root).is_err()
+            || root.version <= self.store.get_applied_version()
+            || self.state.control.is_released
+        {
             return Ok(());
         }
         self.state.backlog.add_root(root);

@@ -7,12 +7,14 @@
 mod backlog;
 mod control;
 mod error;
+mod forks;
 mod hosted_share;
 mod metrics;
 mod options;
 mod process;
 mod repair;
 mod requests;
+mod rollback;
 mod server;
 
 pub use error::ServerError;

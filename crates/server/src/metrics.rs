@@ -140,6 +140,9 @@ impl Server {
             (Counter, "scrub_passes", "Complete scrubs of the store", repairs.scrub_passes.get()),
             (Counter, "damaged_ranges", "Ranges found damaged", repairs.damaged_ranges.get()),
             (Counter, "healed_ranges", "Damaged ranges rebuilt", repairs.healed_ranges.get()),
+            (Counter, "rollbacks", "Detected rollbacks of the disk", self.rollback_detector.get_rollback_count()),
+            (Gauge, "waiting_shares", "Shares that lack the peers to sync", self.blocked_files.count_waiting_shares()),
+            (Gauge, "forked_files", "Files with two roots for one version", self.blocked_files.count_forks()),
             (Counter, "lost_shares", "Shares removed as corrupt", repairs.lost_shares.get()),
         ]
     }

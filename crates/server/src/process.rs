@@ -25,7 +25,7 @@ pub async fn run_server(
     let disk = FileSystemDisk::open(path)
         .map_err(|cause| ServerError::DataDirectory { path: path.clone(), cause })?;
     let server = Server::open(
-        config.get_server_id(),
+        config.private_key.clone(),
         Arc::new(disk.with_inline_sync_limit(inline_sync_limit)),
         pool.clone(),
         Entropy::from_system(),

@@ -7,7 +7,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
-use truckee_format::{Entropy, FileId, ShareIndex, encode_to_vec};
+use truckee_format::{Entropy, FileId, ShareIndex, SigningKey, encode_to_vec};
 use truckee_protocol::{ServerId, ServerStatus, SignedTombstone};
 use truckee_store::{Disk, Store, StoreError};
 use truckee_transport::{Handler, Pool};
@@ -18,6 +18,7 @@ use crate::hosted_share::HostedShare;
 use crate::metrics::{RepairMetrics, RequestMetrics};
 use crate::repair::{self, RepairLimits};
 use crate::requests::{Announcements, Leases, RequestHandler};
+use crate::rollback::{BlockedFiles, RollbackDetector, WitnessTable, run_rollback_detection};
 use crate::{ServerError, ServerOptions};
 
 /// The idle shares whose control records stay decoded.
@@ -32,8 +33,9 @@ const MAX_RESERVE_BYTES: u64 = 256 << 20;
 /// replacement of a share is atomic.
 pub struct Server {
     pub(crate) id: ServerId,
-    /// Random for each start. A share that has not synced under it may be on an old disk.
-    pub(crate) boot_id: u128,
+    pub(crate) rollback_detector: RollbackDetector,
+    pub(crate) witness_table: WitnessTable,
+    pub(crate) blocked_files: BlockedFiles,
     pub(crate) store: Store,
     pub(crate) pool: Pool,
     pub(crate) entropy: Entropy,
@@ -75,17 +77,19 @@ impl ShareTable {
 impl Server {
     /// Opens or creates the store on `disk`. `pool` reaches the other servers.
     pub fn open(
-        id: ServerId,
+        key: Arc<SigningKey>,
         disk: Arc<dyn Disk>,
         pool: Pool,
         entropy: Entropy,
         options: ServerOptions,
     ) -> Result<Arc<Self>, ServerError> {
         let (repair_queue, repair_receiver) = mpsc::channel(MAX_QUEUED_REPAIRS);
-        let store = Store::open(disk, options.store.clone())?;
+        let store = Store::open(disk.clone(), options.store.clone())?;
         Ok(Arc::new(Self {
-            id,
-            boot_id: entropy.generate_u128(),
+            id: ServerId(key.get_public_key()),
+            witness_table: WitnessTable::open(disk.clone())?,
+            rollback_detector: RollbackDetector::open(key, disk, store.clone(), entropy.clone())?,
+            blocked_files: BlockedFiles::default(),
             leases: Leases::new(store.get_usage().share_count > 0),
             store,
             pool,
@@ -113,7 +117,7 @@ impl Server {
     pub async fn run(&self) -> ServerError {
         let receiver = self.repair_receiver.lock().take().expect("run is called once");
         let background = async {
-            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self));
+            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self));
             std::future::pending().await
         };
         // Each half is polled only when it is woken, since group commit wakes the store very often.
@@ -191,6 +195,7 @@ impl Server {
             return Err(StoreError::ShareExists);
         }
         self.shares.lock().entries.remove(&file_id);
+        self.blocked_files.remove_file(&file_id);
         self.store.remove_share(file_id).map(drop)
     }
 

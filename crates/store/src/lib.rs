@@ -12,6 +12,7 @@ mod error;
 mod log;
 mod maintenance;
 mod options;
+mod position;
 mod registry;
 mod share;
 mod store;

@@ -70,7 +70,7 @@ impl Store {
         Ok(Self(Arc::new(Maintenance::new(registry))))
     }
 
-    fn get_context(&self) -> &Context {
+    pub(crate) fn get_context(&self) -> &Context {
         &self.0.registry.context
     }
 

@@ -84,6 +84,7 @@ impl Deref for SimulatedClient {
 #[derive(Clone)]
 struct Machine {
     id: ServerId,
+    key: Arc<SigningKey>,
     node: Node,
     disk: MemoryDisk,
     interceptor: InterceptorSlot,
@@ -131,13 +132,15 @@ impl SimulatedGrid {
 
     fn add_machine(&self, rack_index: usize) -> ServerEntry {
         let mut state = self.state.lock();
-        let id = ServerId(SigningKey::generate(&state.random.fork_entropy()).get_public_key());
+        let key = Arc::new(SigningKey::generate(&state.random.fork_entropy()));
+        let id = ServerId(key.get_public_key());
         let disk = MemoryDisk::new(state.random.generate_seed());
         disk.set_max_delay(self.options.max_disk_delay);
         let (node, name) =
             (self.network.add_node(id.0), format!("server-{}", state.machines.len()));
         state.machines.push(Machine {
             id,
+            key,
             node,
             disk,
             interceptor: Default::default(),
@@ -253,6 +256,11 @@ impl SimulatedGrid {
         self.get_machine(server).id
     }
 
+    /// Returns the private key of `server`.
+    pub fn get_server_key(&self, server: usize) -> Arc<SigningKey> {
+        self.get_machine(server).key
+    }
+
     /// Returns the node of `server`.
     pub fn get_node(&self, server: usize) -> Node {
         self.get_machine(server).node
@@ -287,7 +295,7 @@ impl SimulatedGrid {
     /// A server that fails to open its store, or stops by itself, is listed by
     /// [`SimulatedGrid::take_exit_errors`].
     pub fn start_server(&self, server: usize) {
-        let Machine { id, node, disk, interceptor, rot, .. } = self.get_machine(server);
+        let Machine { key, node, disk, interceptor, rot, .. } = self.get_machine(server);
         let process = self.network.start_process(node);
         let pool = self.create_pool(&process, None);
         self.state.lock().machines[server].pool = Some(pool.clone());
@@ -300,7 +308,7 @@ impl SimulatedGrid {
             state.lock().exit_errors.push((server, error));
             exiting_process.kill_process();
         };
-        let instance = match Server::open(id, Arc::new(disk), pool, self.fork_entropy(), options) {
+        let instance = match Server::open(key, Arc::new(disk), pool, self.fork_entropy(), options) {
             Ok(instance) => instance,
             Err(error) => return record_exit(error.to_string()),
         };

@@ -32,7 +32,7 @@ pub use network::{Latency, Node, NodeTraffic, Process, SimulatedNetwork};
 pub use random::Random;
 pub use runtime::run_simulation;
 pub use simulation::{
-    Coverage, Event, Report, SeedFailure, Summary, run_managed_seed, run_seed, run_seeds,
-    run_seeds_with,
+    Coverage, Event, Report, SeedFailure, Summary, run_managed_old_disk_seed, run_managed_seed,
+    run_old_disk_seed, run_seed, run_seeds, run_seeds_with,
 };
 pub use truckee_store::{DiskSnapshot, MemoryDisk, PowerLoss};

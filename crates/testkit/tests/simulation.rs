@@ -1,6 +1,8 @@
 //! A sample of the randomized simulation. `truckee-simulate` runs more seeds and replays one.
 
-use truckee_testkit::{run_seed, run_seeds};
+use truckee_testkit::{
+    Event, run_managed_old_disk_seed, run_old_disk_seed, run_seed, run_seeds, run_seeds_with,
+};
 
 const SEED_COUNT: u64 = 5000;
 
@@ -26,4 +28,15 @@ fn equal_seeds_give_equal_traces() {
         assert_eq!(*first, second, "seed {seed}");
     }
     assert!(reports.windows(2).all(|pair| pair[0].trace_digest != pair[1].trace_digest));
+}
+
+#[test]
+fn seeds_with_more_than_f_old_disks_keep_the_promises() {
+    let thread_count = std::thread::available_parallelism().unwrap();
+    let plain = run_seeds_with(run_old_disk_seed, 0..300, thread_count, |_, _| {});
+    assert_eq!(plain.failures, []);
+    let managed = run_seeds_with(run_managed_old_disk_seed, 0..50, thread_count, |_, _| {});
+    assert_eq!(managed.failures, []);
+    let mut counts = managed.coverage.list_counts();
+    assert!(counts.any(|(event, count)| event == Event::PlacementChanged && count >= 10));
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::TryStreamExt;
 
 use crate::options::GlobalOptions;
@@ -20,6 +20,9 @@ pub struct Arguments {
     target: Target,
     /// The local file, or - for standard output. A failure leaves a regular file unchanged
     file: PathBuf,
+    /// Copies out the version that this server holds, which selects one branch of a forked file
+    #[arg(long, value_name = "SERVER")]
+    branch_of: Option<String>,
 }
 
 impl Arguments {
@@ -28,8 +31,17 @@ impl Arguments {
             // A later version may have a narrower mode than the salvaged one.
             let policy = AttributePolicy::Restrict { source_mode: OWNER_READ_WRITE };
             let destination = LocalTarget::open(&self.file).await?.into_destination(policy)?;
-            let salvaged =
-                client.salvage_file(&self.target.resolve_capability(client).await?).await?;
+            let capability = self.target.resolve_capability(client).await?;
+            let salvaged = match &self.branch_of {
+                None => client.salvage_file(&capability).await?,
+                Some(name) => {
+                    let roster = client.get_pool().get_roster();
+                    let entry = roster.servers.iter().find(|entry| entry.name == *name);
+                    let entry =
+                        entry.with_context(|| format!("the roster has no server {name:?}"))?;
+                    client.salvage_branch(&capability, entry.id).await?
+                }
+            };
             let (version, size) = (salvaged.get_version(), salvaged.get_size());
             let progress = Progress::start("Salvaging", Some(size));
             let (mut chunks, mut offset) = (salvaged.stream_contents(), 0);

@@ -1,5 +1,7 @@
 //! The handover, after which one share votes in a new placement.
 
+use truckee_protocol::SyncState;
+
 use super::{ActorStep, Lie};
 use crate::scenario::Model;
 use crate::state::{Phase, State, Vote};
@@ -13,7 +15,7 @@ impl Model {
             let installed = node.share.placement;
             if node.joiner != 0
                 || !state.is_member(self, server)
-                || state.is_voting(self, server, installed)
+                || state.has_joined(self, server, installed)
             {
                 continue;
             }
@@ -55,9 +57,7 @@ impl Transition<'_> {
             ActorStep::Abort => {}
             _ => unreachable!("a handover has no step {step:?}"),
         }
-        self.state.nodes[joiner].joiner = 0;
-        self.get_actor(actor).placement = 0;
-        self.begin_round(actor, Phase::Idle, 0);
+        self.end_repair(joiner);
         Some(())
     }
 
@@ -102,6 +102,15 @@ impl Transition<'_> {
         {
             self.adopt_candidate(actor, joiner, candidate)?;
         }
+        let mut replies = self.state.nodes.iter().map(|node| node.replies[actor]);
+        if replies.any(|reply| reply.sync_state != SyncState::Synced)
+            && !self.model.has_mutation(Mutation::HandoverSkipsSyncRule)
+        {
+            self.apply_sync_rule(actor, joiner)?;
+        }
+        if self.model.has_mutation(Mutation::HandoverCountsAsSync) {
+            self.state.nodes[joiner].sync_state = SyncState::Synced;
+        }
         let epoch = self.get_epoch(own.value);
         self.get_share(joiner).voted_epoch_end = epoch + 1;
         self.mark_milestone(Milestone::LateHandover, own.placement == own.value);
@@ -119,7 +128,12 @@ impl Transition<'_> {
         Some(())
     }
 
-    fn adopt_candidate(&mut self, actor: usize, joiner: usize, candidate: Vote) -> Option<()> {
+    pub(super) fn adopt_candidate(
+        &mut self,
+        actor: usize,
+        joiner: usize,
+        candidate: Vote,
+    ) -> Option<()> {
         let (share, record) =
             (self.state.nodes[joiner].share, *self.state.get_write(candidate.value));
         let has_later_vote = self.state.get_version(share.accepted.value) == record.version

@@ -1,5 +1,7 @@
 //! A manager: prepares its targets, and decides the next placement on the register.
 
+use truckee_protocol::SyncState;
+
 use super::ActorStep;
 use crate::Milestone;
 use crate::state::{BALLOTS_PER_COUNTER, Phase, PlacementId, Reply, Share};
@@ -76,7 +78,7 @@ impl Transition<'_> {
             let node = &mut self.state.nodes[server];
             if node.last_incarnation < incarnation {
                 require(node.share.incarnation == 0 && !node.is_lost)?;
-                node.last_incarnation = incarnation;
+                (node.last_incarnation, node.sync_state) = (incarnation, SyncState::Synced);
                 node.share = Share { incarnation, placement: current, ..Share::default() };
             }
         }

@@ -3,11 +3,12 @@
 mod joiner;
 mod manager;
 mod reader;
+mod syncer;
 mod writer;
 
 use crate::Mutation;
 use crate::scenario::{Model, Role};
-use crate::state::{Actor, Phase, PlacementId, Reply, State, Vote, WriteId};
+use crate::state::{Actor, Node, Phase, PlacementId, Reply, State, Vote, WriteId};
 use crate::transition::{Action, Transition, require};
 
 /// What a lying server claims to hold.
@@ -23,6 +24,8 @@ pub(crate) enum ActorStep {
     Begin,
     /// Begins the handover of a server's share from the members of a placement.
     BeginHandover(usize, PlacementId),
+    /// Begins the sync of a restarted server's share.
+    BeginSync(usize),
     /// Sends the round's request to a server and receives the reply. A liar's is empty by default.
     Ask(usize, Option<Lie>),
     /// Asks a server for the blocks of the proposal that it claimed, and receives a denial.
@@ -50,6 +53,7 @@ impl Model {
         if own.phase == Phase::Idle {
             match role {
                 Role::Joiner => self.list_handovers(state, add_step),
+                Role::Syncer => self.list_syncs(state, add_step),
                 Role::Writer if own.pending_write != 0 => {
                     [ActorStep::Begin, ActorStep::LearnRoot].into_iter().for_each(add_step)
                 }
@@ -78,7 +82,9 @@ impl Model {
             }
             let is_member = self.find_incarnation(own.placement, server).is_some();
             if !self.servers[server].is_liar {
-                if role == Role::Joiner || state.is_voting(self, server, own.placement) {
+                if matches!(role, Role::Joiner | Role::Syncer)
+                    || state.is_voting(self, server, own.placement)
+                {
                     add_step(ActorStep::Ask(server, None));
                 }
             } else if is_member {
@@ -96,7 +102,7 @@ impl Model {
                         state.list_roots().map(Lie::Root).for_each(&mut add_lie);
                         state
                             .list_proposals()
-                            .filter(|_| runs_takeover)
+                            .filter(|_| runs_takeover || role == Role::Syncer)
                             .map(Lie::Proposal)
                             .for_each(add_lie);
                     }
@@ -114,6 +120,7 @@ impl Transition<'_> {
             (Role::Reader, _) => self.run_reader_step(actor, step),
             (Role::Manager(planned), _) => self.run_manager_step(actor, planned, step),
             (Role::Joiner, _) => self.run_joiner_step(actor, step),
+            (Role::Syncer, _) => self.run_syncer_step(actor, step),
         }
     }
 
@@ -146,8 +153,8 @@ impl Transition<'_> {
     }
 
     fn build_report(&self, server: usize) -> Reply {
-        let share = &self.state.nodes[server].share;
-        Reply { accepted: share.accepted, root: share.latest_root, ..Reply::default() }
+        let Node { share, sync_state, .. } = self.state.nodes[server];
+        Reply { accepted: share.accepted, root: share.latest_root, sync_state, ..Reply::default() }
     }
 
     /// Sends the root of the current round to `server`.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use truckee_format::{Payload, ShareIndex, SignedProposal};
 use truckee_protocol::{
-    FileRequest, ShareReport, ShareSet, SignedPlacement, Takeover, TakeoverStep, get_root_version,
+    FileRequest, ShareReport, ShareSet, SignedPlacement, Takeover, TakeoverStep,
 };
 use truckee_quorum::{RemoteFile, TreeSource, TreeWalk};
 use truckee_store::StagingBase;
@@ -39,10 +39,9 @@ impl Repair<'_> {
             return Ok(());
         }
         result?;
-        share.update_control(|control| {
-            control.voted_epoch = Some(report.placement.epoch);
-            control.synced_boot_id = self.server.boot_id;
-        })?;
+        // An unsynced share must still sync: it may have voted in this epoch before a rollback, which
+        // the previous members cannot know.
+        share.update_control(|control| control.voted_epoch = Some(report.placement.epoch))?;
         tracing::debug!(file_id = %report.placement.file_id, epoch = report.placement.epoch.0, "joined a placement");
         Ok(())
     }
@@ -75,7 +74,15 @@ impl Repair<'_> {
         };
         let hedge_delay = self.remote.estimate_hedge_delay(voters);
         let mut straggler_deadline = None;
+        let has_unsynced_member = |peers: &PeerReports| {
+            !peers.are_all_synced() || !self.hosted.lock(self.server).is_synced()
+        };
         let get_deadline = |peers: &PeerReports| match build_takeover(peers).decide_step() {
+            _ if has_unsynced_member(peers)
+                && !self.build_sync_round(voters, peers).has_quorum() =>
+            {
+                None
+            }
             TakeoverStep::Wait => None,
             TakeoverStep::Proceed => Some(Instant::now()),
             TakeoverStep::Recover { candidate, .. } if self.is_settled(&candidate) => {
@@ -103,37 +110,34 @@ impl Repair<'_> {
         loop {
             match takeover.decide_step() {
                 TakeoverStep::Wait => return Err(RepairError::TooFewPeers),
-                TakeoverStep::Proceed => return Ok(()),
+                TakeoverStep::Proceed => break,
                 TakeoverStep::Recover { candidate, holders } => {
                     match self.adopt_candidate(voters, &candidate, holders).await? {
-                        None => return Ok(()),
+                        None => break,
                         Some(false_holders) => takeover.reject_holders(&candidate, false_holders),
                     }
                 }
             }
         }
+        if has_unsynced_member(&peers) {
+            self.apply_sync_rule(voters, &peers).await?;
+        }
+        Ok(())
     }
 
-    /// Returns whether the share has a root for the version of `candidate`, or a proposal for it
-    /// under at least as high a ballot.
     fn is_settled(&self, candidate: &SignedProposal) -> bool {
-        let share = self.hosted.store_share.lock();
-        get_root_version(share.get_latest_root()) >= candidate.body.version
-            || share.get_accepted().is_some_and(|held| {
-                held.body.version == candidate.body.version
-                    && held.ballot.content >= candidate.ballot.content
-            })
+        self.build_own_report().covers_proposal(candidate)
     }
 
     /// Makes the share a holder of `candidate`. If it cannot be fetched, returns the false holders.
-    async fn adopt_candidate(
+    pub(super) async fn adopt_candidate(
         &self,
         voters: &Arc<SignedPlacement>,
         candidate: &Arc<SignedProposal>,
         holders: ShareSet,
     ) -> RepairResult<Option<ShareSet>> {
         while !self.is_settled(candidate) && self.hosted.lock(self.server).is_behind() {
-            self.catch_up().await?;
+            self.catch_up_on_own_branch().await?;
         }
         if self.is_settled(candidate) {
             return Ok(None);

@@ -7,6 +7,7 @@ mod peers;
 mod scrub;
 mod sink;
 mod sweep;
+mod sync;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +18,7 @@ pub(crate) use scrub::run_scrubber;
 pub(crate) use sweep::run_sweeps;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
-use truckee_protocol::Standing;
+use truckee_protocol::{Fork, Standing, get_root_version};
 use truckee_quorum::{FetchError, RemoteFile};
 use truckee_store::StoreError;
 
@@ -66,6 +67,8 @@ enum RepairError {
     TooFewPeers,
     #[error("the share changed during the step")]
     Outdated,
+    #[error("the file has two histories")]
+    Forked,
 }
 
 type RepairResult<T = ()> = Result<T, RepairError>;
@@ -83,6 +86,7 @@ enum Step {
     Join,
     CatchUp,
     Release,
+    ReportFork(Fork),
 }
 
 /// Runs one task for each share that `receiver` yields.
@@ -110,8 +114,12 @@ async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, give_up_time: 
         let result = match step {
             Step::Sync => Box::pin(repair.sync_with_peers()).await,
             Step::Join => Box::pin(repair.join_placement()).await,
-            Step::CatchUp => Box::pin(repair.catch_up()).await,
+            Step::CatchUp => Box::pin(repair.catch_up_on_own_branch()).await,
             Step::Release => Box::pin(repair.release_if_replaced()).await,
+            Step::ReportFork(fork) => {
+                repair.remote.report_fork(&fork);
+                Ok(())
+            }
         };
         let result = result.and(repair.adopt_findings());
         let Err(error) = result else {
@@ -139,6 +147,15 @@ impl Repair<'_> {
     fn choose_step(&self) -> Option<Step> {
         let mut share = self.hosted.lock(self.server);
         self.remote.adopt_placement(&share.get_control().placement);
+        let (blocked_files, file_id) = (&self.server.blocked_files, self.hosted.get_file_id());
+        let fork = blocked_files.get_fork(&file_id);
+        if fork.is_some() || !matches!(share.get_standing(), Standing::Voting | Standing::Target) {
+            blocked_files.set_waiting(file_id, false);
+        }
+        if let Some(fork) = fork {
+            // Each sweep reports it again, for the peers that have restarted.
+            return std::mem::take(&mut share.state.needs_resync).then_some(Step::ReportFork(fork));
+        }
         share.apply_backlog();
         match share.get_standing() {
             _ if self.hosted.store_share.is_removed() => None,
@@ -151,12 +168,28 @@ impl Repair<'_> {
         }
     }
 
-    /// Records any newer placement or root that the step has come across.
+    /// Catches up, unless the peers' history shows that the applied version is on another branch.
+    async fn catch_up_on_own_branch(&self) -> RepairResult {
+        let own = self.build_own_report();
+        let next_version = own.applied_version.get_next();
+        // A latest root of `next_version` was compared on arrival. Peers keep only recent roots.
+        if own.applied_version.0 > 0
+            && get_root_version(own.latest_root.as_ref()) > next_version
+            && let Ok(roots) = self.remote.fetch_roots(next_version, 1, FETCH_TIMEOUT / 10).await
+        {
+            let result = self.hosted.lock(self.server).compare_with_head(&roots[0]);
+            result.map_err(|_| RepairError::Forked)?;
+        }
+        self.catch_up().await
+    }
+
+    /// Records any fork, newer placement or root that the step has come across.
     fn adopt_findings(&self) -> RepairResult {
         if self.hosted.store_share.is_removed() {
             return Ok(());
         }
         let mut share = self.hosted.lock(self.server);
+        self.remote.get_fork().inspect(|fork| share.record_fork(fork));
         share.offer_placement(&self.remote.get_placement(), None)?;
         self.remote.get_highest_root().map_or(Ok(()), |root| Ok(share.record_root(&root)?))
     }

@@ -1,5 +1,6 @@
 //! Compares a share with its peers: after a restart, in sweeps, and before it frees its data.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use tokio::time::Instant;
 use truckee_format::ShareIndex;
 use truckee_protocol::{
     FileRequest, Placement, Refusal, Reply, ShareReport, ShareSet, SignedPlacement, Standing,
-    get_root_version,
+    SyncState, get_root_version,
 };
 use truckee_quorum::{Event, Failure, Round};
 use truckee_transport::Lane;
@@ -26,9 +27,19 @@ pub(super) struct PeerReports {
     pub(super) reports: Vec<(ShareIndex, ShareReport)>,
     /// The members that say that they have no share.
     pub(super) absent_shares: ShareSet,
+    /// The states of the reporters that are not synced.
+    unsynced_states: BTreeMap<ShareIndex, SyncState>,
 }
 
 impl PeerReports {
+    pub(super) fn get_state(&self, index: ShareIndex) -> SyncState {
+        self.unsynced_states.get(&index).copied().unwrap_or(SyncState::Synced)
+    }
+
+    pub(super) fn are_all_synced(&self) -> bool {
+        self.unsynced_states.is_empty()
+    }
+
     pub(super) fn select_shares(
         &self,
         predicate: impl Fn(ShareIndex, &ShareReport) -> bool,
@@ -40,8 +51,11 @@ impl PeerReports {
             .collect()
     }
 
+    /// Returns the members that have voted in `placement`, except those that were rolled back.
     fn select_voters(&self, placement: &Placement) -> ShareSet {
-        self.select_shares(|index, report| report.has_voted_in(placement, index))
+        self.select_shares(|index, report| {
+            report.has_voted_in(placement, index) && self.get_state(index) != SyncState::RolledBack
+        })
     }
 }
 
@@ -61,6 +75,19 @@ impl Repair<'_> {
         let mut peers = PeerReports::default();
         loop {
             match round.receive_event(None).await {
+                Event::Reply(index, Reply::PeerShare { report, sync_state, caller_position }) => {
+                    if let Some(position) = caller_position {
+                        self.server.rollback_detector.check_position(&position);
+                    }
+                    if self.adopt_report(&report)? {
+                        peers.reports.push((index, *report));
+                        if sync_state != SyncState::Synced {
+                            peers.unsynced_states.insert(index, sync_state);
+                        }
+                    }
+                }
+                // A peer on wire version 1 reports no state. It counts as synced, as it does for its
+                // own release, so that an upgrade costs no availability.
                 Event::Reply(index, Reply::Share(report)) if self.adopt_report(&report)? => {
                     peers.reports.push((index, *report))
                 }
@@ -70,6 +97,9 @@ impl Repair<'_> {
                 Event::Failed(_, Failure::Refused(Refusal::Tombstoned(tombstone))) => {
                     self.server.install_tombstone(self.hosted, &tombstone)?;
                     return Err(RepairError::Outdated);
+                }
+                Event::Ended if self.remote.get_fork().is_some() => {
+                    return Err(RepairError::Forked);
                 }
                 Event::Ended => return Ok(peers),
                 _ => {}
@@ -90,22 +120,23 @@ impl Repair<'_> {
         }
         share.offer_placement(&report.placement, report.previous_placement.as_ref())?;
         let (roster, control) = (self.server.pool.get_roster(), share.get_control());
-        let is_higher = |own: Option<truckee_format::Ballot>, other| own < Some(other);
-        let ballot = report.acceptor.promised.as_ref().filter(|ballot| {
-            is_higher(control.promised.as_ref().map(|own| own.content), ballot.content)
+        let (own, mut register) = (&control.register, report.register.clone());
+        register.promised.take_if(|ballot| {
+            own.promised.as_ref() == Some(ballot)
+                || !roster.is_valid_manager_ballot(&control.placement, ballot)
         });
-        let manager_ballot = report.register.promised.as_ref().filter(|ballot| {
-            is_higher(control.register.promised.as_ref().map(|own| own.ballot), ballot.ballot)
-                && roster.is_valid_manager_ballot(&control.placement, ballot)
+        // A synced share has lost no acceptance.
+        register.accepted.take_if(|proposal| {
+            share.is_synced()
+                || own.accepted.as_ref() == Some(proposal)
+                || !roster.is_valid_placement_proposal(&control.placement, proposal)
         });
-        if ballot.is_some() || manager_ballot.is_some() {
-            share.update_control(|control| {
-                ballot.inspect(|ballot| control.raise_promised(ballot));
-                control.register.promised =
-                    manager_ballot.or(control.register.promised.as_ref()).cloned();
-            })?;
-        }
+        share.update_control(|control| {
+            report.acceptor.promised.iter().for_each(|ballot| control.raise_promised(ballot));
+            control.register.adopt_votes(&register);
+        })?;
         if let Some(root) = &report.acceptor.latest_root {
+            share.compare_with_history(root).map_err(|_| RepairError::Forked)?;
             share.record_root(root)?;
         }
         Ok(true)
@@ -122,10 +153,7 @@ impl Repair<'_> {
     ) -> RepairResult<PeerReports> {
         let straggler_deadline = Instant::now() + STRAGGLER_TIMEOUT;
         let get_deadline = |peers: &PeerReports| {
-            placement
-                .quorums
-                .is_sync_quorum(peers.select_voters(placement))
-                .then_some(straggler_deadline)
+            self.build_sync_round(placement, peers).has_quorum().then_some(straggler_deadline)
         };
         let peers = self.ask_peers(placement, &FileRequest::Inspect, get_deadline).await?;
         // Members that are still joining show as well as voters that the placement is in use.
@@ -141,31 +169,6 @@ impl Repair<'_> {
         Ok(peers)
     }
 
-    /// Learns what the peers know. After a restart the disk may be old, so no vote precedes this.
-    pub(super) async fn sync_with_peers(&self) -> RepairResult {
-        let (placement, placement_change) = {
-            let mut share = self.hosted.lock(self.server);
-            share.state.needs_resync = false;
-            (share.get_control().placement.clone(), self.hosted.placement_change.notified())
-        };
-        // A new placement needs this task for its handover, which must not wait for a silent peer.
-        let peers = tokio::select! {
-            biased;
-            () = placement_change => PeerReports::default(),
-            peers = self.inspect_peers(&placement) => peers?,
-        };
-        let mut share = self.hosted.lock(self.server);
-        if share.get_control().placement.epoch != placement.epoch {
-            share.state.needs_resync = true;
-            return Ok(());
-        }
-        if !share.is_synced() && !placement.quorums.is_sync_quorum(peers.select_voters(&placement))
-        {
-            return Err(RepairError::TooFewPeers);
-        }
-        Ok(share.update_control(|control| control.synced_boot_id = self.server.boot_id)?)
-    }
-
     /// Frees a former member's data once the new placement no longer needs it.
     pub(super) async fn release_if_replaced(&self) -> RepairResult {
         let (placement, own_index) =
@@ -178,9 +181,9 @@ impl Repair<'_> {
         }
         let version = get_root_version(self.hosted.store_share.lock().get_latest_root());
         let peers = self.inspect_peers(&placement).await?;
-        let holders = peers.select_shares(|index, report| {
-            report.has_voted_in(&placement, index) && report.acceptor.applied_version >= version
-        });
+        let holders = peers
+            .select_shares(|_, report| report.acceptor.applied_version >= version)
+            .intersection(peers.select_voters(&placement));
         let joiners = peers.select_shares(|_, report| report.standing == Standing::Joining);
         let share = self.hosted.lock(self.server);
         if share.get_control().placement.epoch != placement.epoch {
@@ -192,8 +195,11 @@ impl Repair<'_> {
         {
             return Err(RepairError::TooFewPeers);
         }
-        let mut tombstone =
-            Control::new(placement, share.get_control().incarnation, self.server.boot_id);
+        let mut tombstone = Control::new(
+            placement,
+            share.get_control().incarnation,
+            self.server.rollback_detector.get_boot_id(),
+        );
         tombstone.is_released = true;
         drop(share);
         self.server.replace_share(Some(self.hosted), own_index, &tombstone)?;

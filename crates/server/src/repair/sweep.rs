@@ -69,8 +69,11 @@ pub(crate) async fn run_sweeps(server: &Server) {
             .await;
         idle_times = sweep.idle_times.into_inner();
         is_retry = has_unfinished && retry_interval < server.options.sweep_interval;
-        sleep(if is_retry { retry_interval } else { server.options.sweep_interval }).await;
+        let pause = if is_retry { retry_interval } else { server.options.sweep_interval };
         retry_interval = if is_retry { 2 * retry_interval } else { FIRST_RETRY_INTERVAL };
+        if server.rollback_detector.wait_for_change(pause).await {
+            (is_retry, retry_interval) = (true, FIRST_RETRY_INTERVAL);
+        }
     }
 }
 

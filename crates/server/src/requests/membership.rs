@@ -63,7 +63,8 @@ impl Server {
                 "the share exists, or the placement does not create one here".into(),
             ));
         };
-        let mut control = Control::new(placement, Incarnation::CREATED, self.boot_id);
+        let mut control =
+            Control::new(placement, Incarnation::CREATED, self.rollback_detector.get_boot_id());
         control.voted_epoch = Some(Epoch(0));
         Ok(self.add_share(None, index, &control)?.lock(self).answer_durably(Reply::Done))
     }
@@ -113,7 +114,7 @@ impl Server {
                 let control = Control::new(
                     placement,
                     Incarnation(self.entropy.generate_u128().max(1)),
-                    self.boot_id,
+                    self.rollback_detector.get_boot_id(),
                 );
                 self.add_share(replaced.as_ref(), index, &control)?
             }
@@ -163,7 +164,7 @@ impl LockedShare<'_> {
         let latest_root = self.store.get_latest_root();
         ShareSummary {
             placement: self.get_control().placement.clone(),
-            standing: self.get_standing(),
+            standing: self.get_effective_standing(),
             latest_version: get_root_version(latest_root),
             applied_version: self.store.get_applied_version(),
             size: latest_root.map_or(0, |root| root.size),

@@ -3,6 +3,7 @@
 mod announcements;
 mod leases;
 mod membership;
+mod positions;
 mod reads;
 mod votes;
 
@@ -80,6 +81,11 @@ impl Handler for RequestHandler {
                 server.list_shares(after)
             }
             Request::ListShares { .. } => Err(Refusal::Forbidden),
+            Request::KeepPosition { position, checked } => {
+                server.keep_position(caller, position, checked)
+            }
+            Request::GetSyncStatus(shown) => server.report_sync_status(caller, shown),
+            Request::TrustDisk => server.trust_disk(caller),
             Request::ExchangeAnnouncements(announcement) => {
                 server.exchange_announcements(caller, announcement)
             }
@@ -180,12 +186,12 @@ impl Server {
             FileRequest::Locate => {
                 Ok(Reply::Placement(share.get_control().placement.clone()).into())
             }
-            FileRequest::Inspect => Ok(share.answer_with_report()),
+            FileRequest::Inspect => Ok(share.answer_inspection(caller)),
             FileRequest::InstallPlacement { placement, previous } => {
                 share
                     .offer_placement(&placement, previous.as_ref())
                     .map_err(convert_store_error)?;
-                Ok(share.answer_with_report())
+                Ok(share.answer_inspection(caller))
             }
             _ if share.get_standing() == Standing::Released => {
                 Err(Refusal::Moved(share.get_control().placement.clone()))
@@ -202,6 +208,7 @@ impl Server {
                 share.accept_proposal(epoch, proposal, payload, include_proof)
             }
             FileRequest::Commit { epoch, root } => {
+                share.compare_with_history(&root)?;
                 share.receive_root(caller, Some(&root))?;
                 share.check_vote(epoch)?;
                 Ok(Answer {
@@ -258,9 +265,10 @@ impl LockedShare<'_> {
         caller: &Caller,
         root: Option<&Arc<SignedRoot>>,
     ) -> Result<(), Refusal> {
-        let Some(root) = root.filter(|root| root.version > self.store.get_applied_version()) else {
-            return Ok(());
-        };
+        let Some(root) = root else { return Ok(()) };
+        if root.version <= self.store.get_applied_version() {
+            return self.compare_with_head(root);
+        }
         let file_id = self.hosted.get_file_id();
         let is_authentic = root.file_id == file_id
             && root.encoding == self.hosted.store_share.get_encoding()
@@ -270,6 +278,7 @@ impl LockedShare<'_> {
         if !is_authentic {
             return Err(Refusal::Invalid("the root is not signed for this file".into()));
         }
-        self.record_root(root).map_err(|error| self.handle_store_error(error))
+        self.record_root(root).map_err(|error| self.handle_store_error(error))?;
+        self.check_fork()
     }
 }

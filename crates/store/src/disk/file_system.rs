@@ -209,6 +209,10 @@ impl DiskFile for FileSystemFile {
         })
     }
 
+    fn get_creation_time(&self) -> Option<std::time::SystemTime> {
+        self.0.metadata().ok()?.created().ok()
+    }
+
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.0.metadata()?.len())
     }

@@ -9,6 +9,7 @@ mod memory_file;
 
 use std::io;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 pub use file_system::FileSystemDisk;
 use futures::future::BoxFuture;
@@ -98,6 +99,10 @@ pub trait DiskFile: Send + Sync + 'static {
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()>;
     /// Fills an empty file with `length` zeros, so that overwriting them allocates nothing.
     fn preallocate_zeros(&self, length: u64) -> io::Result<()>;
+    /// Returns when the file was created, if the file system records it.
+    fn get_creation_time(&self) -> Option<SystemTime> {
+        None
+    }
     /// Returns the file's length.
     fn get_length(&self) -> io::Result<u64>;
     /// Returns the disk space that the file occupies.

@@ -51,6 +51,8 @@ struct WrittenBatch {
 
 struct LogState {
     superblock: Superblock,
+    /// The first position that was assigned after this open.
+    open_position: LogPosition,
     next_position: LogPosition,
     pending: VecDeque<Batch>,
     /// The stream offset of the next batch.
@@ -64,7 +66,8 @@ impl LogState {
     fn new(superblock: Superblock) -> Self {
         Self {
             superblock,
-            next_position: superblock.open_position,
+            open_position: superblock.min_next_position,
+            next_position: superblock.min_next_position,
             pending: VecDeque::new(),
             end_offset: superblock.start_offset,
             written: VecDeque::new(),
@@ -216,8 +219,9 @@ impl Log {
         let count =
             state.written.partition_point(|batch| batch.end_position.get_previous() <= position);
         let Some(last_index) = count.checked_sub(1) else { return Ok(()) };
-        let start_offset = state.written[last_index].end_offset;
-        let superblock = Superblock { start_offset, ..state.superblock };
+        let WrittenBatch { end_offset: start_offset, end_position } = state.written[last_index];
+        let min_next_position = end_position.max(state.superblock.min_next_position);
+        let superblock = Superblock { start_offset, min_next_position, ..state.superblock };
         drop(state);
         self.require_success(superblock.write_to(&*self.superblock_file))?;
         let mut state = self.state.lock();
@@ -240,7 +244,7 @@ impl Log {
 
     /// Returns the first position that was assigned after this open.
     pub fn get_open_position(&self) -> LogPosition {
-        self.state.lock().superblock.open_position
+        self.state.lock().open_position
     }
 
     /// Returns the position before which every created share has lost state.

@@ -40,7 +40,7 @@ fn create_log_file(disk: &dyn Disk, log_bytes: u64) -> Result<()> {
         salt: disk.generate_salt(),
         ring_bytes: log_bytes.next_multiple_of(PAGE_BYTES as u64) - SUPERBLOCK_BYTES,
         start_offset: 0,
-        open_position: LogPosition(0),
+        min_next_position: LogPosition(0),
         lost_before: LogPosition(0),
     };
     let file = disk.create_file(NEW_LOG_PATH)?;
@@ -72,6 +72,15 @@ impl Log {
         Ok(Self::new(ring, disk.open_file(LOG_PATH)?, superblock))
     }
 
+    /// Returns the last position that `replay_entries` found.
+    pub fn get_recovered_position(&self) -> LogPosition {
+        LogPosition(self.state.lock().open_position.0.saturating_sub(POSITION_GAP + 1))
+    }
+
+    pub fn get_creation_time(&self) -> Option<std::time::SystemTime> {
+        self.superblock_file.get_creation_time()
+    }
+
     /// Returns the first valid header in the stream offsets `start..end`.
     fn find_header(&self, mut start: u64, end: u64) -> Result<Option<BatchHeader>> {
         // The header is usually in the first sector.
@@ -98,7 +107,7 @@ impl Log {
         let mut superblock = self.state.lock().superblock;
         let mut state = LogState::new(superblock);
         let ring_end = superblock.start_offset + self.ring.capacity_bytes;
-        let was_opened = superblock.open_position > LogPosition(0);
+        let was_opened = superblock.min_next_position > LogPosition(0);
         let mut next_header =
             if was_opened { self.find_header(state.end_offset, ring_end)? } else { None };
         while let Some(header) = next_header {
@@ -138,7 +147,8 @@ impl Log {
         }
         self.ring.file.sync_data()?;
         state.next_position.0 += POSITION_GAP;
-        superblock.open_position = state.next_position;
+        state.open_position = state.next_position;
+        superblock.min_next_position = state.next_position;
         self.ring.write_end_mark(state.end_offset, state.next_position)?;
         superblock.write_to(&*self.ring.file)?;
         state.superblock = superblock;

@@ -21,8 +21,8 @@ pub(super) struct Superblock {
     pub ring_bytes: u64,
     /// The stream offset of the first batch that replay needs.
     pub start_offset: u64,
-    /// The first position that was assigned after the latest open.
-    pub open_position: LogPosition,
+    /// The next position as of the latest open or release, which replay can no longer derive.
+    pub min_next_position: LogPosition,
     /// Every share that was created before this position has lost state.
     pub lost_before: LogPosition,
 }
@@ -34,7 +34,7 @@ impl Superblock {
         self.ring_bytes > 0
             && is_valid_offset(self.ring_bytes)
             && is_valid_offset(self.start_offset)
-            && self.open_position.0 < MAX_STORED_COUNTER
+            && self.min_next_position.0 < MAX_STORED_COUNTER
     }
 
     /// Returns the first valid copy. An unknown format in either copy is an error.

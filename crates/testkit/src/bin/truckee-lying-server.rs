@@ -41,7 +41,7 @@ async fn serve_as_liar(config_path: PathBuf, liar: Arc<Liar>) -> anyhow::Result<
         (pool.get_roster_cell(), config.get_listen_address(&pool.get_roster())?);
     let disk = Arc::new(FileSystemDisk::open(&config.data_directory)?);
     let (entropy, options) = (Entropy::from_system(), ServerOptions::default());
-    let server = Server::open(config.get_server_id(), disk, pool, entropy, options)?;
+    let server = Server::open(config.private_key.clone(), disk, pool, entropy, options)?;
     let listener = TlsListener::bind(address, config.private_key.clone()).await?;
     println!("listening on {}", listener.local_address());
     let slot = InterceptorSlot::default();

@@ -7,7 +7,10 @@ use std::sync::OnceLock;
 
 use clap::Parser;
 use tracing_subscriber::fmt::format::Writer;
-use truckee_testkit::{SeedFailure, Summary, run_managed_seed, run_seed, run_seeds_with};
+use truckee_testkit::{
+    SeedFailure, Summary, run_managed_old_disk_seed, run_managed_seed, run_old_disk_seed, run_seed,
+    run_seeds_with,
+};
 
 const PROGRESS_INTERVAL_SEEDS: u64 = 50_000;
 
@@ -28,6 +31,9 @@ struct Arguments {
     /// Adds managers, which move shares amid the faults.
     #[arg(long)]
     managed: bool,
+    /// Replaces the liars with more than f honest servers that restart on old disks.
+    #[arg(long)]
+    old_disks: bool,
     /// Logs one seed: `info` for operations and faults, `debug` for repairs, `trace` for requests.
     #[arg(long, value_name = "LEVEL", conflicts_with = "count")]
     log: Option<tracing::Level>,
@@ -49,7 +55,7 @@ fn print_progress(summary: &Summary, failure: Option<&SeedFailure>) {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Arguments { first, count, threads, managed, log } = Arguments::parse();
+    let Arguments { first, count, threads, managed, old_disks, log } = Arguments::parse();
     if let Some(level) = log {
         let timer: fn(&mut Writer<'_>) -> fmt::Result = write_simulated_time;
         let subscriber = tracing_subscriber::fmt().with_max_level(level).with_timer(timer);
@@ -57,7 +63,12 @@ fn main() -> anyhow::Result<ExitCode> {
     }
     let thread_count = threads.map_or_else(std::thread::available_parallelism, Ok)?;
     let start_time = std::time::Instant::now();
-    let simulation = if managed { run_managed_seed } else { run_seed };
+    let simulation = match (managed, old_disks) {
+        (false, false) => run_seed,
+        (false, true) => run_old_disk_seed,
+        (true, false) => run_managed_seed,
+        (true, true) => run_managed_old_disk_seed,
+    };
     let summary = run_seeds_with(
         simulation,
         first..first.saturating_add(count),

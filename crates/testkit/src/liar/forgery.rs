@@ -32,7 +32,7 @@ fn get_range_data(reply: &mut Reply) -> Option<&mut RangeData> {
 fn get_report(reply: &mut Reply) -> Option<&mut AcceptorReport> {
     match reply {
         Reply::Promised { report, .. } => Some(report),
-        Reply::Share(report) => Some(&mut report.acceptor),
+        Reply::Share(report) | Reply::PeerShare { report, .. } => Some(&mut report.acceptor),
         _ => None,
     }
 }
@@ -267,7 +267,9 @@ impl Forgery {
         });
         match (&mut *response, forged_placement) {
             (Ok(Reply::Placement(placement)), Some(forged)) => *placement = forged,
-            (Ok(Reply::Share(report)), Some(forged)) if self.random.generate_bool(30) => {
+            (Ok(Reply::Share(report) | Reply::PeerShare { report, .. }), Some(forged))
+                if self.random.generate_bool(30) =>
+            {
                 report.placement = forged;
             }
             (_, Some(forged)) if self.random.generate_bool(10) => {

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::observer::Phase;
+use super::old_disks::roll_back_disks;
 use super::workload::probe_version;
-use super::world::TimedSnapshot;
 use super::{Event, Profile, World};
 use crate::{Coalition, Liar, Lie, Node, PowerLoss, Random, Strategy};
 
@@ -35,6 +35,9 @@ pub(super) enum Fault {
     RotData,
     RotState,
     WipeDisk,
+    /// Only [`super::Plan::add_old_disks`] enables it.
+    #[value(skip)]
+    RollBackDisks,
 }
 
 /// Starts a random fault of the plan, with the plan's probability.
@@ -165,6 +168,7 @@ impl Injection {
             }
             Fault::Lie => install_liars(&world, &mut self.random),
             Fault::RollBackDisk => self.roll_back_disk(servers[0], duration).await,
+            Fault::RollBackDisks => roll_back_disks(&world, &mut self.random, duration).await,
             Fault::RotData | Fault::RotState => {
                 rot_disk(&world, servers[0], fault == Fault::RotState, &mut self.random);
                 if self.random.generate_bool(15) {
@@ -282,13 +286,9 @@ impl Injection {
     }
 
     async fn roll_back_disk(&mut self, server: usize, duration: Duration) {
-        let content = self.world.grid.get_disk(server).take_snapshot();
-        let snapshot = TimedSnapshot { server, time: Instant::now(), content };
-        self.world.state.lock().snapshots.push(snapshot);
+        self.world.take_snapshot(server);
         sleep(duration).await;
-        let mut snapshots = self.world.state.lock().snapshots.clone();
-        snapshots.retain(|snapshot| snapshot.server == server);
-        self.world.restore_disk(server, Some(&self.random.choose_item(&snapshots)));
+        self.world.restore_snapshot(server, &mut self.random);
     }
 }
 

@@ -282,7 +282,7 @@ async fn run_plan(plan: Plan) -> Result<Report> {
     tracing::info!(?plan);
     let world = World::create(plan).await.context("creating the files")?;
     let mut random = world.grid.fork_generator();
-    if world.plan.profile != Profile::Unrestricted {
+    if matches!(world.plan.profile, Profile::MinimalQuorums | Profile::Tolerable) {
         super::faults::install_liars(&world, &mut random);
     }
     let options = ManagerOptions {
@@ -332,4 +332,9 @@ async fn run_plan(plan: Plan) -> Result<Report> {
 /// If the production code panics.
 pub fn run_managed_seed(seed: u64) -> Result<Report> {
     run_simulation(run_plan(generate_plan(seed)))
+}
+
+/// Like [`run_managed_seed`], with more than f old disks in place of the liars.
+pub fn run_managed_old_disk_seed(seed: u64) -> Result<Report> {
+    run_simulation(run_plan(generate_plan(seed).add_old_disks(seed)))
 }

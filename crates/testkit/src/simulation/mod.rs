@@ -8,6 +8,7 @@ mod faults;
 mod losses;
 mod managed;
 mod observer;
+mod old_disks;
 mod plan;
 mod recovery;
 mod runner;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use anyhow::Context;
 pub use coverage::{Coverage, Event};
 use futures::future::try_join_all;
-pub use managed::run_managed_seed;
+pub use managed::{run_managed_old_disk_seed, run_managed_seed};
 use plan::{Plan, Profile};
 pub use runner::{SeedFailure, Summary, run_seeds, run_seeds_with};
 use truckee_checker::check_history;
@@ -39,7 +40,7 @@ pub struct Report {
 async fn run_plan(plan: Plan) -> anyhow::Result<Report> {
     tracing::info!(?plan);
     let world = World::create(plan).await.context("creating the files")?;
-    if world.plan.profile != Profile::Unrestricted {
+    if matches!(world.plan.profile, Profile::MinimalQuorums | Profile::Tolerable) {
         faults::install_liars(&world, &mut world.grid.fork_generator());
     }
     let workload =
@@ -63,4 +64,9 @@ async fn run_plan(plan: Plan) -> anyhow::Result<Report> {
 /// If the production code panics.
 pub fn run_seed(seed: u64) -> anyhow::Result<Report> {
     run_simulation(run_plan(Plan::generate(seed)))
+}
+
+/// Like [`run_seed`], with more than f old disks in place of the liars.
+pub fn run_old_disk_seed(seed: u64) -> anyhow::Result<Report> {
+    run_simulation(run_plan(Plan::generate(seed).add_old_disks(seed)))
 }

@@ -23,6 +23,8 @@ pub(super) enum Profile {
     MinimalQuorums,
     /// Only servers that the quorums can spare fail, so no operation may be unavailable.
     Tolerable,
+    /// No server lies, and more than f restart on old disks.
+    OldDisks,
 }
 
 /// The faults that need a server outside the unreliable ones, or that stall a live client.
@@ -119,7 +121,7 @@ impl Plan {
                         1 + random.generate_index(encoding.total_shares() - unreliable_count);
                 }
             }
-            Profile::Unrestricted => {}
+            Profile::Unrestricted | Profile::OldDisks => {}
             Profile::MinimalQuorums => {
                 faults.truncate(1);
                 faults.extend([Fault::InterruptPhase; 4]);

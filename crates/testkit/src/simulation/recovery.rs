@@ -145,7 +145,13 @@ async fn check_side_files(world: &Arc<World>) -> Result<()> {
     for (file, size) in side_files {
         let mut missing_holders = list_missing_holders(world, &actor, &file).await?;
         let spare_count = file.holders.len() - usize::from(file.quorums.write);
-        if missing_holders.len() <= spare_count {
+        // Over f rolled-back shares need R others, or else an operator.
+        let is_intact = |server: &&usize| {
+            !missing_holders.contains(server) && !world.unreliable_servers.contains(server)
+        };
+        let needs_operator = world.plan.profile == Profile::OldDisks
+            && file.holders.iter().filter(is_intact).count() < file.quorums.read.into();
+        if missing_holders.len() <= spare_count && !needs_operator {
             let status = actor.client.open_file(&file.capability).await?.get_status().await?;
             ensure!(
                 (status.version.0, status.size) == (1, size),

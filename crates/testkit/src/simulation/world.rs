@@ -144,6 +144,18 @@ impl World {
         counts.min().expect("there is a file")
     }
 
+    pub(super) fn take_snapshot(&self, server: usize) {
+        let content = self.grid.get_disk(server).take_snapshot();
+        self.state.lock().snapshots.push(TimedSnapshot { server, time: Instant::now(), content });
+    }
+
+    /// Restarts `server` on any of its snapshots. It must have one.
+    pub(super) fn restore_snapshot(&self, server: usize, random: &mut Random) {
+        let mut snapshots = self.state.lock().snapshots.clone();
+        snapshots.retain(|snapshot| snapshot.server == server);
+        self.restore_disk(server, Some(&random.choose_item(&snapshots)));
+    }
+
     /// Replaces the disk of `server` with `snapshot`, or with an empty one, and restarts it.
     pub(super) fn restore_disk(&self, server: usize, snapshot: Option<&TimedSnapshot>) {
         tracing::info!(server, "restoring a disk");
@@ -158,7 +170,9 @@ impl World {
     /// Returns what the design promises for this plan.
     pub(super) fn get_level(&self) -> Level {
         let spare_count = self.count_spare_servers();
-        if self.plan.unreliable_count > self.plan.encoding.tolerated_liars() {
+        if self.plan.profile != Profile::OldDisks
+            && self.plan.unreliable_count > self.plan.encoding.tolerated_liars()
+        {
             Level::Integrity
         } else if self
             .files

@@ -115,13 +115,14 @@ fn restarted_server_votes_only_after_syncing_with_enough_peers() {
         stopped_peers.iter().for_each(|server| grid.kill_server(*server));
         grid.kill_server(holders[0]);
         grid.start_server(holders[0]);
-        for _ in 0..5 {
-            sleep(Duration::from_secs(3)).await;
+        // Restarted peers count only once at most two racks are silent.
+        for peer in &stopped_peers[2..] {
+            sleep(Duration::from_secs(15)).await;
             for vote in &votes {
                 assert_eq!(fixture.send_request(vote.clone()).await, Err(Refusal::Syncing));
             }
+            grid.start_server(*peer);
         }
-        grid.start_server(stopped_peers[0]);
         for _ in 0..60 {
             if fixture.send_request(votes[0].clone()).await.is_ok() {
                 break;
@@ -130,5 +131,21 @@ fn restarted_server_votes_only_after_syncing_with_enough_peers() {
         }
         let result = fixture.send_request(votes[1].clone()).await;
         assert!(matches!(result, Ok(Reply::Accepted { .. })), "{result:?}");
+    });
+}
+
+#[test]
+fn restarted_server_votes_after_r_minus_one_synced_peers() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let (grid, holders) = (&fixture.grid, &fixture.holders);
+        let placement = fixture.inspect_share().await.placement;
+        holders[placement.quorums.read.into()..].iter().for_each(|it| grid.kill_server(*it));
+        grid.start_server(holders[0]);
+        sleep(Duration::from_secs(15)).await;
+        let vote =
+            FileRequest::Promise { epoch: placement.epoch, ballot: fixture.sign_ballot(1000) };
+        let result = fixture.send_request(vote).await;
+        assert!(matches!(result, Ok(Reply::Promised { .. })), "{result:?}");
     });
 }

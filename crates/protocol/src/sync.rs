@@ -1,0 +1,212 @@
+//! The rule by which a share whose disk may be old starts to vote again.
+//!
+//! A restarted share applies it to the reports of its peers. A handover applies it too, because the
+//! members of the previous placement may have restarted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use truckee_format::{ShareIndex, SignedProposal};
+
+use crate::{AcceptorReport, Placement, ShareSet, get_root_version};
+
+/// What a server knows about the age of one share. The variants ascend in suspicion.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub enum SyncState {
+    /// The share has synced since its server started, or the operator trusts its disk.
+    #[default]
+    Synced,
+    /// It has not synced yet, and nothing indicates a rollback.
+    Restarted,
+    /// It has not synced since its server's data directory was replaced by a copy.
+    Copied,
+    /// It has not synced since its server was rolled back, or the server is still checking for that.
+    RolledBack,
+}
+
+/// What the answers so far allow.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SyncStep {
+    /// More answers are needed.
+    Wait,
+    /// The share may have accepted `candidate` and lost it. Fetch and accept it, or call
+    /// [`SyncRound::reject_candidate`] if that fails. Then decide again.
+    Adopt {
+        /// The proposal.
+        candidate: Arc<SignedProposal>,
+        /// The shares that claim to hold it.
+        holders: ShareSet,
+    },
+    /// The share may vote.
+    Vote,
+}
+
+/// The answers that one share has collected since its server started or detected a rollback.
+#[derive(Clone, Debug)]
+pub struct SyncRound<'a> {
+    placement: &'a Placement,
+    own_state: SyncState,
+    /// Empty unless the share has voted in `placement`.
+    own_share: ShareSet,
+    /// The members that have not answered, and that the roster does not mark lost.
+    silent_shares: ShareSet,
+    reports: BTreeMap<ShareIndex, (SyncState, Option<Arc<SignedProposal>>)>,
+    rejected_candidates: Vec<Arc<SignedProposal>>,
+}
+
+impl AcceptorReport {
+    /// Returns whether the share has a root for the version of `proposal`, or a proposal for that
+    /// version under at least as high a ballot.
+    pub fn covers_proposal(&self, proposal: &SignedProposal) -> bool {
+        get_root_version(self.latest_root.as_ref()) >= proposal.body.version
+            || self.accepted.as_ref().is_some_and(|held| {
+                held.body.version == proposal.body.version
+                    && held.ballot.content >= proposal.ballot.content
+            })
+    }
+}
+
+impl<'a> SyncRound<'a> {
+    /// Starts a round for a share in `own_state`. `live` has the members of `placement` that the
+    /// roster does not mark lost.
+    pub fn new(placement: &'a Placement, live: ShareSet, own_state: SyncState) -> Self {
+        Self {
+            placement,
+            own_state,
+            own_share: ShareSet::default(),
+            silent_shares: live,
+            reports: BTreeMap::new(),
+            rejected_candidates: Vec::new(),
+        }
+    }
+
+    /// Records that the share itself is the member `index`, and has voted in the placement.
+    pub fn add_own_share(&mut self, index: ShareIndex) {
+        self.own_share.insert(index);
+        self.add_report(index, self.own_state, None);
+    }
+
+    /// Adds the answer of the member `index`, which has voted in the placement and holds `accepted`.
+    ///
+    /// The share must first have adopted that member's root, ballot and register, where higher.
+    pub fn add_report(
+        &mut self,
+        index: ShareIndex,
+        state: SyncState,
+        accepted: Option<Arc<SignedProposal>>,
+    ) {
+        self.silent_shares.remove(index);
+        self.reports.insert(index, (state, accepted));
+    }
+
+    /// Records that `shares` have answered without votes to report, so waiting for them is useless.
+    pub fn add_abstainers(&mut self, shares: ShareSet) {
+        self.silent_shares = self.silent_shares.difference(shares);
+    }
+
+    /// Records that the blocks of `candidate` could not be fetched.
+    pub fn reject_candidate(&mut self, candidate: Arc<SignedProposal>) {
+        self.rejected_candidates.push(candidate);
+    }
+
+    fn is_rejected(&self, proposal: &SignedProposal) -> bool {
+        self.rejected_candidates.iter().any(|rejected| rejected.body == proposal.body)
+    }
+
+    fn select_by_state(&self, max_state: SyncState) -> ShareSet {
+        let reports = self.reports.iter().filter(|(_, (state, _))| *state <= max_state);
+        reports.map(|(index, _)| *index).collect()
+    }
+
+    fn select_holders(&self, predicate: impl Fn(&SignedProposal) -> bool) -> ShareSet {
+        let reports = self.reports.iter();
+        let holders = reports.filter(|(_, (_, held))| held.as_deref().is_some_and(&predicate));
+        holders.map(|(index, _)| *index).collect()
+    }
+
+    /// Returns the synced members, and the share itself unless something indicates a rollback.
+    fn select_synced_shares(&self) -> ShareSet {
+        let own_share = self.own_share.intersection(self.select_by_state(SyncState::Restarted));
+        self.select_by_state(SyncState::Synced).union(own_share)
+    }
+
+    /// Returns the members that count without being synced, which is none while over two racks are
+    /// silent. Once no member is silent, waiting gains nothing: copied disks then count, and so do
+    /// rolled-back ones if they number at most f, as liars would.
+    fn select_restarted_shares(&self) -> ShareSet {
+        let reporters = self.select_by_state(SyncState::RolledBack);
+        let rolled_back = reporters.difference(self.select_by_state(SyncState::Copied));
+        let members = self.silent_shares.iter().map(|index| self.placement.get_member(index));
+        match members.map(|member| &member.rack).collect::<BTreeSet<_>>().len() {
+            0 if rolled_back.count_shares() <= self.placement.encoding.tolerated_liars() => {
+                reporters
+            }
+            0 => reporters.difference(rolled_back),
+            1 | 2 => self.select_by_state(SyncState::Restarted),
+            _ => ShareSet::default(),
+        }
+    }
+
+    /// Returns whether enough members have answered, provided that the share covers their proposals.
+    pub fn has_quorum(&self) -> bool {
+        let quorums = self.placement.quorums;
+        quorums.is_read_quorum(self.select_synced_shares())
+            || quorums.is_read_quorum(self.select_restarted_shares())
+    }
+
+    /// Applies the rule to the answers so far. `own` is the share's current voting state.
+    pub fn decide_step(&self, own: &AcceptorReport) -> SyncStep {
+        if !self.has_quorum() {
+            return SyncStep::Wait;
+        }
+        let (quorums, restarted) = (self.placement.quorums, self.select_restarted_shares());
+        let uncovered = self.select_holders(|held| !own.covers_proposal(held));
+        // R shares that know nothing more than this one meet every write quorum in an honest server.
+        if quorums.is_read_quorum(self.select_synced_shares().difference(uncovered)) {
+            return SyncStep::Vote;
+        }
+        if let Some((candidate, holders)) = self.find_candidate(own) {
+            return SyncStep::Adopt { candidate, holders };
+        }
+        let excluded = if self.own_state <= SyncState::Restarted {
+            // After a power loss, a proposal that cannot be fetched must not block reads.
+            ShareSet::default()
+        } else if self.silent_shares.is_empty() {
+            // A proposal with fewer than k holders among all members can never be fetched.
+            uncovered.intersection(self.select_holders(|held| self.is_rejected(held)))
+        } else {
+            uncovered
+        };
+        if quorums.is_read_quorum(restarted.difference(excluded)) {
+            SyncStep::Vote
+        } else {
+            SyncStep::Wait
+        }
+    }
+
+    /// Returns the highest proposal that `own` does not cover and k members hold, with those members.
+    fn find_candidate(&self, own: &AcceptorReport) -> Option<(Arc<SignedProposal>, ShareSet)> {
+        let proposals = self.reports.values().filter_map(|(_, held)| held.as_ref());
+        proposals
+            .filter(|held| !own.covers_proposal(held))
+            .filter(|held| !self.is_rejected(held))
+            .map(|held| (held.clone(), self.select_holders(|other| other.body == held.body)))
+            .filter(|(_, holders)| {
+                holders.count_shares() >= self.placement.encoding.needed_shares()
+            })
+            .max_by_key(|(held, _)| held.ballot.content)
+    }
+}

@@ -1,0 +1,71 @@
+//! The files on which this server does not vote: for lack of synced peers, or because of a fork.
+//!
+//! Nothing here is durable. After a restart each share syncs, and finds its condition again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::Mutex;
+use truckee_format::FileId;
+use truckee_protocol::Fork;
+
+/// Further waiting shares still wait, and are not counted.
+const MAX_WAITING_COUNT: usize = 65536;
+/// Further forks are refused only in the request that shows them.
+const MAX_FORK_COUNT: usize = 16384;
+
+#[derive(Default)]
+pub(crate) struct BlockedFiles {
+    waiting_files: Mutex<BTreeSet<FileId>>,
+    forks: Mutex<BTreeMap<FileId, Fork>>,
+}
+
+impl BlockedFiles {
+    /// Records whether the share of `file_id` is unsynced after an attempt to sync.
+    pub(crate) fn set_waiting(&self, file_id: FileId, is_waiting: bool) {
+        let mut waiting_files = self.waiting_files.lock();
+        if !is_waiting {
+            waiting_files.remove(&file_id);
+        } else if waiting_files.len() < MAX_WAITING_COUNT
+            && waiting_files.insert(file_id)
+            && waiting_files.len() == 1
+        {
+            tracing::warn!(%file_id, "shares are waiting for more peers before they vote");
+        }
+    }
+
+    pub(crate) fn is_waiting(&self, file_id: &FileId) -> bool {
+        self.waiting_files.lock().contains(file_id)
+    }
+
+    pub(crate) fn count_waiting_shares(&self) -> u64 {
+        self.waiting_files.lock().len() as u64
+    }
+
+    /// Records the verified `fork`, and returns whether it is new.
+    pub(crate) fn add_fork(&self, fork: &Fork) -> bool {
+        let (mut forks, file_id) = (self.forks.lock(), fork.roots[0].file_id);
+        let is_new = forks.len() < MAX_FORK_COUNT && !forks.contains_key(&file_id);
+        if is_new {
+            forks.insert(file_id, fork.clone());
+        }
+        is_new
+    }
+
+    pub(crate) fn get_fork(&self, file_id: &FileId) -> Option<Fork> {
+        self.forks.lock().get(file_id).cloned()
+    }
+
+    pub(crate) fn count_forks(&self) -> u64 {
+        self.forks.lock().len() as u64
+    }
+
+    pub(crate) fn list_forks(&self, limit: usize) -> Vec<Fork> {
+        self.forks.lock().values().take(limit).cloned().collect()
+    }
+
+    /// Forgets `file_id`, whose share has been removed or replaced.
+    pub(crate) fn remove_file(&self, file_id: &FileId) {
+        self.waiting_files.lock().remove(file_id);
+        self.forks.lock().remove(file_id);
+    }
+}

@@ -1,0 +1,208 @@
+//! Keeps the server's boot history, signs its positions, and checks those that witnesses return.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+use truckee_format::{Entropy, SigningKey};
+use truckee_protocol::{BootHistory, SignedPosition, SyncState};
+use truckee_store::{Disk, Store, StoreError};
+
+use super::state_file::{read_state_file, save_state_file, write_state_file};
+
+const HISTORY_PATH: &str = "boot-history";
+const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The log positions of the current boot whose publication the process remembers.
+const MAX_PUBLISHED_COUNT: usize = 4096;
+
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+struct HistoryFile {
+    history: BootHistory,
+    /// The creation time of the log file, which no file copy preserves.
+    log_creation_nanoseconds: Option<u128>,
+}
+
+struct State {
+    file: HistoryFile,
+    /// Whether `file` is durable. Until then, a crash would make a published position look lost.
+    is_saved: bool,
+    /// The published log positions of the current boot, ascending.
+    published_positions: VecDeque<u64>,
+    last_signed: Option<Arc<SignedPosition>>,
+    has_asked_witnesses: bool,
+    /// Whether the operator has declared the disk current, since the last start or rollback.
+    is_trusted: bool,
+    rollback_count: u64,
+    rollback_time: Option<Instant>,
+}
+
+pub(crate) struct RollbackDetector {
+    key: Arc<SigningKey>,
+    disk: Arc<dyn Disk>,
+    store: Store,
+    entropy: Entropy,
+    state: Mutex<State>,
+    save_request: Notify,
+    /// Signals that the sync state of all shares has changed.
+    state_change: Notify,
+}
+
+impl RollbackDetector {
+    /// Adds a boot to the history on `disk`, whose `store` has just been opened. Blocks.
+    pub(crate) fn open(
+        key: Arc<SigningKey>,
+        disk: Arc<dyn Disk>,
+        store: Store,
+        entropy: Entropy,
+    ) -> Result<Self, StoreError> {
+        let boot_id = entropy.generate_u128();
+        let log_creation_nanoseconds = store.get_log_creation_time().map(|time| time.as_nanos());
+        let mut history = BootHistory::new(boot_id);
+        if let Some(stored) = read_state_file::<HistoryFile>(&*disk, HISTORY_PATH)? {
+            history = stored.history;
+            history.begin_boot(boot_id, store.get_recovered_position());
+            let times = stored.log_creation_nanoseconds.zip(log_creation_nanoseconds);
+            if times.is_some_and(|(recorded, actual)| recorded != actual) {
+                tracing::warn!("the data directory is a copy, so its shares may be old");
+                history.record_copy();
+            }
+        }
+        let file = HistoryFile { history, log_creation_nanoseconds };
+        // A server with a full disk must still start, so that files can be deleted.
+        let result = write_state_file(&*disk, HISTORY_PATH, &file).inspect_err(|error| {
+            tracing::warn!(%error, path = HISTORY_PATH, "cannot save the boot history; retrying")
+        });
+        let state = State {
+            file,
+            is_saved: result.is_ok(),
+            published_positions: VecDeque::new(),
+            last_signed: None,
+            has_asked_witnesses: false,
+            is_trusted: false,
+            rollback_count: 0,
+            rollback_time: None,
+        };
+        let (save_request, state_change) = (Notify::new(), Notify::new());
+        Ok(Self { key, disk, store, entropy, state: Mutex::new(state), save_request, state_change })
+    }
+
+    /// Returns a number that changes with each start and each detected rollback.
+    pub(crate) fn get_boot_id(&self) -> u128 {
+        self.state.lock().file.history.get_boot_id()
+    }
+
+    /// Returns what the history says of a share that last synced in `synced_boot_id`.
+    pub(crate) fn get_recorded_state(&self, synced_boot_id: u128) -> SyncState {
+        self.state.lock().file.history.get_share_state(synced_boot_id)
+    }
+
+    /// Returns the state under which such a share counts in a sync.
+    pub(crate) fn get_sync_state(&self, synced_boot_id: u128) -> SyncState {
+        let state = self.state.lock();
+        match state.file.history.get_share_state(synced_boot_id) {
+            SyncState::Synced => SyncState::Synced,
+            _ if state.is_trusted => SyncState::Synced,
+            _ if !state.has_asked_witnesses => SyncState::RolledBack,
+            recorded => recorded,
+        }
+    }
+
+    /// Returns the number of rollbacks that this process has detected.
+    pub(crate) fn get_rollback_count(&self) -> u64 {
+        self.state.lock().rollback_count
+    }
+
+    /// Returns when this process last detected a rollback.
+    pub(crate) fn get_rollback_time(&self) -> Option<Instant> {
+        self.state.lock().rollback_time
+    }
+
+    /// Signs the log's durable position. Returns `None` while the history is not durable.
+    pub(crate) fn sign_position(&self) -> Option<Arc<SignedPosition>> {
+        let mut state = self.state.lock();
+        if !state.is_saved {
+            return None;
+        }
+        let position = state.file.history.build_position(self.store.get_durable_position());
+        if state.last_signed.as_ref().is_none_or(|signed| signed.content != position) {
+            if state.published_positions.len() == MAX_PUBLISHED_COUNT {
+                state.published_positions.pop_front();
+            }
+            state.published_positions.push_back(position.log_position);
+            state.last_signed = Some(Arc::new(self.key.sign_record(position)));
+        }
+        state.last_signed.clone()
+    }
+
+    /// Stops all shares from voting if `shown` proves a rollback.
+    pub(crate) fn check_position(&self, shown: &SignedPosition) {
+        let mut state = self.state.lock();
+        let published = &state.published_positions;
+        let is_published = |position| match published.binary_search(&position) {
+            Ok(_) => true,
+            Err(index) => index == 0 && published.len() == MAX_PUBLISHED_COUNT,
+        };
+        if !state.file.history.is_position_lost(shown, is_published)
+            || !shown.is_signed_by(&self.key.get_public_key())
+        {
+            return;
+        }
+        tracing::error!(
+            lost_boot_number = shown.boot_number,
+            lost_log_position = shown.log_position,
+            "this server's disk was rolled back or replaced; no share votes until it has synced"
+        );
+        state.file.history.record_rollback(shown, self.entropy.generate_u128());
+        state.published_positions.clear();
+        (state.is_saved, state.is_trusted) = (false, false);
+        state.rollback_count += 1;
+        state.rollback_time = Some(Instant::now());
+        self.save_request.notify_one();
+        self.state_change.notify_one();
+    }
+
+    /// Records that every witness has answered, failed or timed out since the start.
+    pub(super) fn mark_witnesses_asked(&self) {
+        self.state.lock().has_asked_witnesses = true;
+    }
+
+    /// Counts every unsynced share as current, on the operator's authority.
+    pub(crate) fn trust_disk(&self) {
+        tracing::warn!("the operator has declared this server's disk current");
+        let mut state = self.state.lock();
+        state.file.history.clear_suspicion();
+        (state.is_saved, state.is_trusted) = (false, true);
+        self.save_request.notify_one();
+        self.state_change.notify_one();
+    }
+
+    /// Waits up to `duration` for the sync state of all shares to change, and returns whether it did.
+    pub(crate) async fn wait_for_change(&self, duration: Duration) -> bool {
+        timeout(duration, self.state_change.notified()).await.is_ok()
+    }
+
+    /// Writes the history whenever it is not durable.
+    pub(super) async fn run_saves(&self) {
+        loop {
+            if self.state.lock().is_saved {
+                self.save_request.notified().await;
+                continue;
+            }
+            let file = self.state.lock().file.clone();
+            match save_state_file(&self.disk, HISTORY_PATH, file.clone()).await {
+                Ok(()) => {
+                    let mut state = self.state.lock();
+                    state.is_saved = state.file == file;
+                }
+                Err(error) => {
+                    tracing::debug!(%error, path = HISTORY_PATH, "cannot save the boot history");
+                    sleep(SAVE_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Small checksummed files in the data directory, each replaced atomically.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::sync::oneshot;
+use truckee_format::{VersionByte, encode_to_vec, hash_record};
+use truckee_store::{Disk, StoreError};
+
+/// Above the positions of a full roster, which are the largest contents.
+const MAX_FILE_BYTES: u64 = 4 << 20;
+
+type StateVersion = VersionByte<1>;
+
+/// Returns the contents of `path`, or `None` if the file is missing or corrupt. An intact file that
+/// does not decode is an error.
+pub(super) fn read_state_file<T: BorshDeserialize>(
+    disk: &dyn Disk,
+    path: &str,
+) -> Result<Option<T>, StoreError> {
+    let file = match disk.open_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let mut bytes = vec![0; file.get_length()?.min(MAX_FILE_BYTES) as usize];
+    file.read_at(0, &mut bytes)?;
+    let is_intact =
+        |(checksum, content): &(&[u8; 32], &[u8])| hash_record(path, content).0 == **checksum;
+    let Some((_, content)) = bytes.split_first_chunk().filter(is_intact) else {
+        tracing::warn!(path, "ignoring a corrupt file in the data directory");
+        return Ok(None);
+    };
+    match borsh::from_slice::<(StateVersion, T)>(content) {
+        Ok((_, state)) => Ok(Some(state)),
+        Err(cause) => Err(StoreError::from_decode_error(format_args!("the file {path}"), cause)),
+    }
+}
+
+/// Durably replaces the contents of `path` with `state`. Blocks.
+pub(super) fn write_state_file(
+    disk: &dyn Disk,
+    path: &str,
+    state: &impl BorshSerialize,
+) -> io::Result<()> {
+    let temporary_path = format!("{path}.new");
+    let file = disk.create_file(&temporary_path)?;
+    let content = encode_to_vec(&(StateVersion::default(), state));
+    file.write_at(0, &[&hash_record(path, &content).0[..], &content].concat())?;
+    file.sync_data()?;
+    disk.rename_file(&temporary_path, path)?;
+    disk.sync_directory("")
+}
+
+/// Runs [`write_state_file`] off the event loop.
+pub(super) async fn save_state_file(
+    disk: &Arc<dyn Disk>,
+    path: &'static str,
+    state: impl BorshSerialize + Send + 'static,
+) -> io::Result<()> {
+    let ((sender, receiver), job_disk) = (oneshot::channel(), disk.clone());
+    let job = move || drop(sender.send(write_state_file(&*job_disk, path, &state)));
+    disk.run_blocking(Box::new(job)).await;
+    receiver.await.map_err(io::Error::other)?
+}

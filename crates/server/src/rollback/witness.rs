@@ -1,0 +1,69 @@
+//! The positions that this server keeps for other servers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+use truckee_protocol::{DurablePosition, ServerId, SignedPosition};
+use truckee_store::{Disk, StoreError};
+use truckee_transport::Pool;
+
+use super::state_file::{read_state_file, save_state_file};
+
+const POSITIONS_PATH: &str = "peer-positions";
+/// The minimum time between two writes of the file.
+const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// One position for each live server of the roster, at most. Only its signer verifies it.
+pub(crate) struct WitnessTable {
+    disk: Arc<dyn Disk>,
+    positions: Mutex<BTreeMap<ServerId, Arc<SignedPosition>>>,
+    save_request: Notify,
+}
+
+impl WitnessTable {
+    pub(crate) fn open(disk: Arc<dyn Disk>) -> Result<Self, StoreError> {
+        let positions = read_state_file(&*disk, POSITIONS_PATH)?.unwrap_or_default();
+        Ok(Self { disk, positions: Mutex::new(positions), save_request: Notify::new() })
+    }
+
+    pub(crate) fn get_position(&self, server: &ServerId) -> Option<Arc<SignedPosition>> {
+        self.positions.lock().get(server).cloned()
+    }
+
+    /// Stores `position`, unless that would discard a position other than `checked`. So the proof of
+    /// a rollback stays until `server` has seen it, however often that restarts.
+    pub(crate) fn replace_position(
+        &self,
+        server: ServerId,
+        checked: Option<DurablePosition>,
+        position: Arc<SignedPosition>,
+    ) {
+        let mut positions = self.positions.lock();
+        if positions
+            .get(&server)
+            .is_none_or(|held| Some(held.content) == checked && *held != position)
+        {
+            positions.insert(server, position);
+            self.save_request.notify_one();
+        }
+    }
+
+    /// Writes the table after it has changed, and retries after an error.
+    pub(super) async fn run_saves(&self, pool: &Pool) {
+        loop {
+            self.save_request.notified().await;
+            let roster = pool.get_roster();
+            self.positions.lock().retain(|server, _| roster.get_live_server(server).is_some());
+            let positions = self.positions.lock().clone();
+            if let Err(error) = save_state_file(&self.disk, POSITIONS_PATH, positions).await {
+                tracing::debug!(%error, path = POSITIONS_PATH, "cannot save the peers' positions");
+                self.save_request.notify_one();
+            }
+            sleep(SAVE_INTERVAL).await;
+        }
+    }
+}

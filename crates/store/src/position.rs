@@ -1,0 +1,23 @@
+//! What a server needs to know of its log in order to detect a rollback.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use crate::Store;
+
+impl Store {
+    /// Returns the position of the last durable mutation. It never falls while the store is open.
+    pub fn get_durable_position(&self) -> u64 {
+        self.get_context().log.get_durable_position().0
+    }
+
+    /// Returns the position at which the log ended when the store was opened. It is at least every
+    /// earlier durable position, unless the disk has lost synced writes.
+    pub fn get_recovered_position(&self) -> u64 {
+        self.get_context().log.get_recovered_position().0
+    }
+
+    /// Returns the creation time of the log file since the Unix epoch, if the file system records it.
+    pub fn get_log_creation_time(&self) -> Option<Duration> {
+        self.get_context().log.get_creation_time()?.duration_since(UNIX_EPOCH).ok()
+    }
+}

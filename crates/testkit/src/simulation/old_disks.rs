@@ -1,0 +1,59 @@
+//! A variant of the simulation in which more than f honest servers restart on old disks at once.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::faults::Fault;
+use super::{Plan, Profile, World};
+use crate::{GridOptions, Random};
+
+impl Plan {
+    /// Replaces the liars, rot and wipes with rollbacks of more servers.
+    ///
+    /// Their number leaves k holders of every write, R shares to sync from, and a holder outside any
+    /// two racks. So no seed needs an operator, or depends on a witness being reachable.
+    pub(super) fn add_old_disks(mut self, seed: u64) -> Self {
+        let is_ten_shares = self.encoding.total_shares() == 10;
+        if self.grid.rack_count < 5 {
+            let GridOptions { rack_count, server_count, .. } = GridOptions::default();
+            self.grid.rack_count = rack_count;
+            self.grid.server_count = self.grid.server_count.max(server_count);
+        }
+        let has_fourth_disk =
+            is_ten_shares && self.grid.rack_count >= 10 && !seed.is_multiple_of(3);
+        self.unreliable_count = self.encoding.tolerated_liars() + 1 + usize::from(has_fourth_disk);
+        self.profile = Profile::OldDisks;
+        self.faults.retain(|fault| {
+            use Fault::{Lie, RollBackDisk, RotData, RotState, WipeDisk};
+            !matches!(fault, Lie | RollBackDisk | RotData | RotState | WipeDisk)
+        });
+        self.faults.truncate(3);
+        self.faults.extend([Fault::RollBackDisks; 2]);
+        self.fault_percent = self.fault_percent.min(25);
+        self.operation_count += 10;
+        self
+    }
+}
+
+/// Lets some servers miss writes, then rolls back all unreliable ones while some others are down.
+pub(super) async fn roll_back_disks(world: &World, random: &mut Random, duration: Duration) {
+    let grid = &world.grid;
+    let mut others = world.files[0].holders.clone();
+    others.retain(|server| !world.unreliable_servers.contains(server));
+    let others = random.choose_subset(&others, usize::MAX);
+    let (missing, current) = others.split_at(world.count_spare_servers());
+    let down = &current[random.choose_item(&[0, 0, 1, 2]).min(current.len())..];
+
+    missing.iter().for_each(|server| grid.kill_server(*server));
+    world.unreliable_servers.iter().for_each(|server| world.take_snapshot(*server));
+    sleep(random.generate_delay(4 * world.plan.max_think_ms) + Duration::from_millis(100)).await;
+    // A server that is rolled back while a round counts its reply is a liar in that round.
+    let clients = world.state.lock().clients.clone();
+    clients.iter().for_each(|(_, node)| grid.get_network().kill_process(*node));
+    down.iter().for_each(|server| grid.kill_server(*server));
+    world.unreliable_servers.iter().for_each(|server| world.restore_snapshot(*server, random));
+    missing.iter().for_each(|server| grid.start_server(*server));
+    sleep(duration).await;
+    down.iter().filter(|server| !grid.is_running(**server)).for_each(|it| grid.start_server(*it));
+}

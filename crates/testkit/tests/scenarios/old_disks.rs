@@ -1,0 +1,273 @@
+//! More than f honest servers restart on old disks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use truckee_client::{Error, File};
+use truckee_format::{SigningKey, Version};
+use truckee_protocol::{DurablePosition, Reply, Request, Role, SignedPosition, SyncStatus};
+use truckee_testkit::{DiskSnapshot, PowerLoss, SimulatedGrid, run_simulation};
+use truckee_transport::{Caller, Handler, Lane, Outcome};
+
+use crate::support::{
+    assert_contents, assert_shares_sound, create_filled_file, reopen_file, start_grid,
+    wait_until_current,
+};
+
+/// The time in which every witness receives and saves a server's position.
+const PUBLICATION_TIME: Duration = Duration::from_secs(20);
+pub const FIRST: &[u8] = b"original";
+pub const ACKNOWLEDGED: &[u8] = b"replaced";
+
+pub fn kill_servers(grid: &SimulatedGrid, servers: &[usize]) {
+    servers.iter().for_each(|server| grid.kill_server(*server));
+}
+
+pub fn start_servers(grid: &SimulatedGrid, servers: &[usize]) {
+    servers.iter().for_each(|server| grid.start_server(*server));
+}
+
+pub fn take_snapshots(grid: &SimulatedGrid, servers: &[usize]) -> Vec<(usize, DiskSnapshot)> {
+    servers.iter().map(|server| (*server, grid.get_disk(*server).take_snapshot())).collect()
+}
+
+/// Leaves the servers stopped.
+pub fn restore_snapshots(grid: &SimulatedGrid, snapshots: &[(usize, DiskSnapshot)]) {
+    for (server, snapshot) in snapshots {
+        grid.kill_server(*server);
+        grid.get_disk(*server).restore_snapshot(snapshot);
+    }
+}
+
+async fn send_as_manager(grid: &SimulatedGrid, server: usize, request: Request) -> Reply {
+    let manager = grid.create_client_with_role(Role::Manager);
+    let server = grid.get_server_id(server);
+    manager.get_pool().send(server, Lane::Interactive, request, None).await.unwrap().unwrap()
+}
+
+pub async fn fetch_sync_status(
+    grid: &SimulatedGrid,
+    server: usize,
+    shown: Option<Arc<SignedPosition>>,
+) -> SyncStatus {
+    match send_as_manager(grid, server, Request::GetSyncStatus(shown)).await {
+        Reply::SyncStatus(status) => *status,
+        other => panic!("expected a sync status, got {other:?}"),
+    }
+}
+
+async fn has_detected_rollback(grid: &SimulatedGrid, server: usize) -> bool {
+    fetch_sync_status(grid, server, None).await.rollback_age_seconds.is_some()
+}
+
+pub async fn trust_disks(grid: &SimulatedGrid, servers: &[usize]) {
+    for server in servers {
+        send_as_manager(grid, *server, Request::TrustDisk).await;
+    }
+}
+
+/// Returns a file whose latest version is on all its servers, and those servers.
+pub async fn create_current_file(grid: &SimulatedGrid) -> (File, Vec<usize>) {
+    let (file, _) = create_filled_file(grid, 0).await;
+    file.write(0, FIRST).await.unwrap();
+    wait_until_current(&file).await;
+    let holders = grid.list_holders(&file);
+    (file, holders)
+}
+
+/// Acknowledges a write that `missed` do not receive and `old` lose. Only those run afterwards, so no
+/// witness can tell `old` of the rollback.
+pub async fn hide_write(grid: &SimulatedGrid, file: &File, missed: &[usize], old: &[usize]) {
+    kill_servers(grid, missed);
+    let snapshots = take_snapshots(grid, old);
+    file.write(0, ACKNOWLEDGED).await.unwrap();
+    kill_servers(grid, &grid.list_servers());
+    restore_snapshots(grid, &snapshots);
+    start_servers(grid, &[missed, old].concat());
+}
+
+async fn assert_unavailable(grid: &SimulatedGrid, file: &File) {
+    let file = reopen_file(grid, file).await;
+    let read = file.read(0, 100).await.map(|read| read.data);
+    assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
+    let write = file.write(0, &b"rival"[..]).await;
+    assert!(matches!(write, Err(Error::Unavailable(_))), "{write:?}");
+}
+
+#[test]
+fn restarted_servers_do_not_vouch_for_each_other() {
+    for old_count in [3, 4] {
+        run_simulation(async {
+            let grid = start_grid(10, old_count as u64);
+            let (file, holders) = create_current_file(&grid).await;
+            hide_write(&grid, &file, &holders[..3], &holders[3..3 + old_count]).await;
+            assert_unavailable(&grid, &file).await;
+            assert_eq!(fetch_sync_status(&grid, holders[0], None).await.waiting_share_count, 1);
+
+            grid.start_stopped_servers();
+            assert_contents(&reopen_file(&grid, &file).await, ACKNOWLEDGED).await;
+            assert_shares_sound(&file).await;
+            assert_eq!(fetch_sync_status(&grid, holders[0], None).await.waiting_share_count, 0);
+        });
+    }
+}
+
+#[test]
+fn grid_that_restarts_without_two_racks_serves() {
+    for rack_count in [4, 5, 10, 40] {
+        run_simulation(async {
+            let grid = start_grid(rack_count, 1);
+            let (file, holders) = create_current_file(&grid).await;
+            sleep(PUBLICATION_TIME).await;
+            let racks = [grid.get_rack(holders[0]), grid.get_rack(holders[1])];
+            let mut servers = grid.list_servers();
+            servers.iter().for_each(|server| grid.cut_power(*server, PowerLoss::TearUnsynced));
+            servers.retain(|server| !racks.contains(&grid.get_rack(*server)));
+            start_servers(&grid, &servers);
+
+            let file = reopen_file(&grid, &file).await;
+            assert_contents(&file, FIRST).await;
+            assert_eq!(file.write(0, ACKNOWLEDGED).await.is_ok(), rack_count >= 10);
+            for server in servers {
+                assert!(!has_detected_rollback(&grid, server).await, "server {server}");
+            }
+        });
+    }
+}
+
+/// Five old disks and three that missed the write are all but two racks. Only the positions that the
+/// three have saved distinguish this from a power loss.
+#[test]
+fn witnesses_expose_a_rollback_across_restarts() {
+    run_simulation(async {
+        let grid = start_grid(10, 2);
+        let (file, holders) = create_current_file(&grid).await;
+        let (missed, old) = (&holders[..3], &holders[3..8]);
+        let snapshots = take_snapshots(&grid, old);
+        create_filled_file(&grid, 100).await;
+        sleep(PUBLICATION_TIME).await;
+        missed.iter().for_each(|server| grid.cut_power(*server, PowerLoss::DropUnsynced));
+        file.write(0, ACKNOWLEDGED).await.unwrap();
+        kill_servers(&grid, &holders);
+        restore_snapshots(&grid, &snapshots);
+        // Each start takes the log position and the boot number further past the lost ones.
+        for _ in 0..3 {
+            start_servers(&grid, old);
+            sleep(PUBLICATION_TIME).await;
+        }
+        start_servers(&grid, missed);
+        assert_unavailable(&grid, &file).await;
+        for server in &holders[..8] {
+            assert_eq!(has_detected_rollback(&grid, *server).await, old.contains(server));
+        }
+        // The witnesses now hold new positions, so only the servers' own histories remember.
+        sleep(PUBLICATION_TIME).await;
+        start_servers(&grid, &holders[..8]);
+        assert_unavailable(&grid, &file).await;
+    });
+}
+
+#[test]
+fn operator_restores_service_after_a_rollback_of_most_servers() {
+    run_simulation(async {
+        let grid = start_grid(10, 3);
+        let (file, holders) = create_current_file(&grid).await;
+        let snapshots = take_snapshots(&grid, &holders[..7]);
+        file.write(0, ACKNOWLEDGED).await.unwrap();
+        sleep(PUBLICATION_TIME).await;
+        restore_snapshots(&grid, &snapshots);
+        grid.start_stopped_servers();
+        assert_unavailable(&grid, &file).await;
+
+        let (client, server) = (grid.create_client(), grid.get_server_id(holders[0]));
+        let response = client.get_pool().send(server, Lane::Interactive, Request::TrustDisk, None);
+        assert_eq!(response.await.unwrap(), Err(truckee_protocol::Refusal::Forbidden));
+        trust_disks(&grid, &holders).await;
+        assert_contents(&reopen_file(&grid, &file).await, ACKNOWLEDGED).await;
+        assert_shares_sound(&file).await;
+    });
+}
+
+#[test]
+fn rollback_does_not_undo_a_deletion() {
+    run_simulation(async {
+        let grid = start_grid(10, 4);
+        let (file, holders) = create_current_file(&grid).await;
+        kill_servers(&grid, &holders[..3]);
+        let snapshots = take_snapshots(&grid, &holders[3..7]);
+        file.delete().await.unwrap();
+        kill_servers(&grid, &holders);
+        restore_snapshots(&grid, &snapshots);
+        start_servers(&grid, &holders[..7]);
+        assert_unavailable(&grid, &file).await;
+
+        grid.start_stopped_servers();
+        let status = reopen_file(&grid, &file).await.get_status().await;
+        assert!(matches!(status, Err(Error::Deleted)), "{status:?}");
+    });
+}
+
+#[test]
+fn witness_cannot_forge_or_replay_a_rollback() {
+    run_simulation(async {
+        let grid = start_grid(10, 5);
+        let (file, _) = create_current_file(&grid).await;
+        let snapshots = take_snapshots(&grid, &[0]);
+        let mut positions = Vec::new();
+        for _ in 0..3 {
+            file.write(0, ACKNOWLEDGED).await.unwrap();
+            positions.extend(fetch_sync_status(&grid, 0, None).await.position);
+            grid.start_server(0);
+        }
+        let later = DurablePosition { log_position: u64::MAX, ..positions[0].content };
+        positions.push(Arc::new(SigningKey::from_seed([7; 32]).sign_record(later)));
+        positions.push(Arc::new(SignedPosition::from_parts(later, positions[0].signature)));
+        positions.extend(fetch_sync_status(&grid, 1, None).await.position);
+        let (position_count, shown_count) = (positions.len(), Arc::new(Mutex::new(0)));
+        let (counter, victim) = (shown_count.clone(), grid.get_server_id(0));
+        let replay = move |handler: &dyn Handler, caller: &Caller, request: Request| match request {
+            Request::KeepPosition { .. } if caller.key == victim.0 => {
+                *counter.lock() += 1;
+                let position = positions[*counter.lock() % position_count].clone();
+                Outcome::Ready(Ok(Reply::Position(Some(position))))
+            }
+            _ => handler.handle_request(caller, request),
+        };
+        grid.set_interceptor(1, Some(Arc::new(replay)));
+        sleep(3 * PUBLICATION_TIME).await;
+        assert!(*shown_count.lock() >= position_count);
+        assert!(!has_detected_rollback(&grid, 0).await);
+
+        // The replayed positions now prove a real rollback, but only once.
+        restore_snapshots(&grid, &snapshots);
+        grid.start_server(0);
+        sleep(Duration::from_secs(100)).await;
+        assert!(fetch_sync_status(&grid, 0, None).await.rollback_age_seconds >= Some(98));
+        assert_shares_sound(&file).await;
+    });
+}
+
+/// A process that is restored with its memory keeps its boot id, and meets a position of that boot
+/// which it has not published.
+#[test]
+fn running_server_stops_voting_when_shown_a_lost_position() {
+    run_simulation(async {
+        let grid = start_grid(10, 6);
+        let (file, holders) = create_current_file(&grid).await;
+        kill_servers(&grid, &holders[6..]);
+        assert_eq!(file.get_status().await.unwrap().version, Version(2));
+
+        let position = fetch_sync_status(&grid, holders[0], None).await.position.unwrap().content;
+        let lost = DurablePosition { log_position: position.log_position + 1, ..position };
+        let lost = Arc::new(grid.get_server_key(holders[0]).sign_record(lost));
+        let status = fetch_sync_status(&grid, holders[0], Some(lost)).await;
+        assert_eq!(status.rollback_age_seconds, Some(0));
+        // R - 1 synced peers are enough after a restart, but not after a rollback.
+        assert!(matches!(file.get_status().await, Err(Error::Unavailable(_))));
+
+        grid.start_server(holders[6]);
+        assert_contents(&file, FIRST).await;
+    });
+}
