@@ -19,6 +19,14 @@ overwrote the file with 204; an unquoted tag did the same. A PUT with neither a 
 RFC 9112, and emptied the file. It now gets 411, but only where it would replace contents, because `curl -X PUT URL` is a
 common way to create an empty file.
 
+## Holding a name until the commit
+
+After `mv f f.bak` during an upload, a PUT with `If-Match` overwrote the backup. Uploading a new file and swapping the entry
+would fix that, but changes the file's capability and breaks its links. So the edit stays in place and the directory locks
+the entry around the commit. That costs two directory versions on top of the file's one, which would triple the commits of a
+small edit. An unconditional small PATCH and `write` therefore skip it. Each locked commit is conditional on a version,
+so one gateway's own concurrent PUTs would fail one another; they take turns for each file.
+
 ## Modes
 
 `put` stored 0644 for every file, and `get` created 0666 less the umask, so a private key became public on its way through

@@ -36,6 +36,12 @@ replies, and after 64 MiB.
 What remains is a request that a network holds back until after the reconnect. Nothing in NBD distinguishes it from a new
 request on a parallel connection.
 
+## Losing the lease
+
+Treating a lost lease as final would kill a guest's disk after a 12 s network fault and one harmless lock elsewhere. Taking
+it back at once would make `lock break` useless against a busy export. The export waits 5 s and then takes it back. It gives
+up, and releases the lease, only when the bytes have changed.
+
 ## Who can connect
 
 The manual said that any local user can reach a loopback port, which gave every user of a render node the plaintext of a

@@ -174,3 +174,24 @@ fn closed_pipe_is_quiet_and_does_not_fail_an_acknowledged_write() {
     }
     grid.assert_contents(capability, &[]);
 }
+
+#[test]
+fn upload_fails_if_its_target_is_renamed_or_replaced_meanwhile() {
+    let grid = Grid::start();
+    grid.run(&["alias", "create", "main"]).expect_text();
+    for (upload, [source, destination]) in [
+        (&["put", "-", "main:f"][..], ["main:f", "main:f.bak"]),
+        (&["put", "-", "main:f", "--retry"], ["main:g", "main:f"]),
+        (&["write", "main:f", "--offset", "0"], ["main:g", "main:f"]),
+    ] {
+        grid.run_with_input(&["put", "-", "main:g"], b"other").expect_text();
+        grid.run_with_input(&["put", "-", "main:f"], b"original").expect_text();
+        let original = grid.run(&["cap", "main:f", "--read"]).expect_text();
+        let mut child = grid.build_command(upload).spawn().unwrap();
+        // This exceeds the pipe's capacity, so the command has resolved its target when it returns.
+        child.stdin.as_mut().unwrap().write_all(&generate_data(STREAMED_BYTES)).unwrap();
+        grid.run(&["mv", source, destination]).expect_text();
+        Outcome::wait_for_child(child).expect_failure(3, "conflict");
+        grid.assert_contents(&original, b"original");
+    }
+}

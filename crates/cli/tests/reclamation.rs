@@ -9,6 +9,8 @@ use std::process::Child;
 use common::{Grid, Outcome, generate_data, wait_until};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::Signal;
+use truckee_client::Error;
+use truckee_directory::{Directories, Owner};
 
 /// Starts a grid that has room for the local file `large` once, but not twice.
 fn start_small_grid() -> Grid {
@@ -53,4 +55,32 @@ fn next_put_repeats_a_deletion_that_an_outage_prevented() {
     wait_until("the space is free", || grid.run(&["put", "large"]).exit_code == Some(0));
     let mut grids = fs::read_dir(grid.get_path("user-config/truckee/abandoned")).unwrap();
     assert_eq!(fs::read_dir(grids.next().unwrap().unwrap().path()).unwrap().count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn directory_frees_the_files_of_a_killed_put_and_a_killed_copy() {
+    let grid = Grid::start();
+    let root = grid.run(&["mkdir"]).expect_text();
+    let directories = Directories::new(grid.connect_client(), Default::default());
+    let directory = directories.open_root(&root.parse().unwrap()).await.unwrap();
+    fs::create_dir(grid.get_path("tree")).unwrap();
+    fs::File::create(grid.get_path("tree/large")).unwrap().set_len(64 << 30).unwrap();
+    let target = format!("{root}/f");
+    let commands = [&["put", "-", &target][..], &["cp", "-r", "tree/.", &root]];
+    for (index, arguments) in commands.into_iter().enumerate() {
+        let mut child = grid.build_command(arguments).spawn().unwrap();
+        while directory.list_owned_files().await.unwrap().len() == index {
+            assert!(child.try_wait().unwrap().is_none(), "{} has failed", arguments[0]);
+        }
+        child.kill().and_then(|()| child.wait()).unwrap();
+    }
+    let files = directory.list_owned_files().await.unwrap();
+    assert_eq!(directory.reclaim_creations().await.unwrap(), 2);
+    for owned in files {
+        let file = directories.get_client().open_file(&owned.capability).await.unwrap();
+        assert!(
+            owned.owner == Owner::Creation
+                && matches!(file.get_status().await, Err(Error::Deleted))
+        );
+    }
 }

@@ -100,6 +100,11 @@ impl Conditions {
         self.expects_no_change() || self.if_none_match.is_some()
     }
 
+    /// Returns whether the request has no precondition.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.if_match.is_none() && !self.needs_status()
+    }
+
     /// Evaluates the conditions for a resource that does not exist.
     pub(crate) fn check_absent(&self) -> Result<()> {
         match self.if_match {
@@ -157,6 +162,20 @@ impl Conditions {
                 failure.into_precondition()
             }
             failure => failure,
+        }
+    }
+
+    /// Like [`Conditions::convert_error`], for a commit that is bound to a name.
+    pub(crate) fn convert_entry_error(&self, error: DirectoryError) -> Failure {
+        match error {
+            // An indeterminate write is the file's, and not its parent's.
+            DirectoryError::Client(error) => self.convert_error(error),
+            DirectoryError::EntryChanged(_) | DirectoryError::Removed
+                if self.if_match.is_some() =>
+            {
+                Failure::from_precondition(error)
+            }
+            error => self.convert_error(error),
         }
     }
 

@@ -9,6 +9,7 @@ use crate::conditions::{Conditions, Resource};
 use crate::failure::{Failure, build_response};
 use crate::gateway::Target;
 use crate::route::{parse_query, parse_value};
+use crate::write::Write;
 use crate::{Gateway, Request, Response, Result};
 
 impl Gateway {
@@ -27,7 +28,7 @@ impl Gateway {
             if let Some(version) = conditions.check_latest(&resource).await? {
                 edit = edit.if_version(version);
             }
-            return self.commit_edit(&conditions, &resource, edit).await;
+            return self.commit_write(Write { conditions, resource, entry: None }, edit).await;
         };
         if !parent.is_writable() {
             return Err(Error::PermissionDenied { required: "write" }.into());
@@ -39,10 +40,8 @@ impl Gateway {
             None => Precondition::File(entry.file_id),
         };
         let result = match entry.kind {
-            FileKind::Directory if is_recursive || entry.is_link() => {
-                parent.remove_tree(name, precondition).await
-            }
-            FileKind::Directory => parent.remove_directory(name).await.map(drop),
+            FileKind::Directory if is_recursive => parent.remove_tree(name, precondition).await,
+            FileKind::Directory => parent.remove_directory_if(name, precondition).await.map(drop),
             _ => parent.remove_file(name, precondition).await.map(drop),
         };
         result.map_err(|error| conditions.convert_error(error))?;

@@ -16,6 +16,7 @@ use truckee_directory::{Directories, Directory};
 use crate::body::check_framing;
 use crate::conditions::Resource;
 use crate::failure::{Failure, set_header};
+use crate::file_locks::FileLocks;
 use crate::guard::{add_protective_headers, check_origin, check_token};
 use crate::route::Route;
 use crate::{Request, Response, Result};
@@ -77,6 +78,7 @@ pub(crate) enum Target {
 pub struct Gateway {
     pub(crate) directories: Directories,
     pub(crate) options: GatewayOptions,
+    pub(crate) file_locks: FileLocks,
     transfer_permits: Arc<Semaphore>,
     deletion_permits: Arc<Semaphore>,
     collected_roots: Mutex<BTreeSet<FileId>>,
@@ -97,6 +99,7 @@ impl Gateway {
             options,
             transfer_permits,
             deletion_permits: Arc::new(Semaphore::new(MAX_PENDING_DELETIONS)),
+            file_locks: FileLocks::default(),
             collected_roots: Mutex::default(),
         })
     }

@@ -6,6 +6,7 @@ mod body;
 mod conditions;
 mod entries;
 mod failure;
+mod file_locks;
 mod gateway;
 mod guard;
 mod range;

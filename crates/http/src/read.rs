@@ -136,19 +136,27 @@ impl Gateway {
         let limit = limit.map_or(MAX_LIST_ENTRIES, |limit| limit.get().min(MAX_LIST_ENTRIES));
         let (conditions, tag) = (Conditions::parse(request)?, resource.build_tag(status.version));
         conditions.check_match(&tag, status)?;
-        let mut response = if conditions.is_unmodified(&tag) {
+        let directory = self.directories.open_root(resource.file.get_capability()).await?;
+        let after = after.unwrap_or_default();
+        // A transaction can change the listing without a new version of the directory.
+        let is_settled = !directory.has_intents(&after, limit).await?;
+        // If the directory has changed since `status`, later reads were of a later version.
+        let is_tag_valid = || {
+            let newest_view = resource.file.get_newest_view();
+            is_settled
+                && newest_view.is_some_and(|view| view.get_status().version == status.version)
+        };
+        let is_unmodified = conditions.is_unmodified(&tag) && is_tag_valid();
+        let mut response = if is_unmodified {
             build_response(StatusCode::NOT_MODIFIED, "")
         } else {
-            let directory = self.directories.open_root(resource.file.get_capability()).await?;
-            let entries = directory.list_entries(&after.unwrap_or_default(), limit).await?;
+            let entries = directory.list_entries(&after, limit).await?;
             let next = entries.get(limit - 1).map(|entry| encode_name(&entry.name));
             let entries: Vec<_> = entries.iter().map(Entry::to_summary).collect();
             build_json_response(StatusCode::OK, &json!({ "entries": entries, "next": next }))
         };
         set_header(&mut response, TYPE_HEADER, "directory");
-        // If the directory has changed since `status`, the listing may be of a later version.
-        let newest_view = resource.file.get_newest_view();
-        if newest_view.is_some_and(|view| view.get_status().version == status.version) {
+        if is_unmodified || is_tag_valid() {
             response = resource.add_version_headers(response, status.version);
         }
         Ok(response)

@@ -6,9 +6,11 @@ use hyper::header::{CONTENT_RANGE, EXPECT, LOCATION};
 use serde_json::json;
 use tokio::sync::OwnedSemaphorePermit;
 use truckee_client::{Edit, Error, File, StreamPosition};
-use truckee_directory::{Directory, FileKind, Precondition, check_modifiable, mark_modified};
+use truckee_directory::{
+    Directory, Entry, FileKind, Precondition, check_modifiable, mark_modified,
+};
 
-use crate::body::{Upload, check_content_headers, require_length};
+use crate::body::{MAX_SMALL_BODY_BYTES, Upload, check_content_headers, require_length};
 use crate::conditions::{Conditions, Resource};
 use crate::failure::{Failure, build_json_response, build_response, set_header};
 use crate::gateway::Target;
@@ -16,12 +18,30 @@ use crate::range::parse_content_range;
 use crate::route::{parse_query, parse_value};
 use crate::{Gateway, Request, Response, Result};
 
+/// A write to an existing file.
+pub(crate) struct Write<'a> {
+    pub(crate) conditions: Conditions,
+    pub(crate) resource: Resource,
+    /// An entry that must still name the file when the write commits.
+    pub(crate) entry: Option<(&'a Directory, Entry)>,
+}
+
+impl<'a> Write<'a> {
+    async fn open_entry(
+        conditions: Conditions,
+        parent: &'a Directory,
+        entry: Entry,
+    ) -> Result<Self> {
+        let resource = Resource { file: parent.open_file(&entry).await?, has_path: true };
+        Ok(Self { conditions, resource, entry: Some((parent, entry)) })
+    }
+}
+
 /// Evaluates the request's conditions, and returns an edit that holds them until it commits.
 ///
 /// The commit also checks the file's type and mode. `checks_early` does so before the body is read.
 async fn prepare_edit(
-    conditions: &Conditions,
-    resource: &Resource,
+    Write { conditions, resource, .. }: &Write<'_>,
     retry: Option<Vec<u8>>,
     checks_early: bool,
 ) -> Result<Edit> {
@@ -68,26 +88,28 @@ impl Gateway {
 
     async fn write_upload(
         &self,
-        (conditions, resource): (&Conditions, &Resource),
+        write: Write<'_>,
         position: StreamPosition,
         upload: Upload,
         settings: Edit,
     ) -> Result<Response> {
-        let staged = self.stage_upload(&resource.file, position, upload, settings).await;
-        let (edit, _permit) = staged.map_err(|error| conditions.convert_error(error))?;
-        self.commit_edit(conditions, resource, edit).await
+        let staged = self.stage_upload(&write.resource.file, position, upload, settings).await;
+        let (edit, _permit) = staged.map_err(|error| write.conditions.convert_error(error))?;
+        self.commit_write(write, edit).await
     }
 
-    pub(crate) async fn commit_edit(
-        &self,
-        conditions: &Conditions,
-        resource: &Resource,
-        edit: Edit,
-    ) -> Result<Response> {
-        let receipt =
-            resource.file.commit(edit).await.map_err(|error| conditions.convert_error(error))?;
-        Ok(resource
-            .add_version_headers(build_response(StatusCode::NO_CONTENT, ""), receipt.version))
+    pub(crate) async fn commit_write(&self, write: Write<'_>, edit: Edit) -> Result<Response> {
+        let Write { conditions, resource, entry } = write;
+        let receipt = if let Some((parent, entry)) = entry {
+            let _guard = self.file_locks.lock_file(entry.file_id).await;
+            let result = parent.commit_to_entry(&entry, edit).await;
+            result.map_err(|error| conditions.convert_entry_error(error))?
+        } else {
+            let result = self.directories.commit_edit(&resource.file, edit).await;
+            result.map_err(|error| conditions.convert_error(error))?
+        };
+        let response = build_response(StatusCode::NO_CONTENT, "");
+        Ok(resource.add_version_headers(response, receipt.version))
     }
 
     pub(crate) async fn create_unlinked_file(
@@ -123,18 +145,20 @@ impl Gateway {
     ) -> Result<Response> {
         check_content_headers(request, false)?;
         let ([retry], conditions) = (parse_query(request, ["retry"])?, Conditions::parse(request)?);
-        let resource = match &target {
-            Target::Root(_) => self.open_resource(&target).await?,
+        let write = match &target {
+            Target::Root(_) => {
+                Write { conditions, resource: self.open_resource(&target).await?, entry: None }
+            }
             Target::Child(parent, name) => match parent.find_entry(name).await? {
-                Some(entry) => Resource { file: parent.open_file(&entry).await?, has_path: true },
+                Some(entry) => Write::open_entry(conditions, parent, entry).await?,
                 None => return self.create_child(&conditions, body, parent, name).await,
             },
         };
         let upload = Upload { body, expected_length: None };
         let checks_early = is_worth_checking(request, &upload) || upload.body.is_end_stream();
-        let settings = prepare_edit(&conditions, &resource, retry, checks_early).await?;
+        let settings = prepare_edit(&write, retry, checks_early).await?;
         require_length(request)?;
-        self.write_upload((&conditions, &resource), StreamPosition::Replace, upload, settings).await
+        self.write_upload(write, StreamPosition::Replace, upload, settings).await
     }
 
     async fn create_child(
@@ -148,15 +172,16 @@ impl Gateway {
             return Err(Error::PermissionDenied { required: "write" }.into());
         }
         conditions.check_absent()?;
-        let file = self.directories.allocate_file().await?;
+        let creation = parent.begin_creation(name, FileKind::File, Precondition::Absent).await;
+        let creation = creation.map_err(|error| conditions.convert_creation_error(error))?;
+        let file = creation.get_file().clone();
         let (edit, _permit) = self.stage_first_version(&file, body).await?;
         let version = match file.commit(edit).await {
             // The file has no name yet, so the outcome does not matter.
             Err(Error::Indeterminate { cause, .. }) => return Err(Error::Unavailable(cause).into()),
             result => result?.version,
         };
-        let result = parent.adopt_file(name, FileKind::File, &file, Precondition::Absent).await;
-        result.map_err(|error| conditions.convert_creation_error(error))?;
+        creation.link_file().await.map_err(|error| conditions.convert_creation_error(error))?;
         let resource = Resource { file, has_path: true };
         Ok(resource.add_version_headers(build_response(StatusCode::CREATED, ""), version))
     }
@@ -169,22 +194,31 @@ impl Gateway {
     ) -> Result<Response> {
         check_content_headers(request, true)?;
         let [retry, size] = parse_query(request, ["retry", "size"])?;
-        let (conditions, resource) =
-            (Conditions::parse(request)?, self.open_resource(&target).await?);
+        let conditions = Conditions::parse(request)?;
+        let is_small =
+            body.size_hint().exact().is_some_and(|length| length <= MAX_SMALL_BODY_BYTES);
+        let write = match &target {
+            // Holding the name costs two versions of the directory, which a small edit pays only for a
+            // condition.
+            Target::Child(parent, name) if !(is_small && conditions.is_empty()) => {
+                Write::open_entry(conditions, parent, parent.get_entry(name).await?).await?
+            }
+            _ => Write { conditions, resource: self.open_resource(&target).await?, entry: None },
+        };
         let header = request.headers.get(CONTENT_RANGE);
         let bytes = header.and_then(|value| parse_content_range(value.to_str().ok()?));
         match (bytes, size) {
             (Some(bytes), None) => {
                 let upload = Upload { body, expected_length: Some(bytes.end - bytes.start) };
                 let checks_early = is_worth_checking(request, &upload);
-                let settings = prepare_edit(&conditions, &resource, retry, checks_early).await?;
+                let settings = prepare_edit(&write, retry, checks_early).await?;
                 let position = StreamPosition::Offset(bytes.start);
-                self.write_upload((&conditions, &resource), position, upload, settings).await
+                self.write_upload(write, position, upload, settings).await
             }
             (None, Some(size)) if header.is_none() && body.is_end_stream() => {
                 let size = parse_value("size", &size)?;
-                let edit = prepare_edit(&conditions, &resource, retry, false).await?;
-                self.commit_edit(&conditions, &resource, edit.set_size(size)).await
+                let edit = prepare_edit(&write, retry, false).await?;
+                self.commit_write(write, edit.set_size(size)).await
             }
             _ => {
                 let message =

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
-use truckee_client::{Edit, Error, File};
-use truckee_directory::{READ_ONLY_REASON, check_modifiable, touch_metadata};
+use truckee_client::{Client, Edit, Error, File};
+use truckee_directory::{Directories, READ_ONLY_REASON, check_modifiable, touch_metadata};
 
 use crate::lease::ExportLease;
 use crate::wire::{Command, Errno, ExportInfo, Extent, Failure, Request, Response};
@@ -40,6 +40,7 @@ pub struct ExportOptions {
 
 /// One file as a block device. All connections share it.
 pub struct Export {
+    directories: Directories,
     /// For a writable export, an exclusive handle: it fails for good once another writer changes
     /// the bytes.
     file: File,
@@ -95,11 +96,12 @@ impl Export {
     ///
     /// A writable export takes the exclusive lease and commits an empty version. It fails with
     /// [`Error::Leased`] if another holder keeps renewing its lease.
-    pub async fn open(file: File, options: ExportOptions) -> Result<Self, Error> {
+    pub async fn open(client: &Client, file: File, options: ExportOptions) -> Result<Self, Error> {
         if file.get_capability().get_read_key().is_none() {
             return Err(Error::PermissionDenied { required: "read" });
         }
-        let status = file.get_status().await?;
+        let (directories, status) =
+            (Directories::new(client.clone(), Default::default()), file.get_status().await?);
         let is_read_only = options.is_read_only
             || file.get_capability().get_write_key().is_none()
             || match check_modifiable(&status.metadata) {
@@ -112,10 +114,13 @@ impl Export {
             let lease = ExportLease::acquire(&file).await?;
             // The unfinished write of an export that was killed must not count as a rival's.
             file.fence_writes().await?;
-            (Some(lease), file.get_status().await?)
+            let status = file.get_status().await?;
+            directories.check_writable(&file, &status).await?;
+            (Some(lease), status)
         };
         let preferred_block_bytes = file.get_encoding().segment_bytes() as u32;
         Ok(Self {
+            directories,
             file: file.to_content_exclusive(&status),
             lease,
             info: ExportInfo { size: status.size, is_read_only, preferred_block_bytes },
@@ -222,7 +227,7 @@ impl Export {
         loop {
             let commit = async {
                 lease.ensure_held(&self.file).await?;
-                self.file.commit(edit.clone()).await
+                self.directories.commit_edit(&self.file, edit.clone()).await
             };
             let error = match commit.await {
                 Err(error @ (Error::Conflict { .. } | Error::Replaced)) => {

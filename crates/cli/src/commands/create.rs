@@ -5,10 +5,10 @@ use truckee_client::{Edit, File};
 use truckee_directory::{Directories, DirectoryOptions, FileKind, Precondition, mark_modified};
 
 use crate::options::{EncodingOptions, GlobalOptions};
-use crate::output::print_new_capability;
 use crate::session::{Workload, run_client};
 use crate::target::Target;
 use crate::units::parse_size;
+use crate::unnamed::create_unnamed_file;
 
 /// Makes a sparse file and prints its write capability
 #[derive(clap::Args)]
@@ -25,12 +25,11 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         let encoding = self.encoding.to_encoding()?;
+        let Some(target) = &self.target else {
+            let build_edit = async |_: &File| Ok(Edit::new().set_size(self.size));
+            return create_unnamed_file(options, Workload::Edit, encoding, build_edit);
+        };
         run_client(options, Workload::Edit, async |client| {
-            let Some(target) = &self.target else {
-                return print_new_capability(
-                    client.create_file(encoding, self.size).await?.get_capability(),
-                );
-            };
             let settings = DirectoryOptions { encoding, ..Default::default() };
             let (parent, name) =
                 target.require_parent(&Directories::new(client.clone(), settings)).await?;

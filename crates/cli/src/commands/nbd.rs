@@ -77,7 +77,8 @@ impl Arguments {
                     print_message(format_args!("the file is locked by {holder}"));
                 }
             }
-            let export = Export::open(file, ExportOptions { is_read_only, outage_timeout }).await?;
+            let export =
+                Export::open(&client, file, ExportOptions { is_read_only, outage_timeout }).await?;
             let shutdown = listen_for_shutdown()?;
             if !listener.is_local()? {
                 print_message(

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use truckee_client::{Encoding, File, StreamPosition};
-use truckee_directory::{Directories, DirectoryOptions, FileKind, Precondition};
+use truckee_directory::{Directories, DirectoryOptions, Error, FileKind, Precondition};
 
 use crate::directories::purge_expired_trash;
 use crate::exit::{LostRace, UsageError};
@@ -53,7 +53,7 @@ impl Arguments {
                 check_encoding()?;
                 let file = open_target(client, target).await?;
                 let edit = source.stage_edit(&file, StreamPosition::Replace, settings).await?;
-                print_version(file.commit(edit).await?.version);
+                print_version(directories.commit_edit(&file, edit).await?.version);
                 return Ok(());
             };
             let receipt = match parent.find_entry(&name).await? {
@@ -61,10 +61,14 @@ impl Arguments {
                     check_encoding()?;
                     let file = parent.open_file(&entry).await?;
                     let edit = source.stage_edit(&file, StreamPosition::Replace, settings).await?;
-                    file.commit(edit).await?
+                    match parent.commit_to_entry(&entry, edit).await {
+                        // An indeterminate write is resolved on the file, and not on its parent.
+                        Err(Error::Client(error)) => return Err(error.into()),
+                        result => result?,
+                    }
                 }
                 None => {
-                    ensure!(!target.has_trailing_slash(), truckee_directory::Error::NotFound(name));
+                    ensure!(!target.has_trailing_slash(), Error::NotFound(name));
                     let write_source = async |file: &File| {
                         file.commit(source.stage_first_version(file, settings).await?).await
                     };

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 
+use crate::directories::build_directories;
 use crate::options::{ConflictOptions, GlobalOptions};
 use crate::output::print_version;
 use crate::session::{Workload, open_target, run_client};
@@ -24,7 +25,8 @@ impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         run_client(options, Workload::Edit, async |client| {
             let file = open_target(client, &self.target).await?;
-            print_version(file.commit(self.conflict.to_edit().set_size(self.size)).await?.version);
+            let edit = self.conflict.to_edit().set_size(self.size);
+            print_version(build_directories(client).commit_edit(&file, edit).await?.version);
             Ok(())
         })
     }

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use truckee_client::StreamPosition;
 
+use crate::directories::build_directories;
 use crate::options::{ConflictOptions, GlobalOptions};
 use crate::output::print_version;
 use crate::session::{Workload, open_target, run_client};
@@ -29,7 +30,7 @@ impl Arguments {
             let file = open_target(client, &self.target).await?;
             let position = StreamPosition::Offset(self.offset);
             let edit = source.stage_edit(&file, position, self.conflict.to_edit()).await?;
-            print_version(file.commit(edit).await?.version);
+            print_version(build_directories(client).commit_edit(&file, edit).await?.version);
             Ok(())
         })
     }

@@ -1,13 +1,14 @@
 //! Preconditions and modes that must stop a write.
 
 use std::fs::{self, Permissions};
+use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 
 use tokio::runtime::Runtime;
 use truckee_client::{Edit, LeaseMode};
 use truckee_directory::Attributes;
 
-use crate::harness::Gateway;
+use crate::harness::{Gateway, read_to_end};
 
 const RANGE: &str = "Content-Range: bytes 0-3/*";
 
@@ -93,4 +94,66 @@ fn write_is_refused_only_while_a_lease_or_a_read_only_mode_lasts() {
         }
     });
     gateway.assert_contents("/alias/main/f", b"marginal");
+}
+
+#[test]
+fn write_to_a_path_fails_if_the_name_changes_during_its_upload() {
+    let gateway = Gateway::start(&[]);
+    let grid = &gateway.grid;
+    for command in
+        [&["mv", "main:f", "main:f.bak"][..], &["mv", "main:g", "main:f"], &["rm", "main:f"]]
+    {
+        for (method, headers, status) in [
+            ("PUT", "If-Match: TAG", "412"),
+            ("PUT", "If-Match: *", "412"),
+            ("PUT", "Accept: */*", "409"),
+            ("PATCH", "If-Match: TAG\r\nContent-Range: bytes 0-3/*", "412"),
+        ] {
+            gateway.send_request("PUT /alias/main/g", &[], b"other");
+            let tag =
+                gateway.send_request("PUT /alias/main/f", &[], b"original").get_header("etag");
+            let original = grid.run(&["cap", "main:f", "--read"]).expect_text();
+            let headers =
+                [&*headers.replace("TAG", &tag), "Expect: 100-continue", "Content-Length: 4"];
+            let mut socket = gateway.send_head(&format!("{method} /alias/main/f"), &headers);
+            // The interim response shows that the gateway has evaluated the name and the conditions.
+            socket.read_exact(&mut [0; b"HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+            grid.run(command).expect_text();
+            socket.write_all(b"lost").unwrap();
+            assert_eq!(&read_to_end(socket)[9..12], status, "{command:?} during {headers:?}");
+            grid.assert_contents(&original, b"original");
+        }
+    }
+}
+
+#[test]
+fn racing_puts_to_a_path_all_succeed_unless_they_are_conditional() {
+    let gateway = Gateway::start(&[]);
+    let race_puts = |headers: &[&str]| {
+        let send_put = || gateway.send_request("PUT /alias/main/f", headers, b"text").status;
+        let mut statuses = std::thread::scope(|scope| {
+            [(); 6].map(|()| scope.spawn(send_put)).map(|thread| thread.join().unwrap())
+        });
+        statuses.sort();
+        statuses
+    };
+    let tag = gateway.send_request("PUT /alias/main/f", &[], b"original").get_header("etag");
+    assert_eq!(race_puts(&[&format!("If-Match: {tag}")]), [204, 412, 412, 412, 412, 412]);
+    assert_eq!(race_puts(&[]), [204; 6]);
+}
+
+#[test]
+fn tag_of_a_listing_validates_and_guards_its_directory() {
+    let gateway = Gateway::start(&[]);
+    let send_request = |method: &str, header: &str| {
+        gateway.send_request(&format!("{method} /alias/main/d"), &[header], &[])
+    };
+    send_request("MKCOL", "Accept: */*").expect_status(201);
+    let tag = send_request("GET", "Accept: */*").get_header("etag");
+    send_request("GET", &format!("If-None-Match: {tag}")).expect_status(304);
+    gateway.grid.run(&["create", "main:d/f"]).expect_text();
+    gateway.grid.run(&["delete", "main:d/f"]).expect_text();
+    send_request("DELETE", &format!("If-Match: {tag}")).expect_status(412);
+    let reply = send_request("GET", &format!("If-None-Match: {tag}")).expect_status(200);
+    send_request("DELETE", &format!("If-Match: {}", reply.get_header("etag"))).expect_status(204);
 }

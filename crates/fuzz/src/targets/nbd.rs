@@ -46,10 +46,11 @@ pub(super) fn build_corpus() -> Vec<Vec<u8>> {
 pub(super) fn serve_stream(bytes: &[u8]) -> Verdict {
     run_with_timeout(async {
         let grid = SimulatedGrid::start(build_grid_options());
-        let file = grid.create_client().create_file(get_encoding(), EXPORT_BYTES).await.unwrap();
+        let client = grid.create_client();
+        let file = client.create_file(get_encoding(), EXPORT_BYTES).await.unwrap();
         let options =
             ExportOptions { is_read_only: false, outage_timeout: Duration::from_secs(60) };
-        let export = Export::open(file.clone(), options).await.unwrap();
+        let export = Export::open(&client, file.clone(), options).await.unwrap();
         let ((peer, stream), shutdown) =
             (tokio::io::duplex(STREAM_BUFFER_BYTES), CancellationToken::new());
         let serve = serve_connection(stream, &export, &shutdown);

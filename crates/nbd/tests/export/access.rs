@@ -12,10 +12,11 @@ use truckee_testkit::{GridOptions, SimulatedGrid};
 async fn loopback_port_serves_only_the_allowed_users() {
     let own_user_id = procfs::process::Process::myself().unwrap().uid().unwrap();
     let grid = SimulatedGrid::start(GridOptions::default());
-    let file = grid.create_client().create_file(Encoding::default(), 1).await.unwrap();
+    let client = grid.create_client();
+    let file = client.create_file(Encoding::default(), 1).await.unwrap();
     for (allowed_user_id, expected) in [(own_user_id, "NBDMAGIC"), (own_user_id + 1, "")] {
         let options = ExportOptions { is_read_only: true, outage_timeout: Duration::from_secs(60) };
-        let export = Export::open(file.clone(), options).await.unwrap();
+        let export = Export::open(&client, file.clone(), options).await.unwrap();
         let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let stream = TcpStream::connect(socket.local_addr().unwrap()).await.unwrap();
         let mut greeting = String::new();

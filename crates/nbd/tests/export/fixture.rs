@@ -48,7 +48,7 @@ pub async fn open_export(
 ) -> Result<(Arc<Export>, Node), Error> {
     let client = grid.create_client();
     let options = ExportOptions { is_read_only: false, outage_timeout: OUTAGE_TIMEOUT };
-    let export = Export::open(client.open_file(capability).await.unwrap(), options).await;
+    let export = Export::open(&client, client.open_file(capability).await.unwrap(), options).await;
     Ok((Arc::new(export?), client.process.get_node()))
 }
 
