@@ -105,6 +105,7 @@ impl Volume {
         while !*is_complete && entries.len() <= offset.max(DOT_ENTRY_COUNT) {
             let after = entries[DOT_ENTRY_COUNT..].last().map_or(&[][..], |(_, _, name)| name);
             let page = node.get_directory()?.list_entries(after, MAX_LIST_ENTRIES).await?;
+            node.get_directory()?.check_active().await?;
             node.state.lock().listed_page =
                 Some(ListedPage { after: after.into(), lookup_count: 0 });
             *is_complete = page.len() < MAX_LIST_ENTRIES;

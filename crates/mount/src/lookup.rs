@@ -82,6 +82,8 @@ impl Volume {
         let parent = self.get_node(parent)?;
         self.locate_listed_files(&parent);
         let (key, content, snapshot) = self.fetch_child(&parent, name).await?;
+        // A working directory may be in a tree that went to the trash with all its entries.
+        parent.get_directory()?.check_active().await?;
         let (node, file_attr) =
             self.register_node(key, content, parent.locate_child(name), snapshot);
         self.record_lookup(&node, sequence_number, file_attr)?;

@@ -12,6 +12,7 @@ use truckee_client::{Client, Edit, Error, File, MAX_EDIT_BYTES, PinnedReader, St
 use truckee_directory::{Attributes, FileKind, mark_modified};
 use truckee_mount::{BaseComparison, ExtentSource, UnsavedChanges};
 
+use crate::directories::build_directories;
 use crate::exit::{ChangedBase, UsageError};
 use crate::options::GlobalOptions;
 use crate::output::{print_line, print_message, print_version};
@@ -219,15 +220,18 @@ impl Arguments {
         if let Some(mismatch) = mismatch.filter(|_| !self.force && !self.append) {
             bail!(ChangedBase(mismatch));
         }
+        let directories = build_directories(client);
         let settings = mark_modified(Edit::new().if_version(status.version));
         let mut unsaved_extents = recovery.list_extents();
         unsaved_extents.retain(is_unsaved);
         let commit_changes = async |is_streamed| {
-            file.commit(recovery.build_edit(file, settings.clone(), is_streamed).await?).await
+            directories
+                .commit_edit(file, recovery.build_edit(file, settings.clone(), is_streamed).await?)
+                .await
         };
         let receipt = if self.append {
             let edit = recovery.stage_extents(file, status.size, unsaved_extents, settings).await?;
-            file.commit(edit).await?
+            directories.commit_edit(file, edit).await?
         } else {
             let is_large = count_unsaved_bytes(&unsaved_extents) > MAX_EDIT_BYTES as u64;
             match commit_changes(is_large).await {

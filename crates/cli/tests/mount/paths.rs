@@ -1,12 +1,14 @@
 //! Paths through directories that another client replaces, renames, removes or links.
 
 use std::fs::{self, File};
-use std::io::{self};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use rustix::fs::{Mode, OFlags, open, openat};
+use rustix::fs::{Mode, OFlags, mkdirat, open, openat, renameat};
+use rustix::io::Errno;
 
-use crate::harness::{Mount, start_grid};
+use crate::harness::{Mount, assert_errno, start_grid};
 use crate::shell::run_script;
 
 fn open_relative(directory: &File, name: &str, flags: OFlags) -> io::Result<File> {
@@ -45,4 +47,87 @@ fn every_call_finds_a_replaced_directory_at_once() {
         call(&path);
         assert_eq!(run_script(&publisher, "cd current/shots; echo *"), expected_names);
     }
+}
+
+#[test]
+fn directory_descriptor_follows_a_rename_by_another_client() {
+    let (grid, root) = start_grid();
+    let [first, second] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    fs::create_dir_all(first.get_path("draft/shot")).unwrap();
+    let directory = File::open(second.get_path("draft/shot")).unwrap();
+    run_script(&first.get_path(""), "mv draft final; mkdir -p draft/shot");
+
+    // In the second round the kernel has learned that the old path leads to another directory.
+    for name in ["a", "b"] {
+        let flags = OFlags::CREATE | OFlags::WRONLY;
+        mkdirat(&directory, "take", Mode::RWXU).unwrap();
+        open_relative(&directory, "take/file", flags).unwrap().write_all(b"data").unwrap();
+        mkdirat(&directory, name, Mode::RWXU).unwrap();
+        renameat(&directory, "take", &directory, format!("{name}/take")).unwrap();
+        let path = first.get_path(&format!("final/shot/{name}/take/file"));
+        assert_eq!(fs::read(path).unwrap(), b"data");
+        assert_eq!(fs::read_dir(second.get_path("draft/shot")).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn directory_descriptor_reaches_nothing_in_a_removed_tree() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &[]);
+    run_script(&mount.get_path(""), "mkdir -p film/shot; echo data > film/shot/file");
+    let directory = File::open(mount.get_path("film/shot")).unwrap();
+    grid.run(&["rm", "-r", &format!("{root}/film")]).expect_text();
+    assert_errno(open_relative(&directory, "file", OFlags::WRONLY), Errno::NOENT);
+    assert_errno(open_relative(&directory, "other", OFlags::CREATE), Errno::NOENT);
+    grid.run(&["trash", "restore", &format!("{root}/film")]).expect_text();
+    open_relative(&directory, "file", OFlags::WRONLY).unwrap();
+}
+
+#[test]
+fn either_rmdir_or_a_racing_creation_succeeds() {
+    let (grid, root) = start_grid();
+    let [remover, creator] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    for index in 0..40 {
+        let (directory, name) = (remover.get_path(&index.to_string()), format!("{index}/file"));
+        fs::create_dir(&directory).unwrap();
+        let (removal, creation) = std::thread::scope(|scope| {
+            let creation = scope.spawn(|| File::create(creator.get_path(&name))?.sync_all());
+            // Each `stat` delays the removal by one round trip.
+            (0..index % 20).for_each(|_| assert!(directory.exists()));
+            (fs::remove_dir(&directory), creation.join().unwrap())
+        });
+        if creation.is_ok() {
+            assert_errno(removal, Errno::NOTEMPTY);
+            assert!(remover.get_path(&name).exists());
+        } else {
+            assert_errno(creation, Errno::NOENT);
+            removal.unwrap();
+        }
+    }
+}
+
+#[test]
+fn linked_directory_has_its_own_parent_and_survives_removal_of_the_link() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &[]);
+    let top = mount.get_path("");
+    run_script(&top, "mkdir -p a/assets/props b; echo a > a/edit; echo b > b/edit");
+    let longest_path = format!("b/{}", "n".repeat(255));
+    for (source, link) in [("a/assets", "b/assets"), ("a/assets", &longest_path), ("", "b/top")] {
+        grid.run(&["ln", &format!("{root}/{source}"), &format!("{root}/{link}")]).expect_text();
+    }
+    for (film, other) in [("a", "b"), ("b", "a")] {
+        let script = format!(
+            "top=$PWD; cd {film}/assets/props; test -d $top/{other}/assets/props; cat ../../edit"
+        );
+        assert_eq!(run_script(&top, &script), film);
+    }
+    assert_eq!(run_script(&top, "cat b/top/b/top/a/edit"), "a");
+
+    run_script(&top, "cd b/assets/props; echo data > model; : > unused; rm unused");
+    let get_number = |path: &str| top.join(path).join("props/model").metadata().unwrap().ino();
+    assert_eq!(get_number("a/assets"), get_number(&longest_path));
+    assert_eq!(run_script(&top, "mv b/assets moved; cat moved/props/model"), "data");
+    assert_eq!(run_script(&top, "rm -r moved b; echo * a/assets/*/*"), "a a/assets/props/model");
+    grid.assert_contents(&format!("{root}/a/assets/props/model"), b"data\n");
 }

@@ -113,6 +113,68 @@ fn only_a_read_from_the_start_renews_the_base_of_a_descriptor() {
     save_by_rename(&path, "merged").unwrap();
 }
 
+#[test]
+fn save_by_rename_that_races_appends_loses_and_exposes_nothing() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 3].map(|()| Mount::start(&grid, &root, &[]));
+    let is_acknowledged = |result: io::Result<()>| {
+        let errno = result.as_ref().err().and_then(Errno::from_io_error);
+        assert!(matches!(errno, None | Some(Errno::STALE | Errno::BUSY)), "{errno:?}");
+        result.is_ok()
+    };
+    for index in 0..40 {
+        let [saver, appender, reader] =
+            mounts.each_ref().map(|mount| mount.get_path(&index.to_string()));
+        fs::write(&saver, "base\n").unwrap();
+        fs::write(saver.with_extension("tmp"), fs::read_to_string(&saver).unwrap() + "saved\n")
+            .unwrap();
+        let append_line = |line: &str| {
+            let mut file = File::options().append(true).open(&appender)?;
+            file.write_all(line.as_bytes())?;
+            file.sync_all()
+        };
+        let mut observed = String::new();
+        let (is_saved, appended_lines) = std::thread::scope(|scope| {
+            let save =
+                scope.spawn(|| is_acknowledged(fs::rename(saver.with_extension("tmp"), &saver)));
+            let appends = scope.spawn(|| {
+                // Each `stat` delays the appends by one round trip.
+                (0..index % 20).for_each(|_| assert!(appender.exists()));
+                let lines = ["first\n", "second\n"].into_iter();
+                lines.filter(|line| is_acknowledged(append_line(line))).collect::<Vec<_>>()
+            });
+            while !save.is_finished() {
+                observed += &fs::read_to_string(&reader).unwrap();
+            }
+            (save.join().unwrap(), appends.join().unwrap())
+        });
+        let contents = fs::read_to_string(&reader).unwrap();
+        assert!(appended_lines.iter().all(|line| contents.contains(line)), "{contents}");
+        assert_eq!(contents.contains("saved"), is_saved);
+        assert!(is_saved || (!observed.contains("saved") && !appended_lines.is_empty()));
+    }
+}
+
+#[test]
+fn local_appends_during_a_save_by_rename_are_no_conflict() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &[]);
+    let path = mount.get_path("log");
+    fs::write(&path, "base").unwrap();
+    for _ in 0..10 {
+        fs::read(&path).unwrap();
+        let mut file = File::options().append(true).open(&path).unwrap();
+        std::thread::scope(|scope| {
+            let save = scope.spawn(|| save_by_rename(&path, "saved").unwrap());
+            while !save.is_finished() {
+                file.write_all(b"x").unwrap();
+                file.sync_all().unwrap();
+            }
+        });
+        assert_eq!(run_cat(&path), b"saved");
+    }
+}
+
 /// Runs `first_part` and `second_part` in one `shell` on `local`. Between them, `remote` appends to
 /// the file `f` and an unrelated process reads it. Returns the outcome and the final contents.
 fn run_around_remote_change(
