@@ -39,12 +39,8 @@ pub struct FileStatus {
 
 impl FileStatus {
     /// Describes a file before its first version.
-    pub(crate) const UNCREATED: Self = Self {
-        version: Version(0),
-        size: 0,
-        metadata: Vec::new(),
-        content_id: ContentId { size: 0, tree_root: Hash::HOLE },
-    };
+    pub(crate) const UNCREATED: Self =
+        Self { version: Version(0), size: 0, metadata: Vec::new(), content_id: ContentId::EMPTY };
 }
 
 /// Versions of one file with equal identifiers have equal bytes. Writing the same bytes again gives
@@ -63,6 +59,9 @@ impl std::fmt::Display for ContentId {
 }
 
 impl ContentId {
+    /// The identifier of a file with no bytes.
+    pub const EMPTY: Self = Self { size: 0, tree_root: Hash::HOLE };
+
     pub(crate) fn from_root(root: &SignedRoot) -> Self {
         Self { size: root.size, tree_root: root.tree_root }
     }

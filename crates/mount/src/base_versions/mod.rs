@@ -5,6 +5,8 @@
 
 mod caller;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
