@@ -7,7 +7,8 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tokio::time::Instant;
 use truckee_format::{
-    Change, DecodeError, MAX_FILE_BYTES, ReadKey, SegmentCodec, SegmentRange, SignedRoot, Version,
+    Change, DecodeError, Hash, MAX_FILE_BYTES, ReadKey, SegmentCodec, SegmentRange, SignedRoot,
+    Version,
 };
 use truckee_protocol::get_max_range_segments;
 use truckee_quorum::{TreeSource, TreeWalk, VerifiedRange, VersionPin};
@@ -76,16 +77,20 @@ impl File {
     /// A read of up to 1 MiB normally takes one round trip.
     pub async fn read(&self, offset: u64, length: u64) -> Result<ReadResult> {
         let timer = self.shared.observer.start_timer();
-        timer.record_result(Operation::Read, self.read_latest_range(offset, length).await)
+        let result = self.read_latest_range(offset, length).await;
+        let (root, data) = timer.record_result(Operation::Read, result)?;
+        Ok(ReadResult { version: root.version, size: root.size, data })
     }
 
-    async fn read_latest_range(&self, offset: u64, length: u64) -> Result<ReadResult> {
+    async fn read_latest_range(
+        &self,
+        offset: u64,
+        length: u64,
+    ) -> Result<(Arc<SignedRoot>, Bytes)> {
         self.get_read_key()?;
         if length <= MAX_UNPINNED_BYTES {
             match self.read_unpinned(offset, length).await {
-                Ok((root, data)) => {
-                    return Ok(ReadResult { version: root.version, size: root.size, data });
-                }
+                Ok(result) => return Ok(result),
                 // A writer may have replaced the version before all of it was read.
                 Err((Error::Unavailable(_), Some(version)))
                     if self.shared.remote.get_highest_version() > version =>
@@ -96,8 +101,7 @@ impl File {
             }
         }
         let reader = self.pin_latest().await?;
-        let FileStatus { version, size, .. } = *reader.get_status();
-        Ok(ReadResult { version, size, data: reader.read(offset, length).await? })
+        Ok((reader.get_root().clone(), reader.read(offset, length).await?))
     }
 
     /// On failure, also returns the version that was being read.
@@ -144,15 +148,23 @@ impl File {
     pub async fn read_with_view(&self, offset: u64, length: u64) -> Result<(VersionView, Bytes)> {
         Error::check_limit("the read's byte count", length, MAX_UNPINNED_BYTES)?;
         let timer = self.shared.observer.start_timer();
-        let result = self.read_unpinned(offset, length).await.map_err(|(error, _)| error);
+        let result = self.read_latest_range(offset, length).await;
         let (root, data) = timer.record_result(Operation::Read, result)?;
-        Ok((VersionView { file: self.clone(), status: self.build_status(&root)?, root }, data))
+        Ok((self.build_view(root)?, data))
+    }
+
+    /// Returns a reader of the latest version. It asks a quorum on every call.
+    pub async fn fetch_latest_view(&self) -> Result<VersionView> {
+        self.build_view(self.fetch_latest_root().await?)
+    }
+
+    fn build_view(&self, root: Arc<SignedRoot>) -> Result<VersionView> {
+        Ok(VersionView { file: self.clone(), status: self.build_status(&root)?, root })
     }
 
     /// Returns a reader of the newest version that this client has seen, with no round trip.
     pub fn get_newest_view(&self) -> Option<VersionView> {
-        let root = require_version(self.shared.remote.get_highest_root()).ok()?;
-        Some(VersionView { file: self.clone(), status: self.build_status(&root).ok()?, root })
+        self.build_view(require_version(self.shared.remote.get_highest_root()).ok()?).ok()
     }
 
     /// Pins the latest version, so that it stays readable however the file changes.
@@ -257,6 +269,46 @@ impl VersionView {
         self.read_on_lane(offset, length, Lane::Bulk).await
     }
 
+    /// Asks the servers to pin this version, and waits for none of them. Call it while the version
+    /// is the latest or just replaced; otherwise the reads of the result fail as unavailable.
+    pub fn request_pin(&self) -> PinnedReader {
+        let pin = Arc::new(VersionPin::request(&self.file.shared.remote, &self.root));
+        PinnedReader { file: self.file.clone(), pin, status: self.status.clone() }
+    }
+
+    /// Returns whether `other`, a version of the same file, has the same data in `bytes`.
+    ///
+    /// It compares whole segments by their hashes, so it costs the same for any length, and a
+    /// segment that was overwritten with equal bytes counts as different.
+    pub async fn has_same_range(&self, other: &Self, bytes: Range<u64>) -> Result<bool> {
+        if self.status.size.min(other.status.size) < bytes.end {
+            return Ok(false);
+        }
+        let fingerprints = tokio::try_join!(
+            self.fetch_fingerprint(bytes.clone()),
+            other.fetch_fingerprint(bytes.clone())
+        )?;
+        Ok(fingerprints.0 == fingerprints.1)
+    }
+
+    /// Returns the partial first segment of `bytes`, the hashes that cover its whole segments, and
+    /// its partial last segment.
+    async fn fetch_fingerprint(&self, bytes: Range<u64>) -> Result<(Bytes, Vec<Hash>, Bytes)> {
+        let segment_bytes = self.file.get_encoding().segment_bytes() as u64;
+        let start = bytes.start.next_multiple_of(segment_bytes).min(bytes.end).max(bytes.start);
+        let end = (bytes.end - bytes.end % segment_bytes).max(start);
+        let nodes =
+            SegmentRange::new(start / segment_bytes, end / segment_bytes).list_covering_nodes();
+        let changes: Vec<_> =
+            nodes.into_iter().map(|node| Change { node, hash: Hash::HOLE }).collect();
+        let source = self.file.build_source(&self.root, Lane::Interactive);
+        tokio::try_join!(
+            self.read(bytes.start, start - bytes.start),
+            async { Ok(self.file.shared.remote.fetch_proof(&source, &changes).await?.replaced) },
+            self.read(end, bytes.end.saturating_sub(end)),
+        )
+    }
+
     async fn read_on_lane(&self, offset: u64, length: u64, lane: Lane) -> Result<Bytes> {
         let bytes = clip_range(offset, length, self.status.size);
         Error::check_limit("the read's byte count", bytes.end - bytes.start, MAX_UNPINNED_BYTES)?;
@@ -280,6 +332,12 @@ impl PinnedReader {
     /// Returns the pinned version's attributes.
     pub fn get_status(&self) -> &FileStatus {
         &self.status
+    }
+
+    /// Returns a reader of the pinned version that does not itself keep the pin.
+    pub fn to_view(&self) -> VersionView {
+        let (file, root) = (self.file.clone(), self.get_root().clone());
+        VersionView { file, root, status: self.status.clone() }
     }
 
     pub(crate) fn get_root(&self) -> &Arc<SignedRoot> {

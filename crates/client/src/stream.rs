@@ -1,13 +1,20 @@
 //! Writes of any size: blocks stream to the servers' staging, then one proposal commits them.
 
 use std::collections::VecDeque;
+use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
+use futures::{Stream, StreamExt};
 use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use truckee_format::{Change, MAX_FILE_BYTES, NodeId, compute_changes, hash_children};
+use truckee_format::{
+    Change, EncodedSegments, Hash, MAX_FILE_BYTES, NodeId, SegmentRange, compute_changes,
+    hash_children,
+};
 use truckee_protocol::get_max_range_segments;
 
 use crate::edit::Step;
@@ -123,56 +130,170 @@ impl File {
     /// Stages the whole segments of `source` from the byte `offset` on, and adds all of it to `edit`.
     async fn stage_source(
         &self,
-        mut edit: Edit,
-        mut offset: u64,
+        edit: Edit,
+        offset: u64,
         mut source: impl AsyncRead + Unpin,
     ) -> Result<Edit> {
-        let (remote, key, encoding) =
-            (&self.shared.remote, self.get_write_key()?, self.get_encoding());
-        let segment_bytes = encoding.segment_bytes();
-        let chunk_bytes = get_max_range_segments(&encoding) as usize * segment_bytes;
-        let mut stager = Stager::begin(remote, key, self.shared.timeout).await?;
-        let (mut changes, mut encoders) = (Vec::new(), VecDeque::new());
-        let mut tail: Option<Bytes> = None;
-        while tail.is_none() {
+        let mut uploader = SegmentUploader::begin(self, offset).await?;
+        let (segment_bytes, chunk_bytes) = (uploader.segment_bytes, uploader.get_chunk_bytes());
+        loop {
             let mut buffer = BytesMut::new();
-            loop {
-                match timeout(RENEWAL_INTERVAL, fill_buffer(&mut source, &mut buffer, chunk_bytes))
-                    .await
-                {
-                    Ok(result) => break result?,
-                    Err(_) => stager.renew_staging().await?,
-                }
-            }
-            Error::check_limit("the file size", offset + buffer.len() as u64, MAX_FILE_BYTES)?;
-            if buffer.len() < chunk_bytes {
-                tail =
-                    Some(buffer.split_off(buffer.len() / segment_bytes * segment_bytes).freeze());
-            }
-            let (remote, key, first_segment) =
-                (remote.clone(), key.get_read_key().clone(), offset / segment_bytes as u64);
-            offset += buffer.len() as u64;
-            encoders.push_back(tokio::spawn(async move {
-                let encoded = remote.get_codec().encode_segments(
-                    &key,
-                    remote.get_entropy(),
-                    first_segment,
-                    &buffer,
-                );
-                (first_segment, compute_changes(first_segment, &encoded.leaves), encoded)
-            }));
-            let window = if tail.is_some() { 0 } else { ENCODE_WINDOW };
-            for encoder in
-                encoders.drain(..encoders.len().saturating_sub(window)).collect::<Vec<_>>()
-            {
-                let (first_segment, chunk_changes, encoded) =
-                    encoder.await.expect("the encoder does not panic");
-                chunk_changes.into_iter().for_each(|change| push_change(&mut changes, change));
-                stager.append_segments(first_segment, &encoded).await?;
+            uploader.wait_for_source(fill_buffer(&mut source, &mut buffer, chunk_bytes)).await??;
+            let end = uploader.offset + buffer.len() as u64;
+            Error::check_limit("the file size", end, MAX_FILE_BYTES)?;
+            let is_last = buffer.len() < chunk_bytes;
+            let tail = buffer.split_off(buffer.len() / segment_bytes * segment_bytes);
+            uploader.append_segments(buffer).await?;
+            if is_last {
+                return uploader.finish_edit(edit, tail.freeze()).await;
             }
         }
-        edit.staged = Some(Arc::new(stager.seal_staging().await?));
-        edit.steps.push(Step::Staged { changes, end: offset });
-        Ok(edit.write(offset, tail.unwrap_or_default()))
+    }
+
+    /// Uploads a sparse file of `size` bytes in bounded memory, and returns the edit that replaces
+    /// this file's contents with it. `settings` is as for [`File::write_stream`].
+    ///
+    /// `extents` yields any number of offsets with their data. Everything else is zeros.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Source`] unless the extents are ascending, disjoint and within `size`.
+    pub async fn stage_replacement(
+        &self,
+        size: u64,
+        mut extents: impl Stream<Item = io::Result<(u64, Bytes)>> + Unpin,
+        settings: Edit,
+    ) -> Result<Edit> {
+        Error::check_limit("the file size", size, MAX_FILE_BYTES)?;
+        let mut uploader = SegmentUploader::begin(self, 0).await?;
+        // The bytes from `uploader.offset` on.
+        let mut buffer = BytesMut::new();
+        while let Some(extent) = uploader.wait_for_source(extents.next()).await? {
+            let (offset, data) = extent.map_err(|error| Error::Source(Arc::new(error)))?;
+            let (min_offset, length) = (uploader.offset + buffer.len() as u64, data.len() as u64);
+            if offset < min_offset || offset.saturating_add(length) > size {
+                let message =
+                    format!("{length} bytes at offset {offset} are outside {min_offset}..{size}");
+                return Err(Error::Source(Arc::new(io::Error::other(message))));
+            }
+            uploader.append_extent(&mut buffer, offset, &data).await?;
+        }
+        uploader.append_extent(&mut buffer, size, &[]).await?;
+        let tail = buffer.split_off(buffer.len() / uploader.segment_bytes * uploader.segment_bytes);
+        uploader.append_segments(buffer).await?;
+        let tail = if tail.iter().all(|byte| *byte == 0) { Bytes::new() } else { tail.freeze() };
+        let edit = Edit { steps: Vec::new(), ..settings }.set_size(0);
+        Ok(uploader.finish_edit(edit, tail).await?.set_size(size))
+    }
+}
+
+/// Codes consecutive whole segments on several threads, and sends them to one staging.
+struct SegmentUploader<'a> {
+    file: &'a File,
+    segment_bytes: usize,
+    stager: Stager,
+    /// The byte at which the next segment begins.
+    offset: u64,
+    /// The segments before this one are in `changes`.
+    covered_end: u64,
+    changes: Vec<Change>,
+    encoders: VecDeque<JoinHandle<(u64, Vec<Change>, EncodedSegments)>>,
+}
+
+impl<'a> SegmentUploader<'a> {
+    async fn begin(file: &'a File, offset: u64) -> Result<Self> {
+        let (key, segment_bytes) = (file.get_write_key()?, file.get_encoding().segment_bytes());
+        Ok(Self {
+            file,
+            segment_bytes,
+            stager: Stager::begin(&file.shared.remote, key, file.shared.timeout).await?,
+            offset,
+            covered_end: offset / segment_bytes as u64,
+            changes: Vec::new(),
+            encoders: VecDeque::new(),
+        })
+    }
+
+    fn get_chunk_bytes(&self) -> usize {
+        get_max_range_segments(&self.file.get_encoding()) as usize * self.segment_bytes
+    }
+
+    /// Keeps the staging alive until `source` completes.
+    async fn wait_for_source<T>(&mut self, source: impl Future<Output = T>) -> Result<T> {
+        let mut source = pin!(source);
+        loop {
+            match timeout(RENEWAL_INTERVAL, &mut source).await {
+                Ok(value) => return Ok(value),
+                Err(_) => self.stager.renew_staging().await?,
+            }
+        }
+    }
+
+    /// Adds `data` at `offset` to `buffer`, and uploads each chunk of `buffer` that is complete.
+    async fn append_extent(
+        &mut self,
+        buffer: &mut BytesMut,
+        offset: u64,
+        data: &[u8],
+    ) -> Result<()> {
+        let padded_length = buffer.len().next_multiple_of(self.segment_bytes);
+        let segment_start = offset - offset % self.segment_bytes as u64;
+        if segment_start > self.offset + padded_length as u64 {
+            buffer.resize(padded_length, 0);
+            self.append_segments(buffer.split()).await?;
+            self.offset = segment_start;
+        }
+        buffer.resize((offset - self.offset) as usize, 0);
+        buffer.extend_from_slice(data);
+        while buffer.len() >= self.get_chunk_bytes() {
+            self.append_segments(buffer.split_to(self.get_chunk_bytes())).await?;
+        }
+        Ok(())
+    }
+
+    /// Uploads at most one chunk of whole segments.
+    async fn append_segments(&mut self, plaintext: BytesMut) -> Result<()> {
+        if plaintext.is_empty() {
+            return Ok(());
+        }
+        let (remote, key) = (self.file.shared.remote.clone(), self.file.get_read_key()?.clone());
+        let first_segment = self.offset / self.segment_bytes as u64;
+        self.offset += plaintext.len() as u64;
+        self.encoders.push_back(tokio::spawn(async move {
+            let (codec, entropy) = (remote.get_codec(), remote.get_entropy());
+            let encoded = codec.encode_segments(&key, entropy, first_segment, &plaintext);
+            (first_segment, compute_changes(first_segment, &encoded.leaves), encoded)
+        }));
+        self.drain_encoders(ENCODE_WINDOW).await
+    }
+
+    async fn drain_encoders(&mut self, max_count: usize) -> Result<()> {
+        while self.encoders.len() > max_count
+            && let Some(encoder) = self.encoders.pop_front()
+        {
+            let (first_segment, changes, encoded) =
+                encoder.await.expect("the encoder does not panic");
+            self.push_holes(first_segment);
+            changes.into_iter().for_each(|change| push_change(&mut self.changes, change));
+            self.covered_end = first_segment + encoded.leaves.len() as u64;
+            self.stager.append_segments(first_segment, &encoded).await?;
+        }
+        Ok(())
+    }
+
+    /// Covers the segments before `end` with holes, which lets the changes around them join.
+    fn push_holes(&mut self, end: u64) {
+        for node in SegmentRange::new(self.covered_end, end).list_covering_nodes() {
+            push_change(&mut self.changes, Change { node, hash: Hash::HOLE });
+        }
+    }
+
+    /// Seals the staging, and adds it to `edit`, followed by `tail`, which is less than a segment.
+    async fn finish_edit(mut self, mut edit: Edit, tail: Bytes) -> Result<Edit> {
+        self.drain_encoders(0).await?;
+        self.push_holes(self.offset / self.segment_bytes as u64);
+        edit.staged = Some(Arc::new(self.stager.seal_staging().await?));
+        edit.steps.push(Step::Staged { changes: self.changes, end: self.offset });
+        Ok(edit.write(self.offset, tail))
     }
 }
