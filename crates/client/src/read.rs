@@ -15,6 +15,7 @@ use truckee_quorum::{TreeSource, TreeWalk, VerifiedRange, VersionPin};
 use truckee_transport::Lane;
 
 use crate::file::require_version;
+use crate::write::find_root;
 use crate::{Error, File, FileStatus, Operation, Result};
 
 /// The most bytes that one read returns. [`PinnedReader::stream_range`] has no such limit.
@@ -156,6 +157,12 @@ impl File {
     /// Returns a reader of the latest version. It asks a quorum on every call.
     pub async fn fetch_latest_view(&self) -> Result<VersionView> {
         self.build_view(self.fetch_latest_root().await?)
+    }
+
+    /// Returns the attributes of `version`, which is decided and within the servers' history.
+    pub async fn fetch_past_status(&self, version: Version) -> Result<FileStatus> {
+        let root = find_root(&self.shared.remote, version, self.shared.timeout).await?;
+        self.build_status(&root)
     }
 
     fn build_view(&self, root: Arc<SignedRoot>) -> Result<VersionView> {

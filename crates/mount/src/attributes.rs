@@ -1,40 +1,44 @@
 //! `stat`, `chmod`, `chown`, `utimens` and `truncate`.
 
+use std::sync::Arc;
 use std::time::SystemTime;
 
-use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, Owner, SetAttr, TimeOrNow};
-use truckee_client::{Edit, File, FileStatus, MAX_FILE_BYTES, Version};
+use fuser::{
+    Errno, FileAttr, FileHandle, FileType, INodeNo, OpenAccMode, Owner, SetAttr, TimeOrNow,
+};
+use truckee_client::{File, FileStatus, MAX_FILE_BYTES, Version};
 use truckee_directory::{Attributes, FileKind};
 
+use crate::attribute_change::{AttributeChange, SET_GROUP_ID, TimeChange};
 use crate::errno::Result;
+use crate::kernel::ThreadId;
 use crate::nodes::Node;
+use crate::session::{FlushScope, Session};
 use crate::volume::Volume;
 
 /// `st_blksize`, by which programs size their buffers. Each read request costs a round trip.
 const PREFERRED_IO_BYTES: u32 = 1 << 20;
-const SET_USER_ID: u16 = 0o4000;
-const SET_GROUP_ID: u16 = 0o2000;
-const GROUP_EXECUTE: u16 = 0o010;
 
 /// A file's size and attributes, as programs on this mount see them.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Snapshot {
     /// It is `None` if the snapshot includes buffered changes.
     pub(crate) version: Option<Version>,
     pub(crate) size: u64,
     pub(crate) attributes: Attributes,
+    /// The version under any buffered changes. It is `None` for a deleted file.
+    pub(crate) status: Option<FileStatus>,
 }
 
 impl From<&FileStatus> for Snapshot {
     fn from(status: &FileStatus) -> Self {
         let attributes = Attributes::from_metadata(&status.metadata);
-        Self { version: Some(status.version), size: status.size, attributes }
-    }
-}
-
-impl From<(u64, Attributes)> for Snapshot {
-    fn from((size, attributes): (u64, Attributes)) -> Self {
-        Self { version: None, size, attributes }
+        Self {
+            version: Some(status.version),
+            size: status.size,
+            attributes,
+            status: Some(status.clone()),
+        }
     }
 }
 
@@ -44,12 +48,6 @@ pub(crate) fn to_file_type(kind: FileKind) -> FileType {
         FileKind::Directory => FileType::Directory,
         FileKind::Symlink => FileType::Symlink,
     }
-}
-
-/// Clears the bits that a write by an unprivileged user clears.
-pub(crate) fn drop_privileges(attributes: &mut Attributes) {
-    let group_bit = if attributes.mode & GROUP_EXECUTE == 0 { 0 } else { SET_GROUP_ID };
-    attributes.mode &= !(SET_USER_ID | group_bit);
 }
 
 pub(crate) fn check_file_size(size: u64) -> Result<u64> {
@@ -64,21 +62,22 @@ fn to_stored_id(id: u32, own_id: u32) -> Option<u32> {
 impl Volume {
     /// Returns the latest state of `file`, with this mount's buffered changes.
     pub(crate) async fn fetch_snapshot(&self, file: &File) -> truckee_client::Result<Snapshot> {
-        match self.write_back.find_session(file.get_capability().get_file_id()) {
-            Some(session) if session.has_visible_changes() => {
-                Ok(session.get_buffered_state().into())
-            }
-            _ => match file.get_status().await {
-                // A link to a deleted file must stay visible, so that it can be removed.
-                Err(truckee_client::Error::Deleted) => Ok(Snapshot::default()),
-                result => Ok(Snapshot::from(&result?)),
-            },
+        let result = match self.write_back.find_session(file.get_capability().get_file_id()) {
+            Some(session) => Box::pin(session.fetch_snapshot(file)).await,
+            None => file.get_status().await.map(|status| Snapshot::from(&status)),
+        };
+        match result {
+            // A link to a deleted file must stay visible, so that it can be removed.
+            Err(truckee_client::Error::Deleted) => Ok(Snapshot::default()),
+            result => result,
         }
     }
 
     pub(crate) fn build_file_attr(&self, node: &Node, snapshot: Snapshot) -> FileAttr {
-        let (Snapshot { version, size, attributes }, mut state) = (snapshot, node.state.lock());
-        (state.attributes, state.version) = (attributes, version.and(version.max(state.version)));
+        let (Snapshot { size, attributes, status, .. }, mut state) = (snapshot, node.state.lock());
+        let statuses = [state.status.take(), status].into_iter().flatten();
+        (state.attributes, state.status) =
+            (attributes, statuses.max_by_key(|status| status.version));
         let file_attr = FileAttr {
             ino: node.number,
             size,
@@ -121,8 +120,14 @@ impl Volume {
         attributes
     }
 
-    /// Returns the current attributes of inode `number`.
-    pub async fn get_attributes(&self, number: INodeNo) -> Result<FileAttr> {
+    /// Returns the current attributes of inode `number`. The kernel passes `handle` only when it
+    /// needs the size itself, as for `SEEK_END`.
+    pub async fn get_attributes(
+        &self,
+        number: INodeNo,
+        handle: Option<FileHandle>,
+        caller: ThreadId,
+    ) -> Result<FileAttr> {
         let node = self.get_node(number)?;
         if let Some(file_attr) = node.find_recent_attributes() {
             return Ok(file_attr);
@@ -131,58 +136,98 @@ impl Volume {
             Some(pin) => pin.get_status().into(),
             None => self.fetch_snapshot(&node.file).await?,
         };
+        if let Some(session) = self.write_back.find_session(node.get_file_id())
+            && session.keep_stale_pages(number, caller, handle.is_some())
+        {
+            // The kernel then passes the reply on to the caller without adopting its size.
+            self.kernel.invalidate_attributes(number).map_err(Errno::from)?;
+        }
         Ok(self.build_file_attr(&node, snapshot))
     }
 
-    /// Applies `request`. While the file is open for writing, it is buffered with the writes.
+    fn build_attribute_change(&self, request: &SetAttr) -> AttributeChange {
+        let now = SystemTime::now();
+        let resolve_time = |time| match time {
+            TimeOrNow::SpecificTime(time) => time,
+            TimeOrNow::Now => now,
+        };
+        AttributeChange {
+            mode: request.mode.map(|mode| mode.bits()),
+            user_id: request.uid.map(|id| to_stored_id(id, self.user_id)),
+            group_id: request.gid.map(|id| to_stored_id(id, self.group_id)),
+            access_time: request.atime.map(resolve_time),
+            modification_time: request.mtime.map(resolve_time).map(TimeChange::Explicit),
+            change_time: Some(now),
+            drops_privileges: false,
+        }
+    }
+
+    /// Applies `request`. If the caller has the file open for writing, it is buffered with the writes.
     pub async fn set_attributes(
         &self,
         number: INodeNo,
         request: SetAttr,
         handle: Option<FileHandle>,
+        caller: ThreadId,
     ) -> Result<FileAttr> {
-        let (node, user_id, group_id) = (self.get_node(number)?, self.user_id, self.group_id);
-        let update_attributes = move |attributes: &mut Attributes| {
-            let now = SystemTime::now();
-            let resolve_time = |time| match time {
-                TimeOrNow::SpecificTime(time) => time,
-                TimeOrNow::Now => now,
-            };
-            let modification_time = request.mtime.map(resolve_time).or(request.size.map(|_| now));
-            *attributes = Attributes {
-                kind: attributes.kind,
-                mode: request.mode.map_or(attributes.mode, |mode| mode.bits()),
-                user_id: request.uid.map_or(attributes.user_id, |id| to_stored_id(id, user_id)),
-                group_id: request.gid.map_or(attributes.group_id, |id| to_stored_id(id, group_id)),
-                access_time: request.atime.map_or(attributes.access_time, resolve_time),
-                modification_time: modification_time.unwrap_or(attributes.modification_time),
-                change_time: now,
-            };
+        let (node, change) = (self.get_node(number)?, self.build_attribute_change(&request));
+        if !node.is_writable() {
+            return Err(Errno::EACCES.into());
+        }
+        let session = self.write_back.find_session(node.get_file_id());
+        let session = match (request.size.map(check_file_size).transpose()?, handle, session) {
+            (Some(size), Some(handle), _) => {
+                let open_file = self.open_files.get_handle(handle)?;
+                if size == 0 {
+                    open_file.session.prepare_change(handle, false).await?;
+                    open_file.base.check_rewrite(open_file.session.get_base().content_id)?;
+                }
+                buffer_truncation(&open_file.session, (handle, caller), size, change).await?;
+                Some(open_file.session.clone())
+            }
+            (Some(size), None, _) => Some(self.truncate_file(&node, caller, size, change).await?),
+            (None, _, Some(session)) => match session.find_writer(caller)? {
+                Some(handle) => {
+                    session.buffer_attributes(handle, change).map(|()| Some(session))?
+                }
+                None => session.commit_attributes(change).await.map(|()| None)?,
+            },
+            (None, _, None) => change.commit_alone(&node.file).await.map(|_| None)?,
         };
-        if node.kind == FileKind::Directory {
-            let edit =
-                Attributes::update_in_edit(Edit::new().retry_on_conflict(), update_attributes);
-            node.file.commit(edit).await?;
-            return self.get_attributes(number).await;
-        }
-        let size = request.size.map(check_file_size).transpose()?;
-        let open_file = handle.map(|handle| self.open_files.get_handle(handle)).transpose()?;
-        let session = match open_file.as_ref().and_then(|open_file| open_file.session.clone()) {
-            Some(session) => session,
-            None => self.join_session(&node).await?,
+        let attributes = node.state.lock().attributes;
+        let snapshot = match session {
+            Some(session) => session.build_snapshot(change.apply_alone(attributes)),
+            None => self.fetch_snapshot(&node.file).await?,
         };
-        if let (Some(open_file), Some(0)) = (open_file, size) {
-            open_file.base.check_rewrite(session.get_base_content_id())?;
-        }
-        let result = session.apply_change(0, |changes, attributes| {
-            size.inspect(|size| changes.set_size(*size));
-            update_attributes(attributes);
-            Ok(())
-        });
-        result.await?;
-        if !session.has_writers() {
-            session.flush_changes().await?;
-        }
-        Ok(self.build_file_attr(&node, session.get_buffered_state().into()))
+        Ok(self.build_file_attr(&node, snapshot))
     }
+
+    /// Serves a `truncate` by path, which is durable when it returns.
+    async fn truncate_file(
+        &self,
+        node: &Node,
+        caller: ThreadId,
+        size: u64,
+        change: AttributeChange,
+    ) -> Result<Arc<Session>> {
+        let (handle, session) = self.join_session(node, OpenAccMode::O_WRONLY, caller).await?;
+        let truncate = async {
+            session.prepare_change(handle, true).await?;
+            buffer_truncation(&session, (handle, caller), size, change).await?;
+            session.flush_changes(FlushScope::All).await
+        };
+        let result = truncate.await;
+        session.release_descriptor(handle).await;
+        result.map(|()| session)
+    }
+}
+
+async fn buffer_truncation(
+    session: &Arc<Session>,
+    (handle, caller): (FileHandle, ThreadId),
+    size: u64,
+    change: AttributeChange,
+) -> Result<()> {
+    session.change_extents((handle, caller), size == 0, |changes| changes.set_size(size)).await?;
+    session.buffer_attributes(handle, change)
 }

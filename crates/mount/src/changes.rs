@@ -1,7 +1,11 @@
 //! The buffered changes to one file that become one version.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use truckee_client::Edit;
@@ -14,11 +18,47 @@ const MAX_NODE_COUNT: u32 = 1700;
 const MAX_JOINED_BYTES: usize = 1 << 20;
 /// The smallest segment size, which gives the highest node count.
 const MIN_SEGMENT_BYTES: u64 = 4096;
+/// The size of the chunks in which spilled data is read back.
+const SPILLED_CHUNK_BYTES: u64 = 1 << 20;
 
-/// Replaced bytes up to `end`. `None` stands for zeros.
+#[derive(Clone)]
+enum Data {
+    Zeros,
+    Memory(Bytes),
+    /// The bytes are in this local file, at the offset that they have in the grid's file.
+    Spilled(Arc<File>),
+}
+
+/// Replaced bytes up to `end`.
+#[derive(Clone)]
 struct Extent {
     end: u64,
-    data: Option<Bytes>,
+    data: Data,
+}
+
+/// A replaced range whose data, if it has any, fits in memory.
+pub(crate) struct Chunk {
+    pub(crate) range: Range<u64>,
+    data: Data,
+}
+
+impl Chunk {
+    pub(crate) fn is_spilled(&self) -> bool {
+        matches!(self.data, Data::Spilled(_))
+    }
+
+    /// Returns the bytes, or `None` for zeros. It blocks if the chunk is spilled.
+    pub(crate) fn load_data(&self) -> io::Result<Option<Bytes>> {
+        Ok(match &self.data {
+            Data::Zeros => None,
+            Data::Memory(data) => Some(data.clone()),
+            Data::Spilled(file) => {
+                let mut buffer = vec![0; (self.range.end - self.range.start) as usize];
+                file.read_exact_at(&mut buffer, self.range.start)?;
+                Some(buffer.into())
+            }
+        })
+    }
 }
 
 /// Returns an upper bound on the aligned power-of-two runs of segments that change with `bytes`.
@@ -30,13 +70,14 @@ fn estimate_node_count(bytes: Range<u64>) -> u32 {
 }
 
 /// Disjoint replaced ranges, and the file size after them.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct ChangeSet {
     extents: BTreeMap<u64, Extent>,
     size: u64,
-    /// It includes overwritten data, whose allocation a remaining slice may keep.
+    /// The data in memory. It includes overwritten data, whose allocation a slice may keep.
     byte_count: usize,
     node_count: u32,
+    spill_file: Option<Arc<File>>,
 }
 
 impl ChangeSet {
@@ -53,9 +94,75 @@ impl ChangeSet {
         self.byte_count
     }
 
-    /// Returns whether one more change could exceed the limits of a version.
+    pub(crate) fn count_extents(&self) -> usize {
+        self.extents.len()
+    }
+
+    pub(crate) fn is_memory_full(&self) -> bool {
+        self.byte_count >= MAX_BYTES
+    }
+
+    /// Returns whether one more change could exceed the limits of an [`Edit`].
     pub(crate) fn is_full(&self) -> bool {
-        self.byte_count >= MAX_BYTES || self.node_count >= MAX_NODE_COUNT
+        !self.can_merge(&Self::default())
+    }
+
+    /// Returns whether the set would not be full after [`Self::merge_changes`].
+    pub(crate) fn can_merge(&self, later: &Self) -> bool {
+        self.byte_count + later.byte_count < MAX_BYTES
+            && self.node_count + later.node_count < MAX_NODE_COUNT
+            && self.spill_file.is_none()
+            && later.spill_file.is_none()
+    }
+
+    /// Applies `later`, which started at this set's size.
+    pub(crate) fn merge_changes(&mut self, later: Self) {
+        for (start, extent) in later.extents {
+            self.remove_range(start..extent.end);
+            self.insert_extent(start, extent);
+        }
+        self.byte_count += later.byte_count;
+        self.size = later.size;
+    }
+
+    /// Moves a set that only appends, and is not spilled, to the end of a file of `size` bytes.
+    pub(crate) fn rebase_appends(&mut self, size: u64) {
+        let extents = std::mem::take(&mut self.extents);
+        (self.size, self.node_count) = (size, 0);
+        for (start, Extent { end, data }) in extents {
+            let new_end = self.size + (end - start);
+            self.insert_extent(self.size, Extent { end: new_end, data });
+            self.size = new_end;
+        }
+    }
+
+    pub(crate) fn get_spill_file(&self) -> Option<&Arc<File>> {
+        self.spill_file.as_ref()
+    }
+
+    /// Writes the data that is in memory to `file`, and returns an equal set that has none in
+    /// memory. `file` is the set's spill file, if it has one. It blocks.
+    pub(crate) fn spill_data(&self, file: Arc<File>) -> io::Result<Self> {
+        let mut spilled = Self::new(self.size);
+        for (&(mut start), Extent { end, data }) in &self.extents {
+            match data {
+                Data::Zeros => {
+                    spilled.insert_extent(start, Extent { end: *end, data: Data::Zeros });
+                    continue;
+                }
+                Data::Memory(data) => file.write_all_at(data, start)?,
+                Data::Spilled(_) => {}
+            }
+            if let Some((&previous_start, previous)) = spilled.extents.last_key_value()
+                && previous.end == start
+                && matches!(previous.data, Data::Spilled(_))
+            {
+                spilled.remove_extent(previous_start);
+                start = previous_start;
+            }
+            spilled.insert_extent(start, Extent { end: *end, data: Data::Spilled(file.clone()) });
+        }
+        Ok(Self { spill_file: Some(file), ..spilled })
     }
 
     pub(crate) fn write_bytes(&mut self, mut offset: u64, mut data: Bytes) {
@@ -67,15 +174,16 @@ impl ChangeSet {
         self.remove_range(offset..end);
         if let Some((&start, previous)) = self.extents.range(..offset).next_back()
             && previous.end == offset
-            && previous.data.is_some()
+            && matches!(previous.data, Data::Memory(_))
             && end - start <= MAX_JOINED_BYTES as u64
+            && let Data::Memory(previous_data) = self.remove_extent(start).data
         {
             // The conversion copies nothing while the extent is the buffer's only owner.
-            let mut joined = BytesMut::from(self.remove_extent(start).data.unwrap_or_default());
+            let mut joined = BytesMut::from(previous_data);
             joined.extend_from_slice(&data);
             (offset, data) = (start, joined.freeze());
         }
-        self.insert_extent(offset, Extent { end, data: Some(data) });
+        self.insert_extent(offset, Extent { end, data: Data::Memory(data) });
         self.size = self.size.max(end);
     }
 
@@ -84,7 +192,7 @@ impl ChangeSet {
         let end = bytes.end.min(self.size);
         if bytes.start < end {
             self.remove_range(bytes.start..end);
-            self.insert_extent(bytes.start, Extent { end, data: None });
+            self.insert_extent(bytes.start, Extent { end, data: Data::Zeros });
         }
     }
 
@@ -110,7 +218,10 @@ impl ChangeSet {
             && extent.end > offset
         {
             let Extent { end, mut data } = self.remove_extent(start);
-            let right = data.as_mut().map(|data| data.split_off((offset - start) as usize));
+            let right = match &mut data {
+                Data::Memory(data) => Data::Memory(data.split_off((offset - start) as usize)),
+                data => data.clone(),
+            };
             self.insert_extent(start, Extent { end: offset, data });
             self.insert_extent(offset, Extent { end, data: right });
         }
@@ -124,56 +235,80 @@ impl ChangeSet {
         }
     }
 
-    /// Iterates over the replaced ranges in ascending order. `None` stands for zeros.
-    pub(crate) fn list_extents(&self) -> impl Iterator<Item = (Range<u64>, Option<&Bytes>)> {
-        self.extents.iter().map(|(start, extent)| (*start..extent.end, extent.data.as_ref()))
+    /// Iterates over the replaced ranges in ascending order.
+    pub(crate) fn list_chunks(&self) -> impl Iterator<Item = Chunk> + Send {
+        self.extents.iter().flat_map(|(&start, Extent { end, data })| {
+            let step = if let Data::Spilled(_) = data { SPILLED_CHUNK_BYTES } else { end - start };
+            (start..*end).step_by(step as usize).map(move |first| Chunk {
+                range: first..(first + step).min(*end),
+                data: data.clone(),
+            })
+        })
     }
 
-    /// Returns a set with the same size and only the changes inside `bytes`. It copies no data.
-    pub(crate) fn select_range(&self, bytes: Range<u64>) -> Self {
-        let mut selection = Self::new(self.size);
+    /// Returns the changes inside `bytes`. It reads spilled data, and copies no other.
+    pub(crate) fn select_range(&self, bytes: Range<u64>) -> io::Result<Overlay> {
         let overlaps = self.extents.range(..bytes.end).rev();
+        let mut pieces = Vec::new();
         for (start, extent) in overlaps.take_while(|(_, extent)| extent.end > bytes.start) {
-            let (first, end) = (bytes.start.max(*start), bytes.end.min(extent.end));
-            let indexes = (first - start) as usize..(end - start) as usize;
-            let data = extent.data.as_ref().map(|data| data.slice(indexes));
-            selection.insert_extent(first, Extent { end, data });
+            let range = bytes.start.max(*start)..bytes.end.min(extent.end);
+            let to_indexes =
+                |origin| (range.start - origin) as usize..(range.end - origin) as usize;
+            let data = match &extent.data {
+                Data::Memory(data) => Some(data.slice(to_indexes(*start))),
+                data => Chunk { range: range.clone(), data: data.clone() }.load_data()?,
+            };
+            pieces.push((to_indexes(bytes.start), data));
         }
-        selection
+        Ok(Overlay {
+            pieces,
+            length: self.size.min(bytes.end).saturating_sub(bytes.start) as usize,
+        })
     }
 
-    /// Applies a [`Self::select_range`] of `bytes` to `buffer`, which holds the old bytes of that
-    /// range, cut at the old end of the file.
-    pub(crate) fn patch_buffer(&self, bytes: &Range<u64>, buffer: &mut Vec<u8>) {
-        buffer.resize((bytes.end - bytes.start) as usize, 0);
-        for (range, data) in self.list_extents() {
-            let target = &mut buffer
-                [(range.start - bytes.start) as usize..(range.end - bytes.start) as usize];
+    /// Adds the changes to `edit`. It blocks if the set is spilled.
+    pub(crate) fn extend_edit(&self, mut edit: Edit) -> io::Result<Edit> {
+        for chunk in self.list_chunks() {
+            let Range { start, end } = chunk.range;
+            edit = match chunk.load_data()? {
+                Some(data) => edit.write(start, data),
+                None => edit.zero(start, end - start),
+            };
+        }
+        Ok(edit.set_size(self.size))
+    }
+
+    /// Returns the offset, if the set equals one write to a file of `old_size` bytes.
+    pub(crate) fn find_single_write(&self, old_size: u64) -> Option<u64> {
+        let offset = *self.extents.first_key_value()?.0;
+        let end = self.extents.iter().try_fold(offset, |end, (start, extent)| {
+            (*start == end && !matches!(extent.data, Data::Zeros)).then_some(extent.end)
+        })?;
+        (self.size == old_size.max(end)).then_some(offset)
+    }
+}
+
+/// The changes of one set to the result of one read.
+pub(crate) struct Overlay {
+    /// `None` stands for zeros.
+    pieces: Vec<(Range<usize>, Option<Bytes>)>,
+    /// The length of the result, cut at the new end of the file.
+    length: usize,
+}
+
+impl Overlay {
+    /// Applies the changes to `buffer`, which holds the old bytes, cut at the old end of the file.
+    pub(crate) fn patch_buffer(&self, buffer: &mut Vec<u8>) {
+        buffer.resize(self.length, 0);
+        for (indexes, data) in &self.pieces {
             match data {
-                Some(data) => target.copy_from_slice(data),
-                None => target.fill(0),
+                Some(data) => buffer[indexes.clone()].copy_from_slice(data),
+                // Only zeros can lie past the end of the file.
+                None => {
+                    buffer[indexes.start.min(self.length)..indexes.end.min(self.length)].fill(0)
+                }
             }
         }
-        buffer.truncate(self.size.min(bytes.end).saturating_sub(bytes.start) as usize);
-    }
-
-    pub(crate) fn build_edit(&self) -> Edit {
-        let add_extent = |edit: Edit, (range, data): (Range<u64>, Option<&Bytes>)| match data {
-            Some(data) => edit.write(range.start, data.clone()),
-            None => edit.zero(range.start, range.end - range.start),
-        };
-        self.list_extents().fold(Edit::new(), add_extent).set_size(self.size)
-    }
-
-    /// Returns the offset and the data, if the set equals one write to a file of `old_size` bytes.
-    pub(crate) fn to_single_write(&self, old_size: u64) -> Option<(u64, Vec<Bytes>)> {
-        let offset = *self.extents.first_key_value()?.0;
-        let (mut end, mut chunks) = (offset, Vec::new());
-        for (range, data) in self.list_extents() {
-            chunks.push(data.filter(|_| range.start == end)?.clone());
-            end = range.end;
-        }
-        (self.size == old_size.max(end)).then_some((offset, chunks))
     }
 }
 
@@ -187,7 +322,7 @@ mod tests {
         #[test]
         fn patched_range_matches_a_byte_vector(
             old in prop::collection::vec(any::<u8>(), 0..200),
-            operations in prop::collection::vec((0..4u8, 0..250usize, 0..80usize, 1..=255u8), 0..30),
+            operations in prop::collection::vec((0..6u8, 0..250usize, 0..80usize, 1..=255u8), 0..30),
             (offset, length) in (0..300usize, 0..300usize),
         ) {
             let (mut model, mut changes) = (old.clone(), ChangeSet::new(old.len() as u64));
@@ -202,19 +337,33 @@ mod tests {
                         model.iter_mut().take(end).skip(start).for_each(|byte| *byte = 0);
                         changes.zero_range(start as u64..end as u64);
                     }
+                    2 => {
+                        let create_file = || Arc::new(tempfile::tempfile().unwrap());
+                        let file = changes.get_spill_file().cloned().unwrap_or_else(create_file);
+                        changes = changes.spill_data(file).unwrap();
+                    }
                     _ => {
                         model.resize(model.len().max(end + 1), 0);
                         model[start..=end].fill(value);
-                        changes.write_bytes(start as u64, vec![value; length + 1].into());
+                        let data = Bytes::from(vec![value; length + 1]);
+                        if kind == 3 {
+                            let mut later = ChangeSet::new(changes.get_size());
+                            later.write_bytes(start as u64, data);
+                            changes.merge_changes(later);
+                        } else {
+                            changes.write_bytes(start as u64, data);
+                        }
                     }
                 }
             }
             let cut_range = |file: &[u8]| file.iter().copied().skip(offset).take(length).collect();
             let (bytes, mut buffer): (_, Vec<u8>) =
                 (offset as u64..(offset + length) as u64, cut_range(&old));
-            changes.select_range(bytes.clone()).patch_buffer(&bytes, &mut buffer);
+            changes.select_range(bytes).unwrap().patch_buffer(&mut buffer);
             prop_assert_eq!(buffer, cut_range(&model));
-            if let Some((offset, chunks)) = changes.to_single_write(old.len() as u64) {
+            if let Some(offset) = changes.find_single_write(old.len() as u64) {
+                let load_data = |chunk: Chunk| chunk.load_data().unwrap().unwrap();
+                let chunks: Vec<_> = changes.list_chunks().map(load_data).collect();
                 let (mut file, data) = (old, chunks.concat());
                 file.resize(file.len().max(offset as usize + data.len()), 0);
                 file[offset as usize..][..data.len()].copy_from_slice(&data);
@@ -230,7 +379,7 @@ mod tests {
             appended.write_bytes(index * 100, vec![1; 100].into());
             scattered.write_bytes(index * 8192, vec![1; 100].into());
         }
-        assert_eq!(appended.list_extents().count(), 1);
+        assert_eq!(appended.count_extents(), 1);
         assert!(!appended.is_full());
         assert!(scattered.is_full());
     }

@@ -1,5 +1,6 @@
 //! Answers the kernel's requests.
 
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -10,22 +11,29 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::{
     Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation,
-    INodeNo, InitFlags, KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
-    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLseek, ReplyOpen,
-    ReplyStatfs, ReplyWrite, Request, SecurityContext, SetAttr, Whence, WriteFlags,
+    INodeNo, InitFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags,
+    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock,
+    ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, Request, RequestId, SecurityContext, SetAttr,
+    Whence, WriteFlags,
 };
 use futures::FutureExt;
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
 use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
 use truckee_directory::{FileKind, MAX_NAME_BYTES};
 
 use crate::errno::{Failure, Result};
 use crate::kernel::ThreadId;
 use crate::kernel_cache::{Ttls, add_attribute_ttl};
+use crate::linux::is_sync_command;
 use crate::listing::ListedEntry;
+use crate::lock_table::{LockKind, LockRequest};
 use crate::namespace::Creation;
+use crate::open_file::has_flag;
+use crate::session::MAX_WRITE_BYTES;
 use crate::volume::Volume;
 
-const MAX_REQUEST_BYTES: u32 = 1 << 20;
 const MAX_BACKGROUND_REQUESTS: u16 = 64;
 const STATFS_BLOCK_BYTES: u32 = 4096;
 /// The grid has no limit on the number of files, but `statfs` must state one.
@@ -37,6 +45,8 @@ const GENERATION: Generation = Generation(0);
 pub(crate) struct Dispatcher {
     volume: Arc<Volume>,
     runtime: Handle,
+    /// The lock requests in progress, which a signal to their caller interrupts.
+    interrupts: Arc<Mutex<HashMap<RequestId, CancellationToken>>>,
 }
 
 fn send_entry(reply: ReplyEntry, result: Result<(FileAttr, Ttls)>) {
@@ -80,6 +90,15 @@ fn get_caller(request: &Request) -> ThreadId {
     ThreadId(request.pid())
 }
 
+/// Most kernels withhold `syncfs` from a FUSE mount. `sync -f PATH` first opens its operand, with
+/// `O_NONBLOCK`, so the mount commits then.
+async fn serve_sync_command(volume: &Volume, flags: OpenFlags, caller: ThreadId) -> Result<()> {
+    if has_flag(flags, OFlags::NONBLOCK) && is_sync_command(caller) {
+        volume.sync_volume().await?;
+    }
+    Ok(())
+}
+
 /// The kernel has already applied the umask to `mode`.
 fn build_creation(
     request: &Request,
@@ -99,7 +118,7 @@ fn build_creation(
 
 impl Dispatcher {
     pub(crate) fn new(volume: Arc<Volume>) -> Self {
-        Self { volume, runtime: Handle::current() }
+        Self { volume, runtime: Handle::current(), interrupts: Arc::default() }
     }
 
     /// Runs a request on this thread until it first waits, and from then on as a task. A buffered
@@ -113,6 +132,23 @@ impl Dispatcher {
         if future.as_mut().now_or_never().is_none() {
             self.runtime.spawn(future);
         }
+    }
+
+    fn set_lock(
+        &self,
+        request: &Request,
+        handle: FileHandle,
+        lock: LockRequest,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        let (id, interrupts) = (request.request_id(), self.interrupts.clone());
+        let interrupt = interrupts.lock().entry(id).or_default().clone();
+        self.run_request(async move |volume| {
+            let result = volume.set_lock(handle, lock, waits, interrupt).await;
+            interrupts.lock().remove(&id);
+            send_status(reply, result);
+        });
     }
 
     fn create_node(&self, creation: Creation, kind: FileKind, data: Bytes, reply: ReplyEntry) {
@@ -133,6 +169,8 @@ impl Filesystem for Dispatcher {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let required = InitFlags::FUSE_ATOMIC_O_TRUNC
             | InitFlags::FUSE_AUTO_INVAL_DATA
+            | InitFlags::FUSE_FLOCK_LOCKS
+            | InitFlags::FUSE_POSIX_LOCKS
             | InitFlags::FUSE_PARALLEL_DIROPS;
         config.add_capabilities(required).map_err(|missing| {
             io::Error::other(format!("the kernel lacks the FUSE capabilities {missing:?}"))
@@ -140,8 +178,19 @@ impl Filesystem for Dispatcher {
         if config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_err() {
             tracing::warn!("shared memory mappings will fail with ENODEV: they need Linux 6.6");
         }
-        config.set_max_write(MAX_REQUEST_BYTES).expect("the size is within fuser's limit");
+        if config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS).is_err() {
+            tracing::info!(
+                "the kernel does not pass sync and syncfs to this mount: use fsync or `sync -f PATH`"
+            );
+        }
+        config.set_max_write(MAX_WRITE_BYTES as u32).expect("the size is within fuser's limit");
         config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("the count is not 0");
+        Ok(())
+    }
+
+    /// fuser repeats the call if it comes before the request's handler has returned.
+    fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), Errno> {
+        self.interrupts.lock().get(&id).inspect(|interrupt| interrupt.cancel());
         Ok(())
     }
 
@@ -157,23 +206,31 @@ impl Filesystem for Dispatcher {
         self.volume.forget_lookups(number, count);
     }
 
-    fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        handle: Option<FileHandle>,
+        reply: ReplyAttr,
+    ) {
+        let caller = get_caller(request);
         self.run_request(async move |volume| {
-            send_attributes(reply, volume.get_attributes(number).await);
+            send_attributes(reply, volume.get_attributes(number, handle, caller).await);
         });
     }
 
     fn setattr(
         &self,
-        _: &Request,
+        request: &Request,
         number: INodeNo,
-        request: SetAttr,
+        change: SetAttr,
         handle: Option<FileHandle>,
         _: bool,
         reply: ReplyAttr,
     ) {
+        let caller = get_caller(request);
         self.run_request(async move |volume| {
-            send_attributes(reply, volume.set_attributes(number, request, handle).await);
+            send_attributes(reply, volume.set_attributes(number, change, handle, caller).await);
         });
     }
 
@@ -277,7 +334,11 @@ impl Filesystem for Dispatcher {
     ) {
         let caller = get_caller(request);
         self.run_request(async move |volume| {
-            send_handle(reply, volume.open_file(number, flags, caller).await, OPEN_FLAGS);
+            let open = async {
+                serve_sync_command(&volume, flags, caller).await?;
+                volume.open_file(number, flags, caller).await
+            };
+            send_handle(reply, open.await, OPEN_FLAGS);
         });
     }
 
@@ -307,23 +368,29 @@ impl Filesystem for Dispatcher {
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
         length: u32,
         _: OpenFlags,
-        _: Option<LockOwner>,
+        owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        let caller = get_caller(request);
         self.run_request(async move |volume| {
-            send_data(reply, volume.read_file(handle, offset, length).await);
+            // The kernel names an owner in every read but those that fill its page cache.
+            let result = match owner {
+                Some(_) => volume.read_file(handle, offset, length).await,
+                None => Box::pin(volume.read_pages(handle, offset, length, caller)).await,
+            };
+            send_data(reply, result);
         });
     }
 
     fn write(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -333,17 +400,28 @@ impl Filesystem for Dispatcher {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
+        let caller = get_caller(request);
         let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
         self.run_request(async move |volume| {
-            match volume.write_file(handle, offset, data, (flags, write_flags)).await {
+            match volume.write_file(handle, offset, data, (flags, write_flags), caller).await {
                 Ok(()) => reply.written(length),
                 Err(Failure(errno)) => reply.error(errno),
             }
         });
     }
 
-    fn flush(&self, _: &Request, _: INodeNo, handle: FileHandle, _: LockOwner, reply: ReplyEmpty) {
-        self.run_request(async move |volume| send_status(reply, volume.flush_handle(handle).await));
+    fn flush(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        reply: ReplyEmpty,
+    ) {
+        let caller = get_caller(request);
+        self.run_request(async move |volume| {
+            send_status(reply, volume.flush_handle(handle, owner, caller).await)
+        });
     }
 
     fn release(
@@ -366,8 +444,71 @@ impl Filesystem for Dispatcher {
         self.run_request(async move |volume| send_status(reply, volume.sync_file(handle).await));
     }
 
-    fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        send_handle(reply, self.volume.open_listing(number), FopenFlags::empty());
+    fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
+        self.run_request(async move |volume| send_status(reply, volume.sync_volume().await));
+    }
+
+    fn getlk(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        lock_type: LockType,
+        reply: ReplyLock,
+    ) {
+        let lock = LockRequest { kind: LockKind::Posix, owner, lock_type, start, end, pid: 0 };
+        self.run_request(async move |volume| match volume.get_lock(handle, lock).await {
+            Ok(Some(held)) => reply.locked(held.start, held.end, held.lock_type, held.pid),
+            Ok(None) => reply.locked(start, end, LockType::Unlock, 0),
+            Err(Failure(errno)) => reply.error(errno),
+        });
+    }
+
+    fn setlk(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        lock_type: LockType,
+        pid: u32,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        let lock = LockRequest { kind: LockKind::Posix, owner, lock_type, start, end, pid };
+        self.set_lock(request, handle, lock, waits, reply);
+    }
+
+    fn flock(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        lock_type: LockType,
+        pid: u32,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        let lock = LockRequest::for_whole_file(LockKind::Flock, owner, lock_type, pid);
+        self.set_lock(request, handle, lock, waits, reply);
+    }
+
+    fn opendir(&self, request: &Request, number: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
+        let caller = get_caller(request);
+        self.run_request(async move |volume| {
+            let result = serve_sync_command(&volume, flags, caller).await;
+            send_handle(
+                reply,
+                result.and_then(|()| volume.open_listing(number)),
+                FopenFlags::empty(),
+            );
+        });
     }
 
     fn readdir(
@@ -430,7 +571,7 @@ impl Filesystem for Dispatcher {
 
     fn fallocate(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -438,8 +579,9 @@ impl Filesystem for Dispatcher {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
+        let caller = get_caller(request);
         self.run_request(async move |volume| {
-            send_status(reply, volume.allocate_range(handle, offset, length, mode).await);
+            send_status(reply, volume.allocate_range(handle, offset, length, mode, caller).await);
         });
     }
 

@@ -49,4 +49,15 @@ pub trait Kernel: Send + Sync {
 
     /// Returns the process of `thread_id`, unless it has exited or is hidden from the mount.
     fn find_process(&self, thread_id: ThreadId) -> BoxFuture<'static, Option<Process>>;
+
+    /// Returns the PID of the process of `thread_id`. Unlike `find_process`, it never waits for a
+    /// process that is in `execve`, and may thus be closing a file of the mount.
+    fn find_pid(&self, thread_id: ThreadId) -> Option<u32>;
+
+    /// Returns whether the process of `thread_id` is known to have inode `number` open for writing.
+    fn has_writable_descriptor(&self, thread_id: ThreadId, number: INodeNo) -> bool;
+
+    /// Returns the byte count of the `write` or `pwrite` call in which `thread_id` waits, if the
+    /// mount may inspect that thread.
+    fn get_write_length(&self, thread_id: ThreadId) -> Option<u64>;
 }

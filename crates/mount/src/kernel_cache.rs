@@ -98,8 +98,8 @@ impl Volume {
         let state = node.state.lock();
         let session = self.write_back.find_session(node.get_file_id());
         if state.pin.strong_count() == 0
-            && !session.is_some_and(|session| session.has_visible_changes())
             && let Some(view) = node.file.get_newest_view()
+            && session.is_none_or(|session| session.shows_version(node.number, view.get_status()))
         {
             self.kernel.extend_size(node.number, view.get_status().size).map_err(Errno::from)?;
         }

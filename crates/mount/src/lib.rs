@@ -4,21 +4,26 @@
 //! `open_file`. All writers of one file share a `session`, which buffers `changes`, commits them,
 //! and hands them to `recovery` if it cannot.
 
+mod attribute_change;
 mod attributes;
 mod base_versions;
 mod changes;
 mod directory_link;
 mod dispatch;
 mod errno;
+mod file_data;
 mod kernel;
 mod kernel_cache;
 mod linux;
 mod listing;
+mod lock_table;
+mod lock_waits;
 mod lookup;
 mod namespace;
 mod nodes;
 mod open_file;
 mod prefetch;
+mod read_run;
 mod recovery;
 mod rename;
 mod session;
@@ -40,7 +45,9 @@ pub use crate::kernel::{Kernel, Process, ProcessId, ThreadId};
 pub use crate::kernel_cache::{Ttls, add_attribute_ttl};
 use crate::linux::LinuxKernel;
 pub use crate::listing::ListedEntry;
+pub use crate::lock_table::{LockKind, LockRequest};
 pub use crate::namespace::Creation;
+pub use crate::session::MAX_WRITE_BYTES;
 pub use crate::unsaved::{BaseComparison, ExtentSource, UnsavedChanges};
 pub use crate::volume::Volume;
 

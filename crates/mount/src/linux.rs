@@ -1,19 +1,24 @@
 //! The [`Kernel`] of a real mount.
 
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::time::Duration;
+use std::{fs, io};
 
 use fuser::{INodeNo, Notifier};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use procfs::process::StatFlags;
+use procfs::process::Syscall;
 use tokio::task::spawn_blocking;
 
 use crate::kernel::{Kernel, Process, ProcessId, ThreadId};
 
 const STANDARD_INPUT: u32 = 0;
 const STANDARD_OUTPUT: u32 = 1;
+/// A thread may still be running just after it has sent its request, and then shows no system call.
+const SYSCALL_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_SYSCALL_POLL_COUNT: usize = 100;
 
 pub(crate) struct LinuxKernel {
     pub(crate) mount_point: PathBuf,
@@ -45,6 +50,47 @@ impl Kernel for LinuxKernel {
             .map(|result| result.ok()?)
             .boxed()
     }
+
+    fn find_pid(&self, thread_id: ThreadId) -> Option<u32> {
+        let thread = procfs::process::Process::new(thread_id.0.try_into().ok()?).ok()?;
+        Some(thread.status().ok()?.tgid as u32)
+    }
+
+    fn has_writable_descriptor(&self, thread_id: ThreadId, number: INodeNo) -> bool {
+        let descriptors = format!("/proc/{}/fd", thread_id.0);
+        // Unlike a `stat` of the descriptor, reading its `fdinfo` sends no request to the mount.
+        let is_match = |entry: fs::DirEntry| {
+            let text = fs::read_to_string(entry.path()).ok()?;
+            let find_field = |name| text.lines().find_map(|line| line.strip_prefix(name));
+            let flags = i32::from_str_radix(find_field("flags:")?.trim(), 8).ok()?;
+            let is_same_inode = find_field("ino:")?.trim().parse() == Ok(number.0)
+                && fs::read_link(Path::new(&descriptors).join(entry.file_name()))
+                    .ok()?
+                    .starts_with(&self.mount_point);
+            Some(is_same_inode && flags & libc::O_ACCMODE != libc::O_RDONLY)
+        };
+        let entries = fs::read_dir(format!("/proc/{}/fdinfo", thread_id.0));
+        entries.into_iter().flatten().flatten().any(|entry| is_match(entry) == Some(true))
+    }
+
+    fn get_write_length(&self, thread_id: ThreadId) -> Option<u64> {
+        let thread = procfs::process::Process::new(thread_id.0.try_into().ok()?).ok()?;
+        for _ in 0..MAX_SYSCALL_POLL_COUNT {
+            if let Syscall::Blocked { syscall_number, argument_registers, .. } =
+                thread.syscall().ok()?
+            {
+                let is_write =
+                    [libc::SYS_write, libc::SYS_pwrite64].contains(&(syscall_number as _));
+                return is_write.then_some(argument_registers[2]);
+            }
+            std::thread::sleep(SYSCALL_POLL_INTERVAL);
+        }
+        None
+    }
+}
+
+pub(crate) fn is_sync_command(thread_id: ThreadId) -> bool {
+    fs::read(format!("/proc/{}/comm", thread_id.0)).is_ok_and(|name| name == b"sync\n")
 }
 
 /// Returns the path or pipe that `descriptor` of `pid` refers to, unless it is a device.

@@ -27,9 +27,13 @@ impl Volume {
         snapshot: Snapshot,
     ) -> (Arc<Node>, FileAttr) {
         let mut nodes = self.nodes.lock();
-        // The kernel keeps one size and one page cache for an inode, so a pinned version needs its own.
+        // The kernel keeps one size and one page cache for an inode, so each version in use needs its own.
         if let Some(node) = nodes.find_node(&key)
-            && node.get_pin().is_some_and(|pin| Some(pin.get_status().version) != snapshot.version)
+            && (node
+                .get_pin()
+                .is_some_and(|pin| Some(pin.get_status().version) != snapshot.version)
+                || (self.write_back.find_session(node.get_file_id()))
+                    .is_some_and(|session| session.detach_stale_inode(node.number)))
         {
             nodes.detach_node(&node);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{Errno, FileAttr, INodeNo, Owner};
-use truckee_client::FileStatus;
+use truckee_client::Lease;
 use truckee_directory::{Entry, Error, FileKind, Precondition};
 
 use crate::base_versions::Caller;
@@ -41,19 +41,23 @@ impl Volume {
         kind: FileKind,
         data: Bytes,
     ) -> Result<(FileAttr, Ttls)> {
-        Ok(add_entry_ttls(self.create_file(creation, kind, data).await?.1))
+        Ok(add_entry_ttls(self.create_file(creation, kind, data, false).await?.1))
     }
 
+    /// With `needs_lease`, it also returns the exclusive lease, which costs no round trip.
     pub(crate) async fn create_file(
         &self,
         creation: &Creation,
         kind: FileKind,
         data: Bytes,
-    ) -> Result<(Arc<Node>, FileAttr, FileStatus)> {
+        needs_lease: bool,
+    ) -> Result<(Arc<Node>, FileAttr, Option<Lease>)> {
         let (parent, name) = (self.get_node(creation.parent)?, &creation.name);
         let attributes = self.build_new_attributes(&parent, kind, creation.mode, creation.owner);
-        let (entry, file, status) =
-            parent.get_directory()?.create_file(name, attributes, data).await?;
+        let pending =
+            parent.get_directory()?.begin_creation(name, kind, Precondition::Absent).await?;
+        let lease = needs_lease.then(|| pending.get_file().lease_new_file()).transpose()?;
+        let (entry, file, status) = pending.write_and_link(attributes, data).await?;
         let (content, location) = (Content::File(kind, file), parent.locate_child(name));
         let caller = Caller::from_thread(&*self.kernel, creation.caller).await;
         {
@@ -63,7 +67,7 @@ impl Volume {
         }
         let (node, file_attr) =
             self.register_node(parent.build_child_key(&entry), content, location, (&status).into());
-        Ok((node, file_attr, status))
+        Ok((node, file_attr, lease))
     }
 
     /// Creates an empty directory.

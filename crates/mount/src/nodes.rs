@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use fuser::{Errno, FileAttr, FileType, INodeNo};
 use parking_lot::Mutex;
-use truckee_client::{File, FileId, PinnedReader, Version};
+use truckee_client::{File, FileId, FileStatus, PinnedReader};
 use truckee_directory::{Attributes, Directory, Entry, FileKind, escape_name};
 
 use crate::base_versions::Contents;
@@ -69,8 +69,8 @@ pub(crate) struct NodeState {
     pub(crate) location: Location,
     /// The attributes that the kernel was last told.
     pub(crate) attributes: Attributes,
-    /// The newest version that the kernel was told, or `None` if its last attributes had none.
-    pub(crate) version: Option<Version>,
+    /// The newest version on which such attributes were based.
+    pub(crate) status: Option<FileStatus>,
     pub(crate) recent_lookup: Option<RecentLookup>,
     pub(crate) listed_page: Option<ListedPage>,
     pub(crate) is_unlinked: bool,
@@ -90,7 +90,7 @@ pub(crate) struct Node {
     pub(crate) file: File,
     directory: Option<Directory>,
     pub(crate) state: Mutex<NodeState>,
-    /// Held while a write session or a pin is started, so that the node gets only one.
+    /// Held while a pin is started, so that the node gets only one.
     pub(crate) open_lock: tokio::sync::Mutex<()>,
 }
 
@@ -245,7 +245,7 @@ impl NodeTable {
         let state = Mutex::new(NodeState {
             location,
             attributes: Attributes::default(),
-            version: None,
+            status: None,
             recent_lookup: None,
             listed_page: None,
             is_unlinked: false,

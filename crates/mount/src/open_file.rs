@@ -1,82 +1,114 @@
-//! Opens regular files, and reads and writes through their descriptors.
+//! Opens, locks, syncs and closes regular files.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use fuser::{
-    Errno, FallocateFlags, FileAttr, FileHandle, INodeNo, OpenAccMode, OpenFlags, Whence,
-    WriteFlags,
-};
+use fuser::{Errno, FileAttr, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
 use rustix::fs::OFlags;
-use truckee_client::PinnedReader;
+use tokio_util::sync::CancellationToken;
+use truckee_client::{FileId, FileStatus, PinnedReader};
 use truckee_directory::{FileHold, FileKind};
 
-use crate::attributes::{check_file_size, drop_privileges};
+use crate::attribute_change::AttributeChange;
 use crate::base_versions::BaseTracker;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
+use crate::lock_table::LockRequest;
 use crate::namespace::Creation;
 use crate::nodes::Node;
 use crate::prefetch::{Prefetcher, Source};
-use crate::session::WriteSession;
+use crate::read_run::RunTracker;
+use crate::session::{Descriptor, FlushScope, Session};
 use crate::volume::Volume;
 
 pub(crate) struct OpenFile {
-    node: Arc<Node>,
-    reader: Prefetcher,
-    /// It is `None` unless the file is open for writing.
-    pub(crate) session: Option<Arc<WriteSession>>,
+    pub(crate) node: Arc<Node>,
+    pub(crate) session: Arc<Session>,
+    pub(crate) reader: Prefetcher,
+    pub(crate) runs: RunTracker,
     pub(crate) base: BaseTracker,
+    pub(crate) can_write: bool,
     _hold: FileHold,
-}
-
-impl OpenFile {
-    fn get_session(&self) -> Result<&Arc<WriteSession>> {
-        Ok(self.session.as_ref().ok_or(Errno::EBADF)?)
-    }
 }
 
 impl Drop for OpenFile {
     fn drop(&mut self) {
         self.node.state.lock().open_count -= 1;
-        if let Some(session) = &self.session {
-            session.writer_count.fetch_sub(1, Ordering::Relaxed);
-        }
     }
 }
 
 /// `O_SYNC` includes the bit of `O_DSYNC`, so any common bit counts.
-fn has_flag(flags: OpenFlags, flag: OFlags) -> bool {
+pub(crate) fn has_flag(flags: OpenFlags, flag: OFlags) -> bool {
     flags.0 as u32 & flag.bits() != 0
+}
+
+fn get_access(flags: OpenFlags) -> OpenAccMode {
+    match flags.acc_mode() {
+        OpenAccMode::O_RDONLY if has_flag(flags, OFlags::TRUNC) => OpenAccMode::O_RDWR,
+        access => access,
+    }
 }
 
 impl Volume {
     /// Returns the inode of each descriptor that is open for writing.
     pub(crate) fn list_written_inodes(&self) -> Vec<INodeNo> {
         let open_files = self.open_files.list_handles();
-        let writers = open_files.iter().filter(|open_file| open_file.session.is_some());
+        let writers = open_files.iter().filter(|open_file| open_file.can_write);
         writers.map(|open_file| open_file.node.number).collect()
     }
 
-    fn register_open_file(
+    /// Returns the status that the lookup or the permission check of this call has fetched.
+    async fn get_reported_status(&self, node: &Node) -> Result<FileStatus> {
+        let status = node.state.lock().status.clone();
+        match status {
+            Some(status) => Ok(status),
+            None => Ok(node.file.get_status().await?),
+        }
+    }
+
+    /// Adds a descriptor to the session of `node`.
+    pub(crate) async fn join_session(
+        &self,
+        node: &Node,
+        access: OpenAccMode,
+        caller: ThreadId,
+    ) -> Result<(FileHandle, Arc<Session>)> {
+        let can_write = access != OpenAccMode::O_RDONLY;
+        if can_write && !node.is_writable() {
+            return Err(Errno::EACCES.into());
+        }
+        let status = self.get_reported_status(node).await?;
+        let process = can_write.then(|| self.write_back.kernel.find_pid(caller)).flatten();
+        let descriptor = Descriptor::new(node.number, process, access, &status);
+        let handle = self.open_files.allocate_handle();
+        Ok((handle, Session::join_file(&self.write_back, node, &status, (handle, descriptor))))
+    }
+
+    async fn register_open_file(
         &self,
         node: Arc<Node>,
-        base: BaseTracker,
-        pin: Option<Arc<PinnedReader>>,
-        session: Option<Arc<WriteSession>>,
-    ) -> Result<FileHandle> {
-        let file_id = node.get_file_id();
-        if let Some(session) = &session {
-            session.writer_count.fetch_add(1, Ordering::Relaxed);
-        }
-        let source = pin.map_or_else(|| Source::Latest(node.file.clone()), Source::Pinned);
-        let reader = Prefetcher::new(source, self.prefetch_budget.clone());
-        let hold = self.directories.hold_file(file_id);
+        flags: OpenFlags,
+        caller: ThreadId,
+    ) -> Result<(FileHandle, Arc<OpenFile>)> {
+        let can_write = get_access(flags) != OpenAccMode::O_RDONLY;
+        let source = match self.options.pins_open_files && !can_write {
+            true => Source::Pinned(self.join_pin(&node).await?),
+            false => Source::Latest(node.file.clone()),
+        };
+        let base = self.track_base(&node, flags, caller).await;
+        let (handle, session) = self.join_session(&node, get_access(flags), caller).await?;
         node.state.lock().open_count += 1;
-        let open_file = OpenFile { node, reader, session, base, _hold: hold };
-        self.publish_size(&open_file.node)?;
-        Ok(self.open_files.insert_handle(open_file))
+        let open_file = Arc::new(OpenFile {
+            _hold: self.directories.hold_file(node.get_file_id()),
+            node,
+            session,
+            reader: Prefetcher::new(source, self.prefetch_budget.clone()),
+            runs: RunTracker::default(),
+            base,
+            can_write,
+        });
+        self.open_files.assign_handle(handle, open_file.clone());
+        Ok((handle, open_file))
     }
 
     /// Returns the pin of `node`, whose lookup has just found it current, or else a new one.
@@ -85,10 +117,12 @@ impl Volume {
         if let Some(pin) = node.get_pin() {
             return Ok(pin);
         }
-        self.flush_file(node.get_file_id()).await?;
+        let find_session = || self.write_back.find_session(node.get_file_id());
+        if let Some(session) = find_session() {
+            session.flush_changes(FlushScope::Ready).await?;
+        }
         let pin = Arc::new(node.file.pin_latest().await?);
-        let session = self.write_back.find_session(node.get_file_id());
-        if !session.is_some_and(|session| session.has_writers()) {
+        if !find_session().is_some_and(|session| session.has_writers()) {
             node.state.lock().pin = Arc::downgrade(&pin);
         }
         Ok(pin)
@@ -101,31 +135,42 @@ impl Volume {
         flags: OpenFlags,
         caller: ThreadId,
     ) -> Result<FileHandle> {
-        let (node, truncates) = (self.get_node(number)?, has_flag(flags, OFlags::TRUNC));
-        let base = self.track_base(&node, flags, caller).await;
-        if flags.acc_mode() != OpenAccMode::O_RDONLY || truncates {
-            let session = self.join_session(&node).await?;
-            if node.get_pin().is_some() {
-                // On ESTALE the kernel repeats the lookup, which gives the writer its own inode.
-                self.nodes.lock().detach_node(&node);
-                return Err(Errno::ESTALE.into());
-            }
-            if truncates {
-                base.check_rewrite(session.get_base_content_id())?;
-                let result = session.apply_change(0, |changes, attributes| {
-                    changes.set_size(0);
-                    attributes.touch_times();
-                    Ok(())
-                });
-                result.await?;
-            }
-            self.register_open_file(node, base, None, Some(session))
-        } else if self.options.pins_open_files {
-            let pin = self.join_pin(&node).await?;
-            self.register_open_file(node, base, Some(pin), None)
-        } else {
-            self.register_open_file(node, base, None, None)
+        let (handle, open_file) =
+            self.register_open_file(self.get_node(number)?, flags, caller).await?;
+        let result = self.finish_open(handle, &open_file, flags, caller).await;
+        if result.is_err() {
+            self.release_file(handle).await;
         }
+        result.map(|()| handle)
+    }
+
+    async fn finish_open(
+        &self,
+        handle: FileHandle,
+        OpenFile { node, session, base, can_write, .. }: &OpenFile,
+        flags: OpenFlags,
+        caller: ThreadId,
+    ) -> Result<()> {
+        if *can_write && node.get_pin().is_some() {
+            // On ESTALE the kernel repeats the lookup, which gives the writer its own inode.
+            self.nodes.lock().detach_node(node);
+            return Err(Errno::ESTALE.into());
+        }
+        session.refresh_pages(node.number).await;
+        if !has_flag(flags, OFlags::TRUNC) {
+            return self.publish_size(node);
+        }
+        // An empty file needs no lease, so a lock file can be opened while another client locks it.
+        if self.get_reported_status(node).await?.size == 0 && session.get_size() == 0 {
+            base.check_rewrite(session.get_base().content_id)?;
+            return session.buffer_attributes(handle, AttributeChange::from_write(false));
+        }
+        session.prepare_change(handle, true).await?;
+        base.check_rewrite(session.get_base().content_id)?;
+        session.change_extents((handle, caller), true, |changes| changes.set_size(0)).await?;
+        // This orders the truncation after any `publish_size` that has missed it.
+        drop(node.state.lock());
+        Ok(())
     }
 
     /// Creates a regular file and opens it.
@@ -134,8 +179,10 @@ impl Volume {
         creation: &Creation,
         flags: OpenFlags,
     ) -> Result<(FileAttr, FileHandle)> {
-        let (node, file_attr, status) =
-            match self.create_file(creation, FileKind::File, Bytes::new()).await {
+        let needs_lease =
+            flags.acc_mode() != OpenAccMode::O_RDONLY && !has_flag(flags, OFlags::APPEND);
+        let (node, file_attr, lease) =
+            match self.create_file(creation, FileKind::File, Bytes::new(), needs_lease).await {
                 // Another client has just created it. On ESTALE the kernel repeats the lookup, and
                 // opens that file with the usual permission check.
                 Err(failure) if failure.0 == Errno::EEXIST && !has_flag(flags, OFlags::EXCL) => {
@@ -143,153 +190,74 @@ impl Volume {
                 }
                 result => result?,
             };
-        let base = self.track_base(&node, flags, creation.caller).await;
-        let path = node.get_location().path;
-        let session = (flags.acc_mode() != OpenAccMode::O_RDONLY)
-            .then(|| WriteSession::start(&self.write_back, &node.file, &status, path));
-        let pin = match session.is_none() && self.options.pins_open_files {
-            true => Some(self.join_pin(&node).await?),
-            false => None,
-        };
-        Ok((file_attr, self.register_open_file(node, base, pin, session)?))
-    }
-
-    /// Reads up to `length` bytes at `offset`.
-    pub async fn read_file(&self, handle: FileHandle, offset: u64, length: u32) -> Result<Bytes> {
-        let open_file = self.open_files.get_handle(handle)?;
-        let data =
-            self.read_range(&open_file, offset..offset.saturating_add(length.into())).await?;
-        let contents = match open_file.reader.get_source() {
-            Source::Pinned(pin) => Some(pin.get_status().content_id),
-            Source::Latest(_) => {
-                open_file.node.get_newest_contents().map(|(_, content_id)| content_id)
-            }
-        };
-        contents.inspect(|content_id| open_file.base.record_read(offset, *content_id));
-        Ok(data)
-    }
-
-    async fn read_range(&self, open_file: &OpenFile, bytes: std::ops::Range<u64>) -> Result<Bytes> {
-        let reader = &open_file.reader;
-        if let Some(session) = open_file.session.as_ref().filter(|_| self.options.pins_open_files) {
-            return Ok(session.read_range(reader, bytes).await?.ok_or(Errno::ESTALE)?);
+        let (handle, open_file) = self.register_open_file(node, flags, creation.caller).await?;
+        if let Some(lease) = lease {
+            open_file.session.adopt_creation_lease(lease);
         }
-        if let Some(session) = self.write_back.find_session(open_file.node.get_file_id())
-            && !reader.is_pinned()
-            && session.has_visible_changes()
-            && let Some(data) = session.read_range(reader, bytes.clone()).await?
-        {
-            return Ok(data);
-        }
-        Ok(reader.read_range(bytes).await?.data)
+        Ok((file_attr, handle))
     }
 
-    /// Writes `data` at `offset`.
-    pub async fn write_file(
+    /// Sets or removes a lock. With `waits`, it waits for other holders, and fails with `EINTR` once
+    /// `interrupt` is cancelled.
+    pub async fn set_lock(
         &self,
         handle: FileHandle,
-        offset: u64,
-        data: Bytes,
-        (flags, write_flags): (OpenFlags, WriteFlags),
+        request: LockRequest,
+        waits: bool,
+        interrupt: CancellationToken,
     ) -> Result<()> {
         let open_file = self.open_files.get_handle(handle)?;
-        let session = open_file.get_session()?;
-        let is_from_mapping = write_flags.contains(WriteFlags::FUSE_WRITE_CACHE);
-        let result = session.apply_change(data.len(), |changes, attributes| {
-            // The kernel's offset for an append comes from a size that may be older than the open.
-            let appends = has_flag(flags, OFlags::APPEND) && !is_from_mapping;
-            let offset = if appends { changes.get_size() } else { offset };
-            check_file_size(offset.saturating_add(data.len() as u64))?;
-            changes.write_bytes(offset, data);
-            attributes.touch_times();
-            if write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
-                drop_privileges(attributes);
-            }
-            Ok(())
-        });
-        result.await?;
-        if has_flag(flags, OFlags::SYNC) {
-            session.flush_changes().await?;
-        }
-        Ok(())
+        open_file.session.set_lock(handle, request, waits, &interrupt).await
     }
 
-    /// Extends the file or zeroes a range. The grid reserves no space.
-    pub async fn allocate_range(
+    /// Returns a lock that conflicts with `request`, on this mount or on another client.
+    pub async fn get_lock(
         &self,
         handle: FileHandle,
-        offset: u64,
-        length: u64,
-        mode: FallocateFlags,
+        request: LockRequest,
+    ) -> Result<Option<LockRequest>> {
+        self.open_files.get_handle(handle)?.session.find_lock(handle, request).await
+    }
+
+    /// Serves `close`, which commits only through a descriptor that can write, and removes the
+    /// `fcntl` locks of `owner`.
+    pub async fn flush_handle(
+        &self,
+        handle: FileHandle,
+        owner: LockOwner,
+        caller: ThreadId,
     ) -> Result<()> {
-        let (open_file, end) = (self.open_files.get_handle(handle)?, offset.saturating_add(length));
-        if !FallocateFlags::all().contains(mode) {
-            return Err(Errno::EOPNOTSUPP.into());
-        }
-        let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
-        let result = open_file.get_session()?.apply_change(0, |changes, attributes| {
-            if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) && end > changes.get_size() {
-                changes.set_size(check_file_size(end)?);
-            }
-            if mode.intersects(zeroing) {
-                changes.zero_range(offset..end);
-            }
-            attributes.touch_times();
-            Ok(())
-        });
-        result.await
-    }
-
-    /// Returns the first offset from `offset` on that is data, or that is in a hole.
-    pub async fn seek_extent(
-        &self,
-        handle: FileHandle,
-        offset: u64,
-        whence: Whence,
-    ) -> Result<u64> {
         let open_file = self.open_files.get_handle(handle)?;
-        let pin = match open_file.reader.get_source() {
-            Source::Pinned(pin) => pin.clone(),
-            Source::Latest(file) => {
-                self.flush_file(open_file.node.get_file_id()).await?;
-                Arc::new(file.pin_latest().await?)
-            }
+        let result = match open_file.can_write {
+            true => open_file.session.close_descriptor(handle, caller).await,
+            false => Ok(()),
         };
-        if offset >= pin.get_status().size {
-            return Err(Errno::ENXIO.into());
-        }
-        // Finding the end of a data range walks its whole tree, so the first segment is tried alone.
-        let starts_in_data = !pin.list_data_ranges(offset, 1, 1).await?.is_empty();
-        if starts_in_data == (whence == Whence::Data) {
-            return Ok(offset);
-        }
-        let range = pin.list_data_ranges(offset, u64::MAX, 1).await?.pop().ok_or(Errno::ENXIO)?;
-        Ok(if starts_in_data { range.end } else { range.start })
-    }
-
-    /// Serves `close`, which commits only through a descriptor that can write.
-    pub async fn flush_handle(&self, handle: FileHandle) -> Result<()> {
-        match &self.open_files.get_handle(handle)?.session {
-            Some(session) => session.flush_changes().await,
-            None => Ok(()),
-        }
+        result.and(open_file.session.remove_owner(handle, owner).await)
     }
 
     /// Ends `handle`. Writes from a mapping may follow the last `flush_handle`. The background task
     /// commits them.
     pub async fn release_file(&self, handle: FileHandle) {
-        self.open_files.remove_handle(handle);
+        if let Some(open_file) = self.open_files.remove_handle(handle) {
+            open_file.session.release_descriptor(handle).await;
+        }
     }
 
     /// Serves `fsync`, which covers the writes through every descriptor of the file.
     pub async fn sync_file(&self, handle: FileHandle) -> Result<()> {
-        let open_file = self.open_files.get_handle(handle)?;
-        match &open_file.session {
-            Some(session) if session.is_current() => session.flush_changes().await,
-            _ => {
-                self.flush_handle(handle).await?;
-                self.flush_file(open_file.node.get_file_id()).await
-            }
+        self.open_files.get_handle(handle)?.session.sync_descriptor(handle).await
+    }
+
+    /// Commits the changes to `file_id` that readers on this mount already see.
+    pub(crate) async fn flush_file(&self, file_id: FileId) -> Result<()> {
+        match self.write_back.find_session(file_id) {
+            Some(session) => session.flush_changes(FlushScope::All).await,
+            None => Ok(()),
         }
+    }
+
+    /// Serves `syncfs` and `sync`.
+    pub async fn sync_volume(&self) -> Result<()> {
+        self.write_back.flush_sessions().await
     }
 }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinHandle, spawn};
 use tokio_util::task::AbortOnDropHandle;
-use truckee_client::{File, PinnedReader, ReadResult, Result, Version};
+use truckee_client::{File, PinnedReader, Result, Version, VersionView};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 const MAX_WINDOW_BYTES: u64 = 24 << 20;
@@ -32,7 +32,7 @@ pub(crate) enum Source {
 }
 
 impl Source {
-    async fn read_range(&self, bytes: Range<u64>) -> Result<ReadResult> {
+    async fn read_range(&self, bytes: Range<u64>) -> Result<(VersionView, Bytes)> {
         let length = bytes.end - bytes.start;
         match self {
             Self::Latest(file) => {
@@ -40,17 +40,14 @@ impl Source {
                 let size = file.get_newest_view().map_or(u64::MAX, |view| view.get_status().size);
                 let likely_end = size.max(bytes.start).saturating_add(GROWTH_ALLOWANCE_BYTES);
                 if likely_end < bytes.end {
-                    let result = file.read(bytes.start, likely_end - bytes.start).await?;
-                    if result.size <= likely_end {
+                    let result = file.read_with_view(bytes.start, likely_end - bytes.start).await?;
+                    if result.0.get_status().size <= likely_end {
                         return Ok(result);
                     }
                 }
-                file.read(bytes.start, length).await
+                file.read_with_view(bytes.start, length).await
             }
-            Self::Pinned(reader) => {
-                let (status, data) = (reader.get_status(), reader.read(bytes.start, length).await?);
-                Ok(ReadResult { version: status.version, size: status.size, data })
-            }
+            Self::Pinned(reader) => Ok((reader.to_view(), reader.read(bytes.start, length).await?)),
         }
     }
 
@@ -101,6 +98,11 @@ impl Prefetcher {
         Self { source, budget, window: Mutex::default() }
     }
 
+    /// Returns a reader that pins the version of `view`, and shares this one's budget.
+    pub(crate) fn pin_view(&self, view: &VersionView) -> Arc<Self> {
+        Arc::new(Self::new(Source::Pinned(Arc::new(view.request_pin())), self.budget.clone()))
+    }
+
     pub(crate) fn get_source(&self) -> &Source {
         &self.source
     }
@@ -111,7 +113,7 @@ impl Prefetcher {
 
     /// Reads `bytes` from one version. Unless the source is pinned, that version is at least as new
     /// as every write that was acknowledged before the call.
-    pub(crate) async fn read_range(&self, bytes: Range<u64>) -> Result<ReadResult> {
+    pub(crate) async fn read_range(&self, bytes: Range<u64>) -> Result<(VersionView, Bytes)> {
         let chunks = self.advance_window(&bytes);
         if !chunks.is_empty() {
             if let Some(result) = self.read_chunks(&chunks, &bytes).await? {
@@ -120,7 +122,7 @@ impl Prefetcher {
             *self.window.lock() = Window::default();
         }
         let result = self.source.read_range(bytes).await?;
-        self.window.lock().size = result.size;
+        self.window.lock().size = result.0.get_status().size;
         Ok(result)
     }
 
@@ -166,11 +168,12 @@ impl Prefetcher {
         &self,
         chunks: &[Chunk],
         bytes: &Range<u64>,
-    ) -> Result<Option<ReadResult>> {
-        let status = match &self.source {
-            Source::Latest(file) => file.get_status().await?,
-            Source::Pinned(reader) => reader.get_status().clone(),
+    ) -> Result<Option<(VersionView, Bytes)>> {
+        let view = match &self.source {
+            Source::Latest(file) => file.fetch_latest_view().await?,
+            Source::Pinned(reader) => reader.to_view(),
         };
+        let status = view.get_status();
         let mut slices = Vec::new();
         for chunk in chunks {
             if chunk.version != status.version {
@@ -184,6 +187,6 @@ impl Prefetcher {
         let data: Bytes =
             if slices.len() == 1 { slices.swap_remove(0) } else { slices.concat().into() };
         let is_complete = bytes.start + data.len() as u64 >= bytes.end.min(status.size);
-        Ok(is_complete.then_some(ReadResult { version: status.version, size: status.size, data }))
+        Ok(is_complete.then_some((view, data)))
     }
 }

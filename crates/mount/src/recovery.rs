@@ -19,7 +19,7 @@ pub(crate) struct RecoveryOrigin {
 }
 
 /// Creates the private directory `path` and its missing ancestors, and makes their names durable.
-fn create_directories(path: &Path) -> io::Result<()> {
+pub(crate) fn create_directories(path: &Path) -> io::Result<()> {
     let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     path.ancestors()
@@ -64,11 +64,12 @@ impl RecoveryFiles {
     /// Adds `changes`, and returns once they are durable.
     pub(crate) fn save_changes(&mut self, changes: &ChangeSet) -> io::Result<()> {
         let mut lines = Vec::new();
-        for (range, data) in changes.list_extents() {
+        for chunk in changes.list_chunks() {
+            let (data, range) = (chunk.load_data()?, chunk.range);
             let operation = if data.is_some() { "write" } else { "zero" };
             writeln!(lines, "{operation} {} {}", range.start, range.end - range.start)?;
             if let Some(data) = data {
-                self.data.write_all_at(data, range.start)?;
+                self.data.write_all_at(&data, range.start)?;
             }
         }
         writeln!(lines, "size {}", changes.get_size())?;

@@ -17,7 +17,6 @@ use crate::listing::Listing;
 use crate::nodes::{Content, Location, Node, NodeKey, NodeTable};
 use crate::open_file::OpenFile;
 use crate::prefetch::MAX_CHUNK_COUNT;
-use crate::session::WriteSession;
 use crate::write_back::WriteBack;
 
 /// The open descriptors of one type.
@@ -31,9 +30,17 @@ impl<T> HandleTable<T> {
         Self { handles: Mutex::default(), next_number: AtomicU64::new(1) }
     }
 
+    pub(crate) fn allocate_handle(&self) -> FileHandle {
+        FileHandle(self.next_number.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub(crate) fn assign_handle(&self, handle: FileHandle, value: Arc<T>) {
+        self.handles.lock().insert(handle, value);
+    }
+
     pub(crate) fn insert_handle(&self, value: T) -> FileHandle {
-        let handle = FileHandle(self.next_number.fetch_add(1, Ordering::Relaxed));
-        self.handles.lock().insert(handle, Arc::new(value));
+        let handle = self.allocate_handle();
+        self.assign_handle(handle, Arc::new(value));
         handle
     }
 
@@ -86,13 +93,15 @@ impl Volume {
             path: escape_name(mount_point.as_os_str().as_encoded_bytes()),
         };
         nodes.register_lookup(NodeKey::from_root(&root), Content::Directory(root), location);
+        let write_back =
+            WriteBack::new(options.recovery_directory.clone(), directories.clone(), kernel.clone());
         Self {
             directories,
             nodes: Mutex::new(nodes),
             lookup_count: AtomicU64::new(0),
             open_files: HandleTable::new(),
             listings: HandleTable::new(),
-            write_back: Arc::new(WriteBack::new(options.recovery_directory.clone())),
+            write_back: Arc::new(write_back),
             prefetch_budget: Arc::new(Semaphore::new(MAX_CHUNK_COUNT)),
             location_lock: Arc::default(),
             kernel,
@@ -110,6 +119,7 @@ impl Volume {
 
     /// Makes the kernel write back the dirty pages of shared mappings, and waits for those writes.
     pub(crate) async fn write_back_mappings(&self) {
+        self.write_back.unmounting.cancel();
         for number in self.list_written_inodes() {
             if let Err(error) = self.kernel.invalidate_pages(number).await {
                 tracing::debug!("cannot invalidate inode {number}: {error}");
@@ -119,33 +129,6 @@ impl Volume {
 
     pub(crate) fn get_node(&self, number: INodeNo) -> Result<Arc<Node>> {
         self.nodes.lock().get_node(number)
-    }
-
-    /// Returns a write session that is based on the latest version of `node`.
-    pub(crate) async fn join_session(&self, node: &Node) -> Result<Arc<WriteSession>> {
-        if !node.is_writable() {
-            return Err(Errno::EACCES.into());
-        }
-        let _open_guard = node.open_lock.lock().await;
-        let existing = self.write_back.find_session(node.get_file_id());
-        let mut status = node.file.get_status().await?;
-        if let Some(session) = existing {
-            if session.confirm_version(status.version).await? {
-                return Ok(session);
-            }
-            if session.get_base_version() > status.version {
-                status = node.file.get_status().await?;
-            }
-        }
-        Ok(WriteSession::start(&self.write_back, &node.file, &status, node.get_location().path))
-    }
-
-    /// Commits the changes to `file_id` that readers on this mount already see.
-    pub(crate) async fn flush_file(&self, file_id: truckee_client::FileId) -> Result<()> {
-        match self.write_back.find_session(file_id) {
-            Some(session) if session.has_visible_changes() => session.flush_changes().await,
-            _ => Ok(()),
-        }
     }
 
     /// Returns the bytes of file data that the grid can hold, and how many of them are free.

@@ -1,86 +1,178 @@
-//! What the write sessions of one mount share: their table, memory budget and shutdown.
+//! What the sessions of one mount share: their table, memory budget and shutdown.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fuser::Errno;
+use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use truckee_client::FileId;
+use truckee_directory::Directories;
 
 use crate::base_versions::BaseVersions;
 use crate::errno::Result;
-use crate::session::WriteSession;
+use crate::kernel::Kernel;
+use crate::lock_waits::LockWaits;
+use crate::recovery::create_directories;
+use crate::session::{FlushScope, Session};
 
-/// The uncommitted data of all files, past which writes wait.
+/// The uncommitted data of all files that is in memory, past which writes wait.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
-/// How often a write that waits for memory checks whether commits are failing.
-const FAILURE_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// With less free memory than this, data that cannot be committed yet goes to the local disk.
+const MIN_FREE_BYTES: usize = 64 << 20;
+/// How long a write waits through failed commits before it fails too.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct WriteBack {
-    /// The newest session of each file. A session removes itself when it is dropped.
-    pub(crate) sessions: Mutex<HashMap<FileId, Weak<WriteSession>>>,
+    /// A session removes itself when it is dropped.
+    sessions: Mutex<BTreeMap<FileId, Weak<Session>>>,
     pub(crate) base_versions: Arc<BaseVersions>,
+    pub(crate) directories: Directories,
+    pub(crate) kernel: Arc<dyn Kernel>,
+    pub(crate) lock_waits: LockWaits,
     pub(crate) recovery_directory: PathBuf,
-    /// One task for each session that has uncommitted changes.
-    pub(crate) tasks: TaskTracker,
+    /// One task for each session that has uncommitted changes. The lock orders them with `shutdown`.
+    tasks: Mutex<TaskTracker>,
+    /// It is cancelled before the last write-back of mapped pages, which then exceed the budget.
+    pub(crate) unmounting: CancellationToken,
     pub(crate) shutdown: CancellationToken,
-    /// The commits that have failed and will be tried again.
-    pub(crate) failure_count: AtomicU64,
+    /// Signals each failure that will be tried again.
+    transient_failure: Notify,
     /// The sessions whose changes could not be committed at shutdown.
-    pub(crate) unsaved_count: AtomicUsize,
+    unsaved_count: AtomicUsize,
     budget: Arc<Semaphore>,
 }
 
 impl WriteBack {
-    pub(crate) fn new(recovery_directory: PathBuf) -> Self {
+    pub(crate) fn new(
+        recovery_directory: PathBuf,
+        directories: Directories,
+        kernel: Arc<dyn Kernel>,
+    ) -> Self {
         Self {
             sessions: Mutex::default(),
             base_versions: BaseVersions::new(),
+            directories,
+            kernel,
+            lock_waits: LockWaits::default(),
             recovery_directory,
-            tasks: TaskTracker::new(),
+            tasks: Mutex::default(),
+            unmounting: CancellationToken::new(),
             shutdown: CancellationToken::new(),
-            failure_count: AtomicU64::new(0),
+            transient_failure: Notify::new(),
             unsaved_count: AtomicUsize::new(0),
             budget: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
         }
     }
 
-    pub(crate) fn find_session(&self, file_id: FileId) -> Option<Arc<WriteSession>> {
+    pub(crate) fn find_session(&self, file_id: FileId) -> Option<Arc<Session>> {
         self.sessions.lock().get(&file_id)?.upgrade()
     }
 
-    /// Waits until `byte_count` more bytes may be buffered, for as long as commits succeed.
-    pub(crate) async fn reserve_memory(&self, byte_count: usize) -> Result<OwnedSemaphorePermit> {
-        let failure_count = self.failure_count.load(Ordering::Relaxed);
+    pub(crate) fn find_or_insert_session(
+        &self,
+        file_id: FileId,
+        build_session: impl FnOnce() -> Session,
+    ) -> Arc<Session> {
+        let mut sessions = self.sessions.lock();
+        let entry = sessions.entry(file_id).or_default();
+        let session = entry.upgrade().unwrap_or_else(|| Arc::new(build_session()));
+        *entry = Arc::downgrade(&session);
+        session
+    }
+
+    pub(crate) fn remove_session(&self, file_id: FileId) {
+        let mut sessions = self.sessions.lock();
+        if sessions.get(&file_id).is_some_and(|newest| newest.strong_count() == 0) {
+            sessions.remove(&file_id);
+        }
+    }
+
+    fn list_sessions(&self) -> Vec<Arc<Session>> {
+        self.sessions.lock().values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Fails if the mount has stopped. Otherwise it spawns `task`, for which the shutdown waits.
+    pub(crate) fn admit_change(
+        &self,
+        task: Option<impl Future<Output = ()> + Send + 'static>,
+    ) -> Result<()> {
+        let tasks = self.tasks.lock();
+        if self.shutdown.is_cancelled() {
+            return Err(Errno::ENOTCONN.into());
+        }
+        if let Some(task) = task {
+            tasks.spawn(task);
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn reserve_memory(&self, byte_count: usize) -> OwnedSemaphorePermit {
+        let permit = self.budget.clone().acquire_many_owned(byte_count as u32).await;
+        permit.expect("the semaphore is never closed")
+    }
+
+    pub(crate) fn is_memory_low(&self) -> bool {
+        self.budget.available_permits() < MIN_FREE_BYTES
+    }
+
+    /// Creates a file that has no name, so that it never outlives the mount. It blocks.
+    pub(crate) fn create_spill_file(&self) -> io::Result<File> {
+        create_directories(&self.recovery_directory)?;
+        tempfile::tempfile_in(&self.recovery_directory)
+    }
+
+    pub(crate) fn record_failure(&self) {
+        self.transient_failure.notify_waiters();
+    }
+
+    pub(crate) fn record_unsaved_file(&self) {
+        self.unsaved_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Waits for `progress`. It fails at the first failed commit after [`STALL_TIMEOUT`].
+    pub(crate) async fn wait_for_progress<T>(
+        &self,
+        progress: impl Future<Output = T>,
+    ) -> Result<T> {
         let wait_for_failure = async {
-            while self.failure_count.load(Ordering::Relaxed) == failure_count {
-                sleep(FAILURE_POLL_INTERVAL).await;
-            }
+            sleep(STALL_TIMEOUT).await;
+            self.transient_failure.notified().await;
         };
         tokio::select! {
             biased;
-            Ok(permit) = self.budget.clone().acquire_many_owned(byte_count as u32) => Ok(permit),
+            value = progress => Ok(value),
             () = wait_for_failure => Err(Errno::EIO.into()),
         }
     }
 
-    /// Refuses further changes and commits the buffered ones. Returns the number of files whose
-    /// changes went to the recovery directory instead.
+    /// Commits the buffered changes to all files.
+    pub(crate) async fn flush_sessions(&self) -> Result<()> {
+        let sessions = self.list_sessions();
+        let flushes = sessions.iter().map(|session| session.flush_changes(FlushScope::All));
+        join_all(flushes).await.into_iter().collect()
+    }
+
+    /// Refuses further changes, commits the buffered ones and releases all leases. Returns the
+    /// number of files whose changes went to the recovery directory instead.
     pub(crate) async fn shut_down(&self) -> usize {
-        {
-            // A session checks the token and spawns its task under this lock.
-            let _sessions = self.sessions.lock();
+        let tasks = {
+            let tasks = self.tasks.lock();
             self.shutdown.cancel();
-        }
-        self.tasks.close();
-        self.tasks.wait().await;
+            tasks.clone()
+        };
+        tasks.close();
+        tasks.wait().await;
+        join_all(self.list_sessions().iter().map(|session| session.release_all_leases())).await;
         self.unsaved_count.load(Ordering::Relaxed)
     }
 }

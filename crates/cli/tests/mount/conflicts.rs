@@ -1,58 +1,15 @@
 //! Two mounts that change one file.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
 
 use rustix::io::Errno;
 
-use crate::harness::{Mount, assert_errno, close_file, open_read_write, read_range, start_grid};
+use crate::harness::{Mount, assert_errno, start_grid};
 
 fn save_by_rename(mount: &Mount, contents: &str) -> io::Result<()> {
     fs::write(mount.get_path("scene.tmp"), contents)?;
     fs::rename(mount.get_path("scene.tmp"), mount.get_path("scene"))
-}
-
-#[test]
-fn losing_writer_gets_estale_and_keeps_its_data() {
-    let (grid, root) = start_grid();
-    let [loser, winner] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
-    fs::write(loser.get_path("scene"), "original").unwrap();
-    let file = open_read_write(&loser.get_path("scene"));
-    fs::write(winner.get_path("scene"), "the winner's version").unwrap();
-
-    file.write_all_at(b"lost", 2).unwrap();
-    assert_eq!(read_range(&file, 0, 100).unwrap(), b"the winner's version");
-    assert_errno(file.sync_all(), Errno::STALE);
-    assert_errno(file.write_all_at(b" too", 6), Errno::STALE);
-    let unsaved = loser.find_unsaved_path();
-    assert_eq!(fs::read(unsaved.join("data")).unwrap(), b"\0\0lost too");
-    let changes = fs::read_to_string(unsaved.join("changes")).unwrap();
-    assert!(
-        changes.contains("/scene\nwrite 2 4\n") && changes.contains("write 6 4\n"),
-        "{changes}"
-    );
-    for path in [unsaved.join("data"), unsaved.join("changes"), unsaved] {
-        assert_eq!(path.metadata().unwrap().mode() & 0o077, 0);
-    }
-    assert_eq!(fs::read(winner.get_path("scene")).unwrap(), b"the winner's version");
-
-    // A new descriptor starts from the winner's version, and the old one stays stale.
-    fs::write(loser.get_path("scene"), "merged").unwrap();
-    assert_errno(close_file(file), Errno::STALE);
-    assert_eq!(fs::read(winner.get_path("scene")).unwrap(), b"merged");
-}
-
-#[test]
-fn close_reports_a_conflict() {
-    let (grid, root) = start_grid();
-    let [loser, winner] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
-    let file = File::create(loser.get_path("scene")).unwrap();
-    fs::write(winner.get_path("scene"), "winner").unwrap();
-    file.write_all_at(b"loser", 0).unwrap();
-    assert_errno(close_file(file), Errno::STALE);
-    assert_eq!(fs::read(loser.find_unsaved_path().join("data")).unwrap(), b"loser");
-    assert_eq!(fs::read(loser.get_path("scene")).unwrap(), b"winner");
 }
 
 #[test]

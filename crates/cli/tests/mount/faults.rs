@@ -15,9 +15,15 @@ fn calls_fail_during_an_outage_and_succeed_after_it() {
     let mount = Mount::start(&grid, &root, &["--timeout", "3s"]);
     fs::write(mount.get_path("file"), "before").unwrap();
     let [file, other] = [(); 2].map(|()| open_read_write(&mount.get_path("file")));
+    fs::write(mount.get_path("idle"), "").unwrap();
+    let idle = open_read_write(&mount.get_path("idle"));
+    file.write_all_at(b"leased", 0).unwrap();
+    // This ends the lease that came with the creation.
+    idle.lock().and_then(|()| idle.unlock()).unwrap();
     grid.kill_servers(&grid.list_servers()[..8]);
 
     assert_errno(read_range(&file, 0, 100), Errno::IO);
+    assert_errno(idle.write_all_at(b"needs a lease", 0), Errno::IO);
     file.write_all_at(b"during", 0).unwrap();
     assert_errno(file.sync_all(), Errno::IO);
     assert_errno(close_file(other), Errno::IO);

@@ -100,9 +100,13 @@ impl Mount {
         line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() << 10
     }
 
+    pub fn signal_process(&self, signal: Signal) {
+        send_signal(self.process.id(), signal);
+    }
+
     /// Sends `signal`, and returns the exit code.
     pub fn stop_process(&mut self, signal: Signal) -> Option<i32> {
-        send_signal(self.process.id(), signal);
+        self.signal_process(signal);
         self.wait_for_exit()
     }
 

@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod atomicity;
 mod benchmark;
 mod caching;
 mod capacity;
@@ -11,9 +12,12 @@ mod faults;
 mod files;
 mod harness;
 mod history;
+mod locks;
 mod paths;
 mod programs;
 mod recovery;
 mod saves;
+mod sharing;
 mod shell;
 mod sizes;
+mod versions;

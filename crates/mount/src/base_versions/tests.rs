@@ -15,6 +15,18 @@ const FILE_ID: FileId = FileId(truckee_format::PublicKey([1; 32]));
 struct ProcessTable(Vec<Process>);
 
 impl Kernel for ProcessTable {
+    fn find_pid(&self, thread_id: ThreadId) -> Option<u32> {
+        Some(thread_id.0)
+    }
+
+    fn has_writable_descriptor(&self, _: ThreadId, _: INodeNo) -> bool {
+        false
+    }
+
+    fn get_write_length(&self, _: ThreadId) -> Option<u64> {
+        None
+    }
+
     fn invalidate_attributes(&self, _: INodeNo) -> io::Result<()> {
         unreachable!("base versions use no inode")
     }

@@ -1,244 +1,255 @@
-//! Commits a session's batches, and saves them to the recovery directory if that fails permanently.
+//! Commits one batch, and finds the outcome of an attempt that is in doubt.
 
-use std::io::Cursor;
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
 
+use bytes::Bytes;
 use fuser::Errno;
-use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use tokio::time::Instant;
 use tokio_util::io::StreamReader;
-use truckee_client::{Edit, Error, PendingWrite, StreamPosition, Version};
+use truckee_client::{
+    ContentId, Edit, Error, File, FileStatus, PendingWrite, Result, StreamPosition, Version,
+};
 
-use super::{Batch, State, WriteSession};
-use crate::errno::{Failure, Result};
-use crate::recovery::{RecoveryFiles, RecoveryOrigin};
+use super::Session;
+use super::batch::{Batch, BatchKind};
+use super::local_disk::run_disk_operation;
+use super::state::{Revision, State};
+use crate::attribute_change::{AttributeChange, TimeChange};
+use crate::changes::{ChangeSet, Chunk};
+use crate::errno::Failure;
+use crate::recovery::RecoveryFiles;
 
-/// How long changes wait for a background commit, and the pause between failed attempts.
-const COMMIT_DELAY: Duration = Duration::from_secs(1);
 /// A contiguous batch of this size is streamed, which codes it on several threads.
 const MIN_STREAMED_BYTES: usize = 4 << 20;
 
 /// The state of whoever is committing.
 #[derive(Default)]
 pub(super) struct Committer {
-    /// The attempt at the sealed batch whose outcome is unknown.
-    pending: Option<PendingWrite>,
-    last_failure: Option<(Instant, Failure)>,
-    recovery: Option<RecoveryFiles>,
+    /// The attempt at the sealed batch whose outcome is unknown, and whether it was conditional.
+    pending: Option<(PendingWrite, bool)>,
+    /// The last failure that left the sealed batch in the queue.
+    pub(super) last_failure: Option<(Instant, Failure)>,
+    /// The files of the last permanent failure, which also take the mapped pages that follow it.
+    pub(super) recovery: Option<RecoveryFiles>,
 }
 
-impl WriteSession {
-    /// Makes sure that no version above the base is the session's own.
-    pub(super) async fn settle_before_comparing(&self, committer: &mut Committer) -> Result<()> {
-        if committer.pending.is_some()
-            && let Err(failure) = self.commit_batch(committer).await
-            && self.is_current()
-        {
-            return Err(failure);
+impl Committer {
+    pub(super) fn take_pending(&mut self) -> Option<PendingWrite> {
+        Some(self.pending.take()?.0)
+    }
+}
+
+/// What a commit needs of a batch and its session.
+pub(super) struct Attempt {
+    file: File,
+    base: FileStatus,
+    kind: BatchKind,
+    changes: Arc<ChangeSet>,
+    attributes: AttributeChange,
+    settings: Edit,
+    /// Whether the commit requires the contents of `base`.
+    is_conditional: bool,
+}
+
+pub(super) fn to_source_error(error: io::Error) -> Error {
+    Error::Source(Arc::new(error))
+}
+
+/// Yields the offset and the bytes of each chunk of `changes` that has data.
+fn stream_data(changes: &ChangeSet) -> BoxStream<'_, io::Result<(u64, Bytes)>> {
+    let load_chunk = |chunk: Chunk| async move {
+        let offset = chunk.range.start;
+        let data = match chunk.is_spilled() {
+            true => run_disk_operation(move || chunk.load_data()).await?,
+            false => chunk.load_data()?,
+        };
+        Ok(data.map(|data| (offset, data)))
+    };
+    stream::iter(changes.list_chunks().map(Ok)).try_filter_map(load_chunk).boxed()
+}
+
+impl Attempt {
+    pub(super) fn new(state: &State, batch: &Batch) -> Self {
+        Self {
+            file: state.file.clone(),
+            base: state.base.clone(),
+            kind: batch.kind,
+            changes: batch.changes.clone(),
+            attributes: batch.attributes,
+            settings: batch.attributes.build_edit(state.base_time),
+            is_conditional: batch.kind != BatchKind::Attributes
+                && (state.queue.is_positional() || state.exclusive_lease.is_some()),
         }
-        Ok(())
     }
 
-    pub(super) fn start_background_task(self: &Arc<Self>, state: &mut State) -> Result<()> {
-        // The lock orders this with the shutdown, which then waits for the task.
-        let _sessions = self.write_back.sessions.lock();
-        if self.write_back.shutdown.is_cancelled() {
-            return Err(Errno::ENOTCONN.into());
+    /// Returns the contents that the attempt has turned into those of `result`. For an append that
+    /// follows another client's change, they are unknown.
+    async fn find_parent_contents(&self, result: &FileStatus) -> Option<ContentId> {
+        if self.kind == BatchKind::Attributes {
+            Some(result.content_id)
+        } else if self.is_conditional || result.version == self.base.version.get_next() {
+            Some(self.base.content_id)
+        } else if result.size == self.changes.get_size() {
+            Some(self.file.fetch_past_status(Version(result.version.0 - 1)).await.ok()?.content_id)
+        } else {
+            None
         }
-        if !std::mem::replace(&mut state.has_background_task, true) {
-            self.write_back.tasks.spawn(self.clone().commit_in_background());
-        }
-        Ok(())
     }
 
-    async fn commit_in_background(self: Arc<Self>) {
-        loop {
-            let is_last_attempt = tokio::select! {
-                biased;
-                () = self.write_back.shutdown.cancelled() => true,
-                () = self.threshold_reached.notified() => false,
-                () = sleep(COMMIT_DELAY) => false,
-            };
-            let had_changes = self.state.lock().has_uncommitted_changes();
-            if let Err(failure) = self.flush_changes().await
-                && had_changes
-                && self.write_back.shutdown.is_cancelled()
-            {
-                let mut committer = self.committer.lock().await;
-                self.end_session(&mut committer, failure, "the mount was stopped").await;
-                self.write_back.unsaved_count.fetch_add(1, Ordering::Relaxed);
+    /// Returns the edit, whose data is already on the servers if it is large.
+    async fn build_edit(&self) -> Result<Edit> {
+        let (changes, edit) = (&*self.changes, self.settings.clone());
+        if self.kind == BatchKind::Attributes {
+            return Ok(edit.ignore_leases().retry_on_conflict());
+        }
+        if !self.is_conditional {
+            let append_chunk =
+                |edit: Edit, (_, data): (u64, Bytes)| async { Ok(edit.append(data)) };
+            let edit = stream_data(changes).try_fold(edit.retry_on_conflict(), append_chunk);
+            return edit.await.map_err(to_source_error);
+        }
+        // Only a replacement and a single write can exceed the limits of an edit.
+        if changes.is_full() || changes.get_byte_count() >= MIN_STREAMED_BYTES {
+            if self.kind == BatchKind::Replacement {
+                let extents = stream_data(changes);
+                return self.file.stage_replacement(changes.get_size(), extents, edit).await;
             }
-            let mut state = self.state.lock();
-            if is_last_attempt || !state.has_uncommitted_changes() {
-                state.has_background_task = false;
-                return;
+            if let Some(offset) = changes.find_single_write(self.base.size) {
+                let source =
+                    StreamReader::new(stream_data(changes).map_ok(|(_, data)| data).boxed());
+                return self.file.stage_stream(StreamPosition::Offset(offset), source, edit).await;
             }
         }
+        changes.extend_edit(edit).map_err(to_source_error)
     }
+}
 
-    /// Returns once the grid has acknowledged every change that was buffered before the call.
-    ///
-    /// After `EIO` the changes stay buffered, and the background task goes on trying.
-    pub(crate) async fn flush_changes(&self) -> Result<()> {
-        let change_count = self.state.lock().open.change_count;
-        self.commit_until(change_count).await
-    }
-
-    pub(super) async fn commit_until(&self, change_count: u64) -> Result<()> {
-        let start_time = Instant::now();
-        if self.is_current() && self.state.lock().committed_count >= change_count {
+impl Session {
+    /// Makes sure that no version above the base has this mount's changes.
+    pub(super) async fn resolve_pending(&self, committer: &mut Committer) -> Result<()> {
+        if committer.pending.is_none() {
             return Ok(());
         }
-        loop {
-            let mut committer = self.committer.lock().await;
-            {
-                let state = self.state.lock();
-                if let Some(failure) = state.final_failure {
-                    return Err(failure);
-                }
-                if state.committed_count >= change_count {
-                    return Ok(());
-                }
-            }
-            // A caller that waited out one timeout behind another does not wait for a second one.
-            if let Some((time, failure)) = committer.last_failure
-                && time > start_time + COMMIT_DELAY
-            {
-                return Err(failure);
-            }
-            self.commit_batch(&mut committer).await?;
-            if self.state.lock().committed_count >= change_count {
-                return Ok(());
-            }
+        match self.commit_batch(committer).await {
+            Err(error) if committer.pending.is_some() => Err(error),
+            _ => Ok(()),
         }
     }
 
-    /// Makes one attempt to commit the oldest batch.
-    async fn commit_batch(&self, committer: &mut Committer) -> Result<()> {
-        let batch = Self::seal_batch(&mut self.state.lock());
-        let error = match self.send_batch(&batch, &mut committer.pending).await {
-            Ok(version) => {
-                let mut state = self.state.lock();
-                self.advance_base(&mut state, version);
-                (state.base.size, state.committed_count) =
-                    (batch.changes.get_size(), batch.change_count);
-                (state.sealed, committer.last_failure) = (None, None);
+    /// Makes one attempt to commit the first batch, which is ready. After a permanent failure the
+    /// queue is empty.
+    pub(super) async fn commit_batch(&self, committer: &mut Committer) -> Result<()> {
+        let mut attempt = {
+            let mut state = self.state.lock();
+            state.queue.batches[0].is_sealed = true;
+            Attempt::new(&state, &state.queue.batches[0])
+        };
+        let error = match self.send_attempt(committer, &mut attempt).await {
+            Ok(status) => {
+                self.record_commit(committer, &attempt, status, true).await;
                 return Ok(());
             }
             Err(error) => error,
         };
-        let reason = error.to_string();
-        if error.is_transient() {
-            tracing::warn!("cannot commit {} yet, and will try again: {reason}", self.path);
-            self.write_back.failure_count.fetch_add(1, Ordering::Relaxed);
-            committer.last_failure = Some((Instant::now(), Errno::EIO.into()));
-            return Err(Errno::EIO.into());
+        let is_leased = matches!(error, Error::Leased { .. });
+        if error.is_transient() || (is_leased && !attempt.is_conditional) {
+            self.record_delay(committer, &error);
+        } else if is_leased || matches!(error, Error::Conflict { .. }) {
+            self.forfeit_leases(committer, &error.to_string()).await;
+        } else {
+            self.drop_batches(committer, error.clone().into(), &error.to_string()).await;
         }
-        let failure = Failure::from(error);
-        self.end_session(committer, failure, &reason).await;
-        Err(failure)
+        Err(error)
     }
 
-    fn advance_base(&self, state: &mut State, version: Version) {
-        state.base.version = version;
+    /// Records a failure after which the sealed batch is tried again.
+    pub(super) fn record_delay(&self, committer: &mut Committer, error: &Error) -> Failure {
+        let path = self.state.lock().path.clone();
+        tracing::warn!("cannot commit {path} yet, and will try again: {error}");
+        self.write_back.record_failure();
+        self.state.lock().is_in_outage = error.is_transient();
+        let failure = Failure(if error.is_transient() { Errno::EIO } else { Errno::EBUSY });
+        committer.last_failure = Some((Instant::now(), failure));
+        failure
     }
 
-    /// Commits `batch`, unless `pending`, an earlier attempt at it, proves to be applied. Returns
-    /// the session's newest version.
-    async fn send_batch(
+    /// Commits `attempt`, unless an earlier attempt at its batch proves to be applied. Returns the
+    /// version that has the batch.
+    pub(super) async fn send_attempt(
         &self,
-        batch: &Batch,
-        pending: &mut Option<PendingWrite>,
-    ) -> Result<Version, Error> {
-        if let Some(attempt) = *pending {
-            // `resolve_write` alone may decide the version with an empty one, which the exclusive
-            // handle would take for another client's.
-            let barrier = match self.file.commit(Edit::new()).await {
-                Ok(receipt) => Ok(receipt.version),
-                Err(conflict @ Error::Conflict { .. }) => Err(conflict),
-                Err(error) => return Err(error),
-            };
-            let is_applied = match self.file.resolve_write(attempt).await {
-                Err(_) if barrier.is_err() => return barrier,
-                result => result?,
-            };
-            *pending = None;
-            if is_applied {
-                return Ok(barrier.unwrap_or(attempt.version));
+        committer: &mut Committer,
+        attempt: &mut Attempt,
+    ) -> Result<FileStatus> {
+        if let Some((pending, was_conditional)) = committer.pending {
+            if attempt.file.resolve_write(pending).await? {
+                let status = attempt.file.fetch_past_status(pending.version).await?;
+                (committer.pending, attempt.is_conditional) = (None, was_conditional);
+                return Ok(status);
             }
-            self.advance_base(&mut self.state.lock(), barrier?);
+            committer.pending = None;
         }
-        let (changes, metadata) = (&batch.changes, batch.attributes.to_metadata());
-        let base_size = self.state.lock().base.size;
-        let is_large = changes.get_byte_count() >= MIN_STREAMED_BYTES;
-        let result = match is_large.then(|| changes.to_single_write(base_size)).flatten() {
-            Some((offset, chunks)) => {
-                let chunks = chunks.into_iter().map(Cursor::new).map(Ok::<_, std::io::Error>);
-                let source = StreamReader::new(futures::stream::iter(chunks.collect::<Vec<_>>()));
-                let settings = Edit::new().set_metadata(metadata);
-                self.file.write_stream(StreamPosition::Offset(offset), source, settings).await
-            }
-            None => self.file.commit(changes.build_edit().set_metadata(metadata)).await,
+        let file = match attempt.is_conditional {
+            true => attempt.file.to_content_exclusive(&attempt.base),
+            false => attempt.file.clone(),
         };
-        if let Err(Error::Indeterminate { pending: attempt, .. }) = &result {
-            *pending = Some(*attempt);
+        let edit = attempt.build_edit().await?;
+        let result = match attempt.kind {
+            BatchKind::Attributes => file.commit(edit).await,
+            _ => self.write_back.directories.commit_edit(&file, edit).await,
+        };
+        if let Err(Error::Indeterminate { pending, .. }) = &result {
+            committer.pending = Some((*pending, attempt.is_conditional));
         }
         let receipt = result?;
-        let parent = std::mem::replace(&mut self.state.lock().base.content_id, receipt.content_id);
-        self.write_back.base_versions.record_commit(self.get_file_id(), parent, receipt.content_id);
-        Ok(receipt.version)
+        Ok(FileStatus {
+            version: receipt.version,
+            size: receipt.size,
+            content_id: receipt.content_id,
+            ..attempt.base.clone()
+        })
     }
 
-    async fn end_session(&self, committer: &mut Committer, failure: Failure, reason: &str) {
-        if self.state.lock().final_failure.replace(failure).is_some() {
-            return;
+    /// Moves the base to `status`, the result of `attempt`. With `is_queued`, the attempt was at the
+    /// first batch, which leaves the queue in the same step.
+    pub(super) async fn record_commit(
+        &self,
+        committer: &mut Committer,
+        attempt: &Attempt,
+        status: FileStatus,
+        is_queued: bool,
+    ) {
+        let parent = attempt.find_parent_contents(&status).await;
+        if let Some(parent) = parent {
+            self.write_back.base_versions.record_commit(self.file_id, parent, status.content_id);
         }
-        let reason = match committer.pending.take() {
-            Some(pending) => format!("{reason}; the earlier write {pending} may be applied"),
-            None => reason.into(),
-        };
-        self.save_batches(committer, &reason).await;
-    }
-
-    /// Moves the batches of an ended session to the recovery directory.
-    pub(super) async fn save_batches(&self, committer: &mut Committer, reason: &str) {
-        let (batches, base) = {
+        let has_foreign_data = parent != Some(attempt.base.content_id);
+        let (batch, is_conflict) = {
             let state = &mut *self.state.lock();
-            let sealed = state.sealed.take();
-            Self::seal_batch(state);
-            ([sealed, state.sealed.take()], state.base)
-        };
-        let origin = RecoveryOrigin {
-            path: self.path.clone(),
-            file_id: self.get_file_id(),
-            version: base.version,
-            content_id: base.content_id,
-        };
-        let (parent, existing) =
-            (self.write_back.recovery_directory.clone(), committer.recovery.take());
-        let is_first = existing.is_none();
-        let save = move || {
-            let mut files = existing.map_or_else(|| RecoveryFiles::create(&parent, &origin), Ok)?;
-            batches.iter().flatten().try_for_each(|batch| files.save_changes(&batch.changes))?;
-            Ok::<_, std::io::Error>(files)
-        };
-        let path = &self.path;
-        match spawn_blocking(save).await.expect("saving does not panic") {
-            Ok(files) => {
-                if is_first {
-                    let directory = files.get_directory().display();
-                    tracing::error!(
-                        "cannot commit {path}: {reason}; unsaved data is in {directory}"
-                    );
+            let batch = state.queue.batches.pop_front_if(|_| is_queued);
+            let is_conflict = has_foreign_data && state.queue.is_positional();
+            if !has_foreign_data {
+                state.advance_pages(&attempt.base, &status);
+            } else {
+                state.lineage_start = Revision::from(&status);
+                if !is_conflict {
+                    state.queue.rebase_appends(status.size);
                 }
-                committer.recovery = Some(files);
             }
-            Err(error) => tracing::error!(
-                "cannot commit {path}: {reason}; cannot keep the unsaved data in {}: {error}",
-                self.write_back.recovery_directory.display()
-            ),
+            if let Some(TimeChange::Written(time) | TimeChange::Explicit(time)) =
+                attempt.attributes.modification_time
+            {
+                state.base_time = time;
+            }
+            (state.base, state.is_in_outage) = (status, false);
+            (batch, is_conflict)
+        };
+        committer.last_failure = None;
+        batch.into_iter().for_each(|batch| batch.report_outcome(Ok(())));
+        self.queue_advanced.notify_waiters();
+        if is_conflict {
+            self.forfeit_leases(committer, "conflict: another client has changed the file").await;
         }
     }
 }

@@ -1,0 +1,141 @@
+//! What other clients see of a rewrite or a large write, and what survives the mount's death.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::process::Stdio;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use crate::common::{Grid, Outcome, generate_data};
+use crate::harness::{Mount, close_file, read_range, start_grid};
+use crate::shell::build_script;
+
+/// It exceeds the data that one batch keeps in memory.
+const LARGE_BYTES: usize = 52 << 20;
+/// It exceeds the delay of a background commit.
+const COMMIT_WAIT: Duration = Duration::from_millis(1500);
+
+fn get_version(grid: &Grid, target: &str) -> u64 {
+    grid.run(&["stat", "--json", target]).expect_json::<serde_json::Value>()["version"]
+        .as_u64()
+        .unwrap()
+}
+
+#[test]
+fn large_sparse_rewrite_becomes_one_version_at_its_close() {
+    let (grid, root) = start_grid();
+    let [mount, observer] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let (target, mut data) = (format!("{root}/image"), generate_data(LARGE_BYTES));
+    fs::write(mount.get_path("image"), "old").unwrap();
+    let (old_version, mut file) =
+        (get_version(&grid, &target), File::create(mount.get_path("image")).unwrap());
+    data.chunks(1 << 20).for_each(|chunk| file.write_all(chunk).unwrap());
+    // These are more ranges than an ordinary version holds.
+    let offsets = (10..3000).map(|index| index * 20_000_003);
+    offsets.clone().for_each(|offset| file.write_all_at(b"extent", offset).unwrap());
+    data[3..9].copy_from_slice(b"header");
+    file.write_all_at(b"header", 3).unwrap();
+    sleep(COMMIT_WAIT);
+    grid.assert_contents(&target, b"old");
+
+    let assert_contents = |mount: &Mount| {
+        let reader = File::open(mount.get_path("image")).unwrap();
+        assert!(read_range(&reader, 0, LARGE_BYTES).unwrap() == data);
+        for offset in offsets.clone().step_by(97) {
+            assert_eq!(read_range(&reader, offset - 1, 8).unwrap(), b"\0extent\0");
+        }
+    };
+    assert_contents(&mount);
+    close_file(file).unwrap();
+    assert_eq!(get_version(&grid, &target), old_version + 1);
+    assert_contents(&observer);
+}
+
+#[test]
+fn one_large_write_becomes_one_version() {
+    let (grid, root) = start_grid();
+    let (mount, target) = (Mount::start(&grid, &root, &[]), format!("{root}/file"));
+    fs::write(mount.get_path("file"), "old").unwrap();
+    // The second length ends with a maximal request, and must still be durable at once.
+    let lengths = [3 << 20, 4 * truckee_mount::MAX_WRITE_BYTES, LARGE_BYTES];
+    for (length, flags) in lengths.into_iter().zip([libc::O_SYNC, libc::O_SYNC, 0]) {
+        let (old_version, data) = (get_version(&grid, &target), generate_data(length));
+        let file =
+            File::options().write(true).custom_flags(flags).open(mount.get_path("file")).unwrap();
+        assert_eq!(file.write_at(&data, 1).unwrap(), length);
+        let _open_file = (flags == libc::O_SYNC).then_some(file);
+        // Only a mount that may inspect its caller learns the length of a synchronous write.
+        if flags == 0 || rustix::process::geteuid().is_root() {
+            assert_eq!(get_version(&grid, &target), old_version + 1, "length {length}");
+        }
+        grid.assert_contents(&target, &[b"o", &data[..]].concat());
+    }
+}
+
+#[test]
+fn mount_that_ends_during_a_redirection_leaves_the_old_contents() {
+    let (grid, root) = start_grid();
+    for (signal, exit_code) in [(Signal::KILL, None), (Signal::TERM, Some(1))] {
+        let mut mount = Mount::start(&grid, &root, &[]);
+        fs::write(mount.get_path("scene"), "old").unwrap();
+        let script = "{ echo half; (echo ready >&2); read line; } > scene";
+        let mut shell =
+            build_script("sh", &mount.get_path(""), script).stdin(Stdio::piped()).spawn().unwrap();
+        BufReader::new(shell.stderr.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+        sleep(COMMIT_WAIT);
+        assert_eq!(mount.stop_process(signal), exit_code);
+        drop(shell.stdin.take());
+        shell.wait().unwrap();
+        grid.assert_contents(&format!("{root}/scene"), b"old");
+        if exit_code.is_some() {
+            assert_eq!(fs::read(mount.find_unsaved_path().join("data")).unwrap(), b"half\n");
+        }
+        grid.run(&["lock", "break", &format!("{root}/scene")]).expect_text();
+    }
+}
+
+#[test]
+fn truncation_without_a_write_is_durable_at_its_close() {
+    let (grid, root) = start_grid();
+    let mut mount = Mount::start(&grid, &root, &[]);
+    fs::write(mount.get_path("log"), "old").unwrap();
+    close_file(File::create(mount.get_path("log")).unwrap()).unwrap();
+    mount.stop_process(Signal::KILL);
+    grid.assert_contents(&format!("{root}/log"), b"");
+}
+
+#[test]
+fn sync_command_makes_all_files_durable() {
+    let (grid, root) = start_grid();
+    for operand in [".", "other"] {
+        let mut mount = Mount::start(&grid, &root, &[]);
+        fs::write(mount.get_path("other"), "").unwrap();
+        // A child would commit the writes by closing the inherited descriptor, so it starts first.
+        let mut script =
+            build_script("sh", &mount.get_path(""), &format!("cat; sync -f {operand}"));
+        let mut shell = script.stdin(Stdio::piped()).spawn().unwrap();
+        let mut file = File::create(mount.get_path(&format!("file{operand}"))).unwrap();
+        file.write_all(b"data").unwrap();
+        drop(shell.stdin.take());
+        Outcome::wait_for_child(shell).expect_text();
+        mount.stop_process(Signal::KILL);
+        grid.assert_contents(&format!("{root}/file{operand}"), b"data");
+    }
+}
+
+#[test]
+fn syncfs_is_durable_unless_the_mount_has_logged_that_the_kernel_withholds_it() {
+    let (grid, root) = start_grid();
+    let mut mount = Mount::start(&grid, &root, &[]);
+    let mut file = File::create(mount.get_path("file")).unwrap();
+    file.write_all(b"data").unwrap();
+    match mount.read_log().contains("does not pass sync and syncfs") {
+        true => file.sync_all().unwrap(),
+        false => rustix::fs::syncfs(File::open(mount.get_path("")).unwrap()).unwrap(),
+    }
+    mount.stop_process(Signal::KILL);
+    grid.assert_contents(&format!("{root}/file"), b"data");
+}

@@ -1,0 +1,123 @@
+//! Two clients that write one file in place, without locks.
+
+use std::fs::{self, File, FileTimes, Permissions};
+use std::io::Write;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::time::{Duration, UNIX_EPOCH};
+
+use rustix::io::Errno;
+
+use crate::common::Outcome;
+use crate::harness::{Mount, assert_errno, close_file, open_read_write, read_range, start_grid};
+use crate::shell::build_script;
+
+#[test]
+fn write_on_a_stale_base_fails_until_the_file_is_read_again() {
+    let (grid, root) = start_grid();
+    let [loser, winner] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    fs::write(loser.get_path("scene"), "original").unwrap();
+    let file = open_read_write(&loser.get_path("scene"));
+    fs::write(winner.get_path("scene"), "the winner's version").unwrap();
+
+    assert_errno(file.write_all_at(b"lost", 2), Errno::STALE);
+    assert_errno(file.sync_all(), Errno::STALE);
+    assert_errno(file.set_len(1), Errno::STALE);
+    assert_errno(file.set_permissions(Permissions::from_mode(0o777)), Errno::STALE);
+    assert_errno(file.set_modified(UNIX_EPOCH), Errno::STALE);
+    assert_ne!(winner.get_path("scene").metadata().unwrap().mode() & 0o777, 0o777);
+
+    assert_eq!(read_range(&file, 0, 100).unwrap(), b"the winner's version");
+    file.write_all_at(b"our", 0).unwrap();
+    close_file(file).unwrap();
+    assert_eq!(fs::read(winner.get_path("scene")).unwrap(), b"our winner's version");
+}
+
+#[test]
+fn writer_excludes_other_mounts_until_it_closes() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 3].map(|()| Mount::start(&grid, &root, &[]));
+    let paths = mounts.each_ref().map(|mount| mount.get_path("scene"));
+    let mut holder = File::create(&paths[0]).unwrap();
+    holder.write_all(b"first").unwrap();
+    holder.sync_all().unwrap();
+    let mut appender = File::options().append(true).open(&paths[2]).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_errno(open_read_write(&paths[1]).write_all(b"x"), Errno::BUSY));
+        scope.spawn(|| assert_errno(File::create(&paths[1]), Errno::BUSY));
+        assert_errno(appender.write_all(b" refused"), Errno::BUSY);
+    });
+    assert!(mounts[1..].iter().all(|mount| mount.read_log().contains("locked by credential")));
+    holder.write_all(b" half").unwrap();
+    close_file(holder).unwrap();
+    appender.write_all(b" appended").unwrap();
+    assert_eq!(fs::read(&paths[1]).unwrap(), b"first half appended");
+}
+
+#[test]
+fn writer_whose_lease_is_broken_is_told_and_keeps_its_data() {
+    let (grid, root) = start_grid();
+    let [loser, winner] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    fs::write(loser.get_path("scene"), "original").unwrap();
+    let file = File::create(loser.get_path("scene")).unwrap();
+    file.write_all_at(b"loser", 0).unwrap();
+    grid.run(&["lock", "break", &format!("{root}/scene")]).expect_text();
+    fs::write(winner.get_path("scene"), "winner").unwrap();
+
+    assert_errno(file.sync_all(), Errno::STALE);
+    assert_eq!(fs::read(loser.get_path("scene")).unwrap(), b"winner");
+    assert_errno(file.write_all_at(b"more", 5), Errno::STALE);
+    let unsaved = loser.find_unsaved_path();
+    assert_eq!(fs::read(unsaved.join("data")).unwrap(), b"loser");
+    assert!(fs::read_to_string(unsaved.join("changes")).unwrap().contains("\nwrite 0 5\n"));
+    for path in [unsaved.join("data"), unsaved.join("changes"), unsaved] {
+        assert_eq!(path.metadata().unwrap().mode() & 0o077, 0);
+    }
+    // A new descriptor starts from the winner's version, and the old one stays failed.
+    fs::write(loser.get_path("scene"), "merged").unwrap();
+    assert_errno(close_file(file), Errno::STALE);
+    assert_eq!(fs::read(winner.get_path("scene")).unwrap(), b"merged");
+}
+
+#[test]
+fn appends_from_two_mounts_arrive_once_and_whole() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    // Each `echo` of the first loop opens the file. The second loop's appends are buffered, and
+    // `dd` writes a line that the kernel splits into three requests.
+    let shells = [0, 1].map(|index| {
+        let script = format!(
+            "for n in $(seq 1 30); do echo {index}-$n >> log; done
+            for n in $(seq 31 500); do echo {index}-$n; done >> log
+            printf '{index}-%2500000d\\n' 501 | dd bs=4M iflag=fullblock status=none >> log"
+        );
+        build_script("sh", &mounts[index].get_path(""), &script).spawn().unwrap()
+    });
+    shells.into_iter().for_each(|shell| _ = Outcome::wait_for_child(shell).expect_text());
+    let log = fs::read_to_string(mounts[0].get_path("log")).unwrap();
+    assert_eq!(log.lines().count(), 1002);
+    for prefix in ["0-", "1-"] {
+        let numbers = log.lines().filter_map(|line| line.strip_prefix(prefix));
+        assert!(numbers.map(|number| number.trim().parse::<u32>().unwrap()).eq(1..=501));
+    }
+}
+
+#[test]
+fn attribute_changes_during_a_save_apply_together_with_it() {
+    let (grid, root) = start_grid();
+    let [saver, other] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let (path, time) = (other.get_path("frame"), UNIX_EPOCH + Duration::from_secs(1_000_000));
+    fs::write(saver.get_path("frame"), "old").unwrap();
+    let mut file = File::create(saver.get_path("frame")).unwrap();
+    file.write_all(b"first").unwrap();
+    fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
+    file.sync_all().unwrap();
+    file.write_all(b" second").unwrap();
+    let times = FileTimes::new().set_accessed(time).set_modified(time);
+    open_read_write(&path).set_times(times).unwrap();
+    close_file(file).unwrap();
+
+    let metadata = path.metadata().unwrap();
+    assert_eq!(fs::read(&path).unwrap(), b"first second");
+    assert_eq!(metadata.mode() & 0o777, 0o600);
+    assert_eq!([metadata.accessed().unwrap(), metadata.modified().unwrap()], [time; 2]);
+}

@@ -1,0 +1,142 @@
+//! Large reads and mappings while another client commits.
+
+#![expect(unsafe_code, reason = "the tests map files")]
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use memmap2::{Mmap, MmapMut};
+use rustix::io::Errno;
+use rustix::process::Signal;
+
+use crate::common::wait_until;
+use crate::harness::{Mount, assert_errno, open_read_write, read_range, start_grid};
+use crate::shell::run_script;
+
+const MIB: usize = 1 << 20;
+
+/// Each version has one byte value, which also determines its size.
+fn build_version(value: u8) -> Vec<u8> {
+    vec![value; 2 * MIB + usize::from(value % 3) * 300_001]
+}
+
+#[test]
+fn each_way_to_copy_a_file_gives_one_version() {
+    let (grid, root) = start_grid();
+    let [writer, reader] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let (path, is_finished) = (reader.get_path("file"), AtomicBool::new(false));
+    fs::write(writer.get_path("file"), build_version(1)).unwrap();
+    let copy_file = |method: &str| {
+        let output_path = grid.get_path(method);
+        let (input, output) = (path.display(), output_path.display());
+        match method {
+            "read" => return read_range(&File::open(&path).unwrap(), 0, 4 * MIB).unwrap(),
+            "sendfile" => {
+                let (input, output) =
+                    (File::open(&path).unwrap(), File::create(&output_path).unwrap());
+                while rustix::fs::sendfile(&output, &input, None, 4 * MIB).unwrap() > 0 {}
+            }
+            "cp" => _ = run_script(grid.get_directory(), &format!("cp {input} {output}")),
+            _ => _ = run_script(grid.get_directory(), &format!("cat {input} | cat > {output}")),
+        }
+        fs::read(output_path).unwrap()
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for value in (1..=255).cycle().take_while(|_| !is_finished.load(Ordering::Relaxed)) {
+                fs::write(writer.get_path("file"), build_version(value)).unwrap();
+            }
+        });
+        let readers = ["read", "sendfile", "cp", "cat"].map(|method| {
+            scope.spawn(move || {
+                for data in (0..15).map(|_| copy_file(method)) {
+                    assert!(data == build_version(data[0]), "{method} mixed {} bytes", data.len());
+                }
+            })
+        });
+        let results = readers.map(|reader| reader.join());
+        is_finished.store(true, Ordering::Relaxed);
+        assert!(results.iter().all(Result::is_ok));
+    });
+}
+
+#[test]
+fn sequential_reader_advances_only_to_a_version_that_keeps_what_it_read() {
+    let (grid, root) = start_grid();
+    let [first, second] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    fs::write(first.get_path("file"), vec![1; 4 * MIB]).unwrap();
+    let (writer, reader) =
+        (open_read_write(&first.get_path("file")), File::open(second.get_path("file")).unwrap());
+    let fill_from = |index: usize, value| {
+        writer.write_all_at(&vec![value; (4 - index) * MIB], (index * MIB) as u64).unwrap();
+        writer.sync_all().unwrap();
+    };
+    // Like `cat`, the reader has a page-aligned buffer.
+    let mut buffer = MmapMut::map_anon(MIB).unwrap();
+    let mut read_value = |index: usize| {
+        reader.read_exact_at(&mut buffer, (index * MIB) as u64).unwrap();
+        buffer[0]
+    };
+    assert_eq!(read_value(0), 1);
+    fill_from(1, 2);
+    assert_eq!(read_value(1), 2);
+    fill_from(0, 3);
+    assert_eq!(read_value(2), 2);
+    assert_eq!(read_value(2), 3);
+}
+
+#[test]
+fn read_only_mapping_keeps_its_version_while_a_new_open_gets_the_latest() {
+    let (grid, root) = start_grid();
+    let [writer, reader] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let mappings = [2, 3, 4].map(|value| {
+        fs::write(writer.get_path("file"), build_version(value)).unwrap();
+        // SAFETY: the mount keeps the mapped version unchanged.
+        let mapping = unsafe { Mmap::map(&File::open(reader.get_path("file")).unwrap()) }.unwrap();
+        assert_eq!(mapping[0], value);
+        (value, mapping)
+    });
+    assert!(mappings.iter().all(|(value, mapping)| mapping[..] == build_version(*value)));
+}
+
+#[test]
+fn stale_mapping_never_commits_into_the_winners_version() {
+    let (grid, root) = start_grid();
+    let [loser, winner] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    for (name, has_second_mapping) in [("one", false), ("two", true)] {
+        fs::write(winner.get_path(name), [0; 8192]).unwrap();
+        // SAFETY: the test only stores bytes, and reads none that may change.
+        let map_file =
+            || unsafe { MmapMut::map_mut(&open_read_write(&loser.get_path(name))) }.unwrap();
+        let mut mapping = map_file();
+        assert_eq!(mapping[0], 0);
+        fs::write(winner.get_path(name), [7; 8192]).unwrap();
+        let _second_mapping = has_second_mapping.then(map_file);
+        mapping[..5].copy_from_slice(b"stale");
+        assert!(mapping.flush().is_err());
+        assert_errno(mapping.flush(), Errno::STALE);
+        assert!(fs::read(loser.find_unsaved_path().join("data")).unwrap().starts_with(b"stale"));
+        grid.assert_contents(&format!("{root}/{name}"), &[7; 8192]);
+    }
+}
+
+#[test]
+fn mapped_writes_during_an_outage_are_kept() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &["--timeout", "3s"]);
+    // Every other page is dirtied, which takes three versions.
+    let (size, servers) = (32 * MIB, grid.list_servers());
+    File::create(mount.get_path("file")).unwrap().set_len(size as u64).unwrap();
+    let file = open_read_write(&mount.get_path("file"));
+    // SAFETY: nothing else changes the file.
+    let mut mapping = unsafe { MmapMut::map_mut(&file) }.unwrap();
+    assert!(mapping.iter().all(|byte| *byte == 0));
+    grid.signal_servers(&servers, Signal::STOP);
+    (0..size).step_by(8192).for_each(|offset| mapping[offset] = 1);
+    let (expected, result) = (mapping.to_vec(), file.sync_all());
+    grid.signal_servers(&servers, Signal::CONT);
+    assert_errno(result, Errno::IO);
+    wait_until("fsync succeeds", || file.sync_all().is_ok());
+    grid.assert_contents(&format!("{root}/file"), &expected);
+}

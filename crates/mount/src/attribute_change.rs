@@ -1,0 +1,100 @@
+//! A change to some of a file's attributes, which leaves the others as any client has set them.
+
+use std::time::SystemTime;
+
+use truckee_client::{Edit, File, Result, WriteReceipt};
+use truckee_directory::Attributes;
+
+const SET_USER_ID: u16 = 0o4000;
+pub(crate) const SET_GROUP_ID: u16 = 0o2000;
+const GROUP_EXECUTE: u16 = 0o010;
+
+#[derive(Clone, Copy)]
+pub(crate) enum TimeChange {
+    /// Set by `utimens`.
+    Explicit(SystemTime),
+    /// Set by a write at this time.
+    Written(SystemTime),
+}
+
+/// Each field that is `None` stays unchanged.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct AttributeChange {
+    pub(crate) mode: Option<u16>,
+    pub(crate) user_id: Option<Option<u32>>,
+    pub(crate) group_id: Option<Option<u32>>,
+    pub(crate) access_time: Option<SystemTime>,
+    pub(crate) modification_time: Option<TimeChange>,
+    pub(crate) change_time: Option<SystemTime>,
+    /// Whether to clear, after `mode`, the bits that a write by an unprivileged user clears.
+    pub(crate) drops_privileges: bool,
+}
+
+impl AttributeChange {
+    /// Returns the change that a write makes now.
+    pub(crate) fn from_write(drops_privileges: bool) -> Self {
+        let now = SystemTime::now();
+        Self {
+            modification_time: Some(TimeChange::Written(now)),
+            change_time: Some(now),
+            drops_privileges,
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn merge_change(&mut self, later: Self) {
+        *self = Self {
+            mode: later.mode.or(self.mode),
+            user_id: later.user_id.or(self.user_id),
+            group_id: later.group_id.or(self.group_id),
+            access_time: later.access_time.or(self.access_time),
+            modification_time: later.modification_time.or(self.modification_time),
+            change_time: later.change_time.or(self.change_time),
+            drops_privileges: later.drops_privileges
+                || (self.drops_privileges && later.mode.is_none()),
+        };
+    }
+
+    /// Applies the change, which was buffered while the modification time was `base_time`.
+    pub(crate) fn update_attributes(&self, attributes: &mut Attributes, base_time: SystemTime) {
+        attributes.mode = self.mode.unwrap_or(attributes.mode);
+        attributes.user_id = self.user_id.unwrap_or(attributes.user_id);
+        attributes.group_id = self.group_id.unwrap_or(attributes.group_id);
+        attributes.access_time = self.access_time.unwrap_or(attributes.access_time);
+        match self.modification_time {
+            // Another client has set the time after the write, and before its commit.
+            Some(TimeChange::Written(time))
+                if attributes.modification_time != base_time && attributes.change_time > time => {}
+            Some(TimeChange::Written(time) | TimeChange::Explicit(time)) => {
+                attributes.modification_time = time;
+            }
+            None => {}
+        }
+        attributes.change_time = self.change_time.unwrap_or(attributes.change_time);
+        if self.drops_privileges {
+            let group_bit = if attributes.mode & GROUP_EXECUTE == 0 { 0 } else { SET_GROUP_ID };
+            attributes.mode &= !(SET_USER_ID | group_bit);
+        }
+    }
+
+    /// Applies a change that was not buffered.
+    pub(crate) fn apply_alone(&self, mut attributes: Attributes) -> Attributes {
+        let base_time = attributes.modification_time;
+        self.update_attributes(&mut attributes, base_time);
+        attributes
+    }
+
+    /// Commits the change on top of any version of `file`, whoever holds a lease.
+    pub(crate) async fn commit_alone(self, file: &File) -> Result<WriteReceipt> {
+        let update = move |attributes: &mut Attributes| *attributes = self.apply_alone(*attributes);
+        let edit = Edit::new().ignore_leases().retry_on_conflict();
+        file.commit(Attributes::update_in_edit(edit, update)).await
+    }
+
+    /// Returns an edit that applies the change to the attributes of its parent version.
+    pub(crate) fn build_edit(self, base_time: SystemTime) -> Edit {
+        Attributes::update_in_edit(Edit::new(), move |attributes| {
+            self.update_attributes(attributes, base_time);
+        })
+    }
+}

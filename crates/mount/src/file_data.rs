@@ -1,0 +1,138 @@
+//! Reads and writes through a descriptor.
+
+use bytes::Bytes;
+use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, Whence, WriteFlags};
+use rustix::fs::OFlags;
+
+use crate::attributes::check_file_size;
+use crate::errno::Result;
+use crate::kernel::ThreadId;
+use crate::open_file::{OpenFile, has_flag};
+use crate::prefetch::Source;
+use crate::session::{FlushScope, WriteRequest};
+use crate::volume::Volume;
+
+impl Volume {
+    /// Reads up to `length` bytes at `offset`, for a `read` call.
+    pub async fn read_file(&self, handle: FileHandle, offset: u64, length: u32) -> Result<Bytes> {
+        let open_file = self.open_files.get_handle(handle)?;
+        let OpenFile { session, reader, runs, base, .. } = &*open_file;
+        let bytes = offset..offset.saturating_add(length.into());
+        let change_count = session.begin_read(handle)?;
+        let (view, data) = match reader.is_pinned() {
+            true => reader.read_range(bytes.clone()).await?,
+            false => {
+                let read_latest = Box::pin(session.read_range(reader, bytes.clone()));
+                runs.read_range(reader, bytes.clone(), change_count, read_latest).await?
+            }
+        };
+        if self.options.pins_open_files && open_file.can_write {
+            session.check_base(handle)?;
+        }
+        session.finish_read(handle, view.get_status(), &bytes)?;
+        base.record_read(offset, view.get_status().content_id);
+        Ok(data)
+    }
+
+    /// Reads up to `length` bytes at `offset`, for the kernel's page cache.
+    pub async fn read_pages(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        length: u32,
+        caller: ThreadId,
+    ) -> Result<Bytes> {
+        let open_file = self.open_files.get_handle(handle)?;
+        if self.options.pins_open_files && !open_file.can_write {
+            return self.read_file(handle, offset, length).await;
+        }
+        let bytes = offset..offset.saturating_add(length.into());
+        let (content_id, data) =
+            open_file.session.read_pages((handle, caller), &open_file.reader, bytes).await?;
+        open_file.base.record_read(offset, content_id);
+        Ok(data)
+    }
+
+    /// Writes `data` at `offset`.
+    pub async fn write_file(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        data: Bytes,
+        (flags, write_flags): (OpenFlags, WriteFlags),
+        caller: ThreadId,
+    ) -> Result<()> {
+        let session = &self.open_files.get_handle(handle)?.session;
+        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            return session.write_pages(handle, offset, data).await;
+        }
+        let request = WriteRequest {
+            handle,
+            caller,
+            offset,
+            data,
+            is_append: has_flag(flags, OFlags::APPEND),
+            is_synchronous: has_flag(flags, OFlags::SYNC),
+            drops_privileges: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
+        };
+        session.write_data(request).await
+    }
+
+    /// Extends the file or zeroes a range. The grid reserves no space.
+    pub async fn allocate_range(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+        caller: ThreadId,
+    ) -> Result<()> {
+        let (open_file, end) = (self.open_files.get_handle(handle)?, offset.saturating_add(length));
+        if !FallocateFlags::all().contains(mode) {
+            return Err(Errno::EOPNOTSUPP.into());
+        }
+        let keeps_size = mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
+        let min_size = if keeps_size { 0 } else { check_file_size(end)? };
+        let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
+        let result = open_file.session.change_extents((handle, caller), false, |changes| {
+            changes.set_size(changes.get_size().max(min_size));
+            if mode.intersects(zeroing) {
+                changes.zero_range(offset..end);
+            }
+        });
+        result.await
+    }
+
+    /// Returns the first offset from `offset` on that is data, or that is in a hole.
+    pub async fn seek_extent(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        whence: Whence,
+    ) -> Result<u64> {
+        let open_file = self.open_files.get_handle(handle)?;
+        let pin = match open_file.reader.get_source() {
+            Source::Pinned(pin) => pin.clone(),
+            // A flush would publish an unfinished rewrite, so all of it counts as data.
+            Source::Latest(_) if open_file.session.has_incomplete_batch() => {
+                let size = Some(open_file.session.get_size()).filter(|size| offset < *size);
+                let size = size.ok_or(Errno::ENXIO)?;
+                return Ok(if whence == Whence::Data { offset } else { size });
+            }
+            Source::Latest(file) => {
+                open_file.session.flush_changes(FlushScope::Ready).await?;
+                file.pin_latest().await?.into()
+            }
+        };
+        if offset >= pin.get_status().size {
+            return Err(Errno::ENXIO.into());
+        }
+        // Finding the end of a data range walks its whole tree, so the first segment is tried alone.
+        let starts_in_data = !pin.list_data_ranges(offset, 1, 1).await?.is_empty();
+        if starts_in_data == (whence == Whence::Data) {
+            return Ok(offset);
+        }
+        let range = pin.list_data_ranges(offset, u64::MAX, 1).await?.pop().ok_or(Errno::ENXIO)?;
+        Ok(if starts_in_data { range.end } else { range.start })
+    }
+}

@@ -1,0 +1,103 @@
+//! Begins an `O_APPEND` write, which takes no lease and goes to the end of the newest version.
+//!
+//! A descriptor's append is committed within its call, so that it waits for another client's lease
+//! and reports a refusal. Only the appends that follow within [`BUFFERING_INTERVAL`] are buffered.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::Errno;
+use tokio::time::Instant;
+use truckee_client::Error;
+
+use super::batch::{Batch, BatchKind};
+use super::committer::Attempt;
+use super::leasing::LeasePoller;
+use super::{FlushScope, Session, WriteRequest};
+use crate::errno::Result;
+
+const BUFFERING_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Session {
+    /// Serves the first request of an append. Returns `false` if it remains to be buffered. The
+    /// caller holds `writer`.
+    pub(super) async fn begin_append(self: &Arc<Self>, request: &WriteRequest) -> Result<bool> {
+        self.verify_leases_for_write().await;
+        {
+            let mut state = self.state.lock();
+            state.check_writer(request.handle)?;
+            let append_time = state.get_descriptor(request.handle)?.append_time;
+            let is_recent = append_time.is_some_and(|time| time.elapsed() < BUFFERING_INTERVAL);
+            if state.exclusive_lease.is_some() || (is_recent && !request.is_synchronous) {
+                return Ok(false);
+            }
+        }
+        let is_served = match self.flush_changes(FlushScope::Ready).await {
+            // In an outage the append joins the earlier ones.
+            Err(failure) if failure.0 == Errno::EIO => false,
+            Err(failure) => return Err(failure),
+            Ok(()) if request.is_maximal() => {
+                self.wait_for_other_leases().await?;
+                false
+            }
+            Ok(()) => self.commit_append(request).await?,
+        };
+        self.state.lock().get_descriptor(request.handle)?.append_time = Some(Instant::now());
+        Ok(is_served)
+    }
+
+    async fn wait_for_other_leases(&self) -> Result<()> {
+        let (file, mut poller) = (self.state.lock().file.clone(), LeasePoller::for_write());
+        // An outage is reported by the commit.
+        while let Some(holder) =
+            file.list_leases().await.into_iter().flatten().find(|holder| !holder.is_own)
+        {
+            if !poller.wait_for_retry().await {
+                return Err(self.report_refusal("append to", Error::Leased { holder }));
+            }
+        }
+        Ok(())
+    }
+
+    /// Commits `request` by itself. Its batch enters the queue only in an outage, so readers never
+    /// see an append that is refused. Returns `false` if it remains to be buffered.
+    async fn commit_append(self: &Arc<Self>, request: &WriteRequest) -> Result<bool> {
+        let reserve = self.write_back.reserve_memory(request.data.len());
+        let memory = self.write_back.wait_for_progress(reserve).await?;
+        let mut poller = LeasePoller::for_write();
+        loop {
+            let mut committer = self.committer.lock().await;
+            let (mut batch, mut attempt) = {
+                let mut state = self.state.lock();
+                if !state.queue.is_empty() {
+                    return Ok(false);
+                }
+                state.change_count += 1;
+                let mut batch = Batch::new(state.base.size);
+                request.extend_batch(&mut batch, BatchKind::Append)?;
+                let attempt = Attempt::new(&state, &batch);
+                (batch, attempt)
+            };
+            let error = match self.send_attempt(&mut committer, &mut attempt).await {
+                Ok(status) => {
+                    self.record_commit(&mut committer, &attempt, status, false).await;
+                    return Ok(true);
+                }
+                Err(error) => error,
+            };
+            if error.is_transient() {
+                let failure = self.record_delay(&mut committer, &error);
+                let state = &mut *self.state.lock();
+                (batch.is_sealed, batch.memory) = (true, Some(memory));
+                state.queue.batches.push_front(batch);
+                state.queue.rebase_appends(state.base.size);
+                self.start_background_task(state)?;
+                return if request.is_synchronous { Err(failure) } else { Ok(true) };
+            }
+            drop(committer);
+            if !(matches!(error, Error::Leased { .. }) && poller.wait_for_retry().await) {
+                return Err(self.report_refusal("append to", error));
+            }
+        }
+    }
+}

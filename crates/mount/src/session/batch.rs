@@ -1,0 +1,195 @@
+//! The uncommitted changes to one file, as a queue of future versions.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use fuser::FileHandle;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::time::Instant;
+
+use crate::attribute_change::AttributeChange;
+use crate::changes::ChangeSet;
+use crate::errno::Result;
+use crate::kernel::ThreadId;
+
+/// The batches that wait for the grid, past which a write waits too.
+const MAX_READY_COUNT: usize = 2;
+/// The buffered data that starts a background commit at once.
+const COMMIT_THRESHOLD_BYTES: usize = 8 << 20;
+
+/// What a batch requires of its parent version. Each kind may include changes of the earlier ones.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum BatchKind {
+    /// It applies to any version, whoever holds a lease.
+    #[default]
+    Attributes,
+    /// Its data goes to the end of any version.
+    Append,
+    /// It applies only to the contents on which it was buffered.
+    Positional,
+    /// Like `Positional`, and it keeps none of those contents.
+    Replacement,
+}
+
+/// A truncation to zero and the writes after it, until the first `fsync` or `close`.
+pub(super) struct Rewrite {
+    /// The descriptor that truncated the file.
+    pub(super) handle: FileHandle,
+    /// The processes that have truncated or written.
+    pub(super) processes: BTreeSet<Option<u32>>,
+    /// The last thread whose process was added.
+    pub(super) last_thread: ThreadId,
+}
+
+/// A `write` call whose last request had the maximum size, so that more may follow.
+#[derive(Clone, Copy)]
+pub(super) struct PartialWrite {
+    pub(super) handle: FileHandle,
+    pub(super) thread: ThreadId,
+    /// The kernel's offset of the next request.
+    pub(super) next_offset: u64,
+    pub(super) byte_count: u64,
+    pub(super) reply_time: Instant,
+}
+
+/// The changes of one future version.
+#[derive(Default)]
+pub(super) struct Batch {
+    pub(super) kind: BatchKind,
+    pub(super) changes: Arc<ChangeSet>,
+    pub(super) attributes: AttributeChange,
+    /// The descriptors that fail if the batch does.
+    pub(super) writers: BTreeSet<FileHandle>,
+    /// Whether a commit of the batch has begun, after which it takes no further change.
+    pub(super) is_sealed: bool,
+    pub(super) rewrite: Option<Rewrite>,
+    pub(super) partial_write: Option<PartialWrite>,
+    pub(super) memory: Option<OwnedSemaphorePermit>,
+    waiters: Vec<oneshot::Sender<Result<()>>>,
+}
+
+impl Batch {
+    pub(super) fn new(size: u64) -> Self {
+        Self { changes: Arc::new(ChangeSet::new(size)), ..Self::default() }
+    }
+
+    /// Returns whether committing the batch now would publish part of a rewrite or of a call.
+    pub(super) fn is_incomplete(&self) -> bool {
+        self.rewrite.is_some() || self.partial_write.is_some()
+    }
+
+    fn can_grow(&self) -> bool {
+        self.is_incomplete() || !(self.is_sealed || self.changes.is_full())
+    }
+
+    pub(super) fn edit_changes(&mut self) -> &mut ChangeSet {
+        Arc::make_mut(&mut self.changes)
+    }
+
+    pub(super) fn add_memory(&mut self, memory: Option<OwnedSemaphorePermit>) {
+        match (&mut self.memory, memory) {
+            (Some(reserved), Some(memory)) => reserved.merge(memory),
+            (None, memory) => self.memory = memory,
+            (Some(_), None) => {}
+        }
+    }
+
+    /// Returns a receiver of the batch's final outcome.
+    pub(super) fn add_waiter(&mut self) -> oneshot::Receiver<Result<()>> {
+        let (sender, receiver) = oneshot::channel();
+        self.waiters.retain(|waiter| !waiter.is_closed());
+        self.waiters.push(sender);
+        receiver
+    }
+
+    pub(super) fn report_outcome(self, outcome: Result<()>) {
+        // A waiter may have timed out.
+        self.waiters.into_iter().for_each(|waiter| _ = waiter.send(outcome));
+    }
+
+    fn merge_batch(&mut self, mut later: Self) {
+        self.kind = self.kind.max(later.kind);
+        self.edit_changes().merge_changes(Arc::unwrap_or_clone(later.changes));
+        self.attributes.merge_change(later.attributes);
+        self.writers.append(&mut later.writers);
+        self.waiters.append(&mut later.waiters);
+        self.add_memory(later.memory);
+    }
+}
+
+/// Only the first batch can be sealed, and only the last can be incomplete. The others are *ready*.
+#[derive(Default)]
+pub(super) struct BatchQueue {
+    pub(super) batches: VecDeque<Batch>,
+}
+
+impl BatchQueue {
+    pub(super) fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// Returns whether another client's change of the contents conflicts with the queue.
+    pub(super) fn is_positional(&self) -> bool {
+        self.batches.iter().any(|batch| batch.kind >= BatchKind::Positional)
+    }
+
+    pub(super) fn find_incomplete(&mut self) -> Option<&mut Batch> {
+        self.batches.back_mut().filter(|batch| batch.is_incomplete())
+    }
+
+    pub(super) fn find_last_ready(&mut self) -> Option<&mut Batch> {
+        self.batches.iter_mut().rfind(|batch| !batch.is_incomplete())
+    }
+
+    /// Returns whether a write may be buffered without waiting for a commit.
+    pub(super) fn has_room(&self) -> bool {
+        let mut ready = self.batches.iter().filter(|batch| !batch.is_incomplete());
+        ready.nth(MAX_READY_COUNT - 1).is_none_or(|last| last.can_grow() && ready.next().is_none())
+    }
+
+    /// Returns whether the first batch should be committed without the usual delay.
+    pub(super) fn is_commit_due(&self) -> bool {
+        let is_due = |batch: &Batch| {
+            batch.changes.get_byte_count() >= COMMIT_THRESHOLD_BYTES || batch.changes.is_full()
+        };
+        let mut unsealed = self.batches.iter().filter(|batch| !batch.is_sealed);
+        unsealed.any(|batch| !batch.is_incomplete() && is_due(batch))
+    }
+
+    /// Returns the batch that takes the next change. With `needs_own_batch`, it is a new one unless
+    /// the last is incomplete. `base_size` is the size before the first batch.
+    pub(super) fn open_batch(&mut self, base_size: u64, needs_own_batch: bool) -> &mut Batch {
+        let last = self.batches.back();
+        if !last.is_some_and(|last| last.is_incomplete() || (last.can_grow() && !needs_own_batch)) {
+            let size = last.map_or(base_size, |last| last.changes.get_size());
+            self.batches.push_back(Batch::new(size));
+        }
+        self.batches.back_mut().expect("the queue has a batch")
+    }
+
+    /// Declares the partial write complete, and adds it to the previous batch if it fits.
+    pub(super) fn end_partial_write(&mut self) {
+        let Some(mut last) = self.batches.pop_back_if(|last| last.partial_write.is_some()) else {
+            return;
+        };
+        last.partial_write = None;
+        match self.batches.back_mut() {
+            Some(previous)
+                if !last.is_incomplete()
+                    && !previous.is_sealed
+                    && previous.changes.can_merge(&last.changes) =>
+            {
+                previous.merge_batch(last);
+            }
+            _ => self.batches.push_back(last),
+        }
+    }
+
+    /// Moves a queue that is not positional to the end of a file of `size` bytes.
+    pub(super) fn rebase_appends(&mut self, mut size: u64) {
+        for batch in &mut self.batches {
+            batch.edit_changes().rebase_appends(size);
+            size = batch.changes.get_size();
+        }
+    }
+}

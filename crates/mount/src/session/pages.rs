@@ -1,0 +1,302 @@
+//! Keeps the pages that the kernel caches for an inode at one version.
+//!
+//! Mappings use those pages, and so do `sendfile`, `splice` and `copy_file_range` in most kernels.
+//! The first page fixes the version. After another client's change, an inode that has only readers
+//! keeps that version, and later lookups get a new inode. Any other inode drops its pages.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{Errno, FileHandle, INodeNo};
+use truckee_client::{ContentId, FileStatus, VersionView};
+
+use super::Session;
+use super::state::{Descriptor, Revision, State};
+use crate::errno::Result;
+use crate::kernel::ThreadId;
+use crate::prefetch::{Prefetcher, Source};
+
+pub(super) struct CachedPages {
+    revision: Revision,
+    /// It reads `revision` after another client has replaced it.
+    pinned_reader: Option<Arc<Prefetcher>>,
+}
+
+impl Descriptor {
+    pub(super) fn has_writable_mapping(&self) -> bool {
+        self.can_write && self.mapped_base.is_some()
+    }
+}
+
+impl State {
+    fn list_descriptors(&self, inode: INodeNo) -> impl Iterator<Item = &Descriptor> {
+        self.descriptors.values().filter(move |descriptor| descriptor.inode == inode)
+    }
+
+    pub(super) fn remove_descriptor(&mut self, handle: FileHandle) {
+        // The kernel drops the pages at the next open.
+        if let Some(Descriptor { inode, .. }) = self.descriptors.remove(&handle)
+            && self.list_descriptors(inode).next().is_none()
+        {
+            self.pages.remove(&inode);
+            self.detached_inodes.remove(&inode);
+        }
+    }
+
+    /// Returns the inodes that may have dirty pages.
+    pub(super) fn list_writable_mappings(&self) -> BTreeSet<INodeNo> {
+        let mapped =
+            self.descriptors.values().filter(|descriptor| descriptor.has_writable_mapping());
+        mapped.map(|descriptor| descriptor.inode).collect()
+    }
+
+    /// Follows a commit of this mount. The kernel has dropped the pages that it changed.
+    pub(super) fn advance_pages(&mut self, old: &FileStatus, new: &FileStatus) {
+        for (inode, pages) in &mut self.pages {
+            if !self.detached_inodes.contains(inode)
+                && pages.revision.content_id == old.content_id
+                && old.content_id != new.content_id
+            {
+                (pages.revision, pages.pinned_reader) = (new.into(), None);
+            }
+        }
+    }
+
+    fn is_changing(&self) -> bool {
+        self.exclusive_lease.is_some() || !self.queue.is_empty()
+    }
+
+    fn has_stale_pages(&self, inode: INodeNo) -> bool {
+        self.pages.get(&inode).is_some_and(|pages| pages.revision.is_superseded(&self.base))
+    }
+
+    /// Returns whether the pages of `inode` may stay at an old version. Writers and holders of locks
+    /// need the latest one, and must share one page cache.
+    fn can_keep_pages(&self, inode: INodeNo) -> bool {
+        self.list_descriptors(inode)
+            .all(|descriptor| !descriptor.can_write && !descriptor.has_locked)
+    }
+
+    /// Records a page read, and returns whether it repeats the descriptor's first. The kernel has
+    /// then dropped the pages, as it does for each new mapping.
+    fn record_page_read(
+        &mut self,
+        handle: FileHandle,
+        caller: ThreadId,
+        offset: u64,
+    ) -> Result<bool> {
+        let first_read = &mut self.get_descriptor(handle)?.first_page_read;
+        let is_repeated = first_read.is_some_and(|(_, first_offset)| first_offset == offset);
+        first_read.get_or_insert((caller, offset));
+        Ok(is_repeated)
+    }
+}
+
+impl Session {
+    /// Reads `bytes` into the page cache of the inode of `handle`, and returns them with the
+    /// contents that they come from.
+    pub(crate) async fn read_pages(
+        self: &Arc<Self>,
+        (handle, caller): (FileHandle, ThreadId),
+        reader: &Prefetcher,
+        bytes: Range<u64>,
+    ) -> Result<(ContentId, Bytes)> {
+        let (inode, is_remapped) = {
+            let mut state = self.state.lock();
+            let inode = state.get_descriptor(handle)?.inode;
+            let is_repeated = state.record_page_read(handle, caller, bytes.start)?;
+            (inode, is_repeated && state.list_descriptors(inode).count() == 1)
+        };
+        let find_old_version = |state: &State| {
+            let pages = state.pages.get(&inode)?;
+            // A process must see what its own mount has written through the same inode.
+            let needs_latest = is_remapped || (state.is_changing() && !state.can_keep_pages(inode));
+            let reader = pages.pinned_reader.clone().filter(|_| !needs_latest)?;
+            state.has_stale_pages(inode).then_some((pages.revision.content_id, reader))
+        };
+        loop {
+            let old_version = {
+                let state = &mut *self.state.lock();
+                Self::record_mappings(state, inode, handle);
+                find_old_version(state)
+            };
+            if let Some((content_id, reader)) = old_version {
+                return Ok((content_id, reader.read_range(bytes).await?.1));
+            }
+            let (view, data, _) = self.read_range(reader, bytes.clone()).await?;
+            let (state, status) = (&mut *self.state.lock(), view.get_status());
+            match state.pages.get(&inode).map(|pages| pages.revision) {
+                None => self.start_pages(state, (inode, handle), reader, &view)?,
+                Some(cached) if cached.content_id == status.content_id => {}
+                Some(_) if !state.has_stale_pages(inode) && state.is_current(status.into()) => {}
+                Some(cached) if cached.version > status.version => continue,
+                Some(_) if find_old_version(state).is_some() => continue,
+                Some(_) => {
+                    self.drop_pages_in_background(state, inode);
+                    self.start_pages(state, (inode, handle), reader, &view)?;
+                }
+            }
+            return Ok((status.content_id, data));
+        }
+    }
+
+    /// Records that the first cached page of `inode` comes from `view`.
+    fn start_pages(
+        &self,
+        state: &mut State,
+        (inode, handle): (INodeNo, FileHandle),
+        reader: &Prefetcher,
+        view: &VersionView,
+    ) -> Result<()> {
+        let status = view.get_status();
+        // This mount may have committed since the read.
+        let is_current = state.is_current(status.into());
+        let revision = Revision::from(if is_current { &state.base } else { status });
+        let needs_pin = !state.is_changing() && revision.content_id == status.content_id;
+        let pinned_reader = needs_pin.then(|| reader.pin_view(view));
+        state.pages.insert(inode, CachedPages { revision, pinned_reader });
+        Self::record_mappings(state, inode, handle);
+        if needs_pin {
+            // The kernel may have, or be about to get, the size of another version.
+            let kernel = &self.write_back.kernel;
+            kernel.invalidate_attributes(inode).map_err(Errno::from)?;
+            kernel.extend_size(inode, status.size).map_err(Errno::from)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the kernel's size of `inode` should be that of `status`.
+    pub(crate) fn shows_version(&self, inode: INodeNo, status: &FileStatus) -> bool {
+        let state = self.state.lock();
+        let pages = state.pages.get(&inode);
+        state.queue.is_empty()
+            && pages.is_none_or(|pages| pages.revision.content_id == status.content_id)
+    }
+
+    /// The kernel does not say which descriptors are mapped, so each that can be counts.
+    fn record_mappings(state: &mut State, inode: INodeNo, reader: FileHandle) {
+        let Some(revision) = state.pages.get(&inode).map(|pages| pages.revision) else { return };
+        for (handle, descriptor) in &mut state.descriptors {
+            let can_map_for_writing = descriptor.can_read && descriptor.can_write;
+            if descriptor.inode == inode && (*handle == reader || can_map_for_writing) {
+                descriptor.mapped_base.get_or_insert(revision);
+            }
+        }
+    }
+
+    /// Makes the kernel write back and drop the pages of `inodes`.
+    pub(super) async fn invalidate_inodes(&self, inodes: impl IntoIterator<Item = INodeNo>) {
+        for inode in inodes {
+            if let Err(error) = self.write_back.kernel.invalidate_pages(inode).await {
+                tracing::debug!("cannot invalidate inode {inode}: {error}");
+            }
+        }
+    }
+
+    fn drop_pages_in_background(self: &Arc<Self>, state: &mut State, inode: INodeNo) {
+        state.pages.remove(&inode);
+        let session = self.clone();
+        tokio::spawn(async move { session.invalidate_inodes([inode]).await });
+    }
+
+    /// Moves the pages of each inode to the version of `view`, if that has only grown the file.
+    pub(super) async fn extend_pages(&self, view: &VersionView) {
+        let status = view.get_status();
+        let readers: Vec<_> = {
+            let state = self.state.lock();
+            let find_pin = |(inode, pages): (&INodeNo, &CachedPages)| {
+                let reader = pages.pinned_reader.clone()?;
+                (!state.detached_inodes.contains(inode) && pages.revision.is_superseded(status))
+                    .then_some((*inode, reader))
+            };
+            state.pages.iter().filter_map(find_pin).collect()
+        };
+        for (inode, reader) in readers {
+            let Source::Pinned(pin) = reader.get_source() else { continue };
+            let old = pin.get_status();
+            if old.size < status.size
+                && pin.to_view().has_same_range(view, 0..old.size).await.unwrap_or(false)
+                && let state = &mut *self.state.lock()
+                && state.can_keep_pages(inode)
+                && let Some(pages) = state.pages.get_mut(&inode)
+                && pages.revision.content_id == old.content_id
+            {
+                (pages.revision, pages.pinned_reader) =
+                    (status.into(), Some(reader.pin_view(view)));
+            }
+        }
+    }
+
+    /// Serves a lookup that has found `inode`. Returns whether it must get a new inode instead.
+    pub(crate) fn detach_stale_inode(self: &Arc<Self>, inode: INodeNo) -> bool {
+        let state = &mut *self.state.lock();
+        if !state.has_stale_pages(inode) {
+            return false;
+        }
+        let can_keep = state.can_keep_pages(inode);
+        match can_keep {
+            true => _ = state.detached_inodes.insert(inode),
+            false => self.drop_pages_in_background(state, inode),
+        }
+        can_keep
+    }
+
+    /// Serves an `fstat` of `inode` by `caller`, or an `lseek` if `is_seek`. Returns whether the
+    /// kernel must keep the old size, because other threads still read the old pages.
+    pub(crate) fn keep_stale_pages(
+        self: &Arc<Self>,
+        inode: INodeNo,
+        caller: ThreadId,
+        is_seek: bool,
+    ) -> bool {
+        let state = &mut *self.state.lock();
+        if !state.has_stale_pages(inode) {
+            return false;
+        }
+        let mut reads =
+            state.list_descriptors(inode).filter_map(|descriptor| descriptor.first_page_read);
+        let is_reader = reads.any(|(thread, _)| thread == caller);
+        drop(reads);
+        let keeps_pages = state.can_keep_pages(inode) && !is_reader && !is_seek;
+        if !keeps_pages {
+            self.drop_pages_in_background(state, inode);
+        }
+        keeps_pages
+    }
+
+    /// Drops the stale pages of `inode`, which has just been opened, unless it has only readers.
+    pub(crate) async fn refresh_pages(&self, inode: INodeNo) {
+        let is_dropped = {
+            let mut state = self.state.lock();
+            state.has_stale_pages(inode)
+                && !state.can_keep_pages(inode)
+                && state.pages.remove(&inode).is_some()
+        };
+        self.invalidate_inodes(is_dropped.then_some(inode)).await;
+    }
+
+    /// Makes the mappings of writers and lock holders show the newest version, and lets them write.
+    pub(super) async fn refresh_mappings(&self) {
+        let inodes: BTreeSet<_> = {
+            let state = &mut *self.state.lock();
+            let is_stale = |descriptor: &&Descriptor| {
+                state.has_stale_pages(descriptor.inode)
+                    || descriptor.mapped_base.is_some_and(|base| !state.is_current(base))
+            };
+            let stale =
+                state.descriptors.values().filter(is_stale).map(|descriptor| descriptor.inode);
+            let inodes = stale.filter(|inode| !state.can_keep_pages(*inode)).collect();
+            state.pages.retain(|inode, _| !BTreeSet::contains(&inodes, inode));
+            inodes
+        };
+        self.invalidate_inodes(inodes.clone()).await;
+        let state = &mut *self.state.lock();
+        for descriptor in state.descriptors.values_mut() {
+            if inodes.contains(&descriptor.inode) && descriptor.mapped_base.is_some() {
+                descriptor.mapped_base = Some((&state.base).into());
+            }
+        }
+    }
+}
