@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::process::{Resource, getrlimit};
 use truckee_config::ServerConfig;
 use truckee_format::Entropy;
 use truckee_metrics::MetricsListener;
@@ -24,12 +25,17 @@ pub async fn run_server(
     let path = &config.data_directory;
     let disk = FileSystemDisk::open(path)
         .map_err(|cause| ServerError::DataDirectory { path: path.clone(), cause })?;
+    let mut options = ServerOptions::from_config(&config);
+    // Cached files may take half of the descriptors that the listener leaves free.
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    options.store.open_file_count =
+        options.store.open_file_count.min(descriptor_limit as usize / 8);
     let server = Server::open(
         config.private_key.clone(),
         Arc::new(disk.with_inline_sync_limit(inline_sync_limit)),
         pool.clone(),
         Entropy::from_system(),
-        ServerOptions::from_config(&config),
+        options,
     )?;
     let mut metrics_task = None;
     if let Some(address) = config.metrics_address {

@@ -31,7 +31,7 @@ const MAX_HANDSHAKE_COUNT: usize = 1024;
 /// Further connections are closed at once.
 const MAX_CONNECTION_COUNT: usize = 32768;
 /// The descriptors that incoming connections leave to the store and to outgoing connections, if
-/// that is under half of the process's limit.
+/// that is under a quarter of the process's limit.
 const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 2048;
 /// The least time between two warnings about closed connections.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -141,7 +141,7 @@ impl TlsListener {
 /// Reads `RLIMIT_NOFILE` each time, because `prlimit` can change it while the server runs.
 fn get_connection_limit() -> usize {
     let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let reserved_count = MAX_RESERVED_DESCRIPTOR_COUNT.min(descriptor_limit / 2);
+    let reserved_count = MAX_RESERVED_DESCRIPTOR_COUNT.min(descriptor_limit / 4);
     (descriptor_limit - reserved_count).min(MAX_CONNECTION_COUNT as u64) as usize
 }
 
