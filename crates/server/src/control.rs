@@ -7,6 +7,7 @@ use truckee_format::{ShareIndex, SignedBallot, VersionByte};
 use truckee_protocol::{
     Epoch, Incarnation, PlacementRegister, ServerId, SignedPlacement, SignedTombstone, Standing,
 };
+use truckee_store::{Share, StoreError};
 
 /// The store keeps this record for the server and does not interpret it.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -49,6 +50,15 @@ impl Control {
             synced_boot_id: boot_id,
             tombstone: None,
         }
+    }
+
+    /// Decodes the record of `share`. The store has verified its checksum, so an error means that
+    /// another release wrote it.
+    pub(crate) fn read_from(share: &Share) -> Result<Self, StoreError> {
+        borsh::from_slice(share.lock().get_control()).map_err(|cause| {
+            let structure = format!("the control record of file {}", share.get_file_id());
+            StoreError::from_decode_error(structure, cause)
+        })
     }
 
     pub(crate) fn get_standing(&self, server: ServerId, index: ShareIndex) -> Standing {

@@ -53,8 +53,7 @@ pub(crate) struct LockedShare<'a> {
 
 impl HostedShare {
     /// Returns `None` if the control record does not describe this share.
-    pub(crate) fn decode(store_share: Arc<Share>) -> Option<Arc<Self>> {
-        let control: Control = borsh::from_slice(store_share.lock().get_control()).ok()?;
+    pub(crate) fn from_control(store_share: Arc<Share>, control: Control) -> Option<Arc<Self>> {
         let describes_share = |placement: &Arc<SignedPlacement>| {
             placement.file_id == store_share.get_file_id()
                 && placement.encoding == store_share.get_encoding()

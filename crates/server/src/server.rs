@@ -145,9 +145,17 @@ impl Server {
         {
             return Ok(Some(share.clone()));
         }
-        let share = HostedShare::decode(stored);
+        let control =
+            Control::read_from(&stored).map_err(|error| self.store.stop_with_error(error))?;
+        let share = HostedShare::from_control(stored, control);
         share.iter().for_each(|share| table.insert_share(share.clone()));
         Ok(share)
+    }
+
+    /// Returns whether the store has data of `file_id` whose voting state is lost.
+    pub(crate) fn has_lost_share(&self, file_id: FileId) -> Result<bool, StoreError> {
+        Ok(self.find_share(file_id)?.is_none()
+            && !matches!(self.store.get_share(file_id), Ok(None)))
     }
 
     /// Creates an empty share in place of `expected`, which is `None` if no intact share exists.

@@ -4,6 +4,7 @@ mod catch_up;
 mod handover;
 mod pacer;
 mod peers;
+mod redundancy;
 mod scrub;
 mod sink;
 mod sweep;

@@ -8,10 +8,10 @@ use futures::stream::{self, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use truckee_format::FileId;
-use truckee_protocol::Standing;
+use truckee_protocol::{ShareSet, Standing};
 use truckee_quorum::RemoteFile;
 
-use super::{Repair, RepairResult, repair_share};
+use super::{Repair, RepairError, RepairResult, repair_share};
 use crate::Server;
 use crate::hosted_share::HostedShare;
 
@@ -91,11 +91,7 @@ impl Sweep<'_> {
         let server = self.server;
         let hosted = match server.find_share(file_id) {
             Ok(Some(hosted)) => hosted,
-            Ok(None) => {
-                tracing::warn!(file_id = %file_id, "removing a share that has lost its state");
-                server.repair_metrics.lost_shares.inc();
-                return server.remove_share(file_id, None).is_ok();
-            }
+            Ok(None) => return self.remove_lost_share(file_id).await.is_ok(),
             Err(_) => return false,
         };
         let is_claimed = {
@@ -117,9 +113,25 @@ impl Sweep<'_> {
         }
     }
 
+    /// Removes a share that has lost its state, once the file no longer needs its blocks.
+    async fn remove_lost_share(&self, file_id: FileId) -> RepairResult {
+        let server = self.server;
+        if !server.has_lost_share(file_id)? {
+            return Ok(());
+        }
+        if !server.is_lost_share_redundant(file_id).await {
+            tracing::warn!(%file_id, "keeping a share that has lost its state: no write quorum holds its file");
+            return Err(RepairError::TooFewPeers);
+        }
+        server.remove_share(file_id, None)?;
+        tracing::warn!(%file_id, "removed a share that has lost its state");
+        server.repair_metrics.lost_shares.inc();
+        Ok(())
+    }
+
     /// Removes a move's target that no placement names, and a share of a file with no version.
     ///
-    /// Neither holds anything acknowledged, and a share that is gone counts in no quorum.
+    /// A share that is gone counts in no quorum.
     async fn expire_if_abandoned(&self, hosted: &Arc<HostedShare>) -> RepairResult {
         let (server, file_id) = (self.server, hosted.get_file_id());
         let is_unfinished = || {
@@ -140,15 +152,9 @@ impl Sweep<'_> {
         if idle_since.elapsed() < server.options.abandonment_timeout {
             return Ok(());
         }
-        let placement = hosted.lock(server).get_control().placement.clone();
-        let repair = Repair {
-            server,
-            hosted,
-            remote: RemoteFile::new(server.pool.clone(), server.entropy.clone(), placement.clone()),
-        };
-        let peers = repair.inspect_peers(&placement).await?;
-        let answered = peers.select_shares(|_, _| true).union(peers.absent_shares);
-        if placement.quorums.is_sync_quorum(answered)
+        let had_root = has_root(hosted);
+        if self.is_expendable(hosted).await?
+            && has_root(hosted) == had_root
             && is_unfinished()
             && hosted.get_last_request() == last_request
         {
@@ -157,4 +163,31 @@ impl Sweep<'_> {
         }
         Ok(())
     }
+
+    /// Returns whether the peers confirm that an abandoned share holds nothing that the file needs.
+    async fn is_expendable(&self, hosted: &Arc<HostedShare>) -> RepairResult<bool> {
+        let server = self.server;
+        let placement = hosted.lock(server).get_control().placement.clone();
+        let repair = Repair {
+            server,
+            hosted,
+            remote: RemoteFile::new(server.pool.clone(), server.entropy.clone(), placement.clone()),
+        };
+        // This adopts any root or newer placement that a peer has.
+        let peers = repair.inspect_peers(&placement).await?;
+        if has_root(hosted) {
+            return Ok(server.is_share_redundant(placement).await);
+        }
+        let live_shares = placement.get_live_shares(&server.pool.get_roster());
+        let own_share: ShareSet = placement.find_share_index(&server.id).into_iter().collect();
+        let answered = peers.select_shares(|_, _| true).union(peers.absent_shares);
+        // A silent peer may have the root that commits this share's proposal.
+        Ok(live_shares.difference(answered.union(own_share)).is_empty()
+            || (placement.quorums.is_sync_quorum(answered)
+                && hosted.store_share.lock().get_accepted().is_none()))
+    }
+}
+
+fn has_root(hosted: &HostedShare) -> bool {
+    hosted.store_share.lock().get_latest_root().is_some()
 }

@@ -63,10 +63,40 @@ impl Server {
                 "the share exists, or the placement does not create one here".into(),
             ));
         };
+        if self.has_lost_share(file_id).map_err(convert_store_error)? {
+            return Err(Refusal::Invalid("the share exists, and has lost its state".into()));
+        }
         let mut control =
             Control::new(placement, Incarnation::CREATED, self.rollback_detector.get_boot_id());
         control.voted_epoch = Some(Epoch(0));
         Ok(self.add_share(None, index, &control)?.lock(self).answer_durably(Reply::Done))
+    }
+
+    /// Fails if a target would replace a lost or retired share whose blocks may still be needed.
+    pub(super) async fn check_replaceable(
+        &self,
+        file_id: FileId,
+        placement: &Arc<SignedPlacement>,
+    ) -> Result<(), Refusal> {
+        let has_blocks = match self.find_share(file_id).map_err(convert_store_error)? {
+            Some(hosted) if hosted.get_tombstone().is_some() => false,
+            Some(hosted) => {
+                self.check_placement(file_id, placement)?;
+                let mut share = hosted.lock(self);
+                share.offer_placement(placement, None).map_err(convert_store_error)?;
+                // A manager with an older placement is redirected, which replaces nothing.
+                share.get_standing() == Standing::Retired
+                    && share.get_control().placement.epoch == placement.epoch
+            }
+            None => {
+                self.check_placement(file_id, placement)?;
+                self.has_lost_share(file_id).map_err(convert_store_error)?
+            }
+        };
+        if has_blocks && !self.is_share_redundant(placement.clone()).await {
+            return Err(Refusal::Syncing);
+        }
+        Ok(())
     }
 
     /// Starts or continues a copy of the share `index` that votes only once a placement names it.
@@ -103,8 +133,8 @@ impl Server {
                     return Ok(share.answer_with_report());
                 }
                 Standing::Target => {}
-                // A manager asks only once `placement` has a voting quorum, so no handover needs a
-                // retired share. Its release may never come, if its successor is the one that died.
+                // `check_replaceable` has found a retired share redundant. Its release may never
+                // come, if its successor is the one that died.
                 Standing::Retired | Standing::Released => {}
             }
         }

@@ -104,6 +104,19 @@ impl Handler for RequestHandler {
                 };
                 return server.defer_response(seal);
             }
+            Request::File(file_id, FileRequest::PrepareTarget { placement, share_index })
+                if caller.role == Role::Manager =>
+            {
+                let (server, caller) = (server.clone(), *caller);
+                return self.0.defer_response(async move {
+                    server.check_replaceable(file_id, &placement).await?;
+                    let request = FileRequest::PrepareTarget { placement, share_index };
+                    let answer = server.answer_file_request(&caller, file_id, request)?;
+                    let result =
+                        server.store.wait_until_durable(answer.position.unwrap_or_default()).await;
+                    result.map(|()| answer.reply).map_err(convert_store_error)
+                });
+            }
             Request::File(file_id, request) => server.answer_file_request(caller, file_id, request),
         };
         match answered {

@@ -7,9 +7,11 @@ use tokio::time::sleep;
 use truckee_client::{Edit, File, StreamPosition};
 use truckee_format::ShareIndex;
 use truckee_protocol::{
-    FileRequest, Member, Placement, PlacementCertificate, ServerState, SignedPlacement, Standing,
+    FileRequest, Member, Placement, PlacementCertificate, Refusal, Request, ServerState,
+    SignedPlacement, Standing,
 };
 use truckee_testkit::{SimulatedGrid, run_simulation};
+use truckee_transport::Lane;
 
 use crate::support::{
     KIB, RawManager, assert_contents, assert_shares_sound, create_filled_file, drop_requests,
@@ -123,6 +125,30 @@ fn former_member_keeps_an_accepted_version_until_its_successor_has_it() {
         assert_shares_sound(&reopen_file(grid, &fixture.file).await).await;
         sleep(6 * SETTLING_TIME).await;
         assert_eq!(fixture.get_standing(former).await, Standing::Released);
+    });
+}
+
+#[test]
+fn former_member_becomes_a_target_only_once_a_write_quorum_has_its_version() {
+    run_simulation(async {
+        let fixture = Fixture::prepare_move(1).await;
+        let (grid, holders, former) = (&fixture.grid, &fixture.holders, fixture.holders[0]);
+        grid.kill_server(fixture.targets[0]);
+        fixture.install_placement(holders).await;
+        holders[1..4].iter().for_each(|server| grid.kill_server(*server));
+        let (placement, share_index) = (fixture.next.clone(), ShareIndex(0));
+        let request =
+            Request::File(placement.file_id, FileRequest::PrepareTarget { placement, share_index });
+        let pool = fixture.manager.client.get_pool();
+        let response =
+            pool.send(grid.get_server_id(former), Lane::Interactive, request, None).await;
+        assert_eq!(response, Ok(Err(Refusal::Syncing)));
+        assert_eq!(fixture.get_standing(former).await, Standing::Retired);
+
+        grid.start_server(holders[1]);
+        sleep(SETTLING_TIME).await;
+        let report = fixture.manager.prepare_target(grid, former, &fixture.next, share_index).await;
+        assert_eq!(report.standing, Standing::Target);
     });
 }
 

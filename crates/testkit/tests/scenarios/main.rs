@@ -4,6 +4,7 @@ mod byte_model;
 mod capabilities;
 mod catch_up;
 mod creation;
+mod data_retention;
 mod dead_writer;
 mod edit_cost;
 mod forks;
