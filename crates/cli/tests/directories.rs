@@ -242,3 +242,46 @@ fn concurrent_processes_all_add_their_entries() {
     });
     assert_eq!(run_line(&grid, "ls main:").lines().count(), 20);
 }
+
+#[test]
+fn trash_entries_have_a_size_and_a_remover_and_are_purged_singly() {
+    let grid = start_grid();
+    run_line(&grid, "mkdir -p main:tree/inner");
+    for (path, text) in [("tree/a", "12"), ("tree/inner/b", "345"), ("c", "6789")] {
+        put_text(&grid, &format!("main:{path}"), text);
+    }
+    let purged = run_line(&grid, "cap main:c --read");
+    run_line(&grid, "rm -r main:tree main:c");
+    let trash: Value = grid.run(&["trash", "list", "main:", "--json"]).expect_json();
+    let [file, tree] = [0, 1].map(|index| &trash["entries"][index]);
+    assert_eq!((&file["size"], &tree["size"]), (&4.into(), &5.into()));
+    let host = fs::read_to_string("/proc/sys/kernel/hostname").unwrap();
+    let remover = file["removed_by"].as_str().unwrap();
+    assert!(remover.ends_with(&format!("@{}", host.trim())), "{remover}");
+    assert!(run_line(&grid, "trash list main:").contains(remover));
+
+    let purge = format!("trash purge main: --id {}", file["id"].as_str().unwrap());
+    run_line(&grid, &purge);
+    expect_failure(&grid, &format!("stat {purged}"), 1, "the file is deleted");
+    expect_failure(&grid, &purge, 1, "cannot find the trash entry");
+    assert_eq!(list_trash_paths(&grid), ["tree"]);
+    run_line(&grid, &format!("trash purge main:tree --id {}", tree["id"].as_str().unwrap()));
+    assert!(list_trash_paths(&grid).is_empty());
+}
+
+#[test]
+fn restore_undoes_a_bottom_up_removal() {
+    let grid = start_grid();
+    run_line(&grid, "mkdir -p main:tree/inner");
+    put_text(&grid, "main:tree/a", "a");
+    put_text(&grid, "main:tree/inner/b", "b");
+    run_line(&grid, "rm main:tree/a main:tree/inner/b main:tree/inner main:tree");
+    run_line(&grid, "trash restore main:tree");
+    grid.assert_contents("main:tree/a", b"a");
+    grid.assert_contents("main:tree/inner/b", b"b");
+    put_text(&grid, "main:tree/inner/c", "c");
+
+    run_line(&grid, "rm main:tree/inner/b");
+    run_line(&grid, "trash restore -r main:tree");
+    assert_eq!(run_line(&grid, "ls main:tree/inner"), "b\nc");
+}

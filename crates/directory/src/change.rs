@@ -9,7 +9,7 @@ use crate::page::DirectoryState;
 use crate::{Directory, Entry, Error, FileKind, NewEntry, Precondition, Result};
 
 impl Directory {
-    /// Stores `entry` under `name`. A replaced owning entry goes to the trash.
+    /// Stores `entry` under `name`. A replaced entry goes to the trash.
     ///
     /// An entry that is not the owner is no POSIX hard link: it does not keep the file alive.
     pub async fn insert_entry(
@@ -79,7 +79,8 @@ impl Directory {
         }
     }
 
-    /// Removes a file or a symbolic link. An owning entry goes to the trash, and is returned.
+    /// Removes a file or a symbolic link. The entry goes to the trash, and is returned if it is the
+    /// owner.
     pub async fn remove_file(
         &self,
         name: &[u8],
@@ -125,7 +126,7 @@ impl Directory {
             let plan = displacement.clone();
             transaction.add_step(self, move |tree| plan.remove_entry(tree));
             if displacement.commit_transaction(transaction).await? {
-                return Ok(displacement.get_trashed_entry());
+                return Ok(displacement.get_trashed_owner());
             }
             backoff.wait_for_retry().await?;
         }

@@ -1,4 +1,4 @@
-//! Frees a name: checks its entry, moves an owning one to the trash, and makes the displaced file a
+//! Frees a name: checks its entry, moves it to the trash, and makes the displaced file a
 //! participant of the transaction.
 
 use std::sync::Arc;
@@ -68,7 +68,7 @@ pub(crate) struct Displacement {
     trash_id: TrashId,
     /// The entry whose file the transaction has checked or has a step for.
     participant: Option<StoredEntry>,
-    /// The owning entry that the last run of the step moved to the trash.
+    /// The entry that the last run of the step moved to the trash.
     trashed: Arc<Mutex<Option<Entry>>>,
 }
 
@@ -138,7 +138,7 @@ impl Displacement {
                 }
             }
         }
-        if target.map_or(self.purpose == Purpose::RemoveFile, |target| target.is_owner) {
+        if target.is_some() || self.purpose == Purpose::RemoveFile {
             self.directory.schedule_purge(self.trash_id).await?;
         }
         Ok(transaction)
@@ -182,14 +182,12 @@ impl Displacement {
         check_plan(participant == self.participant.as_ref())?;
         let Some(stored) = stored else { return Ok(()) };
         tree.remove_entry(&self.name)?;
-        if stored.is_owner {
-            let entry = Entry::new(&self.name, stored, Some(self.sealer.clone()))?;
-            let directories = &self.directory.directories;
-            let (remover, now_ms) = (directories.describe_client(), directories.get_time_ms());
-            let trashed = TrashedEntry::new(self.trash_id, entry.clone(), remover, now_ms);
-            tree.put_trashed_entry(&trashed, &self.sealer)?;
-            *self.trashed.lock() = Some(entry);
-        }
+        let entry = Entry::new(&self.name, stored, Some(self.sealer.clone()))?;
+        let directories = &self.directory.directories;
+        let (remover, now_ms) = (directories.describe_client(), directories.get_time_ms());
+        let trashed = TrashedEntry::new(self.trash_id, entry.clone(), remover, now_ms);
+        tree.put_trashed_entry(&trashed, &self.sealer)?;
+        *self.trashed.lock() = Some(entry);
         Ok(())
     }
 
@@ -202,7 +200,7 @@ impl Displacement {
     /// Commits `transaction`. Returns `false` if the caller must plan again.
     pub(crate) async fn commit_transaction(&mut self, transaction: Transaction) -> Result<bool> {
         let Attempt::Aborted { file_version } = transaction.commit().await? else {
-            if self.get_trashed_entry().is_some() {
+            if self.trashed.lock().is_some() {
                 // With a short retention, the purge that was scheduled first may already have run.
                 let _ = self.directory.schedule_purge(self.trash_id).await;
             }
@@ -217,7 +215,7 @@ impl Displacement {
     }
 
     /// Returns the owning entry that the committed change moved to the trash.
-    pub(crate) fn get_trashed_entry(&self) -> Option<Entry> {
-        self.trashed.lock().clone()
+    pub(crate) fn get_trashed_owner(&self) -> Option<Entry> {
+        self.trashed.lock().clone().filter(|entry| entry.is_owner)
     }
 }

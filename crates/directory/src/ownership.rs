@@ -50,7 +50,8 @@ impl Directory {
         };
         let decode_trash = |_: &Tree, record: &Record| {
             let trashed = TrashedEntry::from_record(record, sealer)?;
-            Ok(describe_entry(&trashed.entry, Owner::Trash(trashed.id))?)
+            let file = describe_entry(&trashed.entry, Owner::Trash(trashed.id))?;
+            Ok(trashed.entry.is_owner.then_some(file))
         };
         let decode_creation = |_: &Tree, record: &Record| {
             let secret = sealer.unseal_value::<CreationRecord>(&record.value)?.write_secret;
@@ -61,7 +62,8 @@ impl Directory {
         for entry in self.list_owning_entries(own_id).await? {
             files.push(describe_entry(&entry, Owner::Entry(entry.name.clone()))?);
         }
-        files.extend(self.scan_settled_records(KeySpace::Trash, own_id, decode_trash).await?);
+        let trash = self.scan_settled_records(KeySpace::Trash, own_id, decode_trash).await?;
+        files.extend(trash.into_iter().flatten());
         files.extend(self.scan_settled_records(KeySpace::Creation, own_id, decode_creation).await?);
         Ok(files)
     }

@@ -84,7 +84,9 @@ impl Directory {
         let Some(entry) = self.apply_change(claim_entry).await? else {
             return Ok(false);
         };
-        Box::pin(self.destroy_tree(id, entry)).await?;
+        if entry.is_owner {
+            Box::pin(self.destroy_tree(id, entry)).await?;
+        }
         self.apply_change(move |tree| tree.remove_value(&id.to_key())).await?;
         Ok(true)
     }

@@ -56,6 +56,9 @@ impl Directory {
 
     /// Adds the step after which the file of `entry` accepts changes again.
     async fn add_restored_file(&self, transaction: &mut Transaction, entry: &Entry) -> Result<()> {
+        if entry.is_link() {
+            return Ok(());
+        }
         let file = self.open_file(entry).await?;
         let metadata = file.get_status().await?.metadata;
         if entry.kind == FileKind::Directory {
@@ -103,7 +106,7 @@ impl Directory {
 
     /// If `entry` is an empty directory, returns the last trash entry of each name, oldest first.
     async fn list_removed_children(&self, entry: &Entry) -> Result<Vec<(Self, TrashedEntry)>> {
-        if entry.kind != FileKind::Directory {
+        if entry.kind != FileKind::Directory || entry.is_link() {
             return Ok(Vec::new());
         }
         let directory = self.open_directory(entry).await?;

@@ -48,6 +48,7 @@ impl Directory {
             Ok::<_, Error>(())
         };
         if entry.kind == FileKind::Directory
+            && entry.is_owner
             && let Err(error) = Box::pin(propagate).await
             && !error.is_deleted()
         {

@@ -1,4 +1,4 @@
-//! Each directory's trash: the owning entries that were removed from it, in order of expiry.
+//! Each directory's trash: the entries that were removed from it, in order of expiry.
 
 use std::fmt;
 use std::str::FromStr;
@@ -55,7 +55,7 @@ impl FromStr for TrashId {
     }
 }
 
-/// An owning entry that was removed or replaced. Its file is intact until it is purged.
+/// An entry that was removed or replaced. Purging it deletes its file only if it is the owner.
 #[derive(Clone, Debug)]
 pub struct TrashedEntry {
     /// Its identifier in the trash.

@@ -43,8 +43,8 @@ impl Arguments {
             let directory = directories.open_root(file.get_capability()).await?;
             ensure!(
                 directory.list_entries(&[], 1).await?.is_empty()
-                    && directory.list_trash().await?.is_empty(),
-                "the directory has entries or trash; use `rm -r` and `trash purge --all` first"
+                    && directory.list_owned_files().await?.is_empty(),
+                "the directory has entries, trash or uploads; use `rm -r` and `trash purge --all` first"
             );
             Ok(file.commit(Edit::new().delete_file().if_version(status.version)).await.map(drop)?)
         })

@@ -1,8 +1,11 @@
 //! Directories on a simulated grid.
 
+mod creations;
 mod entries;
 mod faults;
+mod format_1;
 mod round_trips;
 mod scale;
 mod support;
+mod transactions;
 mod trash;

@@ -101,3 +101,32 @@ fn long_path_through_a_cycle_needs_no_deep_recursion() {
         assert_eq!(read_path(&fixture.root, &path).await.unwrap(), "file");
     });
 }
+
+#[test]
+fn changes_take_the_documented_round_trips() {
+    run_simulation(async {
+        let fixture = start_uniform_fixture().await;
+        let (root, other) = (&fixture.root, create_directory(&fixture.root, "other").await);
+        create_directory(root, "empty").await;
+        for name in ["a", "b", "c"] {
+            create_file(root, name).await;
+        }
+        let (mut counts, mut start_time) = (Vec::new(), Instant::now());
+        let mut record_count = || {
+            counts.push(start_time.elapsed().as_millis() / ROUND_TRIP.as_millis());
+            start_time = Instant::now();
+        };
+        root.remove_file(b"c", Any).await.unwrap();
+        record_count();
+        root.rename_entry(b"a", root, b"c", Any).await.unwrap();
+        record_count();
+        root.rename_entry(b"c", root, b"b", Any).await.unwrap();
+        record_count();
+        root.rename_entry(b"b", &other, b"b", Any).await.unwrap();
+        record_count();
+        root.remove_directory(b"empty").await.unwrap();
+        record_count();
+        // The move includes 2 that add its destination to the root's schedule.
+        assert_eq!(counts, [2, 3, 14, 16, 15]);
+    });
+}

@@ -45,19 +45,25 @@ fn a_lookup_or_change_among_100_000_entries_touches_a_few_segments() {
         let start = get_traffic();
         cold_root.get_entry(build_name(54_321).as_bytes()).await.unwrap();
         let lookup_bytes = get_traffic().received_bytes - start.received_bytes;
-        let start = get_traffic();
-        cold_root.remove_file(build_name(777).as_bytes(), Any).await.unwrap();
-        let end = get_traffic();
-        let (sent_bytes, received_bytes) =
-            (end.sent_bytes - start.sent_bytes, end.received_bytes - start.received_bytes);
-        println!(
-            "a lookup received {lookup_bytes} bytes; a change sent {sent_bytes} and received {received_bytes}"
-        );
+        println!("a lookup received {lookup_bytes} bytes");
         assert!(lookup_bytes < 3 * SEGMENT_READ_BYTES);
-        assert!(sent_bytes < SEGMENT_WRITE_BYTES + WRITE_OVERHEAD_BYTES);
-        assert!(received_bytes < 2 * SEGMENT_READ_BYTES + WRITE_OVERHEAD_BYTES);
+        // A removal also writes to the leaf of the trash.
+        for (operation, leaf_count) in [("insertion", 1), ("removal", 2)] {
+            let start = get_traffic();
+            if operation == "insertion" {
+                cold_root.insert_entry(b"new", link, Absent).await.unwrap();
+            } else {
+                cold_root.remove_file(build_name(777).as_bytes(), Any).await.unwrap();
+            }
+            let end = get_traffic();
+            let (sent_bytes, received_bytes) =
+                (end.sent_bytes - start.sent_bytes, end.received_bytes - start.received_bytes);
+            println!("the {operation} sent {sent_bytes} bytes and received {received_bytes}");
+            assert!(sent_bytes < leaf_count * SEGMENT_WRITE_BYTES + WRITE_OVERHEAD_BYTES);
+            assert!(received_bytes < 2 * SEGMENT_READ_BYTES + WRITE_OVERHEAD_BYTES);
+        }
 
         let expected = (0..ENTRY_COUNT).filter(|index| *index != 777).map(build_name);
-        assert!(list_names(&cold_root).await.into_iter().skip(1).eq(expected));
+        assert!(list_names(&cold_root).await.into_iter().skip(2).eq(expected));
     });
 }

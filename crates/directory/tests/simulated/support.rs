@@ -1,9 +1,11 @@
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use futures::TryStreamExt;
-use truckee_client::{Capability, Error as ClientError, File};
+use truckee_client::{Capability, Error as ClientError, File, FileId};
 use truckee_directory::{
-    Attributes, Directories, Directory, DirectoryOptions, FileKind, NewEntry, split_path,
+    Attributes, Directories, Directory, DirectoryOptions, FileKind, NewEntry, Owner, split_path,
 };
 use truckee_testkit::{GridOptions, SimulatedClient, SimulatedGrid};
 
@@ -30,6 +32,14 @@ impl Fixture {
     /// Opens the root on a new client.
     pub async fn connect_client(&self, retention: Duration) -> (SimulatedClient, Directory) {
         self.open_capability(self.root.get_capability(), retention).await
+    }
+
+    /// Opens the root on a new client whose clock is ahead by `offset`.
+    pub async fn connect_later_client(&self, offset: Duration) -> (SimulatedClient, Directory) {
+        let (client, clock) =
+            (self.grid.create_client(), Arc::new(move || SystemTime::now() + offset));
+        let directories = Directories::with_clock((*client).clone(), Default::default(), clock);
+        (client, directories.open_root(self.root.get_capability()).await.unwrap())
     }
 
     pub async fn open_capability(
@@ -82,6 +92,22 @@ pub async fn purge_trash(root: &Directory) -> usize {
     let report = root.purge_expired_trash().await;
     assert!(report.first_error.is_none(), "{report:?}");
     report.purged_count
+}
+
+pub fn get_file_id(file: &File) -> FileId {
+    file.get_capability().get_file_id()
+}
+
+/// Returns the files of the unfinished creations in `directory`.
+pub async fn list_creations(directory: &Directory) -> Vec<Capability> {
+    let files = directory.list_owned_files().await.unwrap().into_iter();
+    files.filter(|file| file.owner == Owner::Creation).map(|file| file.capability).collect()
+}
+
+/// Asserts that `outcomes` has both values, so that a race was won by each side.
+#[track_caller]
+pub fn assert_both_outcomes(outcomes: BTreeSet<bool>) {
+    assert_eq!(outcomes, [false, true].into(), "each side wins some race");
 }
 
 /// Asserts that `$result` is an error that matches `$pattern`.

@@ -43,7 +43,7 @@ fn a_purge_at_the_root_frees_expired_owned_files_and_nothing_else() {
 
         let report = root.purge_expired_trash().await;
         assert!(
-            report.purged_count == 2 && matches!(report.first_error, Some(Error::InUse)),
+            report.purged_count == 3 && matches!(report.first_error, Some(Error::InUse)),
             "{report:?}"
         );
         for file in [&nested, &replaced, tree.get_file(), inner.get_file()] {
@@ -113,5 +113,57 @@ fn another_client_resumes_a_purge_that_crashed_at_any_point() {
                 break;
             }
         }
+    });
+}
+
+#[test]
+fn a_removal_that_crashes_at_any_point_is_purged_without_a_walk() {
+    run_simulation(async {
+        let mut outcomes = std::collections::BTreeSet::new();
+        for write_count in (0..).step_by(7) {
+            let fixture = Fixture::start(write_count).await;
+            let directory = create_directory(&fixture.root, "shots").await;
+            let file = create_file(&directory, "scene").await;
+            let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+            let parent = open_path(&root, "shots").await;
+            let remove = async move { parent.remove_file(b"scene", Any).await };
+            let has_finished =
+                crate::faults::run_until_crash(&fixture, &client, write_count, remove).await;
+            let is_removed = list_names(&directory).await.is_empty();
+            let (_collector, later_root) = fixture.connect_later_client(LONG_RETENTION).await;
+            purge_trash(&later_root).await;
+            assert_eq!(is_deleted(&file).await, is_removed, "after {write_count} writes");
+            outcomes.insert(is_removed);
+            if has_finished {
+                break;
+            }
+        }
+        assert_both_outcomes(outcomes);
+    });
+}
+
+#[test]
+fn restoring_a_tree_brings_back_what_was_removed_with_it_and_nothing_older() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let tree = create_directory(&fixture.root, "tree").await;
+        let inner = create_directory(&tree, "inner").await;
+        for directory in [&tree, &inner] {
+            let file = create_file(directory, "current").await;
+            let link = build_link(file.get_capability(), FileKind::File);
+            directory.insert_entry(b"link", &link, Absent).await.unwrap();
+            create_file(directory, "obsolete").await;
+            directory.remove_file(b"obsolete", Any).await.unwrap();
+        }
+        let (_client, root) = fixture.connect_later_client(Duration::from_secs(120)).await;
+        for (path, parent, name) in [("tree/inner", "tree", "inner"), ("tree", "", "tree")] {
+            for file_name in ["current", "link"] {
+                open_path(&root, path).await.remove_file(file_name.as_bytes(), Any).await.unwrap();
+            }
+            open_path(&root, parent).await.remove_directory(name.as_bytes()).await.unwrap();
+        }
+        root.restore_tree(root.list_trash().await.unwrap()[0].id, b"tree").await.unwrap();
+        assert_eq!(list_names(&tree).await, ["current", "inner", "link"]);
+        assert_eq!(list_names(&inner).await, ["current", "link"]);
     });
 }

@@ -1,0 +1,127 @@
+//! Creators that fail, die, pause, are slow or are many.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+use truckee_client::{Edit, Error as ClientError, File};
+use truckee_directory::Precondition::Absent;
+use truckee_directory::{Attributes, Error, FileKind};
+use truckee_testkit::run_simulation;
+
+use crate::faults::run_until_crash;
+use crate::support::*;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+#[test]
+fn the_file_of_a_creator_that_crashes_at_any_point_is_named_or_freed() {
+    run_simulation(async {
+        let mut outcomes = BTreeSet::new();
+        for write_count in (0..).step_by(7) {
+            let fixture = Fixture::start(write_count).await;
+            let directory = create_directory(&fixture.root, "shots").await;
+            let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+            let parent = open_path(&root, "shots").await;
+            let (sender, mut receiver) = tokio::sync::oneshot::channel();
+            let create = async move {
+                let creation = parent.begin_creation(b"scene", FileKind::File, Absent).await?;
+                let _ = sender.send(creation.get_file().get_capability().clone());
+                creation.write_and_link(Attributes::default(), "data".into()).await
+            };
+            let has_finished = run_until_crash(&fixture, &client, write_count, create).await;
+            // The collector knows only the root.
+            let (collector, later_root) = fixture.connect_later_client(3 * HOUR).await;
+            purge_trash(&later_root).await;
+            if let Ok(capability) = receiver.try_recv() {
+                let is_named = directory.find_entry(b"scene").await.unwrap().is_some();
+                let file = collector.open_file(&capability).await.unwrap();
+                assert_ne!(is_named, is_deleted(&file).await, "after {write_count} writes");
+                assert!(list_creations(&directory).await.is_empty());
+                outcomes.insert(is_named);
+            }
+            if has_finished {
+                break;
+            }
+        }
+        assert_both_outcomes(outcomes);
+    });
+}
+
+#[test]
+fn a_slow_creator_keeps_its_file_and_a_paused_one_cannot_link_it() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (network, (client, root)) =
+            (fixture.grid.get_network(), fixture.connect_client(LONG_RETENTION).await);
+        let slow = root.begin_creation(b"slow", FileKind::File, Absent).await.unwrap();
+        let paused = root.begin_creation(b"paused", FileKind::File, Absent).await.unwrap();
+        let paused_file = paused.get_file().clone();
+        paused_file.write(0, "data").await.unwrap();
+        assert_eq!(fixture.root.reclaim_creations().await.unwrap(), 0);
+        slow.write_and_link(Attributes::default(), "data".into()).await.unwrap();
+
+        network.isolate_nodes(&[client.process.get_node()]);
+        assert_eq!(fixture.root.reclaim_creations().await.unwrap(), 1);
+        network.heal_partitions();
+        sleep(Duration::from_secs(20)).await;
+        assert_error!(paused.link_file().await, Error::EntryChanged(_));
+        assert!(is_deleted(&paused_file).await);
+        assert_eq!(list_names(&root).await, ["slow"]);
+    });
+}
+
+#[test]
+fn a_failed_upload_or_a_lost_race_frees_the_file_at_once() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (root, mut files) = (&fixture.root, Vec::new());
+        let fail_upload = async |file: &File| {
+            files.push(file.clone());
+            file.write(0, "data").await.and(Err(ClientError::Overloaded))
+        };
+        let result = root.store_file(b"scene", FileKind::File, Absent, fail_upload).await;
+        assert_error!(result, Error::Client(ClientError::Overloaded));
+        let lose_race = async |file: &File| {
+            files.push(file.clone());
+            create_file(root, "scene").await;
+            file.commit(Edit::new()).await
+        };
+        let result = root.store_file(b"scene", FileKind::File, Absent, lose_race).await;
+        assert_error!(result, Error::AlreadyExists(_));
+        assert!(is_deleted(&files[0]).await && is_deleted(&files[1]).await);
+        assert!(list_creations(root).await.is_empty());
+    });
+}
+
+#[test]
+fn the_record_of_a_file_that_servers_have_discarded_is_removed() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let creation = root.begin_creation(b"scene", FileKind::File, Absent).await.unwrap();
+        let capability = creation.get_file().get_capability().clone();
+        client.process.kill_process();
+        drop(creation);
+        sleep(2 * HOUR).await;
+        let (collector, later_root) = fixture.connect_later_client(2 * HOUR).await;
+        assert_error!(collector.open_file(&capability).await, ClientError::Unavailable(_));
+        purge_trash(&later_root).await;
+        assert!(list_creations(&later_root).await.is_empty());
+    });
+}
+
+#[test]
+fn all_of_150_clients_create_their_file_in_one_directory() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let directory = create_directory(&fixture.root, "frames").await;
+        let create = async |index: usize| {
+            let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+            create_file(&open_path(&root, "frames").await, &index.to_string()).await;
+        };
+        join_all((0..150).map(create)).await;
+        assert_eq!(list_names(&directory).await.len(), 150);
+    });
+}

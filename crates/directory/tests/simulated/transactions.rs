@@ -1,0 +1,274 @@
+//! Transactions that race with writers, readers and each other.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use truckee_client::{Capability, Edit, Error as ClientError, File, LeaseMode, Version};
+use truckee_directory::Precondition::{self, Absent, Any};
+use truckee_directory::{Attributes, Directory, Error, FileKind, mark_modified};
+use truckee_testkit::run_simulation;
+
+use crate::faults::run_until_crash;
+use crate::support::*;
+
+/// Appends to `file` through the client of `root`.
+async fn append_line(root: &Directory, file: &File) -> Result<(), ClientError> {
+    let directories = root.get_directories();
+    let file = directories.get_client().open_file(file.get_capability()).await?;
+    let edit = mark_modified(Edit::new().append("+line").retry_on_conflict());
+    directories.commit_edit(&file, edit).await.map(drop)
+}
+
+#[test]
+fn a_save_by_rename_and_an_append_never_both_win_and_a_refused_save_is_never_seen() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (_appender, appender_root) = fixture.connect_client(LONG_RETENTION).await;
+        let mut outcomes = BTreeSet::new();
+        for delay_ms in 0..50 {
+            let directory = create_directory(&fixture.root, &delay_ms.to_string()).await;
+            let original = create_file(&directory, "scene").await;
+            create_file(&directory, "temporary").await;
+            let capability = directory.get_capability().to_read().unwrap();
+            let reader = appender_root.get_directories().open_root(&capability).await.unwrap();
+            let precondition = Precondition::Version(get_file_id(&original), Version(1));
+            let save = directory.rename_entry(b"temporary", &directory, b"scene", precondition);
+            let append = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                append_line(&appender_root, &original).await
+            };
+            let mut was_save_seen = false;
+            let read = async {
+                loop {
+                    let entry = reader.get_entry(b"scene").await.unwrap();
+                    let is_saved = entry.file_id != get_file_id(&original);
+                    assert!(is_saved || !was_save_seen, "the save was undone");
+                    was_save_seen = is_saved;
+                }
+            };
+            let (save, append) = tokio::select! {
+                biased;
+                results = async { tokio::join!(biased; save, append) } => results,
+                results = read => results,
+            };
+            assert_ne!(save.is_ok(), append.is_ok(), "{save:?} {append:?}");
+            assert!(save.is_ok() || !was_save_seen);
+            outcomes.insert(save.is_ok());
+        }
+        assert_both_outcomes(outcomes);
+    });
+}
+
+#[test]
+fn a_writer_with_only_the_file_decides_a_replacement_that_crashed() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (root, mut outcomes) = (&fixture.root, BTreeSet::new());
+        for write_count in (0..).step_by(7) {
+            let directory = create_directory(root, &write_count.to_string()).await;
+            let original = create_file(&directory, "scene").await;
+            create_file(&directory, "temporary").await;
+            let (client, saver) =
+                fixture.open_capability(directory.get_capability(), LONG_RETENTION).await;
+            let save = async move { saver.rename_entry(b"temporary", &saver, b"scene", Any).await };
+            let has_finished = run_until_crash(&fixture, &client, write_count, save).await;
+            // A change of attributes keeps the intent.
+            let chmod =
+                Attributes::update_in_edit(Edit::new(), |attributes| attributes.mode = 0o600);
+            let has_intent = original.commit(chmod).await.unwrap().version == Version(3);
+            let result = append_line(root, &original).await;
+            let entry = directory.get_entry(b"scene").await.unwrap();
+            assert_eq!(result.is_ok(), entry.file_id == get_file_id(&original), "{result:?}");
+            outcomes.extend(has_intent.then_some(result.is_ok()));
+            if has_finished {
+                break;
+            }
+        }
+        assert_both_outcomes(outcomes);
+    });
+}
+
+#[test]
+fn a_replaced_file_takes_writes_only_from_its_replacer_until_it_is_restored() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let original = create_file(&fixture.root, "scene").await;
+        create_file(&root, "temporary").await;
+        let lease = original.acquire_lease(LeaseMode::Exclusive).await.unwrap();
+        let result = root.rename_entry(b"temporary", &root, b"scene", Any).await;
+        assert_error!(result, Error::Client(ClientError::Leased { .. }));
+        drop(lease);
+
+        let _hold = root.get_directories().hold_file(get_file_id(&original));
+        root.rename_entry(b"temporary", &root, b"scene", Any).await.unwrap();
+        append_line(&root, &original).await.unwrap();
+        assert_error!(append_line(&fixture.root, &original).await, ClientError::Replaced);
+        root.restore_entry(root.list_trash().await.unwrap()[0].id, b"older").await.unwrap();
+        append_line(&fixture.root, &original).await.unwrap();
+        assert_eq!(original.read(0, 100).await.unwrap().data, "scene+line+line");
+    });
+}
+
+async fn contains_secret(directory: &Directory, capability: &Capability) -> bool {
+    let bytes = directory.get_file().read(0, 1 << 20).await.unwrap().data;
+    bytes.windows(32).any(|window| window == capability.get_read_key().unwrap().expose_secret())
+}
+
+#[test]
+fn a_paused_move_and_a_rename_through_another_root_have_one_winner() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (network, mut outcomes) = (fixture.grid.get_network(), BTreeSet::new());
+        for delay_ms in (0..90).step_by(2) {
+            let project = create_directory(&fixture.root, &delay_ms.to_string()).await;
+            let (source, destination) =
+                (create_directory(&project, "a").await, create_directory(&project, "b").await);
+            create_file(&source, "f").await;
+            let (mover, mover_root) =
+                fixture.open_capability(project.get_capability(), LONG_RETENTION).await;
+            let (from, to) = (open_path(&mover_root, "a").await, open_path(&mover_root, "b").await);
+            let directories = fixture.root.get_directories();
+            let interfere = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                network.set_paused(mover.process.get_node(), true);
+                sleep(Duration::from_millis(50)).await;
+                let has_intent = source.has_intents(b"", 10).await.unwrap();
+                let mut name_count = 0;
+                for (directory, other) in [(&source, &destination), (&destination, &source)] {
+                    let capability = directory.get_capability().to_read().unwrap();
+                    let reader = directories.open_root(&capability).await.unwrap();
+                    name_count += list_names(&reader).await.len();
+                    assert!(!contains_secret(directory, other.get_capability()).await);
+                }
+                assert_eq!(name_count, 1);
+                let root = directories.open_root(source.get_capability()).await.unwrap();
+                let result = root.rename_entry(b"f", &root, b"g", Any).await;
+                network.set_paused(mover.process.get_node(), false);
+                (has_intent, result)
+            };
+            let (moved, (has_intent, renamed)) =
+                tokio::join!(biased; from.rename_entry(b"f", &to, b"f", Any), interfere);
+            assert_ne!(moved.is_ok(), renamed.is_ok(), "{moved:?} {renamed:?}");
+            for (directory, result) in [(&source, &renamed), (&destination, &moved)] {
+                let owned_count = directory.list_owned_files().await.unwrap().len();
+                assert_eq!(owned_count, usize::from(result.is_ok()));
+            }
+            outcomes.extend(has_intent.then_some(moved.is_ok()));
+        }
+        assert_both_outcomes(outcomes);
+    });
+}
+
+#[test]
+fn duplicate_moves_have_one_winner() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (_client, other_root) = fixture.connect_client(LONG_RETENTION).await;
+        create_directory(&fixture.root, "b").await;
+        for delay_ms in 0..50 {
+            let name = delay_ms.to_string();
+            create_file(&fixture.root, &name).await;
+            let move_file = async |root: &Directory, delay_ms| {
+                sleep(Duration::from_millis(delay_ms)).await;
+                let destination = open_path(root, "b").await;
+                root.rename_entry(name.as_bytes(), &destination, name.as_bytes(), Any).await
+            };
+            let results =
+                tokio::join!(biased; move_file(&fixture.root, 0), move_file(&other_root, delay_ms));
+            assert!(
+                matches!(
+                    results,
+                    (Ok(()), Err(Error::NotFound(_))) | (Err(Error::NotFound(_)), Ok(()))
+                ),
+                "{results:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn a_commit_to_an_entry_never_changes_the_file_after_it_was_renamed() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (root, network) = (&fixture.root, fixture.grid.get_network());
+        let (client, writer) = fixture.connect_client(LONG_RETENTION).await;
+        let mut outcomes = BTreeSet::new();
+        for delay_ms in 0..40 {
+            let (file, backup) = (create_file(root, "f").await, delay_ms.to_string());
+            let entry = writer.get_entry(b"f").await.unwrap();
+            let rename = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                network.set_paused(client.process.get_node(), true);
+                let has_intent = root.has_intents(b"", 100).await.unwrap();
+                root.rename_entry(b"f", root, backup.as_bytes(), Absent).await.unwrap();
+                let contents = file.read(0, 100).await.unwrap().data;
+                network.set_paused(client.process.get_node(), false);
+                (has_intent, contents)
+            };
+            let commit = writer.commit_to_entry(&entry, Edit::new().write(0, "new"));
+            let (result, (has_intent, contents)) = tokio::join!(biased; commit, rename);
+            assert_eq!(contents, if result.is_ok() { "new" } else { "f" }, "{result:?}");
+            assert_eq!(file.read(0, 100).await.unwrap().data, contents);
+            outcomes.extend(has_intent.then_some(result.is_ok()));
+        }
+        assert_both_outcomes(outcomes);
+    });
+}
+
+#[test]
+fn a_paused_remover_closes_no_directory_of_a_restored_tree() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (network, mut outcomes) = (fixture.grid.get_network(), BTreeSet::new());
+        for delay_ms in (0..160).step_by(4) {
+            let parent = create_directory(&fixture.root, &delay_ms.to_string()).await;
+            let inner = create_directory(&create_directory(&parent, "tree").await, "inner").await;
+            let (client, remover) =
+                fixture.open_capability(parent.get_capability(), LONG_RETENTION).await;
+            let restore = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                network.set_paused(client.process.get_node(), true);
+                let trash = parent.list_trash().await.unwrap();
+                for trashed in &trash {
+                    parent.restore_entry(trashed.id, b"restored").await.unwrap();
+                }
+                network.set_paused(client.process.get_node(), false);
+                !trash.is_empty()
+            };
+            let (removal, is_restored) =
+                tokio::join!(biased; remover.remove_tree(b"tree", Any), restore);
+            removal.unwrap();
+            // As a root, it has no parent through which it could be reactivated.
+            let root = parent.get_directories().open_root(inner.get_capability()).await.unwrap();
+            assert_eq!(root.check_active().await.is_ok(), is_restored, "after {delay_ms} ms");
+            outcomes.insert(is_restored);
+        }
+        assert_both_outcomes(outcomes);
+    });
+}
+
+#[test]
+fn removing_or_replacing_a_directory_link_leaves_the_original() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let root = &fixture.root;
+        let assets = create_directory(root, "assets").await;
+        let (model, project) =
+            (create_file(&assets, "model").await, create_directory(root, "project").await);
+        let link = build_link(assets.get_capability(), FileKind::Directory);
+        for name in [b"a", b"b", b"c", b"d"] {
+            project.insert_entry(name, &link, Absent).await.unwrap();
+        }
+        create_directory(&project, "empty").await;
+        assert!(project.remove_directory(b"a").await.unwrap().is_none());
+        project.remove_tree(b"b", Any).await.unwrap();
+        project.rename_entry(b"empty", &project, b"c", Any).await.unwrap();
+        root.remove_tree(b"project", Any).await.unwrap();
+        purge_trash(root).await;
+        create_file(&assets, "texture").await;
+        assert_eq!(list_names(&assets).await, ["model", "texture"]);
+        assert!(!is_deleted(&model).await);
+    });
+}
