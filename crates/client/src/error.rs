@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use truckee_format::{DecryptionError, Version, WriteId};
+use truckee_format::{DecryptionError, FileId, Version, WriteId};
 use truckee_protocol::PlacementError;
 use truckee_quorum::{FetchError, Unavailable};
 
@@ -14,18 +14,42 @@ use crate::LeaseHolder;
 /// The result of a client operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Names a write whose outcome is not known. Its text form is `VERSION-WRITE_ID` and is no secret.
+/// Names a write whose outcome is not known. Its text form is `VERSION-WRITE_ID-FILE_TAG`
+/// and is no secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PendingWrite {
     /// The only version that the write can become.
     pub version: Version,
     /// The identifier that this version's root has if the write won.
     pub write_id: WriteId,
+    /// The start of the file's identifier. The texts of release 0.1 have none.
+    file_tag: Option<u32>,
+}
+
+fn compute_file_tag(file_id: FileId) -> u32 {
+    u32::from_be_bytes(*file_id.0.0.first_chunk().expect("an identifier has 32 bytes"))
+}
+
+impl PendingWrite {
+    pub(crate) fn new(file_id: FileId, version: Version, write_id: WriteId) -> Self {
+        Self { version, write_id, file_tag: Some(compute_file_tag(file_id)) }
+    }
+
+    /// Fails if the write was sent to another file than `file_id`, which knows nothing of it.
+    pub(crate) fn check_file(&self, file_id: FileId) -> Result<()> {
+        if self.file_tag.is_some_and(|file_tag| file_tag != compute_file_tag(file_id)) {
+            let reason = "the pending write belongs to another file; if that file was renamed or \
+                          replaced, resolve the write under its new name or restore it first";
+            return Err(Error::Rejected { reason });
+        }
+        Ok(())
+    }
 }
 
 impl fmt::Display for PendingWrite {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}-{:032x}", self.version, self.write_id.0)
+        write!(formatter, "{}-{:032x}", self.version, self.write_id.0)?;
+        self.file_tag.map_or(Ok(()), |file_tag| write!(formatter, "-{file_tag:08x}"))
     }
 }
 
@@ -33,11 +57,15 @@ impl FromStr for PendingWrite {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let parse_fields = |(version, write_id): (&str, &str)| {
+        let parse_fields = |(version, rest): (&str, &str)| {
+            let (write_id, file_tag) = match rest.split_once('-') {
+                Some((write_id, tag)) => (write_id, Some(u32::from_str_radix(tag, 16).ok()?)),
+                None => (rest, None),
+            };
             let write_id =
                 u128::from_str_radix(write_id, 16).ok().filter(|_| write_id.len() == 32)?;
             let version = version.parse().ok().filter(|version| *version > 0)?;
-            Some(Self { version: Version(version), write_id: WriteId(write_id) })
+            Some(Self { version: Version(version), write_id: WriteId(write_id), file_tag })
         };
         text.trim().split_once('-').and_then(parse_fields).ok_or(Error::MalformedPendingWrite)
     }
@@ -138,7 +166,9 @@ pub enum Error {
         reason: &'static str,
     },
     /// A text is not a [`PendingWrite`].
-    #[error("malformed pending write: expected a version, a hyphen and 32 hexadecimal digits")]
+    #[error(
+        "malformed pending write: expected a version, a hyphen and 32 hexadecimal digits, and optionally a hyphen and 8 more"
+    )]
     MalformedPendingWrite,
     /// The source of a streamed write failed.
     #[error("cannot read the data to write: {0}")]

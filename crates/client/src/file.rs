@@ -216,6 +216,7 @@ impl File {
     /// servers' history.
     pub async fn resolve_write(&self, pending: PendingWrite) -> Result<bool> {
         let remote = &self.shared.remote;
+        pending.check_file(remote.get_file_id())?;
         let resolve = async {
             let latest = remote.read_latest(None, self.get_deadline()).await?;
             if get_root_version(latest.root.as_ref()) < pending.version {

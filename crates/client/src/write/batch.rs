@@ -185,8 +185,11 @@ impl<'a> Batch<'a> {
             return if self.is_head_fresh { Err(error) } else { Ok(()) };
         }
 
-        let pending =
-            PendingWrite { version: candidate.body.version, write_id: candidate.body.write_id };
+        let pending = PendingWrite::new(
+            candidate.body.file_id,
+            candidate.body.version,
+            candidate.body.write_id,
+        );
         self.result.uncommitted_root = None;
         let decision = self.proposer.decide_version(session, &candidate, lineage.as_ref()).await;
         let root = decision.map_err(|cause| Error::Indeterminate { pending, cause })?;

@@ -151,7 +151,7 @@ impl Writer {
             self.start_driver(&mut queue);
         }
         let Decision { root, size } = receive_outcome(receiver).await?;
-        let pending = PendingWrite { version: root.version, write_id: root.write_id };
+        let pending = PendingWrite::new(root.file_id, root.version, root.write_id);
         let confirmation =
             self.remote.wait_until_confirmed(&root, None, Instant::now() + self.timeout).await;
         confirmation.map_err(|cause| Error::Indeterminate { pending, cause })?;

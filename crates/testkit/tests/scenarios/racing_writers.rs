@@ -10,7 +10,9 @@ use tokio::time::{Instant, sleep};
 use truckee_client::{Edit, Encoding, Error, Version};
 use truckee_testkit::{GridOptions, Latency, SimulatedGrid, run_simulation};
 
-use crate::support::{RACK_COUNTS, assert_contents, assert_shares_sound, reopen_file, start_grid};
+use crate::support::{
+    RACK_COUNTS, assert_contents, assert_shares_sound, drop_requests, reopen_file, start_grid,
+};
 
 const WRITER_COUNT: u8 = 6;
 
@@ -163,5 +165,24 @@ fn edit_is_not_rejected_for_metadata_that_another_writer_has_replaced() {
         assert!(matches!(file.commit(edit.clone()).await, Err(Error::Rejected { .. })));
         reopen_file(&grid, &file).await.commit(Edit::new().set_metadata("writable")).await.unwrap();
         file.commit(edit).await.unwrap();
+    });
+}
+
+/// A path may name another file by the time that its indeterminate write is resolved.
+#[test]
+fn pending_write_is_not_resolved_against_another_file() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let client = grid.create_client();
+        let file = client.create_file(Encoding::default(), 0).await.unwrap();
+        let other_file = client.create_file(Encoding::default(), 0).await.unwrap();
+        let silent_servers = &grid.list_holders(&file)[6..];
+        drop_requests(&grid, silent_servers, |_| true);
+        let result = file.write(0, "edit").await;
+        let Err(Error::Indeterminate { pending, .. }) = result else { panic!("{result:?}") };
+        drop_requests(&grid, silent_servers, |_| false);
+        let pending = pending.to_string().parse().unwrap();
+        assert!(matches!(other_file.resolve_write(pending).await, Err(Error::Rejected { .. })));
+        assert!(file.resolve_write(pending).await.unwrap());
     });
 }
