@@ -103,7 +103,6 @@ fn get_directory_exit_code(error: &DirectoryError) -> Option<u8> {
     match error {
         _ if error.is_indeterminate() => Some(INDETERMINATE),
         DirectoryError::EntryChanged(_)
-        | DirectoryError::StalePath
         | DirectoryError::Contended { .. }
         | DirectoryError::Client(
             Error::Conflict { .. }

@@ -1,12 +1,10 @@
 //! Inserts and removes entries.
 
-use truckee_client::File;
-
 use crate::backoff::Backoff;
 use crate::creation::build_creation_key;
 use crate::displacement::{Displacement, Purpose};
 use crate::page::DirectoryState;
-use crate::{Directory, Entry, Error, FileKind, NewEntry, Precondition, Result};
+use crate::{Directory, Entry, Error, NewEntry, Precondition, Result};
 
 impl Directory {
     /// Stores `entry` under `name`. A replaced entry goes to the trash.
@@ -19,25 +17,6 @@ impl Directory {
         precondition: Precondition,
     ) -> Result<Entry> {
         self.store_entry(name, entry, precondition, false).await
-    }
-
-    /// Makes `name` the owning entry of `file`, which has no entry. If that definitely fails, it
-    /// deletes `file`. Prefer [`Directory::begin_creation`], whose file is also freed after a crash.
-    pub async fn adopt_file(
-        &self,
-        name: &[u8],
-        kind: FileKind,
-        file: &File,
-        precondition: Precondition,
-    ) -> Result<Entry> {
-        let entry = NewEntry { kind, capability: file.get_capability().clone(), is_owner: true };
-        let result = self.insert_entry(name, &entry, precondition).await;
-        // During an outage the deletion would only add a second timeout.
-        if result.as_ref().is_err_and(|error| !error.is_indeterminate() && !error.is_unavailable())
-        {
-            let _ = file.delete().await;
-        }
-        result
     }
 
     /// With `has_creation_record`, the entry takes the file over from that record.

@@ -37,9 +37,6 @@ pub enum Error {
     /// `ESTALE`: the entry or its file does not satisfy the [`crate::Precondition`].
     #[error("conflict: another client has changed or replaced '{}'", escape_name(.0))]
     EntryChanged(Vec<u8>),
-    /// `ESTALE`: another client has renamed an ancestor. Look the path up again.
-    #[error("conflict: another client has moved the destination directory")]
-    StalePath,
     /// `ENOENT`: the directory is in the trash, so it takes no new entries.
     #[error("the directory has been removed")]
     Removed,

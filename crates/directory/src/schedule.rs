@@ -62,7 +62,11 @@ impl Directory {
 
     /// Builds the key that every client uses for this directory and the future time `due_ms`.
     fn build_shared_key(&self, due_ms: u64) -> Vec<u8> {
-        build_schedule_key(due_ms, &encode_to_vec(&self.get_file_id())[..8])
+        build_schedule_key(due_ms, &self.get_id_prefix())
+    }
+
+    fn get_id_prefix(&self) -> [u8; 8] {
+        *encode_to_vec(&self.get_file_id()).first_chunk().expect("a file id has 32 bytes")
     }
 
     /// Makes the root's schedule cover the trash entry `id` of this directory.
@@ -80,10 +84,12 @@ impl Directory {
     }
 
     /// Makes the root's schedule cover a creation that begins now. The due time is rounded up, so all
-    /// creations in this directory within one period share a record.
+    /// creations in this directory within one period share a record. Periods start at a different
+    /// time for each directory, which spreads the collectors' changes to the root.
     pub(crate) async fn schedule_reclamation(&self) -> Result<()> {
-        let due_ms =
-            (self.directories.get_time_ms() / CREATION_LIFETIME_MS + 2) * CREATION_LIFETIME_MS;
+        let phase_ms = u64::from_le_bytes(self.get_id_prefix()) % CREATION_LIFETIME_MS;
+        let latest_ms = self.directories.get_time_ms() + 2 * CREATION_LIFETIME_MS;
+        let due_ms = latest_ms - (latest_ms - phase_ms) % CREATION_LIFETIME_MS;
         let scheduled_ms = &self.shared.scheduled_reclamation_ms;
         if scheduled_ms.load(Ordering::Relaxed) != due_ms {
             self.add_to_schedule(self.build_shared_key(due_ms)).await?;

@@ -139,7 +139,6 @@ impl From<DirectoryError> for Failure {
             DirectoryError::AlreadyExists(_) => (StatusCode::CONFLICT, "already_exists"),
             DirectoryError::IntoOwnSubtree
             | DirectoryError::EntryChanged(_)
-            | DirectoryError::StalePath
             | DirectoryError::Contended { .. }
             | DirectoryError::InUse => (StatusCode::CONFLICT, CONFLICT_CODE),
             DirectoryError::Incomplete(_) => (StatusCode::GATEWAY_TIMEOUT, "indeterminate"),

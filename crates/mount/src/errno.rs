@@ -50,7 +50,7 @@ impl From<DirectoryError> for Failure {
             DirectoryError::NotEmpty(_) => Errno::ENOTEMPTY,
             DirectoryError::InvalidName(_) | DirectoryError::IntoOwnSubtree => Errno::EINVAL,
             DirectoryError::NameTooLong(_) => Errno::ENAMETOOLONG,
-            DirectoryError::EntryChanged(_) | DirectoryError::StalePath => Errno::ESTALE,
+            DirectoryError::EntryChanged(_) => Errno::ESTALE,
             DirectoryError::Contended { .. } | DirectoryError::InUse => Errno::EBUSY,
             DirectoryError::Client(error) => return error.into(),
             error => report_io_error(&error),
