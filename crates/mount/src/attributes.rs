@@ -129,20 +129,19 @@ impl Volume {
         caller: ThreadId,
     ) -> Result<FileAttr> {
         let node = self.get_node(number)?;
-        if let Some(file_attr) = node.find_recent_attributes() {
-            return Ok(file_attr);
-        }
-        let snapshot = match node.get_pin() {
-            Some(pin) => pin.get_status().into(),
-            None => self.fetch_snapshot(&node.file).await?,
+        let file_attr = match (node.find_recent_attributes(), node.get_pin()) {
+            (Some(file_attr), _) => file_attr,
+            (None, Some(pin)) => self.build_file_attr(&node, pin.get_status().into()),
+            (None, None) => self.build_file_attr(&node, self.fetch_snapshot(&node.file).await?),
         };
-        if let Some(session) = self.write_back.find_session(node.get_file_id())
-            && session.keep_stale_pages(number, caller, handle.is_some())
-        {
-            // The kernel then passes the reply on to the caller without adopting its size.
-            self.kernel.invalidate_attributes(number).map_err(Errno::from)?;
+        if let Some(session) = self.write_back.find_session(node.get_file_id()) {
+            session.refresh_caller_pages(caller).await;
+            if session.keep_stale_pages(number, handle.is_some()) {
+                // The kernel then passes the reply on to the caller without adopting its size.
+                self.kernel.invalidate_attributes(number).map_err(Errno::from)?;
+            }
         }
-        Ok(self.build_file_attr(&node, snapshot))
+        Ok(file_attr)
     }
 
     fn build_attribute_change(&self, request: &SetAttr) -> AttributeChange {

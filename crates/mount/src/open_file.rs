@@ -207,7 +207,10 @@ impl Volume {
         interrupt: CancellationToken,
     ) -> Result<()> {
         let open_file = self.open_files.get_handle(handle)?;
-        open_file.session.set_lock(handle, request, waits, &interrupt).await
+        open_file.session.set_lock(handle, request, waits, &interrupt).await?;
+        // The holder must see what the previous one has written.
+        open_file.runs.end_run();
+        self.publish_size(&open_file.node)
     }
 
     /// Returns a lock that conflicts with `request`, on this mount or on another client.

@@ -19,6 +19,8 @@ use crate::session::MAX_WRITE_BYTES;
 enum Evidence {
     /// The run has not reached the end of its version, and keeps that version readable.
     Pinned(Arc<Prefetcher>),
+    /// The mount has a lease, so no other client is expected to replace the version.
+    Leased,
     /// One request has reached the end of the file. This is the hash of its data.
     Digest(blake3::Hash),
 }
@@ -28,12 +30,19 @@ struct Run {
     view: VersionView,
     evidence: Evidence,
     returned: Range<u64>,
-    /// Whether the last request was maximal.
+    /// Whether the last request was maximal, or reached the end of the file.
     can_continue: bool,
     /// Whether a newer version has changed the returned bytes.
     is_superseded: bool,
     /// The mount's own changes to the file, each of which ends the run.
     change_count: u64,
+}
+
+/// The state of the file's session when a request begins.
+pub(crate) struct ReadContext {
+    /// The changes that processes on this mount have made to the data.
+    pub(crate) change_count: u64,
+    pub(crate) has_lease: bool,
 }
 
 /// The newest run of one descriptor.
@@ -49,7 +58,9 @@ impl Run {
         let Range { start, end } = self.returned;
         match &self.evidence {
             _ if has_same_contents(&self.view, newer) => Ok(true),
-            Evidence::Pinned(_) => self.view.has_same_range(newer, start..end).await,
+            Evidence::Pinned(_) | Evidence::Leased => {
+                self.view.has_same_range(newer, start..end).await
+            }
             Evidence::Digest(hash) => {
                 Ok(blake3::hash(&newer.read(start, end - start).await?) == *hash)
             }
@@ -59,19 +70,24 @@ impl Run {
     async fn read_own_version(&self, bytes: Range<u64>) -> Result<Bytes> {
         match &self.evidence {
             Evidence::Pinned(reader) => Ok(reader.read_range(bytes).await?.1),
+            Evidence::Leased => self.view.read(bytes.start, bytes.end - bytes.start).await,
             Evidence::Digest(_) => Ok(Bytes::new()),
         }
     }
 }
 
 impl RunTracker {
+    pub(crate) fn end_run(&self) {
+        *self.0.lock() = None;
+    }
+
     /// Reads `bytes`. `read_latest` returns them from the latest version, and also returns whether
     /// they include buffered changes.
     pub(crate) async fn read_range(
         &self,
         reader: &Prefetcher,
         bytes: Range<u64>,
-        change_count: u64,
+        ReadContext { change_count, has_lease }: ReadContext,
         read_latest: impl Future<Output = Result<(VersionView, Bytes, bool)>>,
     ) -> Result<(VersionView, Bytes)> {
         let previous = self.0.lock().clone();
@@ -94,7 +110,7 @@ impl RunTracker {
         // 256 pages of a buffer with any alignment hold at least this many bytes.
         let can_continue = bytes.end - bytes.start >= MAX_WRITE_BYTES as u64;
         if data.is_empty() || is_buffered || !(can_continue || run.is_some()) {
-            *self.0.lock() = None;
+            self.end_run();
             return Ok((view, data));
         }
         let end = bytes.start + data.len() as u64;
@@ -105,13 +121,14 @@ impl RunTracker {
                 evidence
             }
             _ if run.is_none() && end < bytes.end => Evidence::Digest(blake3::hash(&data)),
+            _ if has_lease => Evidence::Leased,
             _ => Evidence::Pinned(reader.pin_view(&view)),
         };
         *self.0.lock() = Some(Run {
             view: view.clone(),
             evidence,
             returned: run.as_ref().map_or(bytes.start, |run| run.returned.start)..end,
-            can_continue,
+            can_continue: can_continue || end < bytes.end,
             is_superseded: run.is_some_and(|run| run.is_superseded),
             change_count,
         });

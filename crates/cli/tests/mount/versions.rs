@@ -87,17 +87,19 @@ fn sequential_reader_advances_only_to_a_version_that_keeps_what_it_read() {
 }
 
 #[test]
-fn read_only_mapping_keeps_its_version_while_a_new_open_gets_the_latest() {
+fn read_only_mapping_keeps_its_version_until_its_own_thread_asks_again() {
     let (grid, root) = start_grid();
     let [writer, reader] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
-    let mappings = [2, 3, 4].map(|value| {
-        fs::write(writer.get_path("file"), build_version(value)).unwrap();
-        // SAFETY: the mount keeps the mapped version unchanged.
-        let mapping = unsafe { Mmap::map(&File::open(reader.get_path("file")).unwrap()) }.unwrap();
-        assert_eq!(mapping[0], value);
-        (value, mapping)
-    });
-    assert!(mappings.iter().all(|(value, mapping)| mapping[..] == build_version(*value)));
+    // SAFETY: the test does not hold a reference into a mapping while the file changes.
+    let map_file = || unsafe { Mmap::map(&File::open(reader.get_path("file")).unwrap()) }.unwrap();
+    fs::write(writer.get_path("file"), build_version(3)).unwrap();
+    let mapping = map_file();
+    assert_eq!(mapping[0], 3);
+    fs::write(writer.get_path("file"), build_version(4)).unwrap();
+    std::thread::scope(|scope| _ = scope.spawn(|| assert!(map_file()[..] == build_version(4))));
+    assert!(mapping[..] == build_version(3));
+    reader.get_path("file").metadata().unwrap();
+    assert!(mapping.iter().all(|byte| *byte == 4));
 }
 
 #[test]

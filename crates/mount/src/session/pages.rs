@@ -45,6 +45,18 @@ impl State {
         }
     }
 
+    /// Forgets the pages of the inodes of the descriptors that `predicate` selects, and returns
+    /// those inodes.
+    fn remove_pages(
+        &mut self,
+        predicate: impl Fn(&Self, &Descriptor) -> bool,
+    ) -> BTreeSet<INodeNo> {
+        let selected = self.descriptors.values().filter(|descriptor| predicate(self, descriptor));
+        let inodes: BTreeSet<_> = selected.map(|descriptor| descriptor.inode).collect();
+        self.pages.retain(|inode, _| !inodes.contains(inode));
+        inodes
+    }
+
     /// Returns the inodes that may have dirty pages.
     pub(super) fn list_writable_mappings(&self) -> BTreeSet<INodeNo> {
         let mapped =
@@ -231,35 +243,39 @@ impl Session {
 
     /// Serves a lookup that has found `inode`. Returns whether it must get a new inode instead.
     pub(crate) fn detach_stale_inode(self: &Arc<Self>, inode: INodeNo) -> bool {
-        let state = &mut *self.state.lock();
-        if !state.has_stale_pages(inode) {
-            return false;
-        }
-        let can_keep = state.can_keep_pages(inode);
-        match can_keep {
-            true => _ = state.detached_inodes.insert(inode),
-            false => self.drop_pages_in_background(state, inode),
-        }
-        can_keep
+        let keeps_pages = self.keep_stale_pages(inode, false);
+        self.state.lock().detached_inodes.extend(keeps_pages.then_some(inode));
+        keeps_pages
     }
 
-    /// Serves an `fstat` of `inode` by `caller`, or an `lseek` if `is_seek`. Returns whether the
-    /// kernel must keep the old size, because other threads still read the old pages.
-    pub(crate) fn keep_stale_pages(
-        self: &Arc<Self>,
-        inode: INodeNo,
-        caller: ThreadId,
-        is_seek: bool,
-    ) -> bool {
+    /// Drops the stale pages that `caller` has been reading, through any inode of the file. It has
+    /// asked for the attributes, so it is not in the middle of a copy.
+    pub(crate) async fn refresh_caller_pages(&self, caller: ThreadId) {
+        let (inodes, size) = {
+            let state = &mut *self.state.lock();
+            let inodes = state.remove_pages(|state, descriptor| {
+                descriptor.first_page_read.is_some_and(|(thread, _)| thread == caller)
+                    && state.has_stale_pages(descriptor.inode)
+                    && state.can_keep_pages(descriptor.inode)
+            });
+            (inodes, state.get_size())
+        };
+        for inode in inodes {
+            self.invalidate_inodes([inode]).await;
+            if let Err(error) = self.write_back.kernel.extend_size(inode, size) {
+                tracing::debug!("cannot extend inode {inode}: {error}");
+            }
+        }
+    }
+
+    /// Serves a request for the attributes of `inode`, which is from an `lseek` if `is_seek`. Returns
+    /// whether the kernel must keep the old size, because other threads still read the old pages.
+    pub(crate) fn keep_stale_pages(self: &Arc<Self>, inode: INodeNo, is_seek: bool) -> bool {
         let state = &mut *self.state.lock();
         if !state.has_stale_pages(inode) {
             return false;
         }
-        let mut reads =
-            state.list_descriptors(inode).filter_map(|descriptor| descriptor.first_page_read);
-        let is_reader = reads.any(|(thread, _)| thread == caller);
-        drop(reads);
-        let keeps_pages = state.can_keep_pages(inode) && !is_reader && !is_seek;
+        let keeps_pages = state.can_keep_pages(inode) && !is_seek;
         if !keeps_pages {
             self.drop_pages_in_background(state, inode);
         }
@@ -279,18 +295,11 @@ impl Session {
 
     /// Makes the mappings of writers and lock holders show the newest version, and lets them write.
     pub(super) async fn refresh_mappings(&self) {
-        let inodes: BTreeSet<_> = {
-            let state = &mut *self.state.lock();
-            let is_stale = |descriptor: &&Descriptor| {
-                state.has_stale_pages(descriptor.inode)
-                    || descriptor.mapped_base.is_some_and(|base| !state.is_current(base))
-            };
-            let stale =
-                state.descriptors.values().filter(is_stale).map(|descriptor| descriptor.inode);
-            let inodes = stale.filter(|inode| !state.can_keep_pages(*inode)).collect();
-            state.pages.retain(|inode, _| !BTreeSet::contains(&inodes, inode));
-            inodes
-        };
+        let inodes = self.state.lock().remove_pages(|state, descriptor| {
+            (state.has_stale_pages(descriptor.inode)
+                || descriptor.mapped_base.is_some_and(|base| !state.is_current(base)))
+                && !state.can_keep_pages(descriptor.inode)
+        });
         self.invalidate_inodes(inodes.clone()).await;
         let state = &mut *self.state.lock();
         for descriptor in state.descriptors.values_mut() {

@@ -13,6 +13,7 @@ use super::state::State;
 use crate::attributes::Snapshot;
 use crate::errno;
 use crate::prefetch::Prefetcher;
+use crate::read_run::ReadContext;
 
 impl State {
     /// Returns a function that adds the buffered changes to a snapshot of the base's contents.
@@ -94,15 +95,14 @@ impl Session {
         state.capture_changes()(Snapshot { attributes, ..(&state.base).into() })
     }
 
-    /// Returns the number of this mount's changes to the data. It fails if `handle` has a lock
-    /// whose lease is lost.
-    pub(crate) fn begin_read(&self, handle: FileHandle) -> errno::Result<u64> {
+    /// Fails if `handle` has a lock whose lease is lost.
+    pub(crate) fn begin_read(&self, handle: FileHandle) -> errno::Result<ReadContext> {
         let state = self.state.lock();
         if state.are_locks_lost && state.locks.list_locks().iter().any(|held| held.handle == handle)
         {
             return Err(Errno::ESTALE.into());
         }
-        Ok(state.change_count)
+        Ok(ReadContext { change_count: state.change_count, has_lease: state.has_lease() })
     }
 
     /// Records that `handle` has read `bytes` of the version with `status`.
