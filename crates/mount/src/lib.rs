@@ -1,8 +1,8 @@
 //! Mounts a directory through FUSE. `docs/mount.md` states the semantics.
 //!
-//! `dispatch` turns kernel requests into calls of `namespace`, `attributes`, `listing` and
-//! `open_file`. All writers of one file share a `session`, which buffers `changes`, commits them,
-//! and hands them to `recovery` if it cannot.
+//! `dispatch` turns kernel requests into calls of `namespace`, `attributes`, `listing`, `open_file`
+//! and `file_data`. All descriptors of one file share a `session`, which holds its leases and locks,
+//! buffers `changes`, commits them, and hands them to `recovery` if it cannot.
 
 mod attribute_change;
 mod attributes;

@@ -47,8 +47,10 @@ impl Session {
             if let Ok(_writer) = self.writer.try_lock() {
                 self.complete_batch(|batch| {
                     let partial_write = batch.partial_write;
-                    partial_write
-                        .is_some_and(|write| write.reply_time.elapsed() > PARTIAL_WRITE_TIMEOUT)
+                    partial_write.is_some_and(|write| {
+                        write.reply_time.elapsed() > PARTIAL_WRITE_TIMEOUT
+                            && !self.has_more_requests(write.thread, write.byte_count)
+                    })
                 });
                 // After a failure the data stays in memory, and the next write reports it.
                 _ = self.spill_if_needed().await;
@@ -67,9 +69,9 @@ impl Session {
     /// An unfinished rewrite is not committed, because that would destroy the old contents.
     async fn commit_at_shutdown(&self) {
         self.complete_batch(|batch| {
-            batch.partial_write.is_some_and(|write| {
-                self.write_back.kernel.get_write_length(write.thread).is_none()
-            })
+            batch
+                .partial_write
+                .is_some_and(|write| !self.has_more_requests(write.thread, write.byte_count))
         });
         let result = self.flush_changes(FlushScope::Ready).await;
         let committer = &mut *self.committer.lock().await;

@@ -195,14 +195,18 @@ impl Session {
         let byte_count = earlier_bytes + request.data.len() as u64;
         while !self.buffer_request(&request, byte_count).await? {}
         // A synchronous write must be durable at its last request, even if that one is maximal.
-        let get_length = || self.write_back.kernel.get_write_length(request.caller);
         if !request.is_synchronous
-            || (request.is_maximal() && get_length().is_some_and(|length| length > byte_count))
+            || (request.is_maximal() && self.has_more_requests(request.caller, byte_count))
         {
             return Ok(());
         }
         drop(writer);
         self.sync_descriptor(request.handle).await
+    }
+
+    /// Returns whether `thread` is known to be in a `write` call of more than `byte_count` bytes.
+    pub(super) fn has_more_requests(&self, thread: ThreadId, byte_count: u64) -> bool {
+        self.write_back.kernel.get_write_length(thread).is_some_and(|length| length > byte_count)
     }
 
     /// Returns `false` if the lease ended while the request waited for room.

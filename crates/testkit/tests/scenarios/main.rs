@@ -18,6 +18,7 @@ mod racing_writers;
 mod regressions;
 mod round_trips;
 mod shared_rounds;
+mod sparse_replacement;
 mod streaming_reader;
 mod support;
 mod voting_rules;

@@ -1,0 +1,5 @@
+//! File data through a [`truckee_mount::Volume`] on a simulated grid.
+
+mod round_trips;
+mod support;
+mod waiting;

@@ -1,0 +1,73 @@
+//! The round trips of uncontended calls.
+
+use std::time::Duration;
+
+use fuser::LockType;
+use libc::{O_APPEND, O_RDWR, O_TRUNC, O_WRONLY};
+use tokio::time::{Instant, sleep};
+use truckee_testkit::run_simulation;
+
+use crate::support::{Descriptor, Fixture, ROUND_TRIP};
+
+async fn count_round_trips<T>(operation: impl Future<Output = T>) -> (u128, T) {
+    let start_time = Instant::now();
+    let output = Box::pin(operation).await;
+    ((start_time.elapsed() + ROUND_TRIP / 2).as_millis() / ROUND_TRIP.as_millis(), output)
+}
+
+async fn edit_durably(file: &Descriptor<'_>) {
+    file.write_bytes(0, vec![1; 4096]).await.unwrap();
+    file.sync_file().await.unwrap();
+}
+
+#[test]
+fn lease_adds_no_round_trip_to_an_edit() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let volumes = [fixture.start_volume().await, fixture.start_volume().await];
+        let file = Descriptor::create_file(&volumes[0], "file", O_WRONLY).await;
+        assert_eq!(count_round_trips(edit_durably(&file)).await.0, 2);
+        file.release_file().await;
+        // The first lookup locates the file.
+        Descriptor::open_file(&volumes[1], "file", O_RDWR).await.release_file().await;
+
+        for flags in [O_RDWR, O_WRONLY | O_TRUNC, O_WRONLY | O_APPEND] {
+            for volume in [&volumes[1], &volumes[1], &volumes[0]] {
+                let (count, file) = count_round_trips(async {
+                    let file = Descriptor::open_file(volume, "file", flags).await;
+                    edit_durably(&file).await;
+                    file.close_file().await;
+                    file
+                })
+                .await;
+                // These are the lookup, the promise, the proposal and the commit.
+                assert!(count <= 4, "{count} round trips with flags {flags:#o}");
+                for pause in [Duration::ZERO, Duration::from_secs(60)] {
+                    sleep(pause).await;
+                    assert_eq!(
+                        count_round_trips(edit_durably(&file)).await.0,
+                        2,
+                        "flags {flags:#o}"
+                    );
+                }
+                file.release_file().await;
+            }
+        }
+    });
+}
+
+#[test]
+fn only_the_first_lock_and_the_last_unlock_take_a_round_trip() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let volume = fixture.start_volume().await;
+        Descriptor::create_file(&volume, "file", O_RDWR).await.release_file().await;
+        let file = Descriptor::open_file(&volume, "file", O_RDWR).await;
+        assert_eq!(count_round_trips(file.set_lock(1, LockType::Read)).await, (1, Ok(())));
+        assert_eq!(count_round_trips(file.set_lock(2, LockType::Read)).await, (0, Ok(())));
+        assert_eq!(count_round_trips(edit_durably(&file)).await.0, 2);
+        assert_eq!(count_round_trips(file.read_bytes(0, 4096)).await.0, 1);
+        assert_eq!(count_round_trips(file.set_lock(1, LockType::Unlock)).await, (0, Ok(())));
+        assert_eq!(count_round_trips(file.set_lock(2, LockType::Unlock)).await, (1, Ok(())));
+    });
+}

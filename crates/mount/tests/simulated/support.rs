@@ -1,0 +1,160 @@
+//! Mounts without a kernel, on a grid in which only the network takes time.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType, OpenFlags, Owner, WriteFlags};
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use tempfile::TempDir;
+use truckee_client::Capability;
+use truckee_directory::{Attributes, Directories, FileKind};
+use truckee_mount::{
+    Creation, Kernel, LockKind, LockRequest, MountOptions, Process, ThreadId, Volume,
+};
+use truckee_testkit::{GridOptions, Latency, SimulatedGrid};
+
+pub const ROUND_TRIP: Duration = Duration::from_millis(20);
+const CALLER: ThreadId = ThreadId(1);
+
+/// A kernel that has no caches and shows no processes.
+struct EmptyKernel;
+
+impl Kernel for EmptyKernel {
+    fn invalidate_attributes(&self, _: INodeNo) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn extend_size(&self, _: INodeNo, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn invalidate_pages(&self, _: INodeNo) -> BoxFuture<'static, io::Result<()>> {
+        ready(Ok(())).boxed()
+    }
+
+    fn find_process(&self, _: ThreadId) -> BoxFuture<'static, Option<Process>> {
+        ready(None).boxed()
+    }
+
+    fn find_pid(&self, _: ThreadId) -> Option<u32> {
+        None
+    }
+
+    fn has_writable_descriptor(&self, _: ThreadId, _: INodeNo) -> bool {
+        false
+    }
+
+    fn get_write_length(&self, _: ThreadId) -> Option<u64> {
+        None
+    }
+}
+
+pub struct Fixture {
+    pub grid: SimulatedGrid,
+    root: Capability,
+    recovery_directory: TempDir,
+}
+
+fn connect_client(grid: &SimulatedGrid) -> Directories {
+    Directories::new((*grid.create_client()).clone(), Default::default())
+}
+
+impl Fixture {
+    pub async fn start() -> Self {
+        let grid = SimulatedGrid::start(GridOptions {
+            latency: Latency { base: ROUND_TRIP / 2, jitter: Duration::ZERO },
+            max_disk_delay: Duration::ZERO,
+            ..GridOptions::from_rack_count(10)
+        });
+        let root = connect_client(&grid).create_root(Attributes::new(FileKind::Directory)).await;
+        let root = root.unwrap().get_capability().clone();
+        Self { grid, root, recovery_directory: TempDir::new().unwrap() }
+    }
+
+    pub async fn start_volume(&self) -> Volume {
+        let root = connect_client(&self.grid).open_root(&self.root).await.unwrap();
+        let options = MountOptions {
+            recovery_directory: self.recovery_directory.path().into(),
+            pins_open_files: false,
+            is_read_only: false,
+            allows_other_users: false,
+        };
+        Volume::new(root, "/mount".into(), options, Arc::new(EmptyKernel))
+    }
+
+    /// Pauses all servers for `duration`.
+    pub async fn inject_outage(&self, duration: Duration) {
+        let set_paused = |is_paused| {
+            for server in self.grid.list_servers() {
+                self.grid.get_network().set_paused(self.grid.get_node(server), is_paused);
+            }
+        };
+        set_paused(true);
+        tokio::time::sleep(duration).await;
+        set_paused(false);
+    }
+}
+
+/// An open file in the root directory.
+pub struct Descriptor<'a> {
+    volume: &'a Volume,
+    handle: FileHandle,
+    flags: OpenFlags,
+}
+
+impl<'a> Descriptor<'a> {
+    pub async fn create_file(volume: &'a Volume, name: &str, flags: i32) -> Self {
+        let (flags, owner) = (OpenFlags(flags), Owner { uid: 0, gid: 0, supplementary_gid: None });
+        let creation = Creation {
+            parent: INodeNo::ROOT,
+            name: name.into(),
+            mode: 0o644,
+            owner,
+            caller: CALLER,
+        };
+        Self { volume, handle: volume.create_open_file(&creation, flags).await.unwrap().1, flags }
+    }
+
+    pub async fn open_file(volume: &'a Volume, name: &str, flags: i32) -> Self {
+        let (file_attr, _) = volume.look_up_entry(INodeNo::ROOT, name.as_bytes()).await.unwrap();
+        let flags = OpenFlags(flags);
+        Self {
+            volume,
+            handle: volume.open_file(file_attr.ino, flags, CALLER).await.unwrap(),
+            flags,
+        }
+    }
+
+    pub async fn write_bytes(&self, offset: u64, data: impl Into<Bytes>) -> Result<(), Errno> {
+        let flags = (self.flags, WriteFlags::empty());
+        let result = self.volume.write_file(self.handle, offset, data.into(), flags, CALLER);
+        result.await.map_err(|failure| failure.0)
+    }
+
+    pub async fn read_bytes(&self, offset: u64, length: u32) -> Bytes {
+        self.volume.read_file(self.handle, offset, length).await.unwrap()
+    }
+
+    pub async fn sync_file(&self) -> Result<(), Errno> {
+        self.volume.sync_file(self.handle).await.map_err(|failure| failure.0)
+    }
+
+    /// Waits for an `fcntl` lock of the whole file.
+    pub async fn set_lock(&self, owner: u64, lock_type: LockType) -> Result<(), Errno> {
+        let request = LockRequest::for_whole_file(LockKind::Posix, LockOwner(owner), lock_type, 1);
+        let result = self.volume.set_lock(self.handle, request, true, Default::default());
+        result.await.map_err(|failure| failure.0)
+    }
+
+    /// Serves `close`. The kernel does not make the caller wait for the release that follows.
+    pub async fn close_file(&self) {
+        self.volume.flush_handle(self.handle, LockOwner(0), CALLER).await.unwrap();
+    }
+
+    pub async fn release_file(self) {
+        self.volume.release_file(self.handle).await;
+    }
+}

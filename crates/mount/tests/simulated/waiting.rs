@@ -1,0 +1,97 @@
+//! Calls that must wait, and calls that must not wait forever.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{Errno, LockType};
+use libc::{O_APPEND, O_RDWR, O_TRUNC};
+use tokio::join;
+use tokio::time::sleep;
+use truckee_testkit::run_simulation;
+
+use crate::support::{Descriptor, Fixture};
+
+/// With this many scattered writes, the queue of uncommitted versions is full.
+const WRITE_COUNT: u64 = 4000;
+
+async fn scatter_writes(file: &Descriptor<'_>) -> Result<(), Errno> {
+    for index in 0..WRITE_COUNT {
+        file.write_bytes(index * 8192, vec![1; 4096]).await?;
+    }
+    Ok(())
+}
+
+#[test]
+fn writes_wait_through_a_short_outage_and_fail_in_a_long_one() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let volume = fixture.start_volume().await;
+        for (name, seconds, expected) in [("short", 20, Ok(())), ("long", 90, Err(Errno::EIO))] {
+            let file = Descriptor::create_file(&volume, name, O_RDWR).await;
+            let outage = fixture.inject_outage(Duration::from_secs(seconds));
+            assert_eq!(join!(outage, scatter_writes(&file)).1, expected);
+            file.sync_file().await.unwrap();
+        }
+        let observer = fixture.start_volume().await;
+        let file = Descriptor::open_file(&observer, "short", O_RDWR).await;
+        for index in (0..WRITE_COUNT).rev().step_by(101) {
+            assert_eq!(file.read_bytes(index * 8192, 1).await[..], [1]);
+        }
+    });
+}
+
+#[test]
+fn append_whose_outcome_is_unknown_is_applied_once() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let volumes = [fixture.start_volume().await, fixture.start_volume().await];
+        let first = Descriptor::create_file(&volumes[0], "log", O_RDWR | O_APPEND).await;
+        let second = Descriptor::open_file(&volumes[1], "log", O_RDWR | O_APPEND).await;
+        let append_in_outage = async {
+            first.write_bytes(0, "a").await.unwrap();
+            assert_eq!(first.sync_file().await, Err(Errno::EIO));
+            first.write_bytes(0, "b").await.unwrap();
+        };
+        join!(fixture.inject_outage(Duration::from_secs(60)), append_in_outage);
+        second.write_bytes(0, "c").await.unwrap();
+        first.sync_file().await.unwrap();
+        let log = second.read_bytes(0, 10).await;
+        assert!(["abc", "acb", "cab"].iter().any(|expected| log == *expected), "{log:?}");
+    });
+}
+
+#[test]
+fn unfinished_rewrites_do_not_exhaust_the_memory_budget() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let (volume, data) = (fixture.start_volume().await, Bytes::from(vec![1; 1_000_000]));
+        // Each is small enough to stay in memory, and together they exceed the budget.
+        for name in ["a", "b", "c", "d", "e", "f"] {
+            let file = Descriptor::create_file(&volume, name, O_RDWR).await;
+            file.write_bytes(0, "old").await.unwrap();
+            let file = Descriptor::open_file(&volume, name, O_RDWR | O_TRUNC).await;
+            for index in 0..48 {
+                file.write_bytes(index * 1_000_000, data.clone()).await.unwrap();
+            }
+            assert_eq!(file.read_bytes(500_000, 1_000_000).await, data);
+        }
+    });
+}
+
+#[test]
+fn cycle_of_lock_waits_fails_with_edeadlk() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let volume = fixture.start_volume().await;
+        let first = Descriptor::create_file(&volume, "first", O_RDWR).await;
+        let second = Descriptor::create_file(&volume, "second", O_RDWR).await;
+        first.set_lock(1, LockType::Write).await.unwrap();
+        second.set_lock(2, LockType::Write).await.unwrap();
+        let close_cycle = async {
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(first.set_lock(2, LockType::Write).await, Err(Errno::EDEADLK));
+            second.set_lock(2, LockType::Unlock).await
+        };
+        assert_eq!(join!(second.set_lock(1, LockType::Write), close_cycle), (Ok(()), Ok(())));
+    });
+}
