@@ -1,0 +1,47 @@
+# Rewrites, large writes and `sync`
+
+## The problem
+
+Killing a 0.1 mount during one 64 MiB `write` left 9 MiB of new bytes, with the old ones either gone (`O_TRUNC`) or behind
+them. The background commit cut wherever its timer or threshold fell.
+
+## Where a 60 GB rewrite waits
+
+| Option | For | Against |
+|---|---|---|
+| A staging on the servers | The upload overlaps the writing | A staging cannot be read, so the writer could neither read its data nor patch a header. It ends with a server's restart, and the data would exist nowhere else |
+| A temporary file in the grid | Needs no local disk | Segments are encrypted with their file's key, so it costs two uploads and a download, and twice the space |
+| A sparse local file | Readable, survives outages, and can feed the recovery directory | Needs local space, and `close` does the whole upload |
+
+The local file won, on paper; the others were not built. A 1 GiB rewrite peaked at 187 MiB of memory, and 60 GB of data was
+not run. A version has at most 2,048 changes, which a sparse image exceeds, so the client now folds the holes into the staged
+subtrees. A test rewrites a 60 GB sparse file with 2,990 ranges as one version.
+
+## Finding the end of a call
+
+The kernel splits a `write` and marks no request as the last. With a 1 MiB limit, `dd bs=1M` looks exactly like one endless call,
+and holding it back would send every copy through the local disk. The limit is therefore 255 pages and 1 byte: that fits the
+kernel's 256 pages at any alignment, so all requests but the last have exactly this size, and almost no call is a multiple of it.
+A 1 MiB write costs a second request. For the rare multiple, an ordinary write ends at the next call or after 5 s. An `O_SYNC`
+write cannot wait, so the mount reads the call's length from `/proc/PID/syscall`, and prefers durability if it may not.
+
+## The first `close`
+
+"Invisible until the first `close`" does not protect `cat new > file`: the shell closes the descriptor right after `dup2`, which
+would publish an empty file. A child that inherits the descriptor closes it at `exec`, too. Waiting for the kernel's release
+instead would make no `close` durable, since the release is asynchronous. So a `close` counts if its process has truncated or
+written, unless nothing is written yet and it still has a duplicate. A shell that writes and then redirects again, as in
+`{ echo a; echo b >&2; } > file`, does end the rewrite. Deferring that too would let a successful `close` lose data.
+
+## `syncfs`
+
+In Linux 6.12, `fuse_sync_fs` in `fs/fuse/inode.c` returns 0 without a request unless `fc->sync_fs` is set, and only
+`fs/fuse/virtio_fs.c` sets it. According to fuser's documentation, protocol 7.47 adds `FUSE_HAS_SYNCFS` for privileged mounts. The
+mount asks for it, but the 7.3 test kernel does not offer it, so that path has not run.
+
+| Option | Result |
+|---|---|
+| Keep a dirty mapped page, and delay its write-back until the buffers are committed | `syncfs` does not wait for it: it returned 0 at once with such a page while the mount was stopped by SIGSTOP |
+| Commit every write in its call | Two synced rounds for each `write` of every program |
+| A local journal | Survives the process but not the machine, and other clients would not see the data |
+| Commit when the `sync` command opens its operand | Chosen. It makes `sync -f PATH` durable, but not a bare `sync` or another program's `syncfs` |
