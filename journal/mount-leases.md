@@ -17,7 +17,8 @@ honoured fails or waits before it reports success.
 
 The lease travels with the promise round, which a new writer needs anyway. A writer that still had its ballot would pay one
 round more, so a writable `open` no longer fetches the status that its lookup has just fetched. `open`, `write`, `fsync` and
-`close` take 4 round trips, and each further edit 2.
+`close` take 4 round trips, and each further edit 2. After another client's write, learning its ballot takes one more, with or
+without a lease.
 
 A new file's lease comes with its creation. Keeping it until `close` would deadlock two mounts that each open one lock file
 with `O_CREAT` and keep it open, so it lasts 50 ms unless a write or a lock claims it. For the same idiom, `O_TRUNC` of an

@@ -32,7 +32,9 @@ fn lease_adds_no_round_trip_to_an_edit() {
         Descriptor::open_file(&volumes[1], "file", O_RDWR).await.release_file().await;
 
         for flags in [O_RDWR, O_WRONLY | O_TRUNC, O_WRONLY | O_APPEND] {
-            for volume in [&volumes[1], &volumes[1], &volumes[0]] {
+            // These are the lookup, the promise, the proposal and the commit. After another writer,
+            // a first promise is refused, which reveals that writer's ballot.
+            for (volume, max_count) in [(&volumes[1], 5), (&volumes[1], 4), (&volumes[0], 5)] {
                 let (count, file) = count_round_trips(async {
                     let file = Descriptor::open_file(volume, "file", flags).await;
                     edit_durably(&file).await;
@@ -40,8 +42,7 @@ fn lease_adds_no_round_trip_to_an_edit() {
                     file
                 })
                 .await;
-                // These are the lookup, the promise, the proposal and the commit.
-                assert!(count <= 4, "{count} round trips with flags {flags:#o}");
+                assert!(count <= max_count, "{count} round trips with flags {flags:#o}");
                 for pause in [Duration::ZERO, Duration::from_secs(60)] {
                     sleep(pause).await;
                     assert_eq!(
