@@ -47,7 +47,6 @@ pub(crate) struct ClientState {
     pub(crate) entropy: Entropy,
     pub(crate) options: ClientOptions,
     pub(crate) observer: ObserverCell,
-    pub(crate) identity: Arc<ClientIdentity>,
     files: Mutex<FileCache>,
     /// The last answer of each server that a creation probed, and when it came.
     pub(crate) server_statuses: Mutex<BTreeMap<ServerId, (Instant, Option<ServerStatus>)>>,
@@ -83,16 +82,7 @@ impl Client {
     /// Builds a client on `pool`. Outside tests, `entropy` must be [`Entropy::from_system`].
     pub fn new(pool: Pool, entropy: Entropy, options: ClientOptions) -> Self {
         let (observer, files, server_statuses) = Default::default();
-        let identity = Arc::new(ClientIdentity::generate(pool.clone(), &entropy));
-        Self(Arc::new(ClientState {
-            pool,
-            entropy,
-            options,
-            observer,
-            identity,
-            files,
-            server_statuses,
-        }))
+        Self(Arc::new(ClientState { pool, entropy, options, observer, files, server_statuses }))
     }
 
     /// Returns the client's connections, with their roster and traffic counters.
@@ -143,7 +133,10 @@ impl Client {
                     timeout,
                     observer,
                     writer: OnceLock::new(),
-                    identity: self.0.identity.clone(),
+                    identity: Arc::new(ClientIdentity::generate(
+                        self.0.pool.clone(),
+                        &self.0.entropy,
+                    )),
                     tenure: TenureSlot::default(),
                 })
             })

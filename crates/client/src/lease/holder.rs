@@ -5,8 +5,12 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
+use tokio::time::Instant;
 use truckee_format::{Encoding, Entropy, ShareIndex};
-use truckee_protocol::{ClientId, LeaseClaim, LeaseMode, MAX_HOST_NAME_BYTES, Refusal, ShareSet};
+use truckee_protocol::{
+    ClientId, LEASE_LIFETIME, LeaseClaim, LeaseMode, MAX_HOST_NAME_BYTES, Refusal, ShareSet,
+};
 use truckee_quorum::Failure;
 use truckee_transport::Pool;
 
@@ -35,10 +39,12 @@ impl fmt::Display for LeaseHolder {
     }
 }
 
-/// The names under which one client holds leases and signs ballots.
+/// The names under which one client holds leases and signs ballots for one file.
 pub(crate) struct ClientIdentity {
-    pub(crate) client_id: ClientId,
+    /// The identifier, and when it was generated or a server last heard of its lease.
+    client_id: Mutex<(ClientId, Instant)>,
     pool: Pool,
+    entropy: Entropy,
     next_generation: AtomicU64,
 }
 
@@ -46,13 +52,34 @@ fn truncate_host_name(host: &str) -> String {
     host[..host.floor_char_boundary(MAX_HOST_NAME_BYTES)].into()
 }
 
+fn generate_client_id(entropy: &Entropy) -> (ClientId, Instant) {
+    (ClientId(1 + entropy.generate_below(u64::MAX)), Instant::now())
+}
+
 impl ClientIdentity {
     pub(crate) fn generate(pool: Pool, entropy: &Entropy) -> Self {
-        let client_id = ClientId(1 + entropy.generate_below(u64::MAX));
-        Self { client_id, pool, next_generation: AtomicU64::new(1) }
+        let client_id = Mutex::new(generate_client_id(entropy));
+        Self { client_id, pool, entropy: entropy.clone(), next_generation: AtomicU64::new(1) }
     }
 
+    pub(crate) fn get_client_id(&self) -> ClientId {
+        self.client_id.lock().0
+    }
+
+    /// Returns the identifier, and keeps it for as long as a server may honour a request sent now.
+    pub(super) fn retain_client_id(&self) -> ClientId {
+        let (client_id, use_time) = &mut *self.client_id.lock();
+        *use_time = Instant::now();
+        *client_id
+    }
+
+    /// Starts a lease. An identifier that no server honours any more is replaced first, so that two
+    /// restored copies of an idle client are two holders.
     pub(super) fn allocate_generation(&self) -> u64 {
+        let mut client_id = self.client_id.lock();
+        if client_id.1.elapsed() > LEASE_LIFETIME {
+            *client_id = generate_client_id(&self.entropy);
+        }
         self.next_generation.fetch_add(1, Ordering::Relaxed)
     }
 
@@ -60,7 +87,13 @@ impl ClientIdentity {
         let reason = "a lease needs a client credential, and the pool has none";
         let credential = self.pool.get_credential().ok_or(Error::Rejected { reason })?.clone();
         let host = truncate_host_name(&rustix::system::uname().nodename().to_string_lossy());
-        Ok(Arc::new(LeaseClaim { client_id: self.client_id, generation, mode, credential, host }))
+        Ok(Arc::new(LeaseClaim {
+            client_id: self.retain_client_id(),
+            generation,
+            mode,
+            credential,
+            host,
+        }))
     }
 
     pub(crate) fn describe_holder(&self, claim: &LeaseClaim) -> LeaseHolder {
@@ -68,7 +101,8 @@ impl ClientIdentity {
             Ok(()) => claim.credential.name.clone(),
             Err(_) => claim.credential.key.to_string(),
         };
-        let (host, is_own) = (truncate_host_name(&claim.host), claim.client_id == self.client_id);
+        let (host, is_own) =
+            (truncate_host_name(&claim.host), claim.client_id == self.get_client_id());
         LeaseHolder { credential, host, mode: claim.mode, is_own }
     }
 }

@@ -67,7 +67,7 @@ impl Lease {
 impl Client {
     /// Returns the names under which other clients see this one.
     pub fn describe_self(&self) -> Result<LeaseHolder> {
-        let identity = &self.0.identity;
+        let identity = ClientIdentity::generate(self.0.pool.clone(), &self.0.entropy);
         Ok(identity.describe_holder(&*identity.build_claim(0, LeaseMode::Exclusive)?))
     }
 }
@@ -117,6 +117,8 @@ impl File {
     /// acknowledged.
     pub fn lease_new_file(&self) -> Result<Lease> {
         self.get_write_key()?;
+        // The creator's ballot names this identifier.
+        self.shared.identity.retain_client_id();
         let guard = TenureGuard::join_tenure(self, LeaseMode::Exclusive);
         guard.assume_grant();
         let status = match self.shared.remote.get_highest_root() {

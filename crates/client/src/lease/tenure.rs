@@ -92,7 +92,7 @@ impl Tenure {
         if grant != state.grant {
             self.set_grant(state, grant);
         }
-        let (client_id, generation) = (self.shared.identity.client_id, self.generation);
+        let (client_id, generation) = (self.shared.identity.retain_client_id(), self.generation);
         let keeps_shared = mode.is_some();
         self.send_request(&LeaseRequest::Release { client_id, generation, keeps_shared }, None)
     }

@@ -7,7 +7,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use truckee_format::{MAX_CHANGE_COUNT, SegmentRange, SignedRoot, compute_changes};
-use truckee_protocol::{MAX_INLINE_BYTES, get_max_range_segments, get_root_version};
+use truckee_protocol::{ClientId, MAX_INLINE_BYTES, get_max_range_segments, get_root_version};
 use truckee_quorum::{TreeSource, Unavailable};
 use truckee_transport::Lane;
 
@@ -108,7 +108,9 @@ impl<'a> Batch<'a> {
         let session = self.proposer.session.take().filter(|session| {
             get_root_version(session.head.as_ref()) >= remote.get_highest_version()
                 && self.proposer.highest_counter == session.ballot.counter
-                && (ignores_leases || session.lease_holder.is_none())
+                && (ignores_leases
+                    || ClientId::from_ballot(&session.ballot)
+                        == self.proposer.identity.get_client_id())
                 && (self.is_head_fresh
                     || placement.quorums.is_write_quorum(remote.get_reachable_shares(&placement)))
         });

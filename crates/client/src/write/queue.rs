@@ -96,7 +96,7 @@ impl Writer {
     pub(crate) fn for_new_file(shared: &SharedFile, key: WriteKey) -> Arc<Self> {
         let mut proposer = Proposer::new(shared, key);
         proposer.session =
-            Some(Session::new(proposer.sign_ballot(shared.identity.client_id, 0), None));
+            Some(Session::new(proposer.sign_ballot(shared.identity.get_client_id(), 0), None));
         Self::from_proposer(proposer)
     }
 

@@ -70,7 +70,7 @@ impl Proposer {
             self.highest_counter = self.highest_counter.saturating_add(counter_step);
             let client_id = match lease_holder {
                 Some(_) => ClientId::LEASE_EXEMPT,
-                None => self.identity.client_id,
+                None => self.identity.get_client_id(),
             };
             let ballot = self.sign_ballot(client_id, self.highest_counter);
             let session = Session::new(ballot, lease_holder.clone());
