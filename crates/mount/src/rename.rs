@@ -1,5 +1,7 @@
 //! Renames entries, and checks a save by rename against its base version.
 
+use std::sync::Arc;
+
 use fuser::{Errno, INodeNo, RenameFlags};
 use truckee_directory::{Entry, Error, Precondition};
 
@@ -7,37 +9,39 @@ use crate::base_versions::{Caller, SaveBase};
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::nodes::Node;
+use crate::session::Session;
 use crate::volume::Volume;
 
 /// How often a rename starts again after a change to its target that is no conflict.
 const MAX_ATTEMPT_COUNT: usize = 16;
 
-impl Volume {
-    /// Returns the precondition under which replacing `entry` of `parent` loses no change that
-    /// another client made after `save_base`, or `None` if there is such a change.
-    async fn compare_with_base(
-        &self,
-        parent: &Node,
-        entry: &Entry,
-        save_base: &SaveBase,
-    ) -> Result<Option<Precondition>> {
-        let file_id = entry.file_id;
-        if save_base.get_contents().0 != file_id {
-            return Ok(None);
-        }
-        self.flush_file(file_id).await?;
-        let contents = save_base.get_contents();
-        let status = parent.get_directory()?.open_file(entry).await?.get_status().await?;
-        if contents == (file_id, status.content_id) {
-            // A version precondition fences the replaced file, which would fail this mount's writers.
-            if self.write_back.find_session(file_id).is_some_and(|session| session.has_writers()) {
-                return Ok(Some(Precondition::File(file_id)));
-            }
-            return Ok(Some(Precondition::Version(file_id, status.version)));
-        }
-        Ok(None)
-    }
+/// Runs `operation` while `session` commits nothing, so that each change that it finds in the
+/// session's file, and not in a base, is another client's.
+async fn run_without_commits<T>(
+    session: Option<Arc<Session>>,
+    operation: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let Some(session) = session else { return operation.await };
+    let _pause = session.pause_commits().await?;
+    operation.await
+}
 
+/// Returns the precondition under which replacing `entry` of `parent` loses no change that another
+/// client made after `save_base`, or `None` if there is such a change.
+async fn compare_with_base(
+    parent: &Node,
+    entry: &Entry,
+    save_base: &SaveBase,
+) -> Result<Option<Precondition>> {
+    let (file_id, content_id) = save_base.get_contents();
+    if file_id != entry.file_id {
+        return Ok(None);
+    }
+    let status = parent.get_directory()?.open_file(entry).await?.get_status().await?;
+    Ok((status.content_id == content_id).then_some(Precondition::Version(file_id, status.version)))
+}
+
+impl Volume {
     /// Moves the entry `name` of `parent` to `new_name` in `new_parent`.
     pub async fn rename_entry(
         &self,
@@ -87,6 +91,15 @@ impl Rename<'_> {
         // Otherwise a crash could leave the new name with an incomplete file.
         volume.flush_file(source.file_id).await?;
         self.check_backup(&source).await?;
+        let session =
+            target.as_ref().and_then(|target| volume.write_back.find_session(target.file_id));
+        run_without_commits(session, Box::pin(self.replace_target(&source, target.as_ref()))).await
+    }
+
+    /// Returns `false` if `target` is out of date.
+    async fn replace_target(&self, source: &Entry, target: Option<&Entry>) -> Result<bool> {
+        let Self { volume, parent, name, new_parent, new_name, .. } = *self;
+        let (directory, destination) = (parent.get_directory()?, new_parent.get_directory()?);
         let (base_versions, location) =
             (&volume.write_back.base_versions, new_parent.locate_child(new_name));
         let save_base = base_versions.lock_table().find_base(
@@ -94,12 +107,12 @@ impl Rename<'_> {
             &location.entry,
             Some(source.file_id),
         );
-        let precondition = match (&save_base, &target) {
+        let precondition = match (&save_base, target) {
             _ if !self.may_replace => Precondition::Absent,
             (None, _) => Precondition::Any,
             (Some(_), None) => Precondition::Absent,
             (Some(save_base), Some(target)) => {
-                volume.compare_with_base(new_parent, target, save_base).await?.ok_or_else(|| {
+                compare_with_base(new_parent, target, save_base).await?.ok_or_else(|| {
                     let outcome = format!("unsaved data is in {}", parent.locate_child(name).path);
                     base_versions.refuse_save(save_base, &location.path, &outcome)
                 })?
@@ -111,8 +124,8 @@ impl Rename<'_> {
             }
             result => result?,
         }
-        if target.as_ref().is_none_or(|target| target.file_id != source.file_id) {
-            self.record_rename(&source, target.as_ref(), save_base);
+        if target.is_none_or(|target| target.file_id != source.file_id) {
+            self.record_rename(source, target, save_base);
         }
         Ok(true)
     }
@@ -126,9 +139,10 @@ impl Rename<'_> {
         let (base_versions, location) =
             (&self.volume.write_back.base_versions, self.parent.locate_child(self.name));
         let save_base = base_versions.lock_table().find_base(&self.caller, &location.entry, None);
-        if let Some(save_base) = save_base
-            && self.volume.compare_with_base(self.parent, source, &save_base).await?.is_none()
-        {
+        let Some(save_base) = save_base else { return Ok(()) };
+        let session = self.volume.write_back.find_session(source.file_id);
+        let comparison = compare_with_base(self.parent, source, &save_base);
+        if run_without_commits(session, comparison).await?.is_none() {
             return Err(base_versions.refuse_save(
                 &save_base,
                 &location.path,

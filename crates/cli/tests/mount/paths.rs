@@ -84,24 +84,37 @@ fn directory_descriptor_reaches_nothing_in_a_removed_tree() {
 }
 
 #[test]
-fn either_rmdir_or_a_racing_creation_succeeds() {
+fn rmdir_that_races_creations_loses_no_file() {
     let (grid, root) = start_grid();
-    let [remover, creator] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
-    for index in 0..40 {
-        let (directory, name) = (remover.get_path(&index.to_string()), format!("{index}/file"));
-        fs::create_dir(&directory).unwrap();
-        let (removal, creation) = std::thread::scope(|scope| {
-            let creation = scope.spawn(|| File::create(creator.get_path(&name))?.sync_all());
-            // Each `stat` delays the removal by one round trip.
-            (0..index % 20).for_each(|_| assert!(directory.exists()));
-            (fs::remove_dir(&directory), creation.join().unwrap())
+    let [remover, first, second] = [(); 3].map(|()| Mount::start(&grid, &root, &[]));
+    for index in 0..60 {
+        let name = &index.to_string();
+        let directory = &remover.get_path(name);
+        fs::create_dir(directory).unwrap();
+        let create_file = |mount: &Mount, file_name| {
+            File::create(mount.get_path(name).join(file_name))?.sync_all()
+        };
+        let (removal, creations) = std::thread::scope(|scope| {
+            let creation = scope.spawn(|| create_file(&first, "first"));
+            let removal = scope.spawn(|| {
+                // Each `stat` delays the removal by one round trip.
+                (0..index % 20).for_each(|_| assert!(directory.exists()));
+                fs::remove_dir(directory)
+            });
+            // The second mount takes the name as soon as it is free.
+            while !removal.is_finished() && second.get_path(name).exists() {}
+            let recreation = fs::create_dir_all(second.get_path(name))
+                .and_then(|()| create_file(&second, "second"));
+            (removal.join().unwrap(), [("first", creation.join().unwrap()), ("second", recreation)])
         });
-        if creation.is_ok() {
+        if removal.is_err() {
             assert_errno(removal, Errno::NOTEMPTY);
-            assert!(remover.get_path(&name).exists());
-        } else {
-            assert_errno(creation, Errno::NOENT);
-            removal.unwrap();
+        }
+        for (file_name, result) in creations {
+            assert_eq!(directory.join(file_name).exists(), result.is_ok());
+            if result.is_err() {
+                assert_errno(result, Errno::NOENT);
+            }
         }
     }
 }

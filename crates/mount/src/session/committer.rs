@@ -138,6 +138,13 @@ impl Session {
         }
     }
 
+    /// Waits for the outcome of any commit, and starts no other until the result is dropped.
+    pub(crate) async fn pause_commits(&self) -> Result<impl Drop> {
+        let mut committer = self.committer.lock().await;
+        self.resolve_pending(&mut committer).await?;
+        Ok(committer)
+    }
+
     /// Makes one attempt to commit the first batch, which is ready. After a permanent failure the
     /// queue is empty.
     pub(super) async fn commit_batch(&self, committer: &mut Committer) -> Result<()> {
