@@ -117,6 +117,39 @@ fn configured_scrubber_heals_damage_and_counts_it() {
 }
 
 #[test]
+fn stalled_catch_up_appears_in_the_log_the_metrics_and_the_status() {
+    let grid = Grid::start_with_options(&["--servers", "10", "--no-manager"]);
+    let (target, servers) = (grid.put_data(b"first"), grid.list_servers());
+    wait_until("all shares are current", || grid.run(&["check", &target]).exit_code == Some(0));
+    grid.kill_servers(&servers[..1]);
+    grid.run_with_input(&["put", "-", &target], &generate_data(8 << 20)).expect_text();
+    // The log takes 64 MiB.
+    let server = Daemon::start_server(&grid, &servers[0], "capacity = \"65 MiB\"");
+    server.wait_for_metric("truckee_server_stalled_shares", 1.0);
+    assert!(server.read_log().contains("a share cannot catch up"));
+    let status = String::from_utf8(grid.run(&["status"]).stdout).unwrap();
+    assert!(status.contains("1 shares cannot catch up: the disk or the storage quota"), "{status}");
+}
+
+#[test]
+fn alert_rules_use_only_metrics_that_a_healthy_grid_serves() {
+    let grid = Grid::start_with_options(&["--servers", "1"]);
+    let servers = grid.list_servers();
+    grid.kill_servers(&servers);
+    let server = Daemon::start_server(&grid, &servers[0], "");
+    let status: Value = grid.run(&["local", "status", ".", "--json"]).expect_json();
+    let manager_address = status["managers"][0]["address"].as_str().unwrap();
+    let metrics = server.fetch_metrics() + &fetch_page(manager_address, "/metrics");
+    let rules = include_str!("../../../packaging/prometheus/alerts.yml");
+    let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
+    let names: Vec<_> = words.filter(|word| word.starts_with("truckee_")).collect();
+    assert!(names.len() >= 10);
+    for name in names {
+        assert!(metrics.contains(&format!("\n{name}")), "{name} is not served");
+    }
+}
+
+#[test]
 fn metrics_count_operations_and_nothing_reveals_a_key() {
     let grid = Grid::start();
     let target = grid.put_data(&generate_data(1 << 16));

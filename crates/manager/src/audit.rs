@@ -144,9 +144,16 @@ impl Manager {
         };
         let live = file.placement.get_live_shares(&self.pool.get_roster());
         let indexes: Vec<_> = live.iter().filter(is_audited).collect();
-        let answers = indexes
-            .iter()
-            .map(|index| challenge.ask_server(remote, file.get_server(*index), *index));
+        let audit_server = async |server, index| match challenge
+            .ask_server(remote, server, index)
+            .await
+        {
+            Verdict::Failed(Fault::Withheld(failure)) if self.is_outage(server, &failure).await => {
+                Verdict::Excused
+            }
+            verdict => verdict,
+        };
+        let answers = indexes.iter().map(|index| audit_server(file.get_server(*index), *index));
         let answers = join_all(answers).await;
         let verdicts: Vec<_> = indexes.into_iter().zip(answers).collect();
         let select_shares = |predicate: fn(&Verdict) -> bool| -> ShareSet {

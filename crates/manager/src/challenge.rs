@@ -29,7 +29,8 @@ pub(crate) enum Fault {
 
 pub(crate) enum Verdict {
     Proved,
-    /// The server showed a newer signed root or placement, so it need not have the block.
+    /// The server showed a newer signed root or placement, so it need not have the block, or it
+    /// is down.
     Excused,
     Failed(Fault),
 }

@@ -71,6 +71,24 @@ impl FileState {
         self.select_shares(&[ShareCondition::Sound]).iter().filter(is_trusted).collect()
     }
 
+    /// Returns the voters whose servers can log a vote.
+    pub(crate) fn select_responsive(&self, servers: &ServerTable) -> ShareSet {
+        let is_responsive =
+            |index: &ShareIndex| !servers.get_record(&self.get_server(*index)).health.is_log_full;
+        self.select_voters().iter().filter(is_responsive).collect()
+    }
+
+    /// Returns the responsive voters that have room, and are current or can become so.
+    pub(crate) fn select_writable(&self, servers: &ServerTable) -> ShareSet {
+        let is_writable = |index: &ShareIndex| {
+            let record = servers.get_record(&self.get_server(*index));
+            let is_behind = self.conditions[index.as_usize()] == ShareCondition::Behind;
+            record.status.is_some_and(|status| status.accepts_new_shares)
+                && !(is_behind && record.health.stalled_share_count > 0)
+        };
+        self.select_responsive(servers).iter().filter(is_writable).collect()
+    }
+
     /// Returns how many more shares the data can lose. It is negative if fewer than k are trusted.
     pub(crate) fn count_spare_shares(&self, servers: &ServerTable) -> i32 {
         self.select_trusted(servers).count_shares() as i32

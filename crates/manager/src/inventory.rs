@@ -9,10 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
-use truckee_format::{FileId, Version};
+use truckee_format::{FileId, ShareIndex, Version};
 use truckee_protocol::{
-    Epoch, MAX_LISTED_SHARES, Reply, Request, ServerId, ShareSummary, SignedPlacement, Standing,
-    VerifiedRoster,
+    CredentialError, Epoch, MAX_LISTED_SHARES, PlacementError, RackLayout, Reply, Request,
+    ServerId, ShareSummary, SignedPlacement, Standing, VerifiedRoster,
 };
 use truckee_transport::Lane;
 
@@ -69,6 +69,10 @@ pub(crate) struct Inventory<'a> {
     cursors: BTreeMap<ServerId, Cursor>,
     /// The files that some listings have reached and others have not.
     window: BTreeMap<FileId, WindowEntry>,
+    /// For each such file whose placement has a revoked signer, the servers that list it so.
+    revoked_claim_counts: BTreeMap<FileId, usize>,
+    /// The files that have only such a placement.
+    pub(crate) unopenable_count: u64,
     /// The number of entries that servers have returned.
     pub(crate) entry_count: u64,
 }
@@ -87,12 +91,21 @@ pub(crate) fn select_credible<T: Ord + Default>(
 impl<'a> Inventory<'a> {
     pub(crate) fn new(manager: &'a Manager, servers: Vec<ServerId>) -> Self {
         let cursors = servers.into_iter().map(|server| (server, Cursor::default())).collect();
-        Self { manager, cursors, window: BTreeMap::new(), entry_count: 0 }
+        let (window, revoked_claim_counts) = Default::default();
+        Self { manager, cursors, window, revoked_claim_counts, unopenable_count: 0, entry_count: 0 }
     }
 
     /// Returns the number of servers whose listing was read to its end.
     pub(crate) fn count_finished_servers(&self) -> usize {
         self.cursors.values().filter(|cursor| cursor.is_finished).count()
+    }
+
+    /// Returns the racks of the live servers whose listing was not read to its end.
+    pub(crate) fn describe_unlisted(&self, roster: &VerifiedRoster) -> RackLayout {
+        let live = roster.servers.iter().filter_map(|entry| roster.get_live_server(&entry.id));
+        let unlisted = live
+            .filter(|entry| self.cursors.get(&entry.id).is_none_or(|cursor| !cursor.is_finished));
+        RackLayout::from_racks(unlisted.map(|entry| entry.rack.as_str()))
     }
 
     /// Returns the next files in the order of their identifiers, or `None` after the last.
@@ -117,6 +130,14 @@ impl<'a> Inventory<'a> {
             tokio::task::yield_now().await;
         }
         let (frontier, mut files) = (self.find_frontier(), Vec::new());
+        while let Some(entry) = self.revoked_claim_counts.first_entry()
+            && frontier.is_none_or(|last| Some(*entry.key()) <= last)
+        {
+            let (file_id, claim_count) = entry.remove_entry();
+            self.unopenable_count += u64::from(
+                claim_count > MAX_COLLUDING_SERVERS && !self.window.contains_key(&file_id),
+            );
+        }
         while let Some(entry) = self.window.first_entry()
             && frontier.is_none_or(|last| Some(*entry.key()) <= last)
         {
@@ -159,7 +180,13 @@ impl<'a> Inventory<'a> {
             cursor.last_file_id = Some(file_id);
             let known = self.window.get(&file_id);
             if known.is_none_or(|entry| entry.placement.epoch < placement.epoch) {
-                if roster.check_placement(&file_id, placement).is_err() {
+                if let Err(error) = roster.check_placement(&file_id, placement) {
+                    if error == PlacementError::Manager(CredentialError::Revoked)
+                        && summary.standing == Standing::Voting
+                        && !summary.deleted
+                    {
+                        *self.revoked_claim_counts.entry(file_id).or_default() += 1;
+                    }
                     continue;
                 }
                 let claims = self.window.remove(&file_id).map_or(Vec::new(), |entry| entry.claims);
@@ -213,12 +240,22 @@ impl<'a> Inventory<'a> {
         let conditions: Vec<_> =
             placement.members.iter().map(|member| classify_member(member.server)).collect();
         let denial_count = conditions.iter().filter(|it| **it == ShareCondition::Missing).count();
-        let kind = if !is_confirmed && 2 * denial_count >= conditions.len() {
-            FileKind::Unconfirmed
-        } else if members.iter().filter(|claim| claim.is_deleted).count() > liar_count {
+        let is_unreachable =
+            |index: &ShareIndex| conditions[index.as_usize()] == ShareCondition::Unreachable;
+        // Nothing moves a file without a version, so the roster may have dropped most of its members.
+        let has_no_data = || {
+            let live = placement.get_live_shares(&self.manager.pool.get_roster());
+            placement.epoch == Epoch(0)
+                && claims.iter().all(|claim| claim.latest_version == Version(0))
+                && live.iter().filter(is_unreachable).count() < placement.encoding.needed_shares()
+        };
+        let has_read_quorum = members.len() >= placement.quorums.read.into();
+        let kind = if members.iter().filter(|claim| claim.is_deleted).count() > liar_count {
             FileKind::Deleted
-        } else if version == Version(0) && members.len() > 2 * liar_count {
+        } else if version == Version(0) && (has_read_quorum || has_no_data()) {
             FileKind::Unfinished
+        } else if !is_confirmed && 2 * denial_count >= conditions.len() {
+            FileKind::Unconfirmed
         } else {
             FileKind::Live
         };

@@ -12,6 +12,7 @@ mod challenge;
 mod consensus;
 mod error;
 mod file;
+mod file_counts;
 mod handover;
 mod inspect;
 mod inventory;
@@ -32,10 +33,9 @@ mod targets;
 
 pub use batch::BatchReport;
 pub use error::{MoveError, NotManagerError};
+pub use file_counts::{DurabilityClass, EndangeredFile, FileCounts};
 pub use listing::ListedFile;
 pub use manager::Manager;
 pub use options::ManagerOptions;
 pub use plan::MoveReason;
-pub use status::{
-    EndangeredFile, FileCounts, GridStatus, RepairProgress, ServerHealth, ServerSummary,
-};
+pub use status::{GridStatus, RepairProgress, ServerHealth, ServerSummary};

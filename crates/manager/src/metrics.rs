@@ -13,7 +13,7 @@ use truckee_metrics::MetricsListener;
 
 use crate::page::render_page;
 use crate::status::format_variant;
-use crate::{Manager, ServerSummary};
+use crate::{Manager, ServerHealth, ServerSummary};
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -51,14 +51,18 @@ impl Collector for StatusCollector {
         let (status, progress, encoder) =
             (self.0.get_status(), self.0.get_progress(), &mut encoder);
         let files = &status.files;
+        let quarantined = status.servers.iter().filter(|it| it.health == ServerHealth::Quarantined);
         #[rustfmt::skip]
         let gauges = [
             ("can_lose_two_racks", "1 if every file would stay writable", f64::from(status.can_lose_two_racks)),
             ("data_survives_two_racks", "1 if no file would lose data", f64::from(status.data_survives_two_racks)),
             ("running_managers", "Managers that announce themselves", status.managers.len() as f64),
+            ("quarantined_servers", "Servers that a manager has quarantined", quarantined.count() as f64),
             ("roster_serial", "The serial of the manager's roster", status.roster_serial as f64),
             ("degraded_files", "Files with fewer than N sound shares", files.degraded as f64),
-            ("unwritable_files", "Files with fewer than W voters", files.unwritable as f64),
+            ("unreadable_files", "Files that a new client cannot read now", (files.unreadable + files.unopenable) as f64),
+            ("unwritable_files", "Files that cannot store a write now", (files.unwritable + files.unopenable) as f64),
+            ("weak_files", "Files that do not survive two racks and f liars", files.weak as f64),
             ("unconfirmed_files", "Files that at most two servers list", files.unconfirmed as f64),
             ("queued_files", "Files that wait for a repair", progress.queued_files as f64),
             ("active_files", "Files that are being repaired", progress.active_files as f64),

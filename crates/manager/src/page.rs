@@ -16,7 +16,8 @@ pub(crate) fn render_page(status: &GridStatus, progress: &RepairProgress) -> Str
     for server in &status.servers {
         racks.entry(&server.rack).or_default().push(server);
     }
-    let quarantined: Vec<_> = status.servers.iter().filter(|it| it.evidence.is_some()).collect();
+    let causes = status.servers.iter().filter_map(|it| Some((&it.name, it.get_cause()?)));
+    let causes: Vec<_> = causes.collect();
     let page = html! {
         (DOCTYPE)
         html lang="en" {
@@ -37,12 +38,10 @@ pub(crate) fn render_page(status: &GridStatus, progress: &RepairProgress) -> Str
                     }
                 }
                 div.columns { (render_files(&status.files)) (render_progress(progress)) }
-                h2 { "Quarantined servers" }
-                @if quarantined.is_empty() { p.note { "None." } }
+                h2 { "Quarantined and failing servers" }
+                @if causes.is_empty() { p.note { "None." } }
                 table {
-                    @for server in quarantined {
-                        tr { th { (server.name) } td { code { (server.evidence.as_deref().unwrap_or_default()) } } }
-                    }
+                    @for (name, cause) in causes { tr { th { (name) } td { code { (cause) } } } }
                 }
                 h2 { "Racks" }
                 table {
@@ -67,7 +66,14 @@ fn render_files(files: &FileCounts) -> Markup {
             table {
                 (render_row("Total", files.total))
                 (render_row("Degraded", files.degraded))
+                (render_row("Not readable now", files.unreadable))
                 (render_row("Not writable now", files.unwritable))
+                @for class in &files.by_durability {
+                    tr {
+                        th { (class.encoding) ": a write survives " (class.describe_survival()) }
+                        td { (class.file_count) }
+                    }
+                }
                 @for (failures, count) in &files.by_survivable_failures {
                     tr {
                         @if *failures < 0 {

@@ -5,14 +5,15 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::time::{sleep, timeout};
 use truckee_format::PublicKey;
 use truckee_protocol::{
-    Announcement, MAX_MANAGER_COUNT, MAX_QUARANTINE_COUNT, Quarantine, Reply, Request, ServerId,
-    SignedAnnouncement, VerifiedRoster,
+    Announcement, HealthReport, MAX_MANAGER_COUNT, MAX_QUARANTINE_COUNT, Quarantine, Reply,
+    Request, ServerId, SignedAnnouncement, VerifiedRoster,
 };
-use truckee_transport::Lane;
+use truckee_quorum::Failure;
+use truckee_transport::{CallError, Lane};
 
 use crate::{Manager, ServerHealth};
 
@@ -81,8 +82,11 @@ impl Manager {
     }
 
     async fn probe_server(&self, server: ServerId) {
-        let reply = self.call_server(server, Lane::Interactive, Request::GetStatus, PROBE_TIMEOUT);
-        let status = match reply.await {
+        let call_server =
+            |request| self.call_server(server, Lane::Interactive, request, PROBE_TIMEOUT);
+        let (status, health) =
+            join(call_server(Request::GetStatus), call_server(Request::GetHealth)).await;
+        let status = match status {
             Some(Reply::Status(status)) => Some(status),
             _ => None,
         };
@@ -94,6 +98,32 @@ impl Manager {
             tracing::info!(server, is_up, "a server's reachability changed");
         }
         record.record_probe(status);
+        let health = match health {
+            Some(Reply::Health(health)) => health.escape_texts(),
+            _ => HealthReport::default(),
+        };
+        if let (None, Some(problem)) = (record.health.describe_problem(), health.describe_problem())
+        {
+            let server = self.pool.get_roster().get_server_name(&server);
+            tracing::warn!(server, problem, "a server reports a problem");
+        }
+        record.health = health;
+    }
+
+    /// Returns whether `failure` shows only that `server` is down or out of reach.
+    pub(crate) async fn is_outage(&self, server: ServerId, failure: &Failure) -> bool {
+        match failure {
+            Failure::Refused(_)
+            | Failure::InvalidReply
+            | Failure::Call(CallError::MalformedReply) => false,
+            // A server that drops one request and answers the next has withheld its reply.
+            Failure::Silent | Failure::Call(CallError::ConnectionLost | CallError::TimedOut) => {
+                self.call_server(server, Lane::Interactive, Request::GetStatus, PROBE_TIMEOUT)
+                    .await
+                    .is_none()
+            }
+            Failure::Call(_) => true,
+        }
     }
 
     fn build_announcement(&self, roster: &VerifiedRoster) -> Arc<SignedAnnouncement> {

@@ -7,14 +7,15 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use truckee_protocol::{ServerId, VerifiedRoster};
+use truckee_format::Encoding;
+use truckee_protocol::{RackLayout, ServerId, VerifiedRoster};
 
 use crate::file::{FileKind, FileState, ShareCondition};
 use crate::inventory::Inventory;
 use crate::plan::Planner;
 use crate::queue::Urgency;
 use crate::state::State;
-use crate::{FileCounts, Manager};
+use crate::{DurabilityClass, FileCounts, Manager};
 
 /// The mean rate at which regular scans read entries, which sets their interval on a large grid.
 const ENTRIES_PER_SECOND: u64 = 10_000;
@@ -30,6 +31,8 @@ pub(crate) struct ScanSummary {
     pub(crate) files: FileCounts,
     /// The number of servers whose listing was read to its end.
     pub(crate) listed_server_count: usize,
+    /// Whether the other live servers could hold a whole file.
+    pub(crate) may_have_unlisted_files: bool,
     pub(crate) entry_count: u64,
     pub(crate) duration: Duration,
     pub(crate) end_time: Instant,
@@ -143,7 +146,13 @@ impl Manager {
         state.servers.update_totals(&roster);
         let duration = start_time.elapsed();
         tracing::debug!(counts.total, counts.degraded, ?duration, "scanned the inventory");
+        counts.unopenable = inventory.unopenable_count;
         state.last_scan = Some(ScanSummary {
+            may_have_unlisted_files: can_hold_file(
+                &inventory.describe_unlisted(&roster),
+                &roster,
+                &counts,
+            ),
             files: counts,
             listed_server_count: inventory.count_finished_servers(),
             entry_count: inventory.entry_count,
@@ -182,6 +191,17 @@ impl Manager {
         }
         file
     }
+}
+
+/// Returns whether `servers` fit a file with the roster's default encoding, or with one in `counts`.
+fn can_hold_file(servers: &RackLayout, roster: &VerifiedRoster, counts: &FileCounts) -> bool {
+    let default = RackLayout::from_roster(roster).resolve_encoding(Encoding::default());
+    default.is_ok_and(|encoding| servers.is_fully_durable(&encoding))
+        || counts.by_durability.iter().any(|DurabilityClass { example, survived_liars, .. }| {
+            let quorums = servers.compute_quorums(example);
+            quorums
+                .is_ok_and(|quorums| Some(quorums.count_survived_liars(example)) >= *survived_liars)
+        })
 }
 
 enum Assessment {

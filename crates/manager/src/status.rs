@@ -3,13 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use truckee_protocol::{ServerEntry, ServerState, VerifiedRoster};
+use truckee_protocol::{ServerEntry, ServerState};
 
-use crate::file::{FileKind, FileState};
 use crate::servers::ServerTable;
-use crate::{Manager, MoveReason};
-
-const MAX_LISTED_FILES: usize = 10;
+use crate::{FileCounts, Manager, MoveReason};
 
 /// The state of a grid as of the last probes and the last scan.
 #[derive(Clone, Debug, Serialize)]
@@ -23,6 +20,9 @@ pub struct GridStatus {
     pub is_inventory_complete: bool,
     /// The servers that are not marked lost and did not list their shares.
     pub unlisted_server_count: usize,
+    /// Whether those servers could hold every share of a file, which would then be unreadable and
+    /// uncounted. Both answers then cover only the listed files, and are no if there are none.
+    pub may_have_unlisted_files: bool,
     /// The roster's serial.
     pub roster_serial: u64,
     /// The files.
@@ -37,43 +37,6 @@ pub struct GridStatus {
     pub scan_age_seconds: Option<f64>,
 }
 
-/// Counts of files. A share counts if it votes, is current, and its server is not quarantined.
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct FileCounts {
-    /// The files that have a version and are not deleted. The next seven fields describe these.
-    pub total: u64,
-    /// Those with fewer than N shares.
-    pub degraded: u64,
-    /// The number of files for each number of further server failures that their data survives.
-    /// The key is negative where fewer than k shares are reachable.
-    pub by_survivable_failures: BTreeMap<i32, u64>,
-    /// Those with fewer than W voters now, which no manager can repair by itself.
-    pub unwritable: u64,
-    /// Those that some two racks would leave with fewer than k shares.
-    pub lost_after_two_racks: u64,
-    /// Those that some two racks would leave with fewer than R.
-    pub unreadable_after_two_racks: u64,
-    /// Those that some two racks would leave with fewer than W.
-    pub unwritable_after_two_racks: u64,
-    /// The ten most endangered of the degraded ones.
-    pub most_endangered: Vec<EndangeredFile>,
-    /// The deleted files, of which only tombstones remain.
-    pub deleted: u64,
-    /// The files that have no version yet.
-    pub unfinished: u64,
-    /// The files that at most two servers list and half of their members deny.
-    pub unconfirmed: u64,
-}
-
-/// A degraded file.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-pub struct EndangeredFile {
-    /// The number of further server failures that its data survives.
-    pub survivable_failures: i32,
-    /// Its identifier, which gives no access to its contents.
-    pub file_id: String,
-}
-
 /// How a server is doing. The first variant that applies is reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -86,6 +49,10 @@ pub enum ServerHealth {
     Dead,
     /// It did not answer the last probe.
     Down,
+    /// Its checkpoints fail, so its log fills.
+    Failing,
+    /// Some of its shares cannot catch up.
+    Behind,
     /// The roster marks it as draining.
     Draining,
     /// It takes no new shares.
@@ -113,6 +80,15 @@ pub struct ServerSummary {
     pub assigned_shares: u64,
     /// Why it is quarantined.
     pub evidence: Option<String>,
+    /// Why it cannot checkpoint or catch up, in its own words.
+    pub problem: Option<String>,
+}
+
+impl ServerSummary {
+    /// Returns the evidence or the problem behind its health.
+    pub fn get_cause(&self) -> Option<&str> {
+        self.evidence.as_deref().or(self.problem.as_deref())
+    }
 }
 
 /// What one manager has done since it started.
@@ -154,62 +130,38 @@ impl GridStatus {
     /// Answers "can I lose two racks right now?" in one sentence.
     pub fn describe_answer(&self) -> String {
         let FileCounts { total, lost_after_two_racks, unwritable_after_two_racks, .. } = self.files;
+        let FileCounts { unreadable, unwritable, unopenable, unconfirmed, .. } = self.files;
         if self.scan_age_seconds.is_none() {
             "Unknown: the first scan has not ended.".into()
-        } else if !self.is_inventory_complete {
+        } else if unreadable + unopenable > 0 {
+            format!(
+                "No: {} of {} files are not readable now.",
+                unreadable + unopenable,
+                total + unopenable
+            )
+        } else if !self.is_inventory_complete || (self.may_have_unlisted_files && total == 0) {
             format!("No: {} servers did not list their shares.", self.unlisted_server_count)
         } else if !self.data_survives_two_racks {
             format!("No: {lost_after_two_racks} of {total} files could lose data.")
+        } else if unwritable > 0 {
+            format!(
+                "No: all data would survive, but {unwritable} of {total} files are not writable now."
+            )
         } else if !self.can_lose_two_racks {
             format!(
                 "No: all data would survive, but {unwritable_after_two_racks} of {total} files could refuse writes."
             )
+        } else if self.may_have_unlisted_files {
+            format!(
+                "Yes: every file that is listed would stay readable and writable, but {} servers did not list their shares and may hold others.",
+                self.unlisted_server_count
+            )
+        } else if unconfirmed > 0 {
+            format!(
+                "Yes for {total} files. At most two servers list {unconfirmed} more, which are lost or invented."
+            )
         } else {
             "Yes: every file would stay readable and writable.".into()
-        }
-    }
-}
-
-impl FileCounts {
-    pub(crate) fn add_file(
-        &mut self,
-        roster: &VerifiedRoster,
-        servers: &ServerTable,
-        file: &FileState,
-    ) {
-        *match file.kind {
-            FileKind::Live => &mut self.total,
-            FileKind::Deleted => &mut self.deleted,
-            FileKind::Unfinished => &mut self.unfinished,
-            FileKind::Unconfirmed => &mut self.unconfirmed,
-        } += 1;
-        if file.kind != FileKind::Live {
-            return;
-        }
-        let (placement, trusted) = (&file.placement, file.select_trusted(servers));
-        let racks = file.list_racks(roster);
-        let mut racks: Vec<_> = trusted.iter().map(|index| racks[index.as_usize()]).collect();
-        racks.sort_unstable();
-        let mut rack_sizes: Vec<_> = racks.chunk_by(PartialEq::eq).map(<[_]>::len).collect();
-        rack_sizes.sort_unstable();
-        let remaining_count: usize = rack_sizes.iter().rev().skip(2).sum();
-        let (needed_count, quorums) = (placement.encoding.needed_shares(), placement.quorums);
-        self.unwritable += u64::from(!quorums.is_write_quorum(file.select_voters()));
-        self.lost_after_two_racks += u64::from(remaining_count < needed_count);
-        self.unreadable_after_two_racks +=
-            u64::from(remaining_count < needed_count.max(quorums.read.into()));
-        self.unwritable_after_two_racks += u64::from(remaining_count < quorums.write.into());
-        let survivable_failures = file.count_spare_shares(servers);
-        *self.by_survivable_failures.entry(survivable_failures).or_default() += 1;
-        if trusted != placement.get_all_shares() {
-            self.degraded += 1;
-            let listed = &mut self.most_endangered;
-            let index = listed.partition_point(|it| it.survivable_failures <= survivable_failures);
-            if index < MAX_LISTED_FILES {
-                let file_id = placement.file_id.to_string();
-                listed.insert(index, EndangeredFile { survivable_failures, file_id });
-                listed.truncate(MAX_LISTED_FILES);
-            }
         }
     }
 }
@@ -222,6 +174,8 @@ impl ServerTable {
             _ if record.get_evidence().is_some() => ServerHealth::Quarantined,
             _ if self.is_dead(&entry.id) => ServerHealth::Dead,
             _ if !record.is_up() => ServerHealth::Down,
+            _ if record.health.checkpoint_error.is_some() => ServerHealth::Failing,
+            _ if record.health.stalled_share_count > 0 => ServerHealth::Behind,
             ServerState::Draining => ServerHealth::Draining,
             _ if record.status.is_some_and(|status| !status.accepts_new_shares) => {
                 ServerHealth::Full
@@ -246,6 +200,7 @@ impl Manager {
                 assigned_bytes: record.assigned_bytes,
                 assigned_shares: record.assigned_shares,
                 evidence: record.get_evidence().cloned(),
+                problem: record.health.describe_problem(),
             }
         };
         let scan = state.last_scan.as_ref();
@@ -253,9 +208,14 @@ impl Manager {
         let live_count = roster.servers.iter().filter(|it| it.state != ServerState::Lost).count();
         let listed_count = scan.map_or(0, |scan| scan.listed_server_count);
         let is_inventory_complete = 2 * listed_count > live_count;
-        let data_survives_two_racks = is_inventory_complete && files.lost_after_two_racks == 0;
+        let may_have_unlisted_files = scan.is_some_and(|scan| scan.may_have_unlisted_files);
+        let data_survives_two_racks = is_inventory_complete
+            && (files.total > 0 || !may_have_unlisted_files)
+            && files.lost_after_two_racks == 0;
         GridStatus {
-            can_lose_two_racks: data_survives_two_racks && files.unwritable_after_two_racks == 0,
+            can_lose_two_racks: data_survives_two_racks
+                && files.unwritable_after_two_racks + files.unopenable == 0,
+            may_have_unlisted_files,
             data_survives_two_racks,
             is_inventory_complete,
             unlisted_server_count: live_count.saturating_sub(listed_count),

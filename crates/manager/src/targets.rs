@@ -13,7 +13,7 @@ use truckee_protocol::{
 use truckee_quorum::{Failure, RemoteFile};
 use truckee_transport::Lane;
 
-use crate::challenge::{Challenge, Verdict};
+use crate::challenge::{Challenge, Fault, Verdict};
 use crate::file::FileState;
 use crate::plan::{Plan, Replacement};
 use crate::{Manager, MoveError};
@@ -152,6 +152,11 @@ impl Manager {
                 && let Verdict::Failed(fault) =
                     challenge.ask_server(remote, target.id, *index).await
             {
+                if let Fault::Withheld(failure) = &fault
+                    && self.is_outage(target.id, failure).await
+                {
+                    return Err(self.reject_target(replacement, failure.to_string()));
+                }
                 self.state.lock().servers.get_record_mut(target.id).demote_server();
                 let cause = format!("failed an audit of {}", challenge.describe_fault(&fault));
                 return Err(self.reject_target(replacement, cause));

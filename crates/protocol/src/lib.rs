@@ -7,6 +7,7 @@ mod acceptor;
 mod announcement;
 mod credential;
 mod fork;
+mod health;
 mod layout;
 mod lease;
 mod lease_table;
@@ -30,6 +31,7 @@ pub use announcement::{
 };
 pub use credential::{Credential, CredentialError, Role, SignedCredential};
 pub use fork::Fork;
+pub use health::HealthReport;
 pub use layout::RackLayout;
 pub use lease::{
     ClientId, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseClaim, LeaseMode, LeaseRequest,

@@ -11,9 +11,10 @@ use truckee_format::{
 };
 
 use crate::{
-    AcceptorReport, DurablePosition, Epoch, Incarnation, LeaseClaim, LeaseRequest, Placement,
-    PlacementRegister, Refusal, SignedAnnouncement, SignedManagerBallot, SignedPlacement,
-    SignedPlacementProposal, SignedPosition, SignedTombstone, SyncState, SyncStatus,
+    AcceptorReport, DurablePosition, Epoch, HealthReport, Incarnation, LeaseClaim, LeaseRequest,
+    Placement, PlacementRegister, Refusal, SignedAnnouncement, SignedManagerBallot,
+    SignedPlacement, SignedPlacementProposal, SignedPosition, SignedTombstone, SyncState,
+    SyncStatus,
 };
 
 /// The largest encoded request or reply.
@@ -67,6 +68,8 @@ pub enum Request {
     GetSyncStatus(Option<Arc<SignedPosition>>),
     /// Declares the server's disk current, so that its shares count as synced. Only a manager may.
     TrustDisk,
+    /// Asks for [`Reply::Health`]. Only a manager may.
+    GetHealth,
 }
 
 /// A request about one file.
@@ -288,6 +291,8 @@ pub enum Reply {
     Position(Option<Arc<SignedPosition>>),
     /// The server's position, rollbacks and blocked shares.
     SyncStatus(Box<SyncStatus>),
+    /// The server's failures.
+    Health(HealthReport),
 }
 
 /// The hashes that turn a parent's tree root into that of its child.

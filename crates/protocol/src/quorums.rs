@@ -157,6 +157,11 @@ impl Quorums {
         Ok(Self { write: write as u8, read: read as u8, two_rack_shares: two_racks as u8 })
     }
 
+    /// Returns whether k of a write's W holders are outside any two racks. Computed quorums ensure it.
+    pub fn survives_two_racks(&self, encoding: &Encoding) -> bool {
+        usize::from(self.write) >= usize::from(self.two_rack_shares) + encoding.needed_shares()
+    }
+
     /// Returns how many lying or corrupt servers, up to f, an acknowledged write survives in addition
     /// to any two racks. Of its W holders, L may be in those racks, and k must be intact.
     pub fn count_survived_liars(&self, encoding: &Encoding) -> usize {

@@ -85,7 +85,7 @@ pub enum Refusal {
     Forked(Fork),
 }
 
-fn escape_text(text: &str) -> String {
+pub(crate) fn escape_text(text: &str) -> String {
     text.escape_debug().take(MAX_SHOWN_CHARACTERS).collect()
 }
 

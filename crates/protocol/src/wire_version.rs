@@ -50,6 +50,7 @@ pub fn downgrade_request(request: Request, version: WireVersion) -> Option<Reque
         Request::KeepPosition { .. } | Request::GetSyncStatus(_) | Request::TrustDisk => {
             (version >= WireVersion::V2).then_some(request)
         }
+        Request::GetHealth => (version >= WireVersion::V2).then_some(request),
         Request::GetStatus | Request::ListShares { .. } | Request::ExchangeAnnouncements(_) => {
             (version >= WireVersion::V1).then_some(request)
         }
@@ -97,6 +98,7 @@ pub fn downgrade_response(response: Response, version: WireVersion) -> Response 
 
 fn downgrade_reply_to_v1(reply: Reply) -> Reply {
     match reply {
+        Reply::Health(_) => Reply::Done,
         // A version-1 peer would count any report as evidence. It ignores this reply.
         Reply::PeerShare { sync_state: SyncState::Copied | SyncState::RolledBack, .. } => {
             Reply::Done

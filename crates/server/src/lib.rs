@@ -8,6 +8,7 @@ mod backlog;
 mod control;
 mod error;
 mod forks;
+mod health;
 mod hosted_share;
 mod metrics;
 mod options;

@@ -119,6 +119,7 @@ impl Server {
         use MetricType::{Counter, Gauge};
         let (usage, requests, repairs) =
             (self.store.get_usage(), &self.request_metrics, &self.repair_metrics);
+        let health = self.get_health();
         vec![
             (Counter, "received_bytes", "Record bytes in requests", requests.received_bytes.get()),
             (Counter, "sent_bytes", "Record bytes in replies", requests.sent_bytes.get()),
@@ -127,6 +128,9 @@ impl Server {
             (Gauge, "used_bytes", "The disk space of the store", usage.used_bytes),
             (Gauge, "shares", "Shares, including tombstones", usage.share_count),
             (Gauge, "accepts_new_shares", "0 if the server is full", self.has_space().into()),
+            (Gauge, "checkpoint_failing", "1 if checkpoints fail", health.checkpoint_error.is_some().into()),
+            (Gauge, "log_full", "1 if failing checkpoints have filled the log", health.is_log_full.into()),
+            (Gauge, "stalled_shares", "Shares that cannot catch up", health.stalled_share_count),
             (Gauge, "overlay_bytes", "Memory that awaits a checkpoint", usage.overlay_bytes),
             (Gauge, "roster_serial", "The serial of the roster", self.pool.get_roster().serial),
             (Counter, "group_commits", "Syncs of the log", usage.commit_count),

@@ -14,6 +14,7 @@ use truckee_transport::{Handler, Pool};
 
 use crate::backlog::BACKLOG_BYTES;
 use crate::control::Control;
+use crate::health::CatchUpFailures;
 use crate::hosted_share::HostedShare;
 use crate::metrics::{RepairMetrics, RequestMetrics};
 use crate::repair::{self, RepairLimits};
@@ -43,6 +44,7 @@ pub struct Server {
     pub(crate) backlog_budget: Arc<Semaphore>,
     pub(crate) request_metrics: RequestMetrics,
     pub(crate) repair_metrics: RepairMetrics,
+    pub(crate) catch_up_failures: CatchUpFailures,
     pub(crate) repair_limits: RepairLimits,
     pub(crate) repair_queue: mpsc::Sender<Arc<HostedShare>>,
     pub(crate) announcements: Mutex<Announcements>,
@@ -99,6 +101,7 @@ impl Server {
             backlog_budget: Arc::new(Semaphore::new(BACKLOG_BYTES)),
             request_metrics: RequestMetrics::default(),
             repair_metrics: RepairMetrics::default(),
+            catch_up_failures: CatchUpFailures::default(),
 
             repair_queue,
             repair_receiver: Mutex::new(Some(repair_receiver)),
@@ -210,11 +213,15 @@ impl Server {
     /// Returns the server's account of its capacity.
     pub fn get_status(&self) -> ServerStatus {
         let usage = self.store.get_usage();
+        // Without free inodes, more writes would fill the log, and then reads would fail too.
+        let can_checkpoint =
+            !matches!(self.store.get_checkpoint_error(), Some(StoreError::DiskFull));
         ServerStatus {
             capacity_bytes: usage.capacity_bytes,
             free_bytes: usage.free_bytes,
             share_count: usage.share_count,
-            accepts_new_shares: usage.free_bytes > MAX_RESERVE_BYTES.min(usage.capacity_bytes / 16),
+            accepts_new_shares: can_checkpoint
+                && usage.free_bytes > MAX_RESERVE_BYTES.min(usage.capacity_bytes / 16),
         }
     }
 

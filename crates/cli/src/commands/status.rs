@@ -65,14 +65,23 @@ fn print_status(status: &GridStatus) -> Result<()> {
     let managers = if managers.is_empty() { "none running".into() } else { managers.join(", ") };
     print_line(format_args!("Managers: {managers}"))?;
     print_line(format_args!(
-        "Files:    {} in total, {} degraded, {} not writable now",
-        files.total, files.degraded, files.unwritable
+        "Files:    {} in total, {} degraded, {} not readable now, {} not writable now",
+        files.total, files.degraded, files.unreadable, files.unwritable
     ))?;
     if files.unconfirmed > 0 {
         let count = files.unconfirmed;
         print_line(format_args!("          {count} more that at most two servers know of"))?;
     }
+    if files.unopenable > 0 {
+        let count = files.unopenable;
+        print_line(format_args!("          {count} more whose placement has a revoked signer"))?;
+    }
     if files.total > 0 {
+        print_line("")?;
+        let rows = files.by_durability.iter().map(|class| {
+            [class.encoding.clone(), class.describe_survival(), class.file_count.to_string()]
+        });
+        print_table(["ENCODING", "EVERY WRITE SURVIVES", "FILES"], rows)?;
         print_line("")?;
         let rows = files.by_survivable_failures.iter().map(|(failures, count)| match failures {
             0.. => [failures.to_string(), count.to_string()],
@@ -84,13 +93,13 @@ fn print_status(status: &GridStatus) -> Result<()> {
     let rows: Vec<_> = unhealthy
         .map(|server| {
             let (health, shares) = (server.health.to_string(), server.assigned_shares.to_string());
-            let evidence = server.evidence.clone().unwrap_or_default();
-            [server.name.clone(), server.rack.clone(), health, shares, evidence]
+            let cause = server.get_cause().unwrap_or_default().into();
+            [server.name.clone(), server.rack.clone(), health, shares, cause]
         })
         .collect();
     if !rows.is_empty() {
         print_line("")?;
-        print_table(["SERVER", "RACK", "HEALTH", "SHARES", "EVIDENCE"], rows)?;
+        print_table(["SERVER", "RACK", "HEALTH", "SHARES", "CAUSE"], rows)?;
     }
     Ok(())
 }

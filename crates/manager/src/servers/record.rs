@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use truckee_format::Entropy;
-use truckee_protocol::{Incarnation, Quarantine, ServerId, ServerStatus};
+use truckee_protocol::{HealthReport, Incarnation, Quarantine, ServerId, ServerStatus};
 
 /// How long a server that lost or failed to copy a share is the last choice of target.
 const DEMOTION_TIME: Duration = Duration::from_secs(24 * 3600);
@@ -24,6 +24,8 @@ const MAX_INBOUND_MOVES: usize = 3;
 pub(crate) struct ServerRecord {
     /// Its last answer to a probe.
     pub(crate) status: Option<ServerStatus>,
+    /// Its last account of its own failures. It is empty for a server of release 0.1.
+    pub(crate) health: HealthReport,
     down_since: Option<Instant>,
     pub(crate) last_probe_failure: Option<Instant>,
     /// The disk space of the shares that placements assign to it. It does not rest on its own word.

@@ -8,4 +8,5 @@ mod liars;
 mod load;
 mod rebalancing;
 mod reclamation;
+mod status;
 mod support;

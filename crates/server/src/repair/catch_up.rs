@@ -19,7 +19,24 @@ const MAX_PIN_ATTEMPT_COUNT: usize = 8;
 const PIN_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Repair<'_> {
+    /// Catches up, and records the outcome for the server's health report.
     pub(super) async fn catch_up(&self) -> RepairResult {
+        let result = self.copy_latest_version().await;
+        let (failures, file_id) = (&self.server.catch_up_failures, self.hosted.get_file_id());
+        let is_voting = self.hosted.lock(self.server).get_standing() == Standing::Voting;
+        match &result {
+            // The manager reports a move's target that fails, and chooses another.
+            Err(error) if is_voting => {
+                let is_disk_error =
+                    matches!(error, RepairError::Store(StoreError::DiskFull | StoreError::Io(_)));
+                failures.record_failure(file_id, error.to_string(), is_disk_error);
+            }
+            _ => failures.clear_failure(&file_id),
+        }
+        result
+    }
+
+    async fn copy_latest_version(&self) -> RepairResult {
         let sink = Sink::new(self, StagingBase::Applied).await;
         let _pin = self.pin_version_for_move().await?;
         let (root, applied_version, damaged_nodes) = {

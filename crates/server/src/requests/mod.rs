@@ -80,7 +80,10 @@ impl Handler for RequestHandler {
             Request::ListShares { after } if caller.role == Role::Manager => {
                 server.list_shares(after)
             }
-            Request::ListShares { .. } => Err(Refusal::Forbidden),
+            Request::GetHealth if caller.role == Role::Manager => {
+                Ok(Reply::Health(server.get_health()).into())
+            }
+            Request::ListShares { .. } | Request::GetHealth => Err(Refusal::Forbidden),
             Request::KeepPosition { position, checked } => {
                 server.keep_position(caller, position, checked)
             }
@@ -141,8 +144,14 @@ impl Handler for RequestHandler {
     }
 
     fn wait_for_capacity(&self, request: &Request) -> Option<BoxFuture<'static, ()>> {
-        // A freshness round logs nothing, so it need not wait for a checkpoint.
-        let is_read_only = matches!(request, Request::File(_, FileRequest::ReadLatest { .. }));
+        // Freshness rounds, probes and listings log nothing, so they need not wait for a checkpoint.
+        let is_read_only = matches!(
+            request,
+            Request::GetStatus
+                | Request::GetHealth
+                | Request::ListShares { .. }
+                | Request::File(_, FileRequest::ReadLatest { .. })
+        );
         if is_read_only || self.0.store.has_log_space() {
             return None;
         }

@@ -105,6 +105,7 @@ struct DiskState {
     /// Files opened in an earlier epoch fail, so a store cannot outlive a power loss.
     epoch: u64,
     capacity_bytes: u64,
+    file_limit: usize,
     max_delay: Duration,
     remaining_operation_count: Option<u64>,
     remaining_sync_count: Option<u64>,
@@ -170,6 +171,7 @@ impl MemoryDisk {
             random: ChaCha8Rng::seed_from_u64(seed),
             epoch: 0,
             capacity_bytes: DEFAULT_CAPACITY_BYTES,
+            file_limit: usize::MAX,
             max_delay: Duration::ZERO,
             remaining_operation_count: None,
             remaining_sync_count: None,
@@ -230,6 +232,11 @@ impl MemoryDisk {
     /// Sets the size of the disk. It may be less than the allocated space.
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.0.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Makes creating a file fail once `file_limit` exist, as on a file system without free inodes.
+    pub fn set_file_limit(&self, file_limit: usize) {
+        self.0.lock().file_limit = file_limit;
     }
 
     /// Delays each job by a random time of at most `max_delay`.
@@ -310,6 +317,9 @@ impl Disk for MemoryDisk {
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut state = self.begin_operation()?;
         state.begin_open()?;
+        if state.content.names.len() >= state.file_limit {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let inode = state.content.next_inode;
         state.content.next_inode += 1;
         state.content.files.insert(inode, FileContent::default());

@@ -36,38 +36,51 @@ pub fn describe_listing_gap(status: &GridStatus) -> Option<String> {
     })
 }
 
+#[derive(serde::Serialize)]
+struct FileRow {
+    file_id: String,
+    version: u64,
+    stored_bytes: u64,
+    voting_share_count: usize,
+    total_share_count: usize,
+    encoding: String,
+    /// The lying or corrupt servers that a write survives in addition to any two racks.
+    survived_liars: usize,
+}
+
 /// Prints the files that have a version and are not deleted, as the servers report them.
 pub async fn print_files(session: &AdminSession, is_json: bool) -> Result<()> {
     session.fetch_roster().await?;
     let mut rows = Vec::new();
     let add_row = |file: ListedFile| {
-        let share_counts = (file.voting_shares.count_shares(), file.placement.members.len());
-        rows.push((file.placement.file_id, file.version, compute_total_bytes(&file), share_counts));
+        let encoding = file.placement.encoding;
+        rows.push(FileRow {
+            file_id: file.placement.file_id.to_string(),
+            version: file.version.0,
+            stored_bytes: compute_total_bytes(&file),
+            voting_share_count: file.voting_shares.count_shares(),
+            total_share_count: encoding.total_shares(),
+            encoding: encoding.format_counts(),
+            survived_liars: file.placement.quorums.count_survived_liars(&encoding),
+        });
     };
     if let Some(gap) = describe_listing_gap(&session.manager.visit_files(add_row).await) {
         print_message(format_args!("warning: {gap}"));
     }
     if is_json {
-        let objects = rows.into_iter().map(|(file_id, version, stored_bytes, (voting, total))| {
-            json!({
-                "file_id": file_id.to_string(),
-                "version": version.0,
-                "stored_bytes": stored_bytes,
-                "voting_share_count": voting,
-                "total_share_count": total,
-            })
-        });
-        return print_json(&json!({ "files": objects.collect::<Vec<_>>() }));
+        return print_json(&json!({ "files": rows }));
     }
-    let cells = rows.into_iter().map(|(file_id, version, stored_bytes, (voting, total))| {
+    let cells = rows.into_iter().map(|row| {
         [
-            file_id.to_string(),
-            version.to_string(),
-            format_size(stored_bytes),
-            format!("{voting}/{total}"),
+            row.file_id,
+            row.version.to_string(),
+            format_size(row.stored_bytes),
+            format!("{}/{}", row.voting_share_count, row.total_share_count),
+            row.encoding,
+            row.survived_liars.to_string(),
         ]
     });
-    print_table(["FILE_ID", "VERSION", "DISK_SPACE", "SHARES"], cells)
+    print_table(["FILE_ID", "VERSION", "DISK_SPACE", "SHARES", "ENCODING", "SURVIVED_LIARS"], cells)
 }
 
 #[derive(clap::Args)]

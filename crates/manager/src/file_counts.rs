@@ -1,0 +1,159 @@
+//! Counts a scan's files by what works now, and by what would work after two racks fail.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use truckee_format::Encoding;
+use truckee_protocol::{Quorums, ShareSet, VerifiedRoster, count_rack_sizes};
+
+use crate::file::{FileKind, FileState, ShareCondition};
+use crate::servers::ServerTable;
+
+const MAX_LISTED_FILES: usize = 10;
+const MAX_DURABILITY_CLASSES: usize = 64;
+
+/// Counts of files. A share counts if it votes, is current, and its server is not quarantined.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct FileCounts {
+    /// The files that have a version and are not deleted. The fields before `deleted` describe these.
+    pub total: u64,
+    /// Those with fewer than N shares.
+    pub degraded: u64,
+    /// The number of files for each number of further server failures that their data survives.
+    /// The key is negative where fewer than k shares are reachable.
+    pub by_survivable_failures: BTreeMap<i32, u64>,
+    /// Those that lack the voters or the k current shares for a new client's read.
+    pub unreadable: u64,
+    /// Those with fewer than W voters that can store a write now.
+    pub unwritable: u64,
+    /// Those that some two racks would leave with fewer than k shares.
+    pub lost_after_two_racks: u64,
+    /// Those that some two racks would leave unreadable.
+    pub unreadable_after_two_racks: u64,
+    /// Those that some two racks would leave unwritable.
+    pub unwritable_after_two_racks: u64,
+    /// Those whose encoding and racks do not survive two racks and f liars at once.
+    pub weak: u64,
+    /// What the encodings and racks survive with all shares present, for up to 64 combinations.
+    pub by_durability: Vec<DurabilityClass>,
+    /// The ten most endangered of the degraded ones.
+    pub most_endangered: Vec<EndangeredFile>,
+    /// The deleted files, of which only tombstones remain.
+    pub deleted: u64,
+    /// The files that have no version yet.
+    pub unfinished: u64,
+    /// The files that at most two servers list and half of their members deny.
+    pub unconfirmed: u64,
+    /// The files that no client can open, because a revoked manager signed their placement.
+    pub unopenable: u64,
+}
+
+/// The files that have the same share counts and survive the same faults.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct DurabilityClass {
+    /// k and N, such as `3-of-10`.
+    pub encoding: String,
+    /// The lying or corrupt servers that an acknowledged write survives in addition to any two
+    /// racks. It is `None` if servers have changed racks so that two racks alone can lose a write.
+    pub survived_liars: Option<usize>,
+    /// The number of files.
+    pub file_count: u64,
+    /// The encoding of one of them.
+    #[serde(skip)]
+    pub(crate) example: Encoding,
+}
+
+impl DurabilityClass {
+    /// Says what an acknowledged write to one of the files survives.
+    pub fn describe_survival(&self) -> String {
+        match self.survived_liars {
+            None => "fewer than two racks".into(),
+            Some(0) => "two racks, but then no corrupt server".into(),
+            Some(1) => "two racks and 1 corrupt server".into(),
+            Some(liar_count) => format!("two racks and {liar_count} corrupt servers"),
+        }
+    }
+}
+
+/// A degraded file.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct EndangeredFile {
+    /// The number of further server failures that its data survives.
+    pub survivable_failures: i32,
+    /// Its identifier, which gives no access to its contents.
+    pub file_id: String,
+}
+
+impl FileCounts {
+    pub(crate) fn add_file(
+        &mut self,
+        roster: &VerifiedRoster,
+        servers: &ServerTable,
+        file: &FileState,
+    ) {
+        *match file.kind {
+            FileKind::Live => &mut self.total,
+            FileKind::Deleted => &mut self.deleted,
+            FileKind::Unfinished => &mut self.unfinished,
+            FileKind::Unconfirmed => &mut self.unconfirmed,
+        } += 1;
+        if file.kind != FileKind::Live {
+            return;
+        }
+        let (placement, trusted) = (&file.placement, file.select_trusted(servers));
+        let (encoding, quorums) = (&placement.encoding, placement.quorums);
+        let (racks, needed_count) = (file.list_racks(roster), encoding.needed_shares());
+        let count_remaining = |shares: ShareSet| -> usize {
+            count_rack_sizes(shares.iter().map(|index| racks[index.as_usize()]))
+                .iter()
+                .skip(2)
+                .sum()
+        };
+        let (responsive, writable) =
+            (file.select_responsive(servers), file.select_writable(servers));
+        let current = file.select_shares(&[ShareCondition::Sound]).intersection(responsive);
+        let is_readable = |voter_count: usize| quorums.is_readable_with(encoding, voter_count);
+        self.unreadable += u64::from(
+            current.count_shares() < needed_count || !is_readable(responsive.count_shares()),
+        );
+        self.unwritable += u64::from(!quorums.is_write_quorum(writable));
+        self.lost_after_two_racks += u64::from(count_remaining(trusted) < needed_count);
+        let reader_count = count_remaining(trusted.intersection(responsive));
+        self.unreadable_after_two_racks +=
+            u64::from(reader_count < needed_count || !is_readable(reader_count));
+        self.unwritable_after_two_racks +=
+            u64::from(count_remaining(trusted.intersection(writable)) < quorums.write.into());
+        let two_rack_shares = (racks.len() - count_remaining(placement.get_all_shares())) as u8;
+        self.add_durability(encoding, Quorums { two_rack_shares, ..quorums });
+        let survivable_failures = file.count_spare_shares(servers);
+        *self.by_survivable_failures.entry(survivable_failures).or_default() += 1;
+        if trusted != placement.get_all_shares() {
+            self.degraded += 1;
+            let listed = &mut self.most_endangered;
+            let index = listed.partition_point(|it| it.survivable_failures <= survivable_failures);
+            if index < MAX_LISTED_FILES {
+                let file_id = placement.file_id.to_string();
+                listed.insert(index, EndangeredFile { survivable_failures, file_id });
+                listed.truncate(MAX_LISTED_FILES);
+            }
+        }
+    }
+
+    /// `quorums` has the placement's W, and the L that the roster's racks give.
+    fn add_durability(&mut self, example: &Encoding, quorums: Quorums) {
+        let survived_liars =
+            quorums.survives_two_racks(example).then(|| quorums.count_survived_liars(example));
+        self.weak += u64::from(survived_liars != Some(example.tolerated_liars()));
+        let (classes, encoding) = (&mut self.by_durability, example.format_counts());
+        let key = (survived_liars, &encoding);
+        match classes.binary_search_by(|class| (class.survived_liars, &class.encoding).cmp(&key)) {
+            Ok(index) => classes[index].file_count += 1,
+            Err(index) => {
+                let class =
+                    DurabilityClass { encoding, survived_liars, file_count: 1, example: *example };
+                classes.insert(index, class);
+                classes.truncate(MAX_DURABILITY_CLASSES);
+            }
+        }
+    }
+}

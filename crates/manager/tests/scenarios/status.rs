@@ -1,0 +1,253 @@
+//! The status agrees with what clients can do, and raises no alarm without a cause.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use truckee_client::{Encoding, Error};
+use truckee_manager::{GridStatus, ManagerOptions, ServerHealth};
+use truckee_protocol::{FileRequest, HealthReport, Reply, Request, ServerState};
+use truckee_testkit::{SimulatedGrid, run_simulation};
+use truckee_transport::{Caller, Handler, Outcome};
+
+use crate::support::*;
+
+fn count_servers(status: &GridStatus, health: ServerHealth) -> usize {
+    status.servers.iter().filter(|server| server.health == health).count()
+}
+
+async fn wait_until_all_clear(grid: &SimulatedGrid) {
+    wait_until("no server has a problem", async || {
+        let status = survey_grid(grid).await;
+        status.can_lose_two_racks
+            && count_servers(&status, ServerHealth::Up) == status.servers.len()
+    })
+    .await;
+}
+
+#[test]
+fn exhausted_inodes_are_reported_and_leave_files_readable() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let set_file_limit =
+            |limit| (0..10).for_each(|server| grid.get_disk(server).set_file_limit(limit));
+        set_file_limit(0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        sleep(Duration::from_secs(10)).await;
+
+        let status = survey_grid(&grid).await;
+        assert_eq!(count_servers(&status, ServerHealth::Failing), 10);
+        assert!(status.servers[0].get_cause().unwrap().contains("no free inodes"));
+        assert!(status.describe_answer().ends_with("1 of 1 files are not writable now."));
+        let file = modeled.reopen_file(&grid).await;
+        assert!(matches!(file.write(0, vec![1; 4096]).await, Err(Error::DiskFull { .. })));
+        modeled.assert_intact(&grid).await;
+
+        set_file_limit(usize::MAX);
+        wait_until_all_clear(&grid).await;
+        file.write(0, vec![1; 4096]).await.unwrap();
+    });
+}
+
+#[test]
+fn full_log_makes_files_unreadable_and_unwritable() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        for server in grid.list_servers() {
+            let disk = grid.get_disk(server);
+            let fill_disk = move |handler: &dyn Handler, caller: &Caller, request: Request| {
+                let is_proposal = matches!(request, Request::File(_, FileRequest::Propose { .. }));
+                let outcome = handler.handle_request(caller, request);
+                if is_proposal {
+                    disk.set_capacity(disk.get_allocated_bytes());
+                }
+                outcome
+            };
+            grid.set_interceptor(server, Some(Arc::new(fill_disk)));
+        }
+        // Each share's records exceed the memory for writes that await a checkpoint.
+        let file = modeled.reopen_file(&grid).await;
+        file.write(0, vec![1; 2 << 20]).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+
+        let status = survey_grid(&grid).await;
+        assert_eq!(status.describe_answer(), "No: 1 of 1 files are not readable now.");
+        assert!(!status.can_lose_two_racks && status.files.unwritable == 1);
+        assert!(status.servers[0].get_cause().unwrap().contains("its log is full"));
+        (0..10).for_each(|server| grid.get_disk(server).set_capacity(1 << 30));
+        wait_until_all_clear(&grid).await;
+    });
+}
+
+#[test]
+fn files_on_full_disks_are_not_writable() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        sleep(Duration::from_secs(10)).await;
+        for full_count in 1..=4 {
+            let disk = grid.get_disk(full_count);
+            disk.set_capacity(disk.get_allocated_bytes());
+            let status = survey_grid(&grid).await;
+            assert_eq!(status.can_lose_two_racks, full_count == 1);
+            assert_eq!(
+                (status.files.unreadable, status.files.unwritable),
+                (0, u64::from(full_count == 4))
+            );
+        }
+        let result = modeled.reopen_file(&grid).await.write(0, vec![1; 4096]).await;
+        // The writer proposes after W promises, which may not include all four full servers.
+        let is_refused =
+            matches!(result, Err(Error::DiskFull { .. } | Error::Indeterminate { .. }));
+        assert!(is_refused, "{result:?}");
+    });
+}
+
+#[test]
+fn server_without_room_to_catch_up_says_so() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let mut modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        sleep(Duration::from_secs(10)).await;
+        grid.kill_server(0);
+        modeled.contents = grid.fork_generator().generate_bytes(12 << 20);
+        modeled.file.write(0, modeled.contents.clone()).await.unwrap();
+        grid.get_disk(0).set_capacity(grid.get_disk(0).get_allocated_bytes() + (2 << 20));
+        grid.start_server(0);
+        sleep(Duration::from_secs(20)).await;
+
+        let status = survey_grid(&grid).await;
+        assert_eq!(status.servers[0].health, ServerHealth::Behind);
+        let expected = "1 shares cannot catch up: the disk or the storage quota is full";
+        assert_eq!(status.servers[0].get_cause(), Some(expected));
+        grid.get_disk(0).set_capacity(1 << 30);
+        wait_until_all_clear(&grid).await;
+        modeled.assert_intact(&grid).await;
+    });
+}
+
+#[test]
+fn reported_problem_is_escaped_and_shortened() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let forge_report = |handler: &dyn Handler, caller: &Caller, request: Request| {
+            let checkpoint_error = Some("\x1b[2J\n".repeat(10_000));
+            match request {
+                Request::GetHealth => Outcome::Ready(Ok(Reply::Health(HealthReport {
+                    checkpoint_error,
+                    ..Default::default()
+                }))),
+                _ => handler.handle_request(caller, request),
+            }
+        };
+        grid.set_interceptor(0, Some(Arc::new(forge_report)));
+        let problem = survey_grid(&grid).await.servers.remove(0).problem.unwrap();
+        assert!(problem.len() < 300 && !problem.contains(char::is_control), "{problem}");
+    });
+}
+
+#[test]
+fn file_without_a_version_raises_no_alarm_after_its_servers_are_drained() {
+    for removed_count in 1..10 {
+        run_simulation(async {
+            let grid = start_grid(20, 20, 0);
+            let file = grid.create_client().allocate_file(Encoding::default()).await.unwrap();
+            let holders = &grid.list_holders(&file)[..removed_count];
+            set_server_states(&grid, holders, ServerState::Draining).await;
+            let ids: Vec<_> = holders.iter().map(|server| grid.get_server_id(*server)).collect();
+            publish_roster(&grid, |roster| roster.servers.retain(|it| !ids.contains(&it.id))).await;
+
+            let status = survey_grid(&grid).await;
+            assert!(status.can_lose_two_racks && status.files.unfinished == 1, "{removed_count}");
+            let report = SimulatedManager::create(&grid, Default::default()).recover_files().await;
+            assert!(report.failures.is_empty(), "{report:?}");
+        });
+    }
+}
+
+#[test]
+fn file_whose_holders_are_down_is_not_overlooked() {
+    // With five down, only two of the five that answer have the version.
+    for down_count in [5, 7, 10] {
+        run_simulation(async {
+            let grid = start_grid(24, 24, 0);
+            let file = grid.create_client().allocate_file(Encoding::default()).await.unwrap();
+            let holders = grid.list_holders(&file);
+            let nodes: Vec<_> = holders[7..].iter().map(|server| grid.get_node(*server)).collect();
+            grid.get_network().isolate_nodes(&nodes);
+            file.write(0, vec![1; 4096]).await.unwrap();
+            sleep(Duration::from_secs(60)).await;
+            nodes.iter().for_each(|node| grid.get_network().reset_connections(*node, 100));
+            holders[..down_count].iter().for_each(|server| grid.kill_server(*server));
+            grid.get_network().heal_partitions();
+
+            let status = survey_grid(&grid).await;
+            assert!(!status.can_lose_two_racks, "{down_count}: {:?}", status.files);
+            assert!(status.describe_answer().starts_with("No"));
+        });
+    }
+}
+
+#[test]
+fn file_whose_placement_has_a_revoked_signer_is_not_readable() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        ModeledFile::create(&grid, 4 * KIB).await;
+        wipe_server(&grid, 0);
+        let manager = SimulatedManager::start(&grid);
+        wait_until_healthy(&grid).await;
+        manager.client.process.kill_process();
+        publish_roster(&grid, |roster| roster.revoked_keys.push(manager.client.credential.key))
+            .await;
+        let status = survey_grid(&grid).await;
+        assert_eq!(status.describe_answer(), "No: 1 of 1 files are not readable now.");
+        assert!(!status.can_lose_two_racks);
+    });
+}
+
+#[test]
+fn outage_is_no_failed_audit() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        ModeledFile::create(&grid, 4 * KIB).await;
+        let options =
+            ManagerOptions { audit_interval: Duration::from_millis(100), ..Default::default() };
+        let manager = SimulatedManager::start_with_options(&grid, options);
+        sleep(Duration::from_secs(1)).await;
+        grid.kill_server(0);
+        sleep(Duration::from_secs(10)).await;
+        grid.get_network().cut_power(grid.get_node(1));
+        sleep(Duration::from_secs(20)).await;
+        let progress = manager.get_progress();
+        assert!(progress.audited_blocks > 100 && progress.failed_audits == 0, "{progress:?}");
+    });
+}
+
+#[test]
+fn status_says_what_each_encoding_survives() {
+    run_simulation(async {
+        let grid = start_grid(4, 12, 0);
+        for encoding in [Encoding::default(), Encoding::THREE_OF_TEN, Encoding::THREE_OF_TEN] {
+            grid.create_client().create_file(encoding, 0).await.unwrap();
+        }
+        let list_classes = async || {
+            let files = survey_grid(&grid).await.files;
+            let classes = files.by_durability.into_iter();
+            (
+                files.weak,
+                Vec::from_iter(classes.map(|it| (it.encoding, it.survived_liars, it.file_count))),
+            )
+        };
+        let expected = vec![("3-of-10".into(), Some(0), 2), ("2-of-12".into(), Some(2), 1)];
+        assert_eq!(list_classes().await, (2, expected));
+
+        publish_roster(&grid, |roster| {
+            let merged = roster.servers.iter_mut().filter(|entry| entry.rack == "rack-1");
+            merged.for_each(|entry| entry.rack = "rack-0".into());
+        })
+        .await;
+        let expected = vec![("2-of-12".into(), None, 1), ("3-of-10".into(), None, 2)];
+        assert_eq!(list_classes().await, (3, expected));
+    });
+}

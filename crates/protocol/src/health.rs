@@ -1,0 +1,43 @@
+//! What a server reports of its own failures.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::refusal::escape_text;
+
+/// A server's own account of the background work that it cannot do.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HealthReport {
+    /// Why the last round of checkpoints failed.
+    pub checkpoint_error: Option<String>,
+    /// Whether that has filled the log, so that the server can record no vote.
+    pub is_log_full: bool,
+    /// The number of voting shares that cannot catch up.
+    pub stalled_share_count: u64,
+    /// Why one of them cannot.
+    pub catch_up_error: Option<String>,
+}
+
+impl HealthReport {
+    /// Escapes and shortens the texts of a report from an untrusted server.
+    pub fn escape_texts(self) -> Self {
+        Self {
+            checkpoint_error: self.checkpoint_error.as_deref().map(escape_text),
+            catch_up_error: self.catch_up_error.as_deref().map(escape_text),
+            ..self
+        }
+    }
+
+    /// Describes the most serious failure, if there is one.
+    pub fn describe_problem(&self) -> Option<String> {
+        Some(match (&self.checkpoint_error, &self.catch_up_error) {
+            (Some(error), _) if self.is_log_full => {
+                format!("cannot checkpoint, and its log is full: {error}")
+            }
+            (Some(error), _) => format!("cannot checkpoint: {error}"),
+            (None, Some(error)) => {
+                format!("{} shares cannot catch up: {error}", self.stalled_share_count)
+            }
+            (None, None) => return None,
+        })
+    }
+}
