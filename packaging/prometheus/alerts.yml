@@ -1,0 +1,74 @@
+# Prometheus rules for one Truckee grid.
+groups:
+  - name: truckee-manager
+    rules:
+      - alert: TruckeeNoManager
+        expr: absent(truckee_manager_roster_serial)
+        for: 2m
+        annotations:
+          summary: No manager answers, so nothing is scanned or repaired
+          runbook: docs/runbook.md#dead-manager
+      - alert: TruckeeScanStale
+        expr: truckee_manager_scan_age_seconds unless truckee_manager_scan_age_seconds < 3600
+        for: 1h
+        annotations:
+          summary: A manager has not finished a scan for over an hour
+          runbook: docs/runbook.md#dead-manager
+      # While no manager answers, the next three keep the last known value for a day.
+      - alert: TruckeeCannotLoseTwoRacks
+        expr: >-
+          truckee_manager_can_lose_two_racks == 0
+          or (last_over_time(truckee_manager_can_lose_two_racks[1d]) == 0
+              and on() absent(truckee_manager_roster_serial))
+        for: 5m
+        annotations:
+          summary: Some file would be unreadable or unwritable after two racks fail
+          runbook: docs/runbook.md#dead-server
+      - alert: TruckeeUnwritableFiles
+        expr: >-
+          truckee_manager_unwritable_files > 0
+          or (last_over_time(truckee_manager_unwritable_files[1d]) > 0
+              and on() absent(truckee_manager_roster_serial))
+        for: 2m
+        annotations:
+          summary: Some files cannot be written now
+          runbook: docs/runbook.md#lost-servers-and-recovery
+      - alert: TruckeeQuarantinedServers
+        expr: >-
+          truckee_manager_quarantined_servers > 0
+          or (last_over_time(truckee_manager_quarantined_servers[1d]) > 0
+              and on() absent(truckee_manager_roster_serial))
+        annotations:
+          summary: A server has dropped or altered data
+          runbook: docs/runbook.md#lying-server
+  - name: truckee-server
+    rules:
+      - alert: TruckeeServerDown
+        expr: last_over_time(truckee_server_roster_serial[1d]) unless truckee_server_roster_serial
+        for: 10m
+        annotations:
+          summary: A server has stopped serving its metrics
+          runbook: docs/runbook.md#dead-server
+      - alert: TruckeeCheckpointFailing
+        expr: truckee_server_checkpoint_failing == 1
+        for: 1m
+        annotations:
+          summary: A server cannot checkpoint, so its log fills
+          runbook: docs/runbook.md#failing-or-behind-server
+      - alert: TruckeeCatchUpStalled
+        expr: truckee_server_stalled_shares > 0
+        for: 5m
+        annotations:
+          summary: A server cannot catch up on missed writes
+          runbook: docs/runbook.md#failing-or-behind-server
+      - alert: TruckeeDiskNearlyFull
+        expr: truckee_server_free_bytes / truckee_server_capacity_bytes < 0.15
+        for: 5m
+        annotations:
+          summary: A server has under 15% of its capacity free
+          runbook: docs/runbook.md#full-disk
+      - alert: TruckeeDamagedData
+        expr: increase(truckee_server_damaged_ranges_total[1d]) > 0
+        annotations:
+          summary: A server has found damaged data on its disk
+          runbook: docs/runbook.md#wiped-or-failing-disk

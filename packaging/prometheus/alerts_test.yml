@@ -1,0 +1,59 @@
+# Run with `promtool test rules alerts_test.yml`.
+rule_files: [alerts.yml]
+tests:
+  - name: a manager's alerts outlive it
+    interval: 1m
+    input_series:
+      - {series: truckee_manager_roster_serial, values: 1x10 stale}
+      - {series: truckee_manager_can_lose_two_racks, values: 0x10 stale}
+      - {series: truckee_manager_unwritable_files, values: 3x10 stale}
+      - {series: truckee_manager_quarantined_servers, values: 1x10 stale}
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 60m
+        exp_samples:
+          - {labels: '{alertname="TruckeeNoManager"}', value: 1}
+          - {labels: '{alertname="TruckeeCannotLoseTwoRacks"}', value: 1}
+          - {labels: '{alertname="TruckeeUnwritableFiles"}', value: 1}
+          - {labels: '{alertname="TruckeeQuarantinedServers"}', value: 1}
+
+  - name: a running manager overrides the last value of a dead one
+    interval: 1m
+    input_series:
+      - {series: 'truckee_manager_can_lose_two_racks{instance="a"}', values: 0x10 stale}
+      - {series: 'truckee_manager_can_lose_two_racks{instance="b"}', values: 1x60}
+      - {series: 'truckee_manager_roster_serial{instance="b"}', values: 1x60}
+      - {series: 'truckee_manager_scan_age_seconds{instance="b"}', values: 30x60}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 60m, exp_samples: []}
+
+  - name: a manager that no longer scans is reported
+    interval: 1m
+    input_series:
+      - {series: truckee_manager_roster_serial, values: 1x130}
+      - {series: truckee_manager_scan_age_seconds, values: 0+60x130}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 130m
+        exp_samples: [{labels: '{alertname="TruckeeScanStale"}', value: 1}]
+
+  - name: the servers' alerts need no manager
+    interval: 1m
+    input_series:
+      - {series: 'truckee_server_roster_serial{instance="a"}', values: 1x10 stale}
+      - {series: 'truckee_server_roster_serial{instance="b"}', values: 1x60}
+      - {series: truckee_server_checkpoint_failing, values: 1x60}
+      - {series: truckee_server_stalled_shares, values: 2x60}
+      - {series: truckee_server_free_bytes, values: 10x60}
+      - {series: truckee_server_capacity_bytes, values: 100x60}
+      - {series: truckee_server_damaged_ranges_total, values: 0x30 1x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 60m
+        exp_samples:
+          - {labels: '{alertname="TruckeeNoManager"}', value: 1}
+          - {labels: '{alertname="TruckeeServerDown"}', value: 1}
+          - {labels: '{alertname="TruckeeCheckpointFailing"}', value: 1}
+          - {labels: '{alertname="TruckeeCatchUpStalled"}', value: 1}
+          - {labels: '{alertname="TruckeeDiskNearlyFull"}', value: 1}
+          - {labels: '{alertname="TruckeeDamagedData"}', value: 1}
