@@ -22,7 +22,7 @@ pub(crate) fn build_detected_scenario() -> Scenario {
 
 /// Returns a random scenario in which up to seven servers restart.
 ///
-/// It has f liars and detected rollbacks, or fewer liars and undetected ones.
+/// It has up to f liars and detected rollbacks, or no liar and undetected ones.
 pub fn build_restart_scenario(seed: u64) -> Scenario {
     let mut scenario = match seed % 7 {
         0 => build_default_scenario(4, seed),
@@ -33,7 +33,7 @@ pub fn build_restart_scenario(seed: u64) -> Scenario {
     // A rollback can destroy a share's data, which lost servers leave no margin for.
     (scenario.restart_count, scenario.loss_count) = (2 + (seed / 7 % 6) as u8, 0);
     scenario.has_snapshots = true;
-    if scenario.liars.len() < scenario.tolerated_liars.into() {
+    if scenario.liars.is_empty() && scenario.tolerated_liars > 0 {
         scenario.rollbacks = Rollbacks::UndetectedInLargeOutage;
     }
     scenario

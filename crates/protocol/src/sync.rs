@@ -137,10 +137,16 @@ impl<'a> SyncRound<'a> {
         holders.map(|(index, _)| *index).collect()
     }
 
-    /// Returns the synced members, and the share itself unless something indicates a rollback.
-    fn select_synced_shares(&self) -> ShareSet {
-        let own_share = self.own_share.intersection(self.select_by_state(SyncState::Restarted));
-        self.select_by_state(SyncState::Synced).union(own_share)
+    /// Returns whether the synced members outside `excluded` include a member of every write quorum.
+    fn has_synced_quorum(&self, excluded: ShareSet) -> bool {
+        let (quorums, unsuspected) =
+            (self.placement.quorums, self.select_by_state(SyncState::Restarted));
+        let synced = self.select_by_state(SyncState::Synced).difference(excluded);
+        let unsuspected = unsuspected.difference(excluded);
+        // Fewer than R leave no margin for liars, so W members must have answered in all.
+        quorums.is_read_quorum(synced.union(self.own_share.intersection(unsuspected)))
+            || (quorums.is_write_quorum(unsuspected)
+                && !quorums.is_write_quorum(self.placement.get_all_shares().difference(synced)))
     }
 
     /// Returns the members that count without being synced, which is none while over two racks are
@@ -162,9 +168,8 @@ impl<'a> SyncRound<'a> {
 
     /// Returns whether enough members have answered, provided that the share covers their proposals.
     pub fn has_quorum(&self) -> bool {
-        let quorums = self.placement.quorums;
-        quorums.is_read_quorum(self.select_synced_shares())
-            || quorums.is_read_quorum(self.select_restarted_shares())
+        self.has_synced_quorum(ShareSet::default())
+            || self.placement.quorums.is_read_quorum(self.select_restarted_shares())
     }
 
     /// Applies the rule to the answers so far. `own` is the share's current voting state.
@@ -174,8 +179,7 @@ impl<'a> SyncRound<'a> {
         }
         let (quorums, restarted) = (self.placement.quorums, self.select_restarted_shares());
         let uncovered = self.select_holders(|held| !own.covers_proposal(held));
-        // R shares that know nothing more than this one meet every write quorum in an honest server.
-        if quorums.is_read_quorum(self.select_synced_shares().difference(uncovered)) {
+        if self.has_synced_quorum(uncovered) {
             return SyncStep::Vote;
         }
         if let Some((candidate, holders)) = self.find_candidate(own) {

@@ -6,5 +6,6 @@ mod layout;
 mod placement;
 mod quorums;
 mod roster;
+mod sync;
 mod takeover;
 mod vectors;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
+use truckee_format::Encoding;
 
 use super::faults::Fault;
 use super::{Plan, Profile, World};
@@ -14,6 +15,10 @@ impl Plan {
     /// Their number leaves k holders of every write, R shares to sync from, and a holder outside any
     /// two racks. So no seed needs an operator, or depends on a witness being reachable.
     pub(super) fn add_old_disks(mut self, seed: u64) -> Self {
+        // With 1-of-6, two racks and f + 1 old disks are a whole write quorum.
+        if self.encoding.total_shares() == 6 {
+            self.encoding = Encoding::THREE_OF_TEN;
+        }
         let is_ten_shares = self.encoding.total_shares() == 10;
         if self.grid.rack_count < 5 {
             let GridOptions { rack_count, server_count, .. } = GridOptions::default();

@@ -13,6 +13,9 @@ use truckee_protocol::{
 use truckee_testkit::{SimulatedGrid, run_simulation};
 use truckee_transport::Lane;
 
+use crate::old_disks::{
+    ACKNOWLEDGED, hide_write, kill_servers, restore_snapshots, start_servers, take_snapshots,
+};
 use crate::support::{
     KIB, RawManager, assert_contents, assert_shares_sound, create_filled_file, drop_requests,
     reopen_file, start_grid, wait_until_current, write_random_bytes,
@@ -203,5 +206,43 @@ fn staged_write_survives_a_move_after_its_upload() {
         futures::future::join3(write, move_shares, resume_writer).await.0.unwrap();
         assert_contents(&file, &data).await;
         assert_shares_sound(&file).await;
+    });
+}
+
+#[test]
+fn handover_does_not_trust_members_on_old_disks() {
+    run_simulation(async {
+        let fixture = Fixture::prepare_move(7).await;
+        let (grid, holders) = (&fixture.grid, &fixture.holders);
+        hide_write(grid, &fixture.file, &holders[..3], &holders[3..7]).await;
+        start_servers(grid, &fixture.targets);
+        sleep(SETTLING_TIME).await;
+        fixture.install_placement(&fixture.targets).await;
+        for target in &fixture.targets {
+            assert_eq!(fixture.manager.inspect_share(grid, *target).await.voted_epoch, None);
+        }
+        grid.start_stopped_servers();
+        let file = reopen_file(grid, &fixture.file).await;
+        assert_eq!(file.read(0, 8).await.unwrap().data, ACKNOWLEDGED);
+    });
+}
+
+#[test]
+fn disks_from_before_a_move_do_not_revive_the_old_placement() {
+    run_simulation(async {
+        let mut fixture = Fixture::prepare_move(7).await;
+        let former = fixture.holders[..7].to_vec();
+        let snapshots = take_snapshots(&fixture.grid, &former);
+        let stale_handle = reopen_file(&fixture.grid, &fixture.file).await;
+        fixture.install_placement(&fixture.targets).await;
+        fixture.overwrite_file().await;
+        let grid = &fixture.grid;
+        kill_servers(grid, &grid.list_servers());
+        restore_snapshots(grid, &snapshots);
+        start_servers(grid, &former);
+        assert!(stale_handle.read(0, 8).await.is_err());
+
+        grid.start_stopped_servers();
+        assert_contents(&stale_handle, &fixture.model).await;
     });
 }

@@ -115,8 +115,8 @@ fn restarted_server_votes_only_after_syncing_with_enough_peers() {
         stopped_peers.iter().for_each(|server| grid.kill_server(*server));
         grid.kill_server(holders[0]);
         grid.start_server(holders[0]);
-        // Restarted peers count only once at most two racks are silent.
-        for peer in &stopped_peers[2..] {
+        // Restarted peers count only once W members answer.
+        for peer in &stopped_peers[..2] {
             sleep(Duration::from_secs(15)).await;
             for vote in &votes {
                 assert_eq!(fixture.send_request(vote.clone()).await, Err(Refusal::Syncing));

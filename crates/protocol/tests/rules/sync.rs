@@ -1,0 +1,117 @@
+//! The rule for voting after a restart, and the detection of rollbacks.
+
+use truckee_format::ShareIndex;
+use truckee_protocol::SyncState::{self, Copied, Restarted, RolledBack, Synced};
+use truckee_protocol::{
+    AcceptorReport, BootHistory, MAX_BOOT_COUNT, MAX_WITNESS_COUNT, Placement, SyncRound, SyncStep,
+    select_witnesses,
+};
+
+use crate::fixtures::{
+    build_body, build_default_placement, build_roster, collect_shares, sign_proposal,
+};
+
+/// Builds the round of share 0, to which `peers` gives the number of answers in each state.
+fn build_round<'a>(
+    placement: &'a Placement,
+    own_state: SyncState,
+    peers: &[(usize, SyncState)],
+) -> SyncRound<'a> {
+    let mut round = SyncRound::new(placement, placement.get_all_shares(), own_state);
+    round.add_own_share(ShareIndex(0));
+    let states = peers.iter().flat_map(|(count, state)| vec![*state; *count]);
+    (1..).zip(states).for_each(|(index, state)| round.add_report(ShareIndex(index), state, None));
+    round
+}
+
+#[test]
+fn share_votes_after_synced_peers_or_all_but_two_racks() {
+    let placement = build_default_placement();
+    let may_vote = |own_state, peers: &[_]| {
+        let step =
+            build_round(&placement, own_state, peers).decide_step(&AcceptorReport::default());
+        step == SyncStep::Vote
+    };
+    assert!(may_vote(Restarted, &[(5, Synced)]));
+    assert!(may_vote(Restarted, &[(4, Synced), (2, Restarted)]));
+    assert!(!may_vote(Restarted, &[(4, Synced), (1, Restarted)]));
+    assert!(!may_vote(Restarted, &[(3, Synced), (3, Restarted)]));
+    assert!(may_vote(Restarted, &[(7, Restarted)]));
+    assert!(!may_vote(Restarted, &[(4, Restarted), (3, RolledBack)]));
+    for own_state in [Copied, RolledBack] {
+        assert!(!may_vote(own_state, &[(5, Synced), (3, own_state)]));
+        assert!(may_vote(own_state, &[(6, Synced)]));
+    }
+    assert!(may_vote(Copied, &[(9, Copied)]));
+    assert!(!may_vote(RolledBack, &[(5, Synced), (4, RolledBack)]));
+}
+
+#[test]
+fn up_to_f_rolled_back_shares_count_once_every_member_has_answered() {
+    let placement = build_default_placement();
+    for (peer_count, expected) in [(1, SyncStep::Vote), (2, SyncStep::Wait)] {
+        let mut round =
+            build_round(&placement, RolledBack, &[(5, Synced), (peer_count, RolledBack)]);
+        assert_eq!(round.decide_step(&AcceptorReport::default()), SyncStep::Wait);
+        round.add_abstainers(placement.get_all_shares());
+        assert_eq!(round.decide_step(&AcceptorReport::default()), expected);
+    }
+}
+
+#[test]
+fn share_adopts_a_proposal_that_it_may_have_lost() {
+    let (placement, candidate) = (build_default_placement(), sign_proposal(1, build_body(None, 1)));
+    let (mut round, holders) =
+        (build_round(&placement, Restarted, &[(3, Synced)]), collect_shares(4..7));
+    holders.iter().for_each(|index| round.add_report(index, Synced, Some(candidate.clone())));
+    let expected = SyncStep::Adopt { candidate: candidate.clone(), holders };
+    assert_eq!(round.decide_step(&AcceptorReport::default()), expected);
+
+    round.reject_candidate(candidate.clone());
+    assert_eq!(round.decide_step(&AcceptorReport::default()), SyncStep::Wait);
+    let holder = AcceptorReport { accepted: Some(candidate), ..AcceptorReport::default() };
+    assert_eq!(round.decide_step(&holder), SyncStep::Vote);
+}
+
+#[test]
+fn lost_positions_stay_lost_after_further_boots() {
+    let mut history = BootHistory::new(1);
+    let (mut restored, kept, lost) =
+        (history.clone(), history.build_position(10), history.build_position(11));
+    history.begin_boot(2, 11);
+    let lost_boot = history.build_position(1 << 32);
+    for (boot_id, recovered_position) in [(3, 10), (4, 2 << 32), (5, 3 << 32)] {
+        restored.begin_boot(boot_id, recovered_position);
+        let is_lost = |position| restored.is_position_lost(&position, |_| true);
+        assert_eq!([kept, lost, lost_boot].map(is_lost), [false, true, true]);
+    }
+    restored.record_rollback(&lost, 6);
+    restored.begin_boot(7, 4 << 32);
+    assert!(!restored.is_position_lost(&lost_boot, |_| true));
+    assert_eq!([5, 6, 7].map(|id| restored.get_share_state(id)), [RolledBack, Restarted, Synced]);
+    restored.record_copy();
+    assert_eq!([5, 6, 7].map(|id| restored.get_share_state(id)), [RolledBack, Copied, Synced]);
+}
+
+#[test]
+fn position_of_a_forgotten_boot_proves_no_rollback() {
+    let mut history = BootHistory::new(0);
+    let mut positions = Vec::new();
+    for number in 1..MAX_BOOT_COUNT as u64 + 10 {
+        positions.push(history.build_position(number));
+        history.begin_boot(number.into(), number);
+    }
+    assert!(!positions.iter().any(|position| history.is_position_lost(position, |_| false)));
+}
+
+#[test]
+fn witnesses_are_few_and_in_other_racks() {
+    let roster = build_roster(200, 40);
+    for entry in &roster.servers {
+        let witnesses = select_witnesses(&roster, &entry.id);
+        let selected = roster.servers.iter().filter(|other| witnesses.contains(&other.id));
+        let racks: std::collections::BTreeSet<_> = selected.map(|other| &other.rack).collect();
+        assert_eq!((witnesses.len(), racks.len()), (MAX_WITNESS_COUNT, MAX_WITNESS_COUNT));
+        assert!(!racks.contains(&entry.rack));
+    }
+}
