@@ -11,8 +11,8 @@ use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, sleep_until};
 use truckee_format::{SegmentRange, ShareIndex};
-use truckee_protocol::{FileRequest, Member, ShareSet, get_max_range_segments};
-use truckee_quorum::RemoteFile;
+use truckee_protocol::{FileRequest, Member, Refusal, ShareSet, get_max_range_segments};
+use truckee_quorum::{Failure, RemoteFile};
 
 use crate::Manager;
 use crate::challenge::{Challenge, Fault, Verdict};
@@ -144,14 +144,21 @@ impl Manager {
         };
         let live = file.placement.get_live_shares(&self.pool.get_roster());
         let indexes: Vec<_> = live.iter().filter(is_audited).collect();
-        let audit_server = async |server, index| match challenge
-            .ask_server(remote, server, index)
-            .await
-        {
-            Verdict::Failed(Fault::Withheld(failure)) if self.is_outage(server, &failure).await => {
-                Verdict::Excused
+        let audit_server = async |server, index| {
+            // A server that restarted after the inspection could not say that it is behind or wiped.
+            let has_claimed_version =
+                inspection.get_condition(index, root.version) == ShareCondition::Sound;
+            match challenge.ask_server(remote, server, index).await {
+                Verdict::Failed(Fault::Withheld(Failure::Refused(
+                    Refusal::ViewUnavailable(_) | Refusal::NoSuchShare,
+                ))) if !has_claimed_version => Verdict::Excused,
+                Verdict::Failed(Fault::Withheld(failure))
+                    if self.is_outage(server, &failure).await =>
+                {
+                    Verdict::Excused
+                }
+                verdict => verdict,
             }
-            verdict => verdict,
         };
         let answers = indexes.iter().map(|index| audit_server(file.get_server(*index), *index));
         let answers = join_all(answers).await;

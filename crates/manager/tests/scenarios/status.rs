@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use truckee_client::{Encoding, Error};
 use truckee_manager::{GridStatus, ManagerOptions, ServerHealth};
-use truckee_protocol::{FileRequest, HealthReport, Reply, Request, ServerState};
+use truckee_protocol::{FileRequest, HealthReport, Refusal, Reply, Request, ServerState};
 use truckee_testkit::{SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler, Outcome};
 
@@ -221,6 +221,25 @@ fn outage_is_no_failed_audit() {
         sleep(Duration::from_secs(20)).await;
         let progress = manager.get_progress();
         assert!(progress.audited_blocks > 100 && progress.failed_audits == 0, "{progress:?}");
+    });
+}
+
+#[test]
+fn share_that_missed_the_inspection_and_is_absent_fails_no_audit() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        ModeledFile::create(&grid, 4 * KIB).await;
+        wipe_server(&grid, 0);
+        let refuse_inspection =
+            |handler: &dyn Handler, caller: &Caller, request: Request| match request {
+                Request::File(_, FileRequest::Inspect) => Outcome::Ready(Err(Refusal::Overloaded)),
+                _ => handler.handle_request(caller, request),
+            };
+        grid.set_interceptor(0, Some(Arc::new(refuse_inspection)));
+        let manager = SimulatedManager::start(&grid);
+        sleep(Duration::from_secs(20)).await;
+        let progress = manager.get_progress();
+        assert!(progress.audited_blocks > 0 && progress.failed_audits == 0, "{progress:?}");
     });
 }
 
