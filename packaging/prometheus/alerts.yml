@@ -72,3 +72,19 @@ groups:
         annotations:
           summary: A server has found damaged data on its disk
           runbook: docs/runbook.md#wiped-or-failing-disk
+      - alert: TruckeeDiskRolledBack
+        expr: truckee_server_rollbacks_total > 0 unless truckee_server_rollbacks_total offset 1h == truckee_server_rollbacks_total
+        annotations:
+          summary: A server has found its disk rolled back or replaced within the last hour
+          runbook: docs/runbook.md#rolled-back-or-waiting-server
+      - alert: TruckeeSharesWaiting
+        expr: truckee_server_waiting_shares > 0
+        for: 5m
+        annotations:
+          summary: A restarted server lacks the peers to sync some of its shares
+          runbook: docs/runbook.md#rolled-back-or-waiting-server
+      - alert: TruckeeForkedFiles
+        expr: truckee_server_forked_files > 0
+        annotations:
+          summary: A file has two signed roots for one version
+          runbook: docs/runbook.md#forked-file

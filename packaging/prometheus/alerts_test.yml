@@ -44,6 +44,9 @@ tests:
       - {series: 'truckee_server_roster_serial{instance="b"}', values: 1x60}
       - {series: truckee_server_checkpoint_failing, values: 1x60}
       - {series: truckee_server_stalled_shares, values: 2x60}
+      - {series: truckee_server_rollbacks_total, values: _x30 1x30}
+      - {series: truckee_server_waiting_shares, values: 4x60}
+      - {series: truckee_server_forked_files, values: 1x60}
       - {series: truckee_server_free_bytes, values: 10x60}
       - {series: truckee_server_capacity_bytes, values: 100x60}
       - {series: truckee_server_damaged_ranges_total, values: 0x30 1x30}
@@ -57,3 +60,6 @@ tests:
           - {labels: '{alertname="TruckeeCatchUpStalled"}', value: 1}
           - {labels: '{alertname="TruckeeDiskNearlyFull"}', value: 1}
           - {labels: '{alertname="TruckeeDamagedData"}', value: 1}
+          - {labels: '{alertname="TruckeeDiskRolledBack"}', value: 1}
+          - {labels: '{alertname="TruckeeSharesWaiting"}', value: 1}
+          - {labels: '{alertname="TruckeeForkedFiles"}', value: 1}

@@ -29,8 +29,8 @@ pub(crate) enum Fault {
 
 pub(crate) enum Verdict {
     Proved,
-    /// The server showed a newer signed root or placement, so it need not have the block, or it
-    /// is down.
+    /// The server showed a fork or a newer signed root or placement, so it need not return the block,
+    /// or it is down.
     Excused,
     Failed(Fault),
 }
@@ -93,6 +93,9 @@ impl Challenge {
                 return Verdict::Excused;
             }
             Ok(Ok(Err(Refusal::Moved(placement)))) if remote.adopt_placement(&placement) => {
+                return Verdict::Excused;
+            }
+            Ok(Ok(Err(Refusal::Forked(fork)))) if fork.is_valid_for(&self.root.file_id) => {
                 return Verdict::Excused;
             }
             Ok(Ok(Ok(_))) => Failure::InvalidReply,

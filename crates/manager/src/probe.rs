@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use tokio::time::{sleep, timeout};
 use truckee_format::PublicKey;
 use truckee_protocol::{
@@ -17,7 +17,7 @@ use truckee_transport::{CallError, Lane};
 
 use crate::{Manager, ServerHealth};
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The servers that relay announcements. A majority must agree, so that a liar can neither hide a
 /// running manager nor replay a dead one's announcement.
 const RELAY_SERVER_COUNT: usize = 9;
@@ -84,8 +84,12 @@ impl Manager {
     async fn probe_server(&self, server: ServerId) {
         let call_server =
             |request| self.call_server(server, Lane::Interactive, request, PROBE_TIMEOUT);
-        let (status, health) =
-            join(call_server(Request::GetStatus), call_server(Request::GetHealth)).await;
+        let (status, health, ()) = join3(
+            call_server(Request::GetStatus),
+            call_server(Request::GetHealth),
+            self.probe_sync_status(server),
+        )
+        .await;
         let status = match status {
             Some(Reply::Status(status)) => Some(status),
             _ => None,

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use truckee_protocol::{ServerEntry, ServerState};
 
+use crate::rollbacks::assess_sync_status;
 use crate::servers::ServerTable;
-use crate::{FileCounts, Manager, MoveReason};
+use crate::{FileCounts, ForkedFile, Manager, MoveReason};
 
 /// The state of a grid as of the last probes and the last scan.
 #[derive(Clone, Debug, Serialize)]
@@ -27,6 +28,8 @@ pub struct GridStatus {
     pub roster_serial: u64,
     /// The files.
     pub files: FileCounts,
+    /// The files with two histories, up to eight from each server.
+    pub forked_files: Vec<ForkedFile>,
     /// The roster's servers.
     pub servers: Vec<ServerSummary>,
     /// The names of the running managers.
@@ -57,6 +60,10 @@ pub enum ServerHealth {
     Draining,
     /// It takes no new shares.
     Full,
+    /// It has found its disk rolled back or replaced within the last hour, or still waits since.
+    RolledBack,
+    /// Some of its shares lack the peers to sync.
+    Waiting,
     /// None of the above.
     Up,
 }
@@ -80,7 +87,7 @@ pub struct ServerSummary {
     pub assigned_shares: u64,
     /// Why it is quarantined.
     pub evidence: Option<String>,
-    /// Why it cannot checkpoint or catch up, in its own words.
+    /// Why it cannot checkpoint, catch up or vote, in its own words.
     pub problem: Option<String>,
 }
 
@@ -133,6 +140,8 @@ impl GridStatus {
         let FileCounts { unreadable, unwritable, unopenable, unconfirmed, .. } = self.files;
         if self.scan_age_seconds.is_none() {
             "Unknown: the first scan has not ended.".into()
+        } else if let Some(ForkedFile { file_id, version, .. }) = self.forked_files.first() {
+            format!("No: file {file_id} is forked at version {version}.")
         } else if unreadable + unopenable > 0 {
             format!(
                 "No: {} of {} files are not readable now.",
@@ -180,7 +189,8 @@ impl ServerTable {
             _ if record.status.is_some_and(|status| !status.accepts_new_shares) => {
                 ServerHealth::Full
             }
-            ServerState::Active => ServerHealth::Up,
+            ServerState::Active => assess_sync_status(&record.sync_status)
+                .map_or(ServerHealth::Up, |(health, _)| health),
         }
     }
 }
@@ -200,7 +210,10 @@ impl Manager {
                 assigned_bytes: record.assigned_bytes,
                 assigned_shares: record.assigned_shares,
                 evidence: record.get_evidence().cloned(),
-                problem: record.health.describe_problem(),
+                problem: record
+                    .health
+                    .describe_problem()
+                    .or_else(|| Some(assess_sync_status(&record.sync_status)?.1)),
             }
         };
         let scan = state.last_scan.as_ref();
@@ -212,8 +225,10 @@ impl Manager {
         let data_survives_two_racks = is_inventory_complete
             && (files.total > 0 || !may_have_unlisted_files)
             && files.lost_after_two_racks == 0;
+        let forked_files = state.servers.list_forked_files(&roster);
         GridStatus {
             can_lose_two_racks: data_survives_two_racks
+                && forked_files.is_empty()
                 && files.unwritable_after_two_racks + files.unopenable == 0,
             may_have_unlisted_files,
             data_survives_two_racks,
@@ -221,6 +236,7 @@ impl Manager {
             unlisted_server_count: live_count.saturating_sub(listed_count),
             roster_serial: roster.serial,
             files,
+            forked_files,
             servers: roster.servers.iter().map(summarize_server).collect(),
             managers: state.managers.values().cloned().collect(),
             scan_seconds: scan.map_or(0.0, |scan| scan.duration.as_secs_f64()),

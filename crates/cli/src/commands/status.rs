@@ -101,5 +101,12 @@ fn print_status(status: &GridStatus) -> Result<()> {
         print_line("")?;
         print_table(["SERVER", "RACK", "HEALTH", "SHARES", "CAUSE"], rows)?;
     }
+    if !status.forked_files.is_empty() {
+        print_line("")?;
+        let files = status.forked_files.iter();
+        let rows =
+            files.map(|it| [it.file_id.clone(), it.version.to_string(), it.servers.join(" ")]);
+        print_table(["FORKED FILE", "VERSION", "SERVERS"], rows)?;
+    }
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use truckee_format::Entropy;
-use truckee_protocol::{HealthReport, Incarnation, Quarantine, ServerId, ServerStatus};
+use truckee_protocol::{HealthReport, Incarnation, Quarantine, ServerId, ServerStatus, SyncStatus};
 
 /// How long a server that lost or failed to copy a share is the last choice of target.
 const DEMOTION_TIME: Duration = Duration::from_secs(24 * 3600);
@@ -26,6 +26,8 @@ pub(crate) struct ServerRecord {
     pub(crate) status: Option<ServerStatus>,
     /// Its last account of its own failures. It is empty for a server of release 0.1.
     pub(crate) health: HealthReport,
+    /// Its last account of rollbacks and forks. The position in it outlasts an outage.
+    pub(crate) sync_status: SyncStatus,
     down_since: Option<Instant>,
     pub(crate) last_probe_failure: Option<Instant>,
     /// The disk space of the shares that placements assign to it. It does not rest on its own word.

@@ -8,5 +8,6 @@ mod liars;
 mod load;
 mod rebalancing;
 mod reclamation;
+mod rollbacks;
 mod status;
 mod support;

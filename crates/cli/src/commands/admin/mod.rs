@@ -9,6 +9,7 @@ mod racks;
 mod retire;
 mod servers;
 mod session;
+mod trust;
 
 use std::path::PathBuf;
 
@@ -62,6 +63,8 @@ enum SessionAction {
     Remove(retire::RetireArguments),
     /// Re-places files that have lost their write quorum, once their absent servers are marked lost
     Recover,
+    /// Lets restarted or rolled-back servers vote without waiting for more peers
+    TrustDisks(trust::TrustArguments),
     /// Sends the roster to every server, and exits with 4 unless all have it
     Push,
     /// Lists the grid's files by identifier, with their disk space and voting shares
@@ -103,6 +106,7 @@ impl SessionAction {
             Self::MarkLost(arguments) => arguments.mark_servers_lost(session).await,
             Self::Remove(arguments) => arguments.remove_servers(session).await,
             Self::Recover => placements::recover_files(session).await,
+            Self::TrustDisks(arguments) => arguments.trust_disks(session).await,
             Self::Push => Ok(session.push_roster().await?.require_all_servers()?),
             Self::Files { json } => files::print_files(session, json).await,
             Self::Tombstone(arguments) => arguments.install_tombstone(session).await,

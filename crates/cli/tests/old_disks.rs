@@ -1,0 +1,63 @@
+//! Restarts server processes on restored copies of their data directories.
+
+mod common;
+
+use std::fs;
+use std::process::Command;
+
+use common::{Grid, Server, wait_until};
+use serde_json::Value;
+
+fn count_servers(grid: &Grid, health: &str) -> usize {
+    let status: Value = serde_json::from_slice(&grid.run(&["status", "--json"]).stdout).unwrap();
+    status["servers"].as_array().unwrap().iter().filter(|it| it["health"] == health).count()
+}
+
+fn back_up_disks(servers: &[Server]) {
+    for Server { data_directory, .. } in servers {
+        let backup_directory = data_directory.with_extension("backup");
+        let status =
+            Command::new("cp").arg("-a").args([data_directory, &backup_directory]).status();
+        assert!(status.unwrap().success());
+    }
+}
+
+fn restore_disks(servers: &[Server]) {
+    for Server { data_directory, .. } in servers {
+        fs::remove_dir_all(data_directory).unwrap();
+        fs::rename(data_directory.with_extension("backup"), data_directory).unwrap();
+    }
+}
+
+#[test]
+fn restored_servers_detect_the_rollback_and_wait_for_the_operator() {
+    let grid = Grid::start_with_options(&["--servers", "10", "--racks", "10", "--no-manager"]);
+    let target = grid.put_data(b"original");
+    wait_until("all shares are current", || grid.run(&["check", &target]).exit_code == Some(0));
+    let old_servers = &grid.list_servers()[..6];
+    grid.kill_servers(old_servers);
+    back_up_disks(old_servers);
+    grid.restart_servers();
+    grid.run_with_input(&["put", "-", &target], b"replaced").expect_text();
+    wait_until("all shares are current", || grid.run(&["check", &target]).exit_code == Some(0));
+    grid.kill_servers(&grid.list_servers()[..6]);
+    restore_disks(old_servers);
+    grid.restart_servers();
+
+    wait_until("status shows the rollbacks", || count_servers(&grid, "rolled_back") == 6);
+    let log = fs::read_to_string(old_servers[0].data_directory.with_file_name("server.log"));
+    assert!(log.unwrap().contains("disk was rolled back"));
+    grid.run(&["get", &target, "-", "--timeout", "1s"]).expect_failure(4, "is syncing");
+    grid.run_with_input(&["put", "-", &target, "--timeout", "1s"], b"rival")
+        .expect_failure(4, "unavailable");
+
+    let mut arguments = vec!["admin", "trust-disks"];
+    arguments.extend(old_servers.iter().map(|server| server.id.as_str()));
+    grid.run(&arguments).expect_failure(1, "--force");
+    arguments.push("--force");
+    grid.run(&arguments).expect_text();
+    grid.assert_contents(&target, b"replaced");
+    let branch = grid.run(&["salvage", &target, "-", "--branch-of", &grid.list_servers()[9].id]);
+    assert_eq!(branch.expect_text(), "replaced");
+    grid.run(&["salvage", &target, "-", "--branch-of", "absent"]).expect_failure(1, "no server");
+}

@@ -1,0 +1,79 @@
+//! Keeps each server's signed position, and what the server reports of rollbacks and forks.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use truckee_protocol::{MAX_LISTED_FORKS, Reply, Request, ServerId, SyncStatus, VerifiedRoster};
+use truckee_transport::Lane;
+
+use crate::probe::PROBE_TIMEOUT;
+use crate::servers::ServerTable;
+use crate::{Manager, ServerHealth};
+
+/// How long a server is shown as rolled back after it has detected that.
+const ROLLBACK_DISPLAY_SECONDS: u64 = 3600;
+
+/// A file with two histories.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ForkedFile {
+    /// Its identifier, which gives no access to its contents.
+    pub file_id: String,
+    /// The version that has two signed roots.
+    pub version: u64,
+    /// The names of the servers that have proved it.
+    pub servers: Vec<String>,
+}
+
+/// Returns the health that `status` implies and its cause, unless it is healthy.
+pub(crate) fn assess_sync_status(status: &SyncStatus) -> Option<(ServerHealth, String)> {
+    let count = status.waiting_share_count;
+    let waiting = format!("{count} shares wait for more peers before they vote");
+    match status.rollback_age_seconds.filter(|age| *age < ROLLBACK_DISPLAY_SECONDS || count > 0) {
+        Some(age) => Some((
+            ServerHealth::RolledBack,
+            format!("found its disk rolled back or replaced {age} s ago; {waiting}"),
+        )),
+        None => (count > 0).then_some((ServerHealth::Waiting, waiting)),
+    }
+}
+
+impl Manager {
+    /// Shows `server` its last position, from which it detects a rollback, and stores its answer.
+    pub(crate) async fn probe_sync_status(&self, server: ServerId) {
+        let old = self.state.lock().servers.get_record(&server).sync_status.clone();
+        let request = Request::GetSyncStatus(old.position.clone());
+        let reply = self.call_server(server, Lane::Interactive, request, PROBE_TIMEOUT).await;
+        let Some(Reply::SyncStatus(mut status)) = reply else {
+            let status = SyncStatus { position: old.position, ..SyncStatus::default() };
+            self.state.lock().servers.get_record_mut(server).sync_status = status;
+            return;
+        };
+        status.forks.truncate(MAX_LISTED_FORKS);
+        status.forks.retain(|it| old.forks.contains(it) || it.is_valid_for(&it.roots[0].file_id));
+        let name = self.pool.get_roster().get_server_name(&server);
+        if let (None, Some((_, cause))) = (assess_sync_status(&old), assess_sync_status(&status)) {
+            tracing::warn!(server = name, cause, "a server reports a rollback or unsynced shares");
+        }
+        if old.forks.is_empty() && !status.forks.is_empty() {
+            tracing::error!(server = name, "a server has proved that a file is forked");
+        }
+        status.position = status.position.or(old.position);
+        self.state.lock().servers.get_record_mut(server).sync_status = *status;
+    }
+}
+
+impl ServerTable {
+    /// Returns the forks that the live servers of `roster` have proved.
+    pub(crate) fn list_forked_files(&self, roster: &VerifiedRoster) -> Vec<ForkedFile> {
+        let mut files = BTreeMap::new();
+        for entry in roster.servers.iter().filter_map(|entry| roster.get_live_server(&entry.id)) {
+            for fork in &self.get_record(&entry.id).sync_status.forks {
+                let (file_id, version) = (fork.roots[0].file_id, fork.get_version().0);
+                let file =
+                    ForkedFile { file_id: file_id.to_string(), version, servers: Vec::new() };
+                files.entry(file_id).or_insert(file).servers.push(entry.name.clone());
+            }
+        }
+        files.into_values().collect()
+    }
+}
