@@ -1,6 +1,7 @@
 //! Two roots for one version, and forged roots in a share's history.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -123,19 +124,23 @@ fn liar_cannot_plant_history_roots_with_bad_signatures() {
         for _ in 0..6 {
             file.write(0, ACKNOWLEDGED).await.unwrap();
         }
-        let corrupt_signatures = |handler: &dyn Handler, caller: &Caller, request: Request| {
+        let forged_count = Arc::new(AtomicUsize::new(0));
+        let counter = forged_count.clone();
+        let corrupt_signatures = move |handler: &dyn Handler, caller: &Caller, request: Request| {
             let mut outcome = handler.handle_request(caller, request);
             if let Outcome::Ready(Ok(Reply::Roots(roots))) = &mut outcome {
+                counter.fetch_add(roots.len() - 1, Ordering::Relaxed);
                 roots.iter_mut().skip(1).for_each(|root| Arc::make_mut(root).signature.0[0] ^= 1);
             }
             outcome
         };
         for server in &holders[2..] {
-            grid.set_interceptor(*server, Some(Arc::new(corrupt_signatures)));
+            grid.set_interceptor(*server, Some(Arc::new(corrupt_signatures.clone())));
         }
         grid.start_server(holders[0]);
         wait_until_current(&file).await;
         sleep(Duration::from_secs(5)).await;
+        assert!(forged_count.load(Ordering::Relaxed) > 0);
         let expected = fetch_history(&grid, holders[1], &file).await;
         assert!(fetch_history(&grid, holders[0], &file).await == expected);
     });
