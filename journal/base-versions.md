@@ -38,6 +38,18 @@ that another client has made stale never matches again, even if a local process 
 One LRU list for all records would let `grep -r` evict an editor's base, and with it the check. Eviction therefore takes
 exited processes first and the largest readers next.
 
+## What the first version missed
+
+The independent check found three more ways for two saves to win: `truncate` by path, an overwrite without truncation, and a
+save into a directory that another client had replaced.
+
+Checking every write of a new descriptor against the process's base would refuse a program that read a header once and
+patches records of a large file that others also edit. So only a write at offset 0 counts as a save.
+
+Bases were keyed by the parent's identifier, which survives renames but not a replacement. Keying them by path has the
+opposite fault, so a read is recorded under both. The path starts at the highest directory that was just looked up, since
+the mount's idea of anything above a working directory may be out of date.
+
 ## Backups
 
 A program that renames `f` to `f~` before it saves replaces nothing, so two such saves both won. Refusing the second step

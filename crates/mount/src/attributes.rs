@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, INodeNo, OpenAccMode, Owner, SetAttr, TimeOrNow,
+    Errno, FileAttr, FileHandle, FileType, INodeNo, OpenAccMode, OpenFlags, Owner, SetAttr,
+    TimeOrNow,
 };
 use truckee_client::{File, FileStatus, MAX_FILE_BYTES, Version};
 use truckee_directory::{Attributes, FileKind};
@@ -209,9 +210,13 @@ impl Volume {
         size: u64,
         change: AttributeChange,
     ) -> Result<Arc<Session>> {
+        let base = self.track_base(node, OpenFlags(OpenAccMode::O_WRONLY as i32), caller).await;
         let (handle, session) = self.join_session(node, OpenAccMode::O_WRONLY, caller).await?;
         let truncate = async {
             session.prepare_change(handle, true).await?;
+            if size == 0 {
+                base.check_rewrite(session.get_base().content_id)?;
+            }
             buffer_truncation(&session, (handle, caller), size, change).await?;
             session.flush_changes(FlushScope::All).await
         };

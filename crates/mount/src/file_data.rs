@@ -62,7 +62,7 @@ impl Volume {
         (flags, write_flags): (OpenFlags, WriteFlags),
         caller: ThreadId,
     ) -> Result<()> {
-        let session = &self.open_files.get_handle(handle)?.session;
+        let OpenFile { session, base, .. } = &*self.open_files.get_handle(handle)?;
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             return session.write_pages(handle, offset, data).await;
         }
@@ -75,6 +75,10 @@ impl Volume {
             is_synchronous: has_flag(flags, OFlags::SYNC),
             drops_privileges: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
         };
+        if !request.is_append && base.begin_write(offset) {
+            session.prepare_change(handle, false).await?;
+            base.check_save(session.get_base().content_id)?;
+        }
         session.write_data(request).await
     }
 

@@ -61,8 +61,9 @@ impl Volume {
         let (content, location) = (Content::File(kind, file), parent.locate_child(name));
         let caller = Caller::from_thread(&*self.kernel, creation.caller).await;
         {
+            let path = self.build_base_path(&location);
             let mut table = self.write_back.base_versions.lock_table();
-            let save_base = table.find_base(&caller, &location.entry, None);
+            let save_base = table.find_base(&caller, &path, None);
             table.record_insertion(&location.entry, (entry.file_id, status.content_id), save_base);
         }
         let (node, file_attr) =
@@ -76,6 +77,7 @@ impl Volume {
         let attributes =
             self.build_new_attributes(&parent, FileKind::Directory, creation.mode, creation.owner);
         let (entry, directory) = parent.get_directory()?.create_directory(name, attributes).await?;
+        self.write_back.base_versions.lock_table().record_placement(entry.file_id);
         let view = directory.get_file().get_newest_view().ok_or(Errno::ESTALE)?;
         let (content, location) = (Content::Directory(directory), parent.locate_child(name));
         Ok(add_entry_ttls(

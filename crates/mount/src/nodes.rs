@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 
 use fuser::{Errno, FileAttr, FileType, INodeNo};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use truckee_client::{File, FileId, FileStatus, PinnedReader};
 use truckee_directory::{Attributes, Directory, Entry, FileKind, escape_name};
 
@@ -71,6 +72,7 @@ pub(crate) struct NodeState {
     pub(crate) attributes: Attributes,
     /// The newest version on which such attributes were based.
     pub(crate) status: Option<FileStatus>,
+    pub(crate) lookup_time: Instant,
     pub(crate) recent_lookup: Option<RecentLookup>,
     pub(crate) listed_page: Option<ListedPage>,
     pub(crate) is_unlinked: bool,
@@ -233,6 +235,7 @@ impl NodeTable {
             if number != INodeNo::ROOT {
                 let mut state = node.state.lock();
                 (state.location, state.is_unlinked) = (location, false);
+                state.lookup_time = Instant::now();
             }
             return node.clone();
         }
@@ -246,6 +249,7 @@ impl NodeTable {
             location,
             attributes: Attributes::default(),
             status: None,
+            lookup_time: Instant::now(),
             recent_lookup: None,
             listed_page: None,
             is_unlinked: false,

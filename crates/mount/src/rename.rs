@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fuser::{Errno, INodeNo, RenameFlags};
-use truckee_directory::{Entry, Error, Precondition};
+use truckee_directory::{Entry, Error, FileKind, Precondition};
 
 use crate::base_versions::{Caller, SaveBase};
 use crate::errno::Result;
@@ -102,11 +102,9 @@ impl Rename<'_> {
         let (directory, destination) = (parent.get_directory()?, new_parent.get_directory()?);
         let (base_versions, location) =
             (&volume.write_back.base_versions, new_parent.locate_child(new_name));
-        let save_base = base_versions.lock_table().find_base(
-            &self.caller,
-            &location.entry,
-            Some(source.file_id),
-        );
+        let path = volume.build_base_path(&location);
+        let save_base =
+            base_versions.lock_table().find_base(&self.caller, &path, Some(source.file_id));
         let precondition = match (&save_base, target) {
             _ if !self.may_replace => Precondition::Absent,
             (None, _) => Precondition::Any,
@@ -138,7 +136,8 @@ impl Rename<'_> {
         }
         let (base_versions, location) =
             (&self.volume.write_back.base_versions, self.parent.locate_child(self.name));
-        let save_base = base_versions.lock_table().find_base(&self.caller, &location.entry, None);
+        let path = self.volume.build_base_path(&location);
+        let save_base = base_versions.lock_table().find_base(&self.caller, &path, None);
         let Some(save_base) = save_base else { return Ok(()) };
         let session = self.volume.write_back.find_session(source.file_id);
         let comparison = compare_with_base(self.parent, source, &save_base);
@@ -157,6 +156,9 @@ impl Rename<'_> {
         let (volume, location) = (self.volume, self.new_parent.locate_child(self.new_name));
         if let Some(target) = target {
             volume.record_removal(self.new_parent, target);
+        }
+        if source.kind == FileKind::Directory {
+            volume.write_back.base_versions.lock_table().record_placement(source.file_id);
         }
         let Some(node) = volume.find_entry_node(self.parent, source) else { return };
         if let Some(contents) = node.get_newest_contents() {

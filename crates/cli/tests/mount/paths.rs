@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::Duration;
 
 use rustix::fs::{Mode, OFlags, mkdirat, open, openat, renameat};
 use rustix::io::Errno;
@@ -87,7 +88,9 @@ fn directory_descriptor_reaches_nothing_in_a_removed_tree() {
 fn rmdir_that_races_creations_loses_no_file() {
     let (grid, root) = start_grid();
     let [remover, first, second] = [(); 3].map(|()| Mount::start(&grid, &root, &[]));
-    for index in 0..60 {
+    // The delay converges on the time at which the removal and the creation collide.
+    let mut delay = Duration::from_millis(4);
+    for index in 0..50 {
         let name = &index.to_string();
         let directory = &remover.get_path(name);
         fs::create_dir(directory).unwrap();
@@ -97,8 +100,7 @@ fn rmdir_that_races_creations_loses_no_file() {
         let (removal, creations) = std::thread::scope(|scope| {
             let creation = scope.spawn(|| create_file(&first, "first"));
             let removal = scope.spawn(|| {
-                // Each `stat` delays the removal by one round trip.
-                (0..index % 20).for_each(|_| assert!(directory.exists()));
+                std::thread::sleep(delay);
                 fs::remove_dir(directory)
             });
             // The second mount takes the name as soon as it is free.
@@ -107,6 +109,9 @@ fn rmdir_that_races_creations_loses_no_file() {
                 .and_then(|()| create_file(&second, "second"));
             (removal.join().unwrap(), [("first", creation.join().unwrap()), ("second", recreation)])
         });
+        delay = delay
+            .mul_f64(if creations[0].1.is_ok() { 0.8 } else { 1.25 })
+            .min(Duration::from_millis(300));
         if removal.is_err() {
             assert_errno(removal, Errno::NOTEMPTY);
         }

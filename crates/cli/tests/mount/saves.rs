@@ -14,7 +14,14 @@ use crate::shell::{build_script, run_script};
 
 type Save = fn(&Path, &str) -> io::Result<()>;
 
-const SAVES: [Save; 4] = [save_by_rename, save_with_backup, save_by_open_flag, save_by_ftruncate];
+const SAVES: [Save; 6] = [
+    save_by_rename,
+    save_with_backup,
+    save_by_open_flag,
+    save_by_ftruncate,
+    save_by_truncate,
+    save_by_overwrite,
+];
 
 fn save_by_rename(path: &Path, contents: &str) -> io::Result<()> {
     fs::write(path.with_extension("tmp"), contents)?;
@@ -34,6 +41,18 @@ fn save_by_ftruncate(path: &Path, contents: &str) -> io::Result<()> {
     let mut file = open_read_write(path);
     file.set_len(0)?;
     file.write_all(contents.as_bytes())?;
+    close_file(file)
+}
+
+fn save_by_truncate(path: &Path, contents: &str) -> io::Result<()> {
+    nix::unistd::truncate(path, 0)?;
+    save_by_overwrite(path, contents)
+}
+
+fn save_by_overwrite(path: &Path, contents: &str) -> io::Result<()> {
+    let mut file = open_read_write(path);
+    file.write_all(contents.as_bytes())?;
+    file.set_len(contents.len() as u64)?;
     close_file(file)
 }
 
@@ -97,6 +116,25 @@ fn base_follows_attribute_changes_and_changes_on_the_same_mount() {
     }
     fs::remove_file(remote.get_path("f")).unwrap();
     SAVES.iter().for_each(|save| save(&path, "recreated").unwrap());
+}
+
+#[test]
+fn save_conflicts_after_only_another_client_replaces_a_directory_on_its_path() {
+    let (grid, root) = start_grid();
+    let [local, remote] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let path = local.get_path("film/shot/f");
+    let replace_directory = |mount: &Mount| {
+        run_script(&mount.get_path(""), "rm -rf film; mkdir -p film/shot; printf new > film/shot/f")
+    };
+    replace_directory(&remote);
+    for save in SAVES {
+        fs::read(&path).unwrap();
+        replace_directory(&remote);
+        assert_errno(save(&path, "stale"), Errno::STALE);
+        assert_eq!(fs::read(&path).unwrap(), b"new");
+        replace_directory(&local);
+        save(&path, "own").unwrap();
+    }
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! Refuses a save that would replace changes of another client that the saver has not read.
 //!
-//! A save is a truncation to 0 bytes, or a rename over a file. Its base is what the saving process
-//! last read under that name. A process that has read nothing there has no base, and no conflict.
+//! A save is a truncation to 0 bytes, an overwrite from the first byte, or a rename over a file. Its
+//! base is what the saving process last read at that path. A process that has read nothing there has
+//! no base, and no conflict.
 
 mod caller;
+mod path;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -17,11 +19,12 @@ use parking_lot::{Mutex, MutexGuard};
 use truckee_client::{ContentId, FileId};
 
 pub(crate) use self::caller::Caller;
+use self::path::BasePath;
 use self::table::BaseTable;
 pub(crate) use self::table::{Contents, SaveBase};
 use crate::errno::{Failure, Result};
 use crate::kernel::{Kernel, ThreadId};
-use crate::nodes::{Location, Node};
+use crate::nodes::Node;
 use crate::volume::Volume;
 
 pub(crate) struct BaseVersions {
@@ -73,8 +76,10 @@ pub(crate) struct BaseTracker {
     base_versions: Arc<BaseVersions>,
     caller: Arc<Caller>,
     file_id: FileId,
-    location: Location,
+    path: BasePath,
+    display_path: String,
     has_read: AtomicBool,
+    has_written: AtomicBool,
 }
 
 impl BaseTracker {
@@ -83,19 +88,36 @@ impl BaseTracker {
     pub(crate) fn record_read(&self, offset: u64, content_id: ContentId) {
         if !self.has_read.swap(true, Ordering::Relaxed) || offset == 0 {
             let mut table = self.base_versions.lock_table();
-            table.record_read(&self.caller, &self.location.entry, (self.file_id, content_id));
+            table.record_read(&self.caller, &self.path, (self.file_id, content_id));
         }
     }
 
-    /// Fails with `ESTALE` unless the process may truncate the file, which has `content_id`, to 0 bytes.
-    pub(crate) fn check_rewrite(&self, content_id: ContentId) -> Result<()> {
-        let Location { entry, path, .. } = &self.location;
-        let save_base = self.base_versions.lock_table().find_base(&self.caller, entry, None);
+    /// Records a write at `offset`, and returns whether it begins a save: it is the descriptor's
+    /// first access, and overwrites the start of the file.
+    pub(crate) fn begin_write(&self, offset: u64) -> bool {
+        let has_written = self.has_written.fetch_or(offset > 0, Ordering::Relaxed);
+        offset == 0 && !has_written && !self.has_read.load(Ordering::Relaxed)
+    }
+
+    /// Fails with `ESTALE` unless the process may save over the file, which has `content_id`.
+    pub(crate) fn check_save(&self, content_id: ContentId) -> Result<()> {
+        let save_base = self.base_versions.lock_table().find_base(&self.caller, &self.path, None);
         if let Some(stale) =
             save_base.filter(|base| base.get_contents() != (self.file_id, content_id))
         {
-            return Err(self.base_versions.refuse_save(&stale, path, "the file was not truncated"));
+            return Err(self.base_versions.refuse_save(
+                &stale,
+                &self.display_path,
+                "nothing was written",
+            ));
         }
+        self.has_written.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Like [`Self::check_save`], for a truncation to 0 bytes.
+    pub(crate) fn check_rewrite(&self, content_id: ContentId) -> Result<()> {
+        self.check_save(content_id)?;
         self.base_versions.lock_table().record_writer(self.file_id, &self.caller, true);
         Ok(())
     }
@@ -110,7 +132,8 @@ impl Volume {
         thread_id: ThreadId,
     ) -> BaseTracker {
         let (base_versions, file_id) = (self.write_back.base_versions.clone(), node.get_file_id());
-        let (location, has_read) = (node.get_location(), AtomicBool::new(false));
+        let (location, (has_read, has_written)) = (node.get_location(), Default::default());
+        let (path, display_path) = (self.build_base_path(&location), location.path);
         let caller = Arc::new(Caller::from_thread(&*self.kernel, thread_id).await);
         let mut table = base_versions.lock_table();
         if flags.acc_mode() != OpenAccMode::O_RDONLY {
@@ -119,13 +142,13 @@ impl Volume {
             && view.get_status().size == 0
         {
             // A program that finds a size of 0 may make no `read` call.
-            table.record_read(&caller, &location.entry, (file_id, view.get_status().content_id));
+            table.record_read(&caller, &path, (file_id, view.get_status().content_id));
         }
         if table.is_over_limit() {
             let (base_versions, kernel) = (base_versions.clone(), self.kernel.clone());
             tokio::spawn(async move { base_versions.evict_records(&*kernel).await });
         }
         drop(table);
-        BaseTracker { base_versions, caller, file_id, location, has_read }
+        BaseTracker { base_versions, caller, file_id, path, display_path, has_read, has_written }
     }
 }

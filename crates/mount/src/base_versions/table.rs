@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use truckee_client::{ContentId, FileId};
 
 use super::caller::{Caller, Reader};
+use super::path::BasePath;
 use crate::kernel::ProcessId;
 use crate::nodes::EntryKey;
 
@@ -35,12 +36,15 @@ struct Record {
     /// The saver that a record of [`Reader::Descendants`] has refused. Such a record does not prove
     /// that a descendant has received the contents, so it refuses no second one.
     refused_saver: Option<ProcessId>,
+    /// The table's count at the time of the read.
+    placement_count: u64,
 }
 
 /// The record that applies to one save.
 pub(crate) struct SaveBase {
     pub(super) saver: ProcessId,
     reader: Reader,
+    key: EntryKey,
     base: Arc<Base>,
 }
 
@@ -59,6 +63,10 @@ pub(crate) struct BaseTable {
     by_removed_entry: LruCache<EntryKey, Vec<Weak<Base>>>,
     /// The processes that opened each file for writing since its last truncation, the newest first.
     writers: LruCache<FileId, Vec<Arc<Caller>>>,
+    /// How often this mount has created or renamed a directory.
+    placement_count: u64,
+    /// That count after the last such change to each directory.
+    placements: LruCache<FileId, u64>,
 }
 
 impl BaseTable {
@@ -66,6 +74,8 @@ impl BaseTable {
         Self {
             records: BTreeMap::new(),
             record_count: 0,
+            placement_count: 0,
+            placements: LruCache::new(MAX_RECORD_COUNT),
             by_file: BTreeMap::new(),
             by_removed_entry: LruCache::new(MAX_WRITTEN_FILE_COUNT),
             writers: LruCache::new(MAX_WRITTEN_FILE_COUNT),
@@ -94,14 +104,21 @@ impl BaseTable {
         bases.insert(0, base);
     }
 
-    pub(super) fn record_read(&mut self, caller: &Caller, entry: &EntryKey, contents: Contents) {
+    pub(super) fn record_read(&mut self, caller: &Caller, path: &BasePath, contents: Contents) {
+        let entry = &path.entry;
         let base = self.list_bases(contents).find(|base| base.entry == *entry);
         let base = base
             .unwrap_or_else(|| Arc::new(Base { entry: entry.clone(), contents: contents.into() }));
         for reader in caller.list_recipients() {
-            let record = Record { base: base.clone(), refused_saver: None };
-            let previous = self.records.entry(reader).or_default().insert(entry.clone(), record);
-            self.record_count += usize::from(previous.is_none());
+            for key in path.list_read_keys() {
+                let record = Record {
+                    base: base.clone(),
+                    refused_saver: None,
+                    placement_count: self.placement_count,
+                };
+                let previous = self.records.entry(reader).or_default().insert(key.clone(), record);
+                self.record_count += usize::from(previous.is_none());
+            }
         }
         self.index_base(contents.0, Arc::downgrade(&base));
     }
@@ -158,16 +175,44 @@ impl BaseTable {
         }
     }
 
-    fn find_record(&mut self, save_base: &SaveBase) -> Option<&mut Record> {
-        self.records.get_mut(&save_base.reader)?.get_mut(&save_base.base.entry)
+    /// Records that this mount has created or renamed `directory_id`.
+    pub(crate) fn record_placement(&mut self, directory_id: FileId) {
+        self.placement_count += 1;
+        self.placements.insert(directory_id, self.placement_count);
     }
 
-    /// Returns the base of a save by `caller` under `entry`. If `caller` has none, and the save
+    /// Returns the record of `reader` for the entry of `path`, or else for a file that had this path
+    /// until another client replaced a directory on it.
+    fn find_path_record<'a>(
+        &self,
+        reader: Reader,
+        path: &'a BasePath,
+    ) -> Option<(&'a EntryKey, &Record)> {
+        let (records, mut last_placement) = (self.records.get(&reader)?, 0);
+        if let Some(record) = records.get(&path.entry) {
+            return Some((&path.entry, record));
+        }
+        path.ancestors.iter().find_map(|ancestor| {
+            last_placement = self
+                .placements
+                .peek(&ancestor.child_id)
+                .map_or(0, |count| *count)
+                .max(last_placement);
+            let record = records.get(&ancestor.key)?;
+            (record.placement_count >= last_placement).then_some((&ancestor.key, record))
+        })
+    }
+
+    fn find_record(&mut self, save_base: &SaveBase) -> Option<&mut Record> {
+        self.records.get_mut(&save_base.reader)?.get_mut(&save_base.key)
+    }
+
+    /// Returns the base of a save by `caller` at `path`. If `caller` has none, and the save
     /// renames the file `source_id`, it is that of a process that wrote this file.
     pub(crate) fn find_base(
         &self,
         caller: &Caller,
-        entry: &EntryKey,
+        path: &BasePath,
         source_id: Option<FileId>,
     ) -> Option<SaveBase> {
         let writers = source_id.and_then(|file_id| self.writers.peek(&file_id));
@@ -176,10 +221,10 @@ impl BaseTable {
         savers.find_map(|caller| {
             let saver = caller.get_process_id();
             caller.list_sources().find_map(|reader| {
-                let record = self.records.get(&reader)?.get(entry)?;
+                let (key, record) = self.find_path_record(reader, path)?;
                 (reader.get_process_id() == saver
                     || record.refused_saver.is_none_or(|id| id == saver))
-                .then(|| SaveBase { saver, reader, base: record.base.clone() })
+                .then(|| SaveBase { saver, reader, key: key.clone(), base: record.base.clone() })
             })
         })
     }

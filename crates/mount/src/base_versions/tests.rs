@@ -8,7 +8,6 @@ use futures::future::{BoxFuture, ready};
 
 use super::*;
 use crate::kernel::{Process, ProcessId};
-use crate::nodes::EntryKey;
 
 const FILE_ID: FileId = FileId(truckee_format::PublicKey([1; 32]));
 
@@ -61,17 +60,17 @@ async fn build_caller(ancestry: &[Process]) -> Caller {
     Caller::from_thread(&ProcessTable(ancestry.into()), ThreadId(ancestry[0].id.pid)).await
 }
 
-fn build_entry(index: usize) -> EntryKey {
-    (FILE_ID, index.to_string().into())
+fn build_path(index: usize) -> BasePath {
+    BasePath { entry: (FILE_ID, index.to_string().into()), ancestors: Vec::new() }
 }
 
 impl BaseVersions {
     fn read_entry(&self, caller: &Caller, index: usize) {
-        self.lock_table().record_read(caller, &build_entry(index), (FILE_ID, ContentId::EMPTY));
+        self.lock_table().record_read(caller, &build_path(index), (FILE_ID, ContentId::EMPTY));
     }
 
     fn find_base(&self, caller: &Caller, index: usize) -> Option<SaveBase> {
-        self.lock_table().find_base(caller, &build_entry(index), None)
+        self.lock_table().find_base(caller, &build_path(index), None)
     }
 }
 

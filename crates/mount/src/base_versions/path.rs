@@ -1,0 +1,60 @@
+//! Names a file relative to each of its ancestors, so that a base still applies after another client
+//! has replaced a directory on the path.
+
+use std::time::Duration;
+
+use fuser::INodeNo;
+use truckee_client::FileId;
+
+use crate::nodes::{EntryKey, Location};
+use crate::volume::Volume;
+
+const MAX_ANCESTOR_COUNT: usize = 64;
+/// A directory counts as a component of a call's path if it was looked up this recently. Otherwise
+/// the call began below it, and it may have been renamed long ago.
+const PATH_WALK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A path from an ancestor above the file's parent.
+pub(super) struct AncestorPath {
+    /// The ancestor, and the names below it joined by slashes.
+    pub(super) key: EntryKey,
+    /// The directory that the first of those names leads to.
+    pub(super) child_id: FileId,
+    is_walked: bool,
+}
+
+/// The keys under which a base of one name may be recorded.
+pub(crate) struct BasePath {
+    pub(super) entry: EntryKey,
+    /// The shortest path first.
+    pub(super) ancestors: Vec<AncestorPath>,
+}
+
+impl BasePath {
+    /// Iterates over the keys that a read is recorded under: the entry, and the path of the call.
+    pub(super) fn list_read_keys(&self) -> impl Iterator<Item = &EntryKey> {
+        let walked = self.ancestors.iter().take_while(|path| path.is_walked).last();
+        std::iter::once(&self.entry).chain(walked.map(|path| &path.key))
+    }
+}
+
+impl Volume {
+    pub(crate) fn build_base_path(&self, location: &Location) -> BasePath {
+        let (mut ancestors, mut number) = (Vec::<AncestorPath>::new(), location.parent);
+        while number != INodeNo::ROOT
+            && ancestors.len() < MAX_ANCESTOR_COUNT
+            && let Ok(directory) = self.get_node(number)
+        {
+            let state = directory.state.lock();
+            let ((ancestor_id, name), below) =
+                (&state.location.entry, ancestors.last().map_or(&location.entry, |path| &path.key));
+            ancestors.push(AncestorPath {
+                key: (*ancestor_id, [name, &b"/"[..], &below.1].concat()),
+                child_id: directory.get_file_id(),
+                is_walked: state.lookup_time.elapsed() < PATH_WALK_TIMEOUT,
+            });
+            number = state.location.parent;
+        }
+        BasePath { entry: location.entry.clone(), ancestors }
+    }
+}
