@@ -1,0 +1,97 @@
+//! The part of Linux's state that a mount relies on: inode references, cached names and processes.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use fuser::INodeNo;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::Instant;
+use truckee_mount::{Kernel, Process, ProcessId, ThreadId, Volume};
+
+use crate::checker::Name;
+use crate::workload::Inode;
+
+/// A kernel without a page cache, whose processes have one thread each and are unrelated.
+pub(super) struct SimulatedKernel;
+
+impl Kernel for SimulatedKernel {
+    fn invalidate_attributes(&self, _: INodeNo) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn extend_size(&self, _: INodeNo, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn invalidate_pages(&self, _: INodeNo) -> BoxFuture<'static, io::Result<()>> {
+        ready(Ok(())).boxed()
+    }
+
+    fn find_process(&self, ThreadId(pid): ThreadId) -> BoxFuture<'static, Option<Process>> {
+        let process = Process {
+            id: ProcessId { pid, start_time: 0 },
+            parent_pid: 0,
+            group_id: pid,
+            sends_to_parent: false,
+            receives_from_parent: false,
+        };
+        ready(Some(process)).boxed()
+    }
+
+    fn find_pid(&self, ThreadId(pid): ThreadId) -> Option<u32> {
+        Some(pid)
+    }
+
+    fn has_writable_descriptor(&self, _: ThreadId, _: INodeNo) -> bool {
+        false
+    }
+
+    fn get_write_length(&self, _: ThreadId) -> Option<u64> {
+        None
+    }
+}
+
+/// One lookup count of an inode. Like a dentry, it keeps its parent in memory.
+pub(super) struct InodeReference {
+    pub(super) volume: Arc<Volume>,
+    pub(super) number: INodeNo,
+    pub(super) parent: Option<Arc<Self>>,
+}
+
+impl Drop for InodeReference {
+    fn drop(&mut self) {
+        if self.parent.is_some() {
+            self.volume.forget_lookups(self.number, 1);
+        }
+    }
+}
+
+pub(super) struct CachedName {
+    pub(super) reference: Arc<InodeReference>,
+    pub(super) inode: Inode,
+    pub(super) expiry_time: Instant,
+}
+
+/// The kernel's state for one mount.
+pub(super) struct Superblock {
+    pub(super) volume: Arc<Volume>,
+    /// The names that the mount has allowed the kernel to cache.
+    pub(super) names: Mutex<BTreeMap<(INodeNo, Name), CachedName>>,
+    inode_locks: Mutex<BTreeMap<INodeNo, Arc<tokio::sync::Mutex<()>>>>,
+}
+
+impl Superblock {
+    pub(super) fn new(volume: Arc<Volume>) -> Self {
+        Self { volume, names: Mutex::default(), inode_locks: Mutex::default() }
+    }
+
+    /// Takes the lock that Linux holds while it changes the directory `number`.
+    pub(super) async fn lock_inode(&self, number: INodeNo) -> OwnedMutexGuard<()> {
+        let lock = self.inode_locks.lock().entry(number).or_default().clone();
+        lock.lock_owned().await
+    }
+}

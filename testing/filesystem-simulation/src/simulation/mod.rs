@@ -1,0 +1,26 @@
+//! Runs the workload on production mounts and directories in a seeded simulation of the grid.
+
+mod audit;
+mod clock;
+mod commands;
+mod faults;
+mod kernel;
+mod machine;
+mod runner;
+mod scenario;
+mod system_calls;
+
+pub use runner::{Report, Summary, run_seed, run_seeds};
+
+use crate::checker::Id;
+
+/// A simulated file stores its object identifier as its group, above every real group.
+const FIRST_GROUP_ID: u32 = 3 << 30;
+
+fn encode_object_id(id: Id) -> u32 {
+    FIRST_GROUP_ID + id
+}
+
+fn decode_object_id(group_id: u32) -> Option<Id> {
+    group_id.checked_sub(FIRST_GROUP_ID)
+}

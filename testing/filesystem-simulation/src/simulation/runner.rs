@@ -1,0 +1,111 @@
+//! Runs and checks seeds.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::thread;
+
+use anyhow::{Context, ensure};
+use parking_lot::Mutex;
+use truckee_testkit::{SeedFailure, run_simulation};
+
+use super::scenario::{Plan, Scenario};
+use crate::checker::{Conditions, Operation, Outcome, Refusal, check_history};
+use crate::workload::Statistics;
+
+/// The share of the changes in a seed without faults that may fail with `EBUSY`.
+const MAX_BUSY_PERCENT: usize = 10;
+
+/// What a seed did. Every run of one seed gives an equal report.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The calls of all clients.
+    pub history: Vec<Operation>,
+    /// The name of each injected fault.
+    pub faults: Vec<&'static str>,
+    /// The bytes that clients and servers sent.
+    pub sent_bytes: u64,
+}
+
+/// The result of [`run_seeds`].
+#[derive(Debug, Default)]
+pub struct Summary {
+    /// The seeds that failed.
+    pub failures: Vec<SeedFailure>,
+    /// The concurrent calls of the seeds that passed.
+    pub statistics: Statistics,
+    /// How often those seeds injected each fault.
+    pub fault_counts: BTreeMap<&'static str, u64>,
+}
+
+/// The model accepts `EBUSY` from any concurrent call, so this limits how many there are.
+fn check_progress(history: &[Operation]) -> anyhow::Result<()> {
+    let changes = history.iter().filter(|operation| {
+        operation.conditions == Conditions::Concurrent && !operation.call.is_read_only()
+    });
+    let change_count = changes.clone().count();
+    let busy_count = changes.filter(|it| it.outcome == Outcome::Refused(Refusal::Busy)).count();
+    ensure!(
+        busy_count * 100 <= change_count * MAX_BUSY_PERCENT,
+        "{busy_count} of {change_count} changes failed with EBUSY without a fault"
+    );
+    Ok(())
+}
+
+fn simulate_seed(seed: u64) -> anyhow::Result<Report> {
+    let (report, result) = run_simulation(async {
+        let mut scenario = Scenario::new(seed)?;
+        let mut result = Box::pin(scenario.run_workload()).await;
+        if result.is_ok() {
+            result = Box::pin(scenario.audit_grid()).await;
+        }
+        let report = Report {
+            history: scenario.recorder.get_history(),
+            faults: scenario.faults.iter().map(Into::into).collect(),
+            sent_bytes: scenario.grid.get_network().count_sent_bytes(),
+        };
+        anyhow::Ok((report, result))
+    })?;
+    // A violation in the history is closer to its cause than a failed audit.
+    check_history(&report.history)?;
+    check_progress(&report.history)?;
+    result.map(|()| report)
+}
+
+/// Runs `seed`, and checks its history, its progress and the files on the servers.
+pub fn run_seed(seed: u64) -> anyhow::Result<Report> {
+    let Plan { mix, has_faults } = Plan::from_seed(seed);
+    let suffix = if has_faults { "with faults" } else { "without faults" };
+    simulate_seed(seed).with_context(|| format!("{mix:?} {suffix}"))
+}
+
+/// Runs `seeds` on `thread_count` threads, and passes each failure to `report_failure` at once.
+pub fn run_seeds(
+    seeds: Range<u64>,
+    thread_count: NonZeroUsize,
+    report_failure: impl Fn(&SeedFailure) + Sync,
+) -> Summary {
+    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
+    let take_seed = || seeds.lock().next();
+    let run_worker = || {
+        while let Some(seed) = take_seed() {
+            let message = match catch_unwind(|| run_seed(seed)) {
+                Ok(Ok(Report { mut history, faults, .. })) => {
+                    history.retain(|operation| operation.conditions != Conditions::Sequential);
+                    let mut summary = summary.lock();
+                    summary.statistics.add_history(&history);
+                    faults.iter().for_each(|it| *summary.fault_counts.entry(it).or_default() += 1);
+                    continue;
+                }
+                Ok(Err(error)) => format!("{error:#}"),
+                Err(payload) => payload.downcast().map_or("panicked".into(), |text| *text),
+            };
+            let failure = SeedFailure { seed, message };
+            report_failure(&failure);
+            summary.lock().failures.push(failure);
+        }
+    };
+    thread::scope(|scope| (0..thread_count.get()).for_each(|_| drop(scope.spawn(run_worker))));
+    summary.into_inner()
+}

@@ -1,0 +1,187 @@
+//! The course of one seed: rounds of concurrent programs, then recovery and the audit.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use strum::VariantArray;
+use tempfile::TempDir;
+use tokio::time::sleep;
+use truckee_client::Capability;
+use truckee_directory::{Attributes, Directories, DirectoryOptions, FileKind};
+use truckee_testkit::{GridOptions, Latency, SimulatedGrid};
+
+use super::audit::{check_ownership, record_trash};
+use super::clock::WallClock;
+use super::faults::{Fault, inject_fault};
+use super::machine::Machine;
+use crate::checker::{Conditions, Id, ROOTS};
+use crate::workload::{COUNTER_NAME, Mix, Random, Recorder, SHARED_NAME};
+
+const ROUND_COUNT: usize = 4;
+const PROGRAMS_PER_ROUND: usize = 5;
+/// The root of each machine. The first `MOUNT_COUNT` run programs, and the others run commands.
+const MACHINE_ROOTS: [Id; 5] = [ROOTS[0], ROOTS[1], ROOTS[0], ROOTS[0], ROOTS[1]];
+const MOUNT_COUNT: usize = 3;
+/// The machine of each concurrent series of programs or commands.
+const WORKER_MACHINES: [usize; 8] = [0, 0, 1, 1, 2, 2, 3, 4];
+/// A dead client's lease has expired after this time, and the longest faults have not ended.
+const LEASE_EXPIRY_DELAY: Duration = Duration::from_secs(17);
+/// How long after the last fault every call must work again.
+const RECOVERY_DELAY: Duration = Duration::from_secs(30);
+/// Each mount's trash collector runs once in this time.
+const COLLECTION_DELAY: Duration = Duration::from_secs(75);
+
+/// What a seed tests.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Plan {
+    pub(super) mix: Mix,
+    pub(super) has_faults: bool,
+}
+
+impl Plan {
+    /// Consecutive seeds take the mixes in turn. Every third such series has no fault.
+    pub(super) fn from_seed(seed: u64) -> Self {
+        let mix_count = Mix::VARIANTS.len() as u64;
+        let mix = Mix::VARIANTS[(seed % mix_count) as usize];
+        Self { mix, has_faults: !(seed / mix_count).is_multiple_of(3) }
+    }
+}
+
+pub(super) struct Scenario {
+    plan: Plan,
+    pub(super) grid: SimulatedGrid,
+    pub(super) recorder: Recorder,
+    pub(super) faults: Vec<Fault>,
+    roots: Vec<Capability>,
+    machines: Vec<Machine>,
+    recovery_directory: TempDir,
+    clock: WallClock,
+}
+
+impl Scenario {
+    pub(super) fn new(seed: u64) -> anyhow::Result<Self> {
+        let jitter = Duration::from_millis(Random::from_seed(seed).choose_item(&[1, 1, 3, 8]));
+        let latency = Latency { jitter, ..Latency::default() };
+        Ok(Self {
+            plan: Plan::from_seed(seed),
+            grid: SimulatedGrid::start(GridOptions { seed, latency, ..GridOptions::default() }),
+            recorder: Recorder::default(),
+            faults: Vec::new(),
+            roots: Vec::new(),
+            machines: Vec::new(),
+            recovery_directory: TempDir::with_prefix("truckee-recovery-")?,
+            clock: WallClock::new(),
+        })
+    }
+
+    async fn start_machine(&self, root_id: Id) -> anyhow::Result<Machine> {
+        let root = (root_id, &self.roots[root_id as usize]);
+        Machine::start(
+            &self.grid,
+            &self.recorder,
+            root,
+            self.recovery_directory.path(),
+            self.clock.clone(),
+        )
+        .await
+    }
+
+    async fn create_trees(&mut self) -> anyhow::Result<()> {
+        let client = self.grid.create_client();
+        let directories = Directories::new((*client).clone(), DirectoryOptions::default());
+        for _ in ROOTS {
+            let root = directories.create_root(Attributes::new(FileKind::Directory)).await?;
+            self.roots.push(root.get_capability().clone());
+        }
+        for root_id in MACHINE_ROOTS {
+            self.machines.push(self.start_machine(root_id).await?);
+        }
+        let process = self.machines[0].create_process(&mut self.grid.fork_generator());
+        process.create_initial_tree().await?;
+        let [first, second] = [0, 1].map(|index| &self.machines[MOUNT_COUNT + index].commands);
+        for name in [SHARED_NAME, COUNTER_NAME] {
+            second.link_entry((&first.root, name), (&second.root, name)).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs a series of programs or commands on the machine `index`.
+    async fn run_worker(&self, index: usize, may_outlast_leases: bool) {
+        let (machine, mix, mut random) =
+            (&self.machines[index], self.plan.mix, self.grid.fork_generator());
+        let run_series = async {
+            for _ in 0..PROGRAMS_PER_ROUND {
+                let is_late = may_outlast_leases && random.generate_bool(8);
+                sleep(if is_late { LEASE_EXPIRY_DELAY } else { random.generate_delay(60) }).await;
+                if index < MOUNT_COUNT {
+                    machine.create_process(&mut random).run_program(mix).await;
+                } else if mix.uses_whole_tree() || mix == Mix::Saves {
+                    // The history has the failure.
+                    let _ = Box::pin(machine.commands.run_command(mix, &mut random)).await;
+                }
+            }
+        };
+        machine.run_until_killed(run_series).await;
+    }
+
+    async fn run_round(&mut self) -> anyhow::Result<()> {
+        let (grid, mut random) = (&self.grid, self.grid.fork_generator());
+        let fault_count = if self.plan.has_faults { random.generate_in(1..=2) } else { 0 };
+        let faults = (0..fault_count)
+            .map(|_| inject_fault(grid, &self.clock, &self.machines, grid.fork_generator()));
+        let may_outlast_leases = self.plan.has_faults && random.generate_bool(50);
+        let workers = WORKER_MACHINES.map(|index| self.run_worker(index, may_outlast_leases));
+        let (faults, _) = join(join_all(faults), join_all(workers)).await;
+        self.faults.extend(faults);
+        for (index, root_id) in MACHINE_ROOTS.into_iter().enumerate() {
+            if !self.machines[index].process.is_alive() {
+                self.machines[index] = self.start_machine(root_id).await?;
+            }
+        }
+        for machine in &self.machines[..ROOTS.len()] {
+            machine.create_process(&mut random).read_tree().await;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn run_workload(&mut self) -> anyhow::Result<()> {
+        self.create_trees().await?;
+        let conditions =
+            if self.plan.has_faults { Conditions::Faulty } else { Conditions::Concurrent };
+        self.recorder.set_conditions(conditions);
+        for _ in 0..ROUND_COUNT {
+            Box::pin(self.run_round()).await?;
+        }
+        sleep(RECOVERY_DELAY).await;
+        tracing::info!("running sequentially");
+        self.recorder.set_conditions(Conditions::Sequential);
+        for index in 0..self.machines.len() {
+            self.run_worker(index, false).await;
+        }
+        Ok(())
+    }
+
+    /// Reads everything through new clients, and compares it with the servers' files.
+    pub(super) async fn audit_grid(&self) -> anyhow::Result<()> {
+        self.clock.expire_creations();
+        sleep(COLLECTION_DELAY).await;
+        let mut auditors = Vec::new();
+        for root_id in ROOTS {
+            let auditor = self.start_machine(root_id).await?;
+            auditor.create_process(&mut self.grid.fork_generator()).read_tree().await;
+            auditors.push(auditor.commands);
+        }
+        let roots: Vec<_> = auditors.iter().map(|auditor| auditor.root.1.clone()).collect();
+        check_ownership(&self.grid, &roots).await?;
+        for auditor in &auditors {
+            record_trash(auditor).await?;
+        }
+        self.clock.expire_trash();
+        sleep(2 * COLLECTION_DELAY).await;
+        let trash = check_ownership(&self.grid, &roots).await?;
+        anyhow::ensure!(trash.is_empty(), "audit: expired trash is not purged: {trash:?}");
+        let exit_errors = self.grid.take_exit_errors();
+        anyhow::ensure!(exit_errors.is_empty(), "servers have exited: {exit_errors:?}");
+        Ok(())
+    }
+}
