@@ -30,6 +30,8 @@ which costs one more commit for each directory, process and retention period.
 
 ## Renames across directories
 
+[Transactions](transactions.md) have since replaced the protocols of this section and the next.
+
 | Protocol | Why not |
 |---|---|
 | Insert, then remove | A crash leaves two owners, and purging one destroys the other's file |

@@ -52,7 +52,8 @@ pub enum Error {
     #[error("a file to purge is still open")]
     InUse,
     /// `EIO`: the grid failed during the decision of a transaction, which is applied wholly or not
-    /// at all. The next change to one of its names decides it.
+    /// at all. The next change to one of its names decides it. From
+    /// [`crate::Directory::delete_entry`], the entry is in the trash and may not be purged yet.
     #[error(
         "indeterminate: the change may or may not be applied; list the directory, and repeat the change if it is missing: {0}"
     )]

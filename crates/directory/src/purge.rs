@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::time::sleep;
-use truckee_client::{Error as ClientError, File};
+use truckee_client::{Error as ClientError, File, Lease, LeaseMode};
 
 use crate::page::DirectoryState;
 use crate::tree::Tree;
-use crate::{Directory, Entry, Error, FileKind, OwnedFile, Owner, Result, TrashId};
+use crate::{Directory, Entry, Error, FileKind, OwnedFile, Owner, Precondition, Result, TrashId};
 
 pub(crate) const MAX_CONCURRENT_FILES: usize = 32;
 const PURGE_PAGE_ENTRIES: usize = 256;
@@ -70,6 +70,7 @@ impl Directory {
     /// Deletes the files of one trash entry now, expired or not. Returns whether it was still there.
     pub async fn purge_entry(&self, id: TrashId) -> Result<bool> {
         let (sealer, directories) = (self.get_sealer()?.clone(), self.directories.clone());
+        let _lease = Box::pin(self.lease_trashed_file(id)).await?;
         // The claim and a restore exclude each other, so a restored file is never deleted.
         let claim_entry = move |tree: &mut Tree| {
             let Some(mut trashed) = tree.get_trashed_entry(id, &sealer)? else { return Ok(None) };
@@ -89,6 +90,45 @@ impl Directory {
         }
         self.apply_change(move |tree| tree.remove_value(&id.to_key())).await?;
         Ok(true)
+    }
+
+    /// Excludes other clients from the regular file of the entry `id`. If one of them is using it, the
+    /// purge thus fails while the entry can still be restored.
+    async fn lease_trashed_file(&self, id: TrashId) -> Result<Option<Lease>> {
+        let sealer = self.get_sealer()?;
+        match self.read_tree(|tree| tree.get_trashed_entry(id, sealer)).await? {
+            Some(trashed) if !self.directories.is_held(&trashed.entry.file_id) => {
+                self.lease_owned_file(&trashed.entry).await
+            }
+            _ => Ok(None),
+        }
+    }
+
+    async fn lease_owned_file(&self, entry: &Entry) -> Result<Option<Lease>> {
+        if entry.kind != FileKind::File || !entry.is_owner {
+            return Ok(None);
+        }
+        let acquire = async {
+            Ok::<_, Error>(self.open_file(entry).await?.acquire_lease(LeaseMode::Exclusive).await?)
+        };
+        match acquire.await {
+            Err(error) if error.is_deleted() => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Removes `entry`, which is not a directory, and purges it at once. If another client holds a
+    /// lease on its file, nothing changes.
+    pub async fn delete_entry(&self, entry: &Entry) -> Result<()> {
+        let _lease = self.lease_owned_file(entry).await?;
+        self.remove_file(&entry.name, Precondition::File(entry.file_id)).await?;
+        for trashed in self.list_trash().await? {
+            if trashed.entry.file_id == entry.file_id {
+                let result = self.purge_entry(trashed.id).await;
+                result.map_err(|error| Error::Incomplete(Box::new(error.into_definite())))?;
+            }
+        }
+        Ok(())
     }
 
     /// Deletes the file of `entry` and all that it owns, children before their parents.

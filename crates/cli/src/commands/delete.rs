@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use truckee_client::Edit;
-use truckee_directory::{Attributes, FileKind, Precondition};
+use truckee_directory::{Attributes, FileKind};
 
 use crate::directories::build_directories;
 use crate::options::GlobalOptions;
@@ -26,13 +26,7 @@ impl Arguments {
                     !entry.is_link(),
                     "the entry is a link and does not own the file; use `rm`"
                 );
-                parent.remove_file(&name, Precondition::File(entry.file_id)).await?;
-                let trash = parent.list_trash().await?;
-                for trashed in trash.iter().filter(|trashed| trashed.entry.file_id == entry.file_id)
-                {
-                    parent.purge_entry(trashed.id).await?;
-                }
-                return Ok(());
+                return Ok(parent.delete_entry(&entry).await?);
             }
             let file = open_target(client, &self.target).await?;
             let status = file.get_status().await?;

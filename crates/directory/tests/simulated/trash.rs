@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use truckee_client::{Error as ClientError, LeaseMode};
 use truckee_directory::Precondition::{Absent, Any};
 use truckee_directory::{Attributes, Error, FileKind};
 use truckee_testkit::run_simulation;
@@ -165,5 +166,24 @@ fn restoring_a_tree_brings_back_what_was_removed_with_it_and_nothing_older() {
         root.restore_tree(root.list_trash().await.unwrap()[0].id, b"tree").await.unwrap();
         assert_eq!(list_names(&tree).await, ["current", "inner", "link"]);
         assert_eq!(list_names(&inner).await, ["current", "link"]);
+    });
+}
+
+#[test]
+fn a_deletion_or_purge_that_a_lease_refuses_changes_nothing() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let file = create_file(&fixture.root, "scene").await;
+        let lease = file.acquire_lease(LeaseMode::Exclusive).await.unwrap();
+        let entry = root.get_entry(b"scene").await.unwrap();
+        assert_error!(root.delete_entry(&entry).await, Error::Client(ClientError::Leased { .. }));
+        root.remove_file(b"scene", Any).await.unwrap();
+        let id = root.list_trash().await.unwrap()[0].id;
+        assert_error!(root.purge_entry(id).await, Error::Client(ClientError::Leased { .. }));
+        root.restore_entry(id, b"scene").await.unwrap();
+        drop(lease);
+        root.delete_entry(&entry).await.unwrap();
+        assert!(is_deleted(&file).await && root.list_trash().await.unwrap().is_empty());
     });
 }
