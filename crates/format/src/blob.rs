@@ -11,7 +11,7 @@ use bytes::Bytes;
 const MAX_PREALLOCATED_BYTES: usize = 1 << 20;
 
 /// Bytes with a `u32` length prefix. Cloning does not copy them.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct Blob(pub Bytes);
 
 impl Deref for Blob {

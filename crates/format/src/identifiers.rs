@@ -81,6 +81,23 @@ impl fmt::Display for ShareIndex {
 )]
 pub struct WriteId(pub u128);
 
+impl WriteId {
+    /// The top 40 bits of a fast proposal's identifier.
+    const FAST_PREFIX: u128 = 0xfa_57c0_de02;
+    const RANDOM_BIT_COUNT: u32 = 88;
+
+    /// Builds the identifier of a fast or a classic proposal from `random_bits`.
+    pub fn new(random_bits: u128, is_fast: bool) -> Self {
+        let prefix = if is_fast { Self::FAST_PREFIX } else { 0 };
+        Self(prefix << Self::RANDOM_BIT_COUNT | random_bits & ((1 << Self::RANDOM_BIT_COUNT) - 1))
+    }
+
+    /// Returns whether the proposal follows the one-round rules. A classic one takes two rounds.
+    pub fn is_fast(self) -> bool {
+        self.0 >> Self::RANDOM_BIT_COUNT == Self::FAST_PREFIX
+    }
+}
+
 /// A random name for blocks that are streamed to a server ahead of their proposal.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,

@@ -115,7 +115,7 @@ impl fmt::Debug for SigningKey {
 }
 
 /// The version of signed records. Every signature covers it, so stored records keep theirs.
-type RecordVersion = VersionByte<1>;
+pub(crate) type RecordVersion = VersionByte<1>;
 
 /// A record type that can be signed.
 pub trait Signable: BorshSerialize {
@@ -125,6 +125,15 @@ pub trait Signable: BorshSerialize {
 
 fn compute_signed_message<T: Signable>(content: &T) -> Hash {
     hash_record(T::DOMAIN, &(RecordVersion::default(), content))
+}
+
+pub(crate) fn is_valid_signature(
+    content: &impl Signable,
+    signature: &Signature,
+    key: &PublicKey,
+) -> bool {
+    let message = compute_signed_message(content);
+    UnparsedPublicKey::new(&ED25519, &key.0).verify(&message.0, &signature.0).is_ok()
 }
 
 /// A record and a signature. Decoding does not check the signature: call [`Signed::is_signed_by`].
@@ -145,8 +154,7 @@ impl<T: Signable> Signed<T> {
 
     /// Returns whether `key` made the signature.
     pub fn is_signed_by(&self, key: &PublicKey) -> bool {
-        let message = compute_signed_message(&self.content);
-        UnparsedPublicKey::new(&ED25519, &key.0).verify(&message.0, &self.signature.0).is_ok()
+        is_valid_signature(&self.content, &self.signature, key)
     }
 }
 

@@ -10,12 +10,14 @@ mod cipher;
 mod encoding;
 mod entropy;
 mod erasure;
+mod extension;
 mod hash;
 mod identifiers;
 mod keys;
 mod range;
 mod records;
 mod segment;
+mod signed_root;
 mod tree;
 mod version_byte;
 
@@ -25,15 +27,17 @@ pub use capability::{Capability, CapabilityError, WriteKey};
 pub use cipher::{DecryptionError, EncryptedMetadata, MAX_METADATA_BYTES, ReadKey};
 pub use encoding::{Encoding, EncodingError, MAX_FILE_BYTES, MAX_SHARE_COUNT};
 pub use entropy::Entropy;
+pub use extension::{read_extension, write_extension};
 pub use hash::{Hash, hash_children, hash_level, hash_record};
 pub use identifiers::{FileId, ShareIndex, StagingId, Version, WriteId};
 pub use keys::{KeyParseError, PublicKey, Signable, Signature, Signed, SigningKey};
 pub use range::{Payload, RangeData, RecordRun, View};
 pub use records::{
     Ballot, MAX_CHANGE_COUNT, Proposal, ProposalBody, ProposalError, Root, SignedBallot,
-    SignedProposal, SignedRoot,
+    SignedProposal,
 };
 pub use segment::{DecodeError, EncodedSegments, SegmentCodec};
+pub use signed_root::{DataEffect, MAX_CERTIFICATE_BYTES, RootEffect, RootProof, SignedRoot};
 pub use tree::{
     Change, NodeId, SEGMENT_LIMIT, SegmentRange, TREE_HEIGHT, compute_changes,
     compute_subtree_hash, fold_tree, list_siblings,

@@ -69,6 +69,11 @@ fn is_within_limits(size: u64, metadata: &EncryptedMetadata) -> bool {
 }
 
 impl ProposalBody {
+    /// Returns whether the candidate follows the one-round rules, under every ballot.
+    pub fn is_fast(&self) -> bool {
+        self.write_id.is_fast()
+    }
+
     /// Returns the digest that the version's root repeats.
     pub fn compute_digest(&self) -> Hash {
         hash_record("proposal-digest", self)
@@ -123,7 +128,7 @@ impl Signable for Proposal {
 /// A proposal signed by the file's key.
 pub type SignedProposal = Signed<Proposal>;
 
-/// One version of a file. A writer signs it only after a write quorum has accepted its proposal.
+/// One version of a file. A writer signs it only after its proposal is decided.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Root {
     /// The file.
@@ -152,25 +157,13 @@ impl Signable for Root {
     const DOMAIN: &'static str = "root";
 }
 
-/// A root signed by the file's key: the commit certificate of its version.
-pub type SignedRoot = Signed<Root>;
-
-impl SignedRoot {
-    /// Returns the digest that the next version names as its parent.
-    ///
-    /// It covers the signature, which Ed25519 makes deterministic, so one verified root
-    /// authenticates all of its ancestors.
-    pub fn compute_digest(&self) -> Hash {
-        hash_record("root-digest", self)
-    }
-
-    /// Returns whether this root belongs to `file_id`, its key signed it, and it is well formed.
+impl Root {
+    /// Returns whether this root belongs to `file_id` and is within the limits.
     ///
     /// Any client can sign roots for a file of its own, so a signature does not bound `size`.
-    pub fn is_valid_for(&self, file_id: &FileId) -> bool {
+    pub fn is_well_formed_for(&self, file_id: &FileId) -> bool {
         self.file_id == *file_id
             && self.version > Version(0)
             && is_within_limits(self.size, &self.metadata)
-            && self.is_signed_by(&file_id.0)
     }
 }

@@ -98,7 +98,7 @@ fn metadata_opens_only_with_its_key() {
 
 #[test]
 fn signature_covers_every_byte_of_a_root() {
-    let (file_id, root) = (create_key().get_file_id(), sign_record(build_root()));
+    let (file_id, root) = (create_key().get_file_id(), SignedRoot::from(sign_record(build_root())));
     assert!(root.is_valid_for(&file_id));
     assert!(!root.is_valid_for(&WriteKey::from_secret([4; 32]).get_file_id()));
     let bytes = encode_to_vec(&root);
@@ -120,7 +120,7 @@ fn signature_is_not_malleable() {
     for (byte, addend) in root.signature.0[32..].iter_mut().zip(group_order.as_flattened()) {
         (*byte, carry) = byte.carrying_add(*addend, carry);
     }
-    assert!(!root.is_valid_for(&root.file_id));
+    assert!(!SignedRoot::from(root).is_valid_for(&create_key().get_file_id()));
 }
 
 #[test]
@@ -143,7 +143,7 @@ fn signed_roots_over_the_limits_are_invalid() {
         Root { version: Version(0), ..build_root() },
         Root { metadata: EncryptedMetadata(vec![0; 161]), ..build_root() },
     ] {
-        assert!(!sign_record(root).is_valid_for(&create_key().get_file_id()));
+        assert!(!SignedRoot::from(sign_record(root)).is_valid_for(&create_key().get_file_id()));
     }
 }
 

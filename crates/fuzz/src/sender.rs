@@ -98,7 +98,9 @@ impl<'a> Sender<'a> {
         match request {
             FileRequest::Promise { ballot, .. } => sign_again(ballot, file_key),
             FileRequest::Propose { parent, proposal, .. } => {
-                parent.iter_mut().for_each(|root| sign_again(Arc::make_mut(root), file_key));
+                parent
+                    .iter_mut()
+                    .for_each(|root| *root = Arc::new(file_key.sign_root(root.content.clone())));
                 sign_again(&mut Arc::make_mut(proposal).content.ballot, file_key);
                 sign_again(Arc::make_mut(proposal), file_key);
             }
@@ -106,7 +108,7 @@ impl<'a> Sender<'a> {
             | FileRequest::Pin { root, .. }
             | FileRequest::ReadRange { root: Some(root), .. }
             | FileRequest::GetNodes { root: Some(root), .. } => {
-                sign_again(Arc::make_mut(root), file_key);
+                *root = Arc::new(file_key.sign_root(root.content.clone()));
             }
             FileRequest::Create(placement)
             | FileRequest::PrepareTarget { placement, .. }
@@ -218,7 +220,7 @@ impl<'a> Sender<'a> {
         let Some(Reply::Nodes(hashes)) = replies.first() else { return };
         let Placement { epoch, encoding, .. } = self.report.placement.placement;
         let root = proposal.body.build_root(encoding, hashes[0]);
-        let root = Arc::new(self.key.get_signing_key().sign_record(root));
+        let root = Arc::new(self.key.get_signing_key().sign_root(root));
         self.send_to_members(|_| FileRequest::Commit { epoch, root: root.clone() }).await;
     }
 

@@ -82,7 +82,7 @@ impl Transition<'_> {
     fn sign_root(&self, write: WriteId) -> Option<Arc<SignedRoot>> {
         let build_root =
             || self.build_body(write, Hash::HOLE).build_root(self.model.encoding, Hash::HOLE);
-        (write != 0).then(|| Arc::new(wrap_record(build_root())))
+        (write != 0).then(|| Arc::new(wrap_record(build_root()).into()))
     }
 
     pub(crate) fn sign_proposal(&self, vote: Vote) -> Option<Arc<SignedProposal>> {
@@ -95,6 +95,7 @@ impl Transition<'_> {
 
     pub(crate) fn build_acceptor_report(&self, share: &Share) -> AcceptorReport {
         AcceptorReport {
+            fast_votes: Default::default(),
             accepted: self.sign_proposal(share.accepted),
             latest_root: self.sign_root(share.latest_root),
             ..AcceptorReport::default()
@@ -229,6 +230,7 @@ impl Transition<'_> {
                 takeover.reject_holders(claimed, ShareSet::from_iter([server.index]));
             }
             let report = AcceptorReport {
+                fast_votes: Default::default(),
                 accepted,
                 latest_root: self.sign_root(reply.root),
                 ..AcceptorReport::default()

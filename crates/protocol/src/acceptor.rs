@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::{Ballot, Hash, Proposal, SignedBallot, SignedProposal, SignedRoot, Version};
+use truckee_format::{
+    Ballot, Hash, Proposal, ProposalBody, SignedBallot, SignedProposal, SignedRoot, Version,
+};
 
-use crate::Refusal;
+use crate::votes::implement_extended_encoding;
+use crate::{FastVotes, Rank, Refusal};
 
 /// Returns the version of `root`, or version 0 for a file that has none.
 pub fn get_root_version(root: Option<&Arc<SignedRoot>>) -> Version {
@@ -13,7 +15,7 @@ pub fn get_root_version(root: Option<&Arc<SignedRoot>>) -> Version {
 }
 
 /// A share's durable voting state, as it tells it to a writer or a peer.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct AcceptorReport {
     /// The highest ballot that the share has promised or accepted.
     pub promised: Option<SignedBallot>,
@@ -23,6 +25,46 @@ pub struct AcceptorReport {
     pub latest_root: Option<Arc<SignedRoot>>,
     /// The version of its data.
     pub applied_version: Version,
+    /// Its further votes on the version after `latest_root`.
+    pub fast_votes: FastVotes,
+}
+
+implement_extended_encoding!(AcceptorReport { promised, accepted, latest_root, applied_version });
+
+/// Returns the higher of the ballot of `proposal` and the recovery ballot that `votes` has for it.
+fn get_proposal_rank(proposal: &SignedProposal, votes: &FastVotes) -> Rank {
+    let recovery_ranks = votes.recovery_proposal.iter().map(|promises| promises.subject.rank);
+    recovery_ranks.fold(Rank::from(&proposal.ballot), Rank::max)
+}
+
+impl AcceptorReport {
+    /// Returns whether the share holds `body`, under any ballot.
+    pub fn holds_body(&self, body: &ProposalBody) -> bool {
+        self.accepted.as_ref().is_some_and(|held| held.body == *body)
+    }
+
+    /// Returns the highest ballot under which the share holds its proposal.
+    pub fn get_held_rank(&self) -> Option<Rank> {
+        self.accepted.as_ref().map(|held| get_proposal_rank(held, &self.fast_votes))
+    }
+
+    /// Returns whether adopting `proposal` with `votes` on its body would add nothing: the share has
+    /// the version's root, another body under a higher ballot, or the same body and as high votes.
+    pub fn covers_votes(&self, proposal: &SignedProposal, votes: &FastVotes) -> bool {
+        let covers_same_body = |held: &SignedProposal| {
+            let merged = FastVotes::merge_votes([votes, &self.fast_votes].into_iter());
+            held.ballot.content >= proposal.ballot.content
+                && merged.list_subjects().eq(self.fast_votes.list_subjects())
+        };
+        match &self.accepted {
+            _ if get_root_version(self.latest_root.as_ref()) >= proposal.body.version => true,
+            Some(held) if held.body == proposal.body => covers_same_body(held),
+            Some(held) if held.body.version == proposal.body.version => {
+                self.get_held_rank() >= Some(get_proposal_rank(proposal, votes))
+            }
+            _ => false,
+        }
+    }
 }
 
 /// A view of one share's voting state.
@@ -53,21 +95,31 @@ impl Acceptor<'_> {
         }
     }
 
-    /// Checks `proposal`, and returns whether `promised` must rise to its ballot.
-    pub fn check_proposal(&self, proposal: &Proposal) -> Result<bool, Refusal> {
-        let body = &proposal.body;
-        if let Some(root) = self.latest_root
-            && (root.version >= body.version || root.deleted)
-        {
-            return Err(Refusal::Superseded(root.clone()));
-        }
-        let raises_promised = self.check_promise(&proposal.ballot)?;
+    /// Fails if `version` has a root, or the file is deleted.
+    pub fn check_undecided(&self, version: Version) -> Result<(), Refusal> {
+        let root = self.latest_root.filter(|root| root.version >= version || root.deleted);
+        root.map_or(Ok(()), |root| Err(Refusal::Superseded(root.clone())))
+    }
+
+    /// Fails unless the share's data is at the parent of `body`.
+    pub fn check_parent(&self, body: &ProposalBody) -> Result<(), Refusal> {
         if get_root_version(self.applied_root).get_next() != body.version {
             return Err(Refusal::Behind);
         }
-        if self.applied_root.map_or(Hash::HOLE, |root| root.compute_digest()) != body.parent {
+        if self.applied_root.map_or(Hash::HOLE, |root| root.compute_digest()) != body.parent
+            || self.applied_root.is_some_and(|root| root.is_certified())
+        {
             return Err(Refusal::Invalid("the proposal's parent is not the applied root".into()));
         }
+        Ok(())
+    }
+
+    /// Checks `proposal`, and returns whether `promised` must rise to its ballot.
+    pub fn check_proposal(&self, proposal: &Proposal) -> Result<bool, Refusal> {
+        let body = &proposal.body;
+        self.check_undecided(body.version)?;
+        let raises_promised = self.check_promise(&proposal.ballot)?;
+        self.check_parent(body)?;
         if self.accepted.is_some_and(|held| {
             held.ballot.content == proposal.ballot.content && held.body != *body
         }) {
@@ -76,13 +128,14 @@ impl Acceptor<'_> {
         Ok(raises_promised)
     }
 
-    /// Copies the state into a message.
+    /// Copies the state into a message, without the votes that the control record holds.
     pub fn build_report(&self) -> AcceptorReport {
         AcceptorReport {
             promised: self.promised.cloned(),
             accepted: self.accepted.cloned(),
             latest_root: self.latest_root.cloned(),
             applied_version: get_root_version(self.applied_root),
+            fast_votes: FastVotes::default(),
         }
     }
 }

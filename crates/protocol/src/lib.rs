@@ -6,11 +6,14 @@
 mod acceptor;
 mod announcement;
 mod credential;
+mod exclusion;
+mod fast_messages;
 mod fork;
 mod health;
 mod layout;
 mod lease;
 mod lease_table;
+pub mod machine;
 mod messages;
 mod placement;
 mod position;
@@ -22,6 +25,8 @@ mod selection;
 mod sync;
 mod takeover;
 mod tombstone;
+mod verification;
+mod votes;
 mod wire_version;
 
 pub use acceptor::{Acceptor, AcceptorReport, get_root_version};
@@ -30,6 +35,8 @@ pub use announcement::{
     MAX_QUARANTINE_COUNT, Quarantine, SignedAnnouncement,
 };
 pub use credential::{Credential, CredentialError, Role, SignedCredential};
+pub use exclusion::Evidence;
+pub use fast_messages::{HeadReply, HeadRequest, RecoveryRequest, RecoveryStep};
 pub use fork::Fork;
 pub use health::HealthReport;
 pub use layout::RackLayout;
@@ -60,4 +67,9 @@ pub use selection::{rank_servers, select_servers};
 pub use sync::{SyncRound, SyncState, SyncStep};
 pub use takeover::{Takeover, TakeoverStep};
 pub use tombstone::{SignedTombstone, Tombstone};
+pub use verification::is_valid_proposal;
+pub use votes::{
+    Confirmation, FastVotes, Rank, RecoveryBallot, RootCertificate, ServerVote, VoteCertificate,
+    VotePhase, VoteSubject,
+};
 pub use wire_version::{WireVersion, downgrade_request, downgrade_response};

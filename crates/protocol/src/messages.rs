@@ -7,14 +7,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use strum::{EnumDiscriminants, VariantNames};
 use truckee_format::{
     Encoding, FileId, Hash, NodeId, Payload, RangeData, RecordRun, SegmentRange, ShareIndex,
-    SignedBallot, SignedProposal, SignedRoot, StagingId, Version, View,
+    Signature, Signed, SignedBallot, SignedProposal, SignedRoot, StagingId, Version, View,
 };
 
 use crate::{
-    AcceptorReport, DurablePosition, Epoch, HealthReport, Incarnation, LeaseClaim, LeaseRequest,
-    Placement, PlacementRegister, Refusal, SignedAnnouncement, SignedManagerBallot,
-    SignedPlacement, SignedPlacementProposal, SignedPosition, SignedTombstone, SyncState,
-    SyncStatus,
+    AcceptorReport, DurablePosition, Epoch, HeadReply, HeadRequest, HealthReport, Incarnation,
+    LeaseClaim, LeaseRequest, Placement, PlacementRegister, RecoveryRequest, Refusal,
+    SignedAnnouncement, SignedManagerBallot, SignedPlacement, SignedPlacementProposal,
+    SignedPosition, SignedTombstone, SyncState, SyncStatus, VoteSubject,
 };
 
 /// The largest encoded request or reply.
@@ -72,6 +72,13 @@ pub enum Request {
     GetHealth,
 }
 
+impl Request {
+    /// Returns whether the server sends a response.
+    pub fn expects_response(&self) -> bool {
+        !matches!(self, Self::File(_, FileRequest::PublishRoot { .. }))
+    }
+}
+
 /// A request about one file.
 ///
 /// One that names an epoch is a vote: only a synced member of that epoch answers it, and only with
@@ -115,7 +122,8 @@ pub enum FileRequest {
         /// The root.
         root: Arc<SignedRoot>,
     },
-    /// Asks for [`Reply::Latest`].
+    /// Asks for [`Reply::Latest`]. A share that holds a fast proposal answers only once that has a
+    /// root or is excluded.
     ReadLatest {
         /// The placement that the reader uses.
         epoch: Epoch,
@@ -207,6 +215,19 @@ pub enum FileRequest {
         /// The lease.
         claim: Arc<LeaseClaim>,
     },
+    /// Records that W shares accepted a fast proposal. Needs the file's key.
+    Confirm(Arc<Signed<VoteSubject>>),
+    /// Like [`FileRequest::Commit`], with no sync and no reply.
+    PublishRoot {
+        /// The placement that the sender uses.
+        epoch: Epoch,
+        /// The root.
+        root: Arc<SignedRoot>,
+    },
+    /// Asks for [`Reply::Head`].
+    ReadHead(HeadRequest),
+    /// Asks for [`Reply::Vote`]. Only a member of the file's placement may.
+    Recover(RecoveryRequest),
 }
 
 /// One step in the life of a staging.
@@ -293,6 +314,10 @@ pub enum Reply {
     SyncStatus(Box<SyncStatus>),
     /// The server's failures.
     Health(HealthReport),
+    /// The share's latest root and pending proposal.
+    Head(Box<HeadReply>),
+    /// The server's signature on [`RecoveryRequest::build_vote`]. The vote is durable.
+    Vote(Signature),
 }
 
 /// The hashes that turn a parent's tree root into that of its child.

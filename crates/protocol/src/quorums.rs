@@ -191,6 +191,39 @@ impl Quorums {
         shares.count_shares() >= usize::from(self.write)
     }
 
+    /// Returns F, the number of acceptances that decide a fast proposal.
+    ///
+    /// Any W reports then include k honest holders. So W honest reports either exclude a proposal or
+    /// supply its blocks.
+    pub fn get_fast_quorum(&self, encoding: &Encoding) -> usize {
+        let write = usize::from(self.write);
+        let unheard_count = encoding.total_shares() - write;
+        write.max(unheard_count + encoding.tolerated_liars() + encoding.needed_shares())
+    }
+
+    /// Returns whether `shares` has at least F members.
+    pub fn is_fast_quorum(&self, encoding: &Encoding, shares: ShareSet) -> bool {
+        shares.count_shares() >= self.get_fast_quorum(encoding)
+    }
+
+    /// Returns whether writers create fast proposals. Any two racks must leave F shares, because a
+    /// read of a fast proposal without a root may need a recovery.
+    pub fn supports_fast_proposals(&self, encoding: &Encoding) -> bool {
+        self.get_fast_quorum(encoding) + usize::from(self.two_rack_shares)
+            <= encoding.total_shares()
+    }
+
+    /// Returns the number of non-holders that include an honest member of every quorum of acceptances:
+    /// N - F + f + 1 for a fast proposal, and R for a classic one.
+    pub fn get_exclusion_threshold(&self, encoding: &Encoding, is_fast: bool) -> usize {
+        if is_fast {
+            encoding.total_shares() + encoding.tolerated_liars() + 1
+                - self.get_fast_quorum(encoding)
+        } else {
+            usize::from(self.read)
+        }
+    }
+
     /// Returns whether `shares` has at least R members.
     pub fn is_read_quorum(&self, shares: ShareSet) -> bool {
         shares.count_shares() >= usize::from(self.read)

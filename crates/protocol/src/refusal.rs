@@ -83,6 +83,10 @@ pub enum Refusal {
     /// The file has two histories, so the share no longer votes.
     #[error("has two signed roots for version {}", .0.get_version())]
     Forked(Fork),
+    /// The share has a vote above the request's ballot that no writer's ballot can show. A writer
+    /// preempts it with any higher ballot of its own.
+    #[error("has voted under a higher recovery ballot")]
+    Recovering,
 }
 
 pub(crate) fn escape_text(text: &str) -> String {

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use truckee_format::{Encoding, Hash, ShareIndex, SignedProposal, SignedRoot};
+use truckee_format::{Encoding, Hash, ProposalBody, ShareIndex, SignedProposal, SignedRoot};
 
-use crate::{AcceptorReport, Placement, Quorums, ShareSet, get_root_version};
+use crate::{AcceptorReport, Epoch, Evidence, Placement, Quorums, ShareSet, get_root_version};
 
 /// What the reports so far allow.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +32,7 @@ pub enum TakeoverStep {
 /// The reports that one takeover has collected.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Takeover {
+    epoch: Epoch,
     quorums: Quorums,
     encoding: Encoding,
     live: ShareSet,
@@ -47,6 +48,7 @@ impl Takeover {
     /// Starts a takeover. `live` has the shares whose servers the roster does not mark lost.
     pub fn new(placement: &Placement, live: ShareSet) -> Self {
         Self {
+            epoch: placement.epoch,
             quorums: placement.quorums,
             encoding: placement.encoding,
             live,
@@ -88,7 +90,7 @@ impl Takeover {
     /// Returns the highest root in the reports.
     pub fn get_head(&self) -> Option<&Arc<SignedRoot>> {
         let roots = self.reports.values().filter_map(|report| report.latest_root.as_ref());
-        roots.max_by_key(|root| root.version)
+        roots.max_by_key(|root| (root.version, !root.is_certified()))
     }
 
     /// Returns the shares that say that their data is at the head.
@@ -121,37 +123,33 @@ impl Takeover {
         if !self.quorums.is_handover_quorum(&self.encoding, reporters, self.abstainers, self.live) {
             return TakeoverStep::Wait;
         }
-        let open_version = get_root_version(self.get_head()).get_next();
-        let proposals = self.reports.values().filter_map(|report| report.accepted.as_ref());
-        // If a proposal is complete, every proposal under a higher ballot repeats it.
-        let Some(candidate) = proposals
-            .filter(|held| held.body.version == open_version)
-            .max_by_key(|held| held.ballot.content)
-        else {
+        let evidence = self.get_evidence();
+        let get_false_holders = |body: &ProposalBody| {
+            self.false_holders.get(&body.compute_digest()).copied().unwrap_or_default()
+        };
+        let Some(candidate) = evidence.find_candidate(get_false_holders) else {
             return TakeoverStep::Proceed;
         };
-        let rejected = self.false_holders.get(&candidate.body.compute_digest());
-        let holders = self
-            .select_shares(|report| {
-                report.accepted.as_ref().is_some_and(|held| held.body == candidate.body)
-            })
-            .difference(rejected.copied().unwrap_or_default());
-        let mut non_holders = reporters.difference(holders);
-        // Every honest voter holds what an earlier epoch has completed. So over f non-holders leave
-        // only this epoch, in which a non-voter has accepted nothing.
-        if non_holders.count_shares() > self.encoding.tolerated_liars() {
-            non_holders = non_holders.union(self.non_voters);
+        let holders =
+            evidence.select_holders(&candidate.body).difference(get_false_holders(&candidate.body));
+        let mut heard_shares = reporters;
+        if reporters.difference(holders).count_shares() > self.encoding.tolerated_liars() {
+            heard_shares = heard_shares.union(self.non_voters);
         }
-        if self.quorums.is_read_quorum(non_holders) {
-            // One of them would be an honest member of the write quorum that completed it.
-            TakeoverStep::Proceed
-        } else if holders.count_shares() >= self.encoding.needed_shares() {
+        if holders.count_shares() >= self.encoding.needed_shares() {
             TakeoverStep::Recover { candidate: candidate.clone(), holders }
-        } else if self.live.difference(holders.union(non_holders)).is_empty() {
-            // A complete proposal keeps k holders while lost plus lying servers are at most W - k.
+        } else if self.live.difference(heard_shares).is_empty() {
+            // A decided proposal keeps k holders while lost plus lying servers are at most W - k.
             TakeoverStep::Proceed
         } else {
             TakeoverStep::Wait
         }
+    }
+
+    /// Returns the reports as evidence about the version after the head.
+    pub fn get_evidence(&self) -> Evidence<'_> {
+        let Self { epoch, quorums, encoding, non_voters, ref reports, .. } = *self;
+        let version = get_root_version(self.get_head()).get_next();
+        Evidence { epoch, quorums, encoding, reports, version, non_voters }
     }
 }

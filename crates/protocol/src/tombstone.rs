@@ -6,7 +6,7 @@ use truckee_format::{FileId, Signable, Signed};
 use crate::VerifiedRoster;
 
 /// Deletes one file for good, whatever its version and placement.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Tombstone {
     /// The file.
     pub file_id: FileId,

@@ -4,10 +4,15 @@
 //! here. The matches have no wildcard, so the compiler reports a missing arm.
 
 use std::fmt;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use truckee_format::SignedRoot;
 
-use crate::{FileRequest, Refusal, Reply, Request, Response, SyncState};
+use crate::{
+    AcceptorReport, FastVotes, FileRequest, HeadRequest, Refusal, Reply, Request, Response,
+    ShareReport, SyncState,
+};
 
 /// The version of a connection's frames and messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -58,7 +63,30 @@ pub fn downgrade_request(request: Request, version: WireVersion) -> Option<Reque
 }
 
 fn downgrade_file_request(request: FileRequest, version: WireVersion) -> Option<FileRequest> {
+    if version >= WireVersion::V2 {
+        return Some(request);
+    }
+    let remove_certified = |root: Option<Arc<SignedRoot>>| root.filter(|root| !root.is_certified());
     match request {
+        // A version-1 server hides proposals from readers, so it must not count toward a fast quorum.
+        FileRequest::Propose { proposal, .. } if proposal.body.is_fast() => None,
+        FileRequest::Commit { root, .. }
+        | FileRequest::PublishRoot { root, .. }
+        | FileRequest::Pin { root, .. }
+            if root.is_certified() =>
+        {
+            None
+        }
+        FileRequest::PublishRoot { epoch, root } => Some(FileRequest::Commit { epoch, root }),
+        FileRequest::ReadHead(HeadRequest { epoch, known_version, range, .. }) => {
+            Some(FileRequest::ReadLatest { epoch, known_version, range })
+        }
+        FileRequest::ReadRange { view, root, range } => {
+            Some(FileRequest::ReadRange { view, root: remove_certified(root), range })
+        }
+        FileRequest::GetNodes { view, root, nodes } => {
+            Some(FileRequest::GetNodes { view, root: remove_certified(root), nodes })
+        }
         FileRequest::Create(_)
         | FileRequest::Locate
         | FileRequest::Inspect
@@ -66,8 +94,6 @@ fn downgrade_file_request(request: FileRequest, version: WireVersion) -> Option<
         | FileRequest::Propose { .. }
         | FileRequest::Commit { .. }
         | FileRequest::ReadLatest { .. }
-        | FileRequest::ReadRange { .. }
-        | FileRequest::GetNodes { .. }
         | FileRequest::GetRoots { .. }
         | FileRequest::Pin { .. }
         | FileRequest::Unpin { .. }
@@ -77,13 +103,11 @@ fn downgrade_file_request(request: FileRequest, version: WireVersion) -> Option<
         | FileRequest::PromisePlacement(_)
         | FileRequest::ProposePlacement(_)
         | FileRequest::InstallPlacement { .. }
-        | FileRequest::InstallTombstone(_) => (version >= WireVersion::V1).then_some(request),
-        FileRequest::PromiseWithLease { epoch, ballot, .. } if version < WireVersion::V2 => {
+        | FileRequest::InstallTombstone(_) => Some(request),
+        FileRequest::PromiseWithLease { epoch, ballot, .. } => {
             Some(FileRequest::Promise { epoch, ballot })
         }
-        FileRequest::Lease { .. } | FileRequest::PromiseWithLease { .. } => {
-            (version >= WireVersion::V2).then_some(request)
-        }
+        FileRequest::Lease { .. } | FileRequest::Confirm(_) | FileRequest::Recover(_) => None,
     }
 }
 
@@ -92,8 +116,55 @@ pub fn downgrade_response(response: Response, version: WireVersion) -> Response 
     if version >= WireVersion::V2 {
         response
     } else {
-        response.map(downgrade_reply_to_v1).map_err(downgrade_refusal_to_v1)
+        response
+            .and_then(remove_fast_state)
+            .map(downgrade_reply_to_v1)
+            .map_err(downgrade_refusal_to_v1)
     }
+}
+
+/// Fails if a version-1 caller cannot decode `root`.
+fn check_writer_signed(root: Option<&Arc<SignedRoot>>) -> Result<(), Refusal> {
+    let certified = root.filter(|root| root.is_certified());
+    certified.map_or(Ok(()), |root| Err(Refusal::Superseded(root.clone())))
+}
+
+fn remove_fast_votes(report: &mut AcceptorReport) -> Result<(), Refusal> {
+    check_writer_signed(report.latest_root.as_ref())?;
+    // The caller would order the proposal by its writer's ballot, and drop the recovery promise.
+    let FastVotes { recovery_promise, recovery_proposal, .. } =
+        std::mem::take(&mut report.fast_votes);
+    if recovery_proposal.is_some()
+        || recovery_promise.is_some_and(|ballot| ballot.origin.body.is_fast())
+    {
+        return Err(Refusal::Recovering);
+    }
+    Ok(())
+}
+
+/// Returns whether the share holds a fast proposal that it has not accepted in its installed epoch.
+fn is_handing_over_fast_proposal(report: &ShareReport) -> bool {
+    let AcceptorReport { accepted, fast_votes, .. } = &report.acceptor;
+    accepted.as_ref().is_some_and(|held| held.body.is_fast())
+        && fast_votes.acceptance.is_none_or(|(epoch, _)| epoch < report.placement.epoch)
+}
+
+/// Removes what version 1 cannot express, or fails if the rest would mislead the caller.
+fn remove_fast_state(mut reply: Reply) -> Response {
+    match &mut reply {
+        // A version-1 member would adopt the proposal, and then hide it from readers.
+        Reply::PeerShare { report, .. } if is_handing_over_fast_proposal(report) => {
+            return Err(Refusal::Recovering);
+        }
+        Reply::Share(report) | Reply::PeerShare { report, .. } => {
+            remove_fast_votes(&mut report.acceptor)?
+        }
+        Reply::Promised { report, .. } => remove_fast_votes(report)?,
+        Reply::Latest { root, .. } => check_writer_signed(root.as_ref())?,
+        Reply::Roots(roots) => roots.iter().try_for_each(|root| check_writer_signed(Some(root)))?,
+        _ => {}
+    }
+    Ok(reply)
 }
 
 fn downgrade_reply_to_v1(reply: Reply) -> Reply {
@@ -118,12 +189,22 @@ fn downgrade_reply_to_v1(reply: Reply) -> Reply {
         | Reply::Roots(_)
         | Reply::Register(_)
         | Reply::Announcements(_) => reply,
-        Reply::LeaseUpdated { .. } | Reply::Leases(_) => Reply::Done,
+        Reply::Head(_) | Reply::Vote(_) | Reply::LeaseUpdated { .. } | Reply::Leases(_) => {
+            Reply::Done
+        }
     }
 }
 
 fn downgrade_refusal_to_v1(refusal: Refusal) -> Refusal {
     match refusal {
+        Refusal::Superseded(root) if root.is_certified() => Refusal::Invalid(format!(
+            "version {} has a certified root, which needs release 0.2 or later",
+            root.version
+        )),
+        Refusal::ViewUnavailable(Some(root)) if root.is_certified() => {
+            Refusal::ViewUnavailable(None)
+        }
+        Refusal::Recovering => Refusal::Syncing,
         Refusal::Forked(fork) => {
             Refusal::Invalid(format!("version {} has two signed roots", fork.get_version()))
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use truckee_format::{
     Change, Hash, NodeId, ProposalBody, SegmentRange, ShareIndex, SignedRoot, Version, View,
-    fold_tree, list_siblings,
+    list_siblings,
 };
 use truckee_protocol::{FileRequest, Refusal, Reply, ShareSet, TreeProof, get_root_version};
 use truckee_transport::Lane;
@@ -63,15 +63,7 @@ pub struct FetchError {
 
 /// Returns the tree root after `changes`, if `proof` is right for the tree with `parent_root`.
 pub fn apply_changes(parent_root: &Hash, changes: &[Change], proof: &TreeProof) -> Option<Hash> {
-    let replaced: Vec<_> = changes
-        .iter()
-        .zip(&proof.replaced)
-        .map(|(change, hash)| Change { node: change.node, hash: *hash })
-        .collect();
-    if replaced.len() != changes.len() || fold_tree(&replaced, &proof.siblings)? != *parent_root {
-        return None;
-    }
-    fold_tree(changes, &proof.siblings)
+    proof.apply_changes(parent_root, changes)
 }
 
 /// What one reply did for a hedged fetch.

@@ -6,12 +6,11 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use truckee_format::{
-    Encoding, Entropy, FileId, SegmentCodec, SignedBallot, SignedProposal, SignedRoot, SigningKey,
-    Version,
+    Encoding, Entropy, FileId, SegmentCodec, SignedBallot, SignedRoot, SigningKey, Version,
 };
 use truckee_protocol::{
     AcceptorReport, FileRequest, Fork, Placement, Request, ShareSet, SignedPlacement,
-    get_root_version,
+    get_root_version, is_valid_proposal,
 };
 use truckee_transport::{Lane, Pool};
 
@@ -152,7 +151,7 @@ impl RemoteFile {
     pub fn remember_root(&self, root: &Arc<SignedRoot>) {
         self.compare_root(root);
         let mut state = self.0.state.lock();
-        if root.version > get_root_version(state.highest_root.as_ref()) {
+        if root.supersedes_root(state.highest_root.as_deref()) {
             state.highest_root = Some(root.clone());
         }
     }
@@ -174,7 +173,9 @@ impl RemoteFile {
                 .any(|known| known.as_ref() == Some(root))
         };
         if !is_known {
-            if root.encoding != self.0.encoding || !root.is_valid_for(&self.0.file_id) {
+            if root.encoding != self.0.encoding
+                || !self.0.pool.get_roster().is_valid_root(&self.0.file_id, root)
+            {
                 return false;
             }
             self.remember_root(root);
@@ -195,15 +196,14 @@ impl RemoteFile {
         report: &AcceptorReport,
         known_ballot: Option<&SignedBallot>,
     ) -> bool {
-        let is_valid_proposal = |proposal: &Arc<SignedProposal>| {
-            proposal.body.validate().is_ok() && proposal.is_signed_by(&self.0.file_id.0)
-        };
+        let file_id = &self.0.file_id;
         report
             .promised
             .as_ref()
             .is_none_or(|ballot| Some(ballot) == known_ballot || self.is_valid_ballot(ballot))
             && report.latest_root.as_ref().is_none_or(|root| self.authenticate_root(root))
-            && report.accepted.as_ref().is_none_or(is_valid_proposal)
+            && report.accepted.as_ref().is_none_or(|held| is_valid_proposal(file_id, held))
+            && self.0.pool.get_roster().has_valid_fast_votes(file_id, report)
     }
 
     /// Sends `request` to `shares` and ignores the replies.

@@ -3,17 +3,12 @@
 use std::sync::Arc;
 
 use truckee_format::SignedRoot;
+use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{Fork, Refusal};
 
 use crate::hosted_share::LockedShare;
 
 impl LockedShare<'_> {
-    /// Fails if the file is known to have two histories.
-    pub(crate) fn check_fork(&self) -> Result<(), Refusal> {
-        let fork = self.server.blocked_files.get_fork(&self.hosted.get_file_id());
-        fork.map_or(Ok(()), |fork| Err(Refusal::Forked(fork)))
-    }
-
     /// Stops the share from voting and from catching up, so that it keeps its branch.
     pub(crate) fn record_fork(&mut self, fork: &Fork) {
         if self.server.blocked_files.add_fork(fork) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use truckee_format::FileId;
+use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{HealthReport, Standing};
 use truckee_store::StoreError;
 

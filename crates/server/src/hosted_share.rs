@@ -5,16 +5,13 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::Instant;
-use truckee_format::{FileId, NodeId, SignedRoot, encode_to_vec};
-use truckee_protocol::{
-    Acceptor, Epoch, Refusal, ShareReport, SignedPlacement, SignedTombstone, Standing, SyncState,
-    get_root_version,
-};
+use truckee_format::{FileId, NodeId, SignedRoot};
+use truckee_protocol::machine::share::{Control, ShareHost};
+use truckee_protocol::{Refusal, SignedPlacement, SignedTombstone, SyncState};
 use truckee_store::{Share, ShareGuard, StoreError};
 
 use crate::Server;
 use crate::backlog::Backlog;
-use crate::control::Control;
 use crate::error::convert_store_error;
 
 /// The damaged nodes that one share remembers. Scrubbing finds the rest again.
@@ -29,7 +26,7 @@ pub(crate) struct HostedShare {
 
 pub(crate) struct State {
     /// Always equal to the record in the store.
-    control: Control,
+    pub(crate) control: Control,
     pub(crate) backlog: Backlog,
     /// The subtrees to fetch again although their hashes match.
     pub(crate) damaged_nodes: Vec<NodeId>,
@@ -101,10 +98,6 @@ impl HostedShare {
 }
 
 impl LockedShare<'_> {
-    pub(crate) fn get_control(&self) -> &Control {
-        &self.state.control
-    }
-
     /// Changes the control record, and logs it if it differs.
     pub(crate) fn update_control(
         &mut self,
@@ -112,84 +105,22 @@ impl LockedShare<'_> {
     ) -> Result<(), StoreError> {
         let mut control = self.state.control.clone();
         update(&mut control);
-        if control != self.state.control {
-            self.store.set_control(encode_to_vec(&control).into())?;
-            self.state.control = control;
-        }
-        Ok(())
-    }
-
-    pub(crate) fn get_standing(&self) -> Standing {
-        self.state.control.get_standing(self.server.id, self.hosted.store_share.get_share_index())
-    }
-
-    pub(crate) fn is_synced(&self) -> bool {
-        self.state.control.synced_boot_id == self.server.rollback_detector.get_boot_id()
+        if control == self.state.control { Ok(()) } else { self.log_control(control) }
     }
 
     pub(crate) fn get_sync_state(&self) -> SyncState {
         self.server.rollback_detector.get_sync_state(self.state.control.synced_boot_id)
     }
 
-    pub(crate) fn is_behind(&self) -> bool {
-        self.store.get_applied_version() < get_root_version(self.store.get_latest_root())
-    }
-
-    pub(crate) fn get_acceptor(&self) -> Acceptor<'_> {
-        Acceptor {
-            promised: self.state.control.promised.as_ref(),
-            accepted: self.store.get_accepted(),
-            latest_root: self.store.get_latest_root(),
-            applied_root: self.store.get_applied_root(),
-        }
-    }
-
-    pub(crate) fn build_report(&self) -> ShareReport {
-        let control = &self.state.control;
-        ShareReport {
-            placement: control.placement.clone(),
-            previous_placement: control.previous_placement.clone(),
-            share_index: self.hosted.store_share.get_share_index(),
-            incarnation: control.incarnation,
-            standing: self.get_standing(),
-            voted_epoch: control.voted_epoch,
-            acceptor: self.get_acceptor().build_report(),
-            register: control.register.clone(),
-        }
-    }
-
-    /// Fails unless the share may vote in `epoch`.
-    pub(crate) fn check_vote(&mut self, epoch: Epoch) -> Result<(), Refusal> {
-        self.check_fork()?;
-        let placement = &self.state.control.placement;
-        if epoch < placement.epoch {
-            return Err(Refusal::Moved(placement.clone()));
-        }
-        if epoch > placement.epoch {
-            self.state.needs_resync = true;
-        } else {
-            match self.get_standing() {
-                Standing::Voting if self.is_synced() => return Ok(()),
-                Standing::Voting | Standing::Joining => {}
-                Standing::Target | Standing::Retired | Standing::Released => {
-                    return Err(Refusal::NoSuchShare);
-                }
-            }
-        }
-        self.start_repair();
-        Err(Refusal::Syncing)
-    }
-
     /// Records an authenticated root, and applies whatever it commits. A forked share records none.
     pub(crate) fn record_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), StoreError> {
         if self.compare_with_head(root).is_err()
-            || root.version <= self.store.get_applied_version()
-            || self.state.control.is_released
+            || !root.supersedes_root(self.store.get_applied_root().map(Arc::as_ref))
         {
             return Ok(());
         }
         self.state.backlog.add_root(root);
-        let result = self.store.record_root(root.clone());
+        let result = self.get_machine().record_root(root);
         self.apply_backlog();
         if self.is_behind() {
             self.start_repair();
@@ -215,38 +146,6 @@ impl LockedShare<'_> {
                 return;
             }
         }
-    }
-
-    /// Installs a checked placement, and learns the checked placement before it.
-    pub(crate) fn install_placement(
-        &mut self,
-        placement: &Arc<SignedPlacement>,
-        previous: Option<&Arc<SignedPlacement>>,
-    ) -> Result<(), StoreError> {
-        let is_newer = placement.epoch > self.state.control.placement.epoch;
-        self.update_control(|control| {
-            if placement.epoch > control.placement.epoch {
-                let replaced = std::mem::replace(&mut control.placement, placement.clone());
-                control.previous_placement =
-                    Some(replaced).filter(|replaced| replaced.epoch.get_next() == placement.epoch);
-                control.register = Default::default();
-            } else if placement.placement == control.placement.placement {
-                // Another manager has signed the same decision.
-                control.placement = placement.clone();
-            }
-            if control.previous_placement.is_none() {
-                control.previous_placement = previous
-                    .filter(|previous| previous.epoch.get_next() == control.placement.epoch)
-                    .cloned();
-            }
-        })?;
-        if is_newer {
-            self.hosted.placement_change.notify_waiters();
-        }
-        if matches!(self.get_standing(), Standing::Joining | Standing::Retired) {
-            self.start_repair();
-        }
-        Ok(())
     }
 
     /// Installs what is valid and new in a placement and its predecessor that a peer has sent.
@@ -278,7 +177,7 @@ impl LockedShare<'_> {
         if previous.is_none() && Arc::ptr_eq(&installed, &control.placement) {
             return Ok(());
         }
-        self.install_placement(&installed, previous)
+        self.get_machine().install_placement(&installed, previous)
     }
 
     /// Schedules the replacement of damaged subtrees.

@@ -5,7 +5,6 @@
 //! most one background task for each share.
 
 mod backlog;
-mod control;
 mod error;
 mod forks;
 mod health;
@@ -17,6 +16,7 @@ mod repair;
 mod requests;
 mod rollback;
 mod server;
+mod share_host;
 
 pub use error::ServerError;
 pub use options::ServerOptions;

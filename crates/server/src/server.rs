@@ -8,18 +8,19 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use truckee_format::{Entropy, FileId, ShareIndex, SigningKey, encode_to_vec};
+use truckee_protocol::machine::share::{Control, ShareHost};
 use truckee_protocol::{ServerId, ServerStatus, SignedTombstone};
 use truckee_store::{Disk, Store, StoreError};
 use truckee_transport::{Handler, Pool};
 
 use crate::backlog::BACKLOG_BYTES;
-use crate::control::Control;
 use crate::health::CatchUpFailures;
 use crate::hosted_share::HostedShare;
 use crate::metrics::{RepairMetrics, RequestMetrics};
 use crate::repair::{self, RepairLimits};
 use crate::requests::{Announcements, Leases, RequestHandler};
 use crate::rollback::{BlockedFiles, RollbackDetector, WitnessTable, run_rollback_detection};
+use crate::share_host::read_control;
 use crate::{ServerError, ServerOptions};
 
 /// The idle shares whose control records stay decoded.
@@ -148,8 +149,7 @@ impl Server {
         {
             return Ok(Some(share.clone()));
         }
-        let control =
-            Control::read_from(&stored).map_err(|error| self.store.stop_with_error(error))?;
+        let control = read_control(&stored).map_err(|error| self.store.stop_with_error(error))?;
         let share = HostedShare::from_control(stored, control);
         share.iter().for_each(|share| table.insert_share(share.clone()));
         Ok(share)

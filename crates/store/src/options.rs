@@ -5,7 +5,7 @@ use std::time::Duration;
 const MIB: u64 = 1 << 20;
 
 /// The largest control record.
-pub const MAX_CONTROL_BYTES: usize = 64 << 10;
+pub const MAX_CONTROL_BYTES: usize = 256 << 10;
 /// The most record bytes in one `accept` or `install`.
 pub const MAX_INLINE_BYTES: usize = 4 << 20;
 /// The most segments in one `read_range`.

@@ -109,7 +109,7 @@ impl Proposer {
             file_id: self.remote.get_file_id(),
             version: get_root_version(head).get_next(),
             parent: head.map_or(Hash::HOLE, |root| root.compute_digest()),
-            write_id: WriteId(self.remote.get_entropy().generate_u128()),
+            write_id: WriteId::new(self.remote.get_entropy().generate_u128(), false),
             size: head.map_or(0, |root| root.size),
             deleted: false,
             metadata: head.map_or_else(|| self.encrypt_metadata(&[]), |root| root.metadata.clone()),
@@ -329,7 +329,7 @@ impl Proposer {
                     .expect("the proof is verified")
             }
         };
-        let root = Arc::new(key.sign_record(body.build_root(remote.get_encoding(), tree_root)));
+        let root = Arc::new(key.sign_root(body.build_root(remote.get_encoding(), tree_root)));
         remote.remember_own_root(&root, &key);
         (session.head, session.may_hide_proposal) = (Some(root.clone()), false);
         Ok(root)

@@ -51,7 +51,7 @@ fn commit_version(share: &mut ShareGuard, node: NodeId) -> Result<()> {
     }
     let body = &share.get_accepted().expect("a proposal is accepted").body;
     let hashes = share.get_node_hashes(View::Accepted(body.compute_digest()), &[NodeId::ROOT])?;
-    share.record_root(Arc::new(key.sign_record(body.build_root(get_encoding(), hashes[0]))))
+    share.record_root(Arc::new(key.sign_root(body.build_root(get_encoding(), hashes[0]))))
 }
 
 /// Opens the store, reads, commits two versions and makes a checkpoint.

@@ -94,5 +94,5 @@ pub fn sign_proposal(counter: u64, body: ProposalBody) -> Arc<SignedProposal> {
 }
 
 pub fn sign_root(body: &ProposalBody) -> Arc<SignedRoot> {
-    Arc::new(create_file_key().sign_record(body.build_root(Encoding::default(), Hash::HOLE)))
+    Arc::new(create_file_key().sign_root(body.build_root(Encoding::default(), Hash::HOLE)))
 }

@@ -47,7 +47,7 @@ fn compute_vectors() -> Vec<(String, String)> {
     };
     let ballot = signer.sign_record(Ballot { counter: 1, writer_id: 2 });
     let proposal = signer.sign_record(Proposal { ballot: ballot.clone(), body: body.clone() });
-    let root = signer.sign_record(body.build_root(encoding, tree_root));
+    let root = signer.sign_root(body.build_root(encoding, tree_root));
     let placement = Placement { file_id, ..build_default_placement() };
     let placement = signer.sign_record(PlacementCertificate { placement, manager: None });
     let roster = create_authority_key().sign_record(build_roster(1, 1));

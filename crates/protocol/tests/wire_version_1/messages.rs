@@ -55,7 +55,7 @@ fn build_proposal() -> Arc<SignedProposal> {
 
 fn build_root() -> Arc<SignedRoot> {
     let root = build_proposal().body.build_root(Encoding::default(), Hash([17; 32]));
-    Arc::new(attach_signature(root))
+    Arc::new(attach_signature(root).into())
 }
 
 fn build_placement_proposal() -> SignedPlacementProposal {
@@ -125,6 +125,7 @@ pub fn build_requests() -> impl Iterator<Item = Request> {
 fn build_replies() -> Vec<Reply> {
     use Standing::*;
     let acceptor = AcceptorReport {
+        fast_votes: Default::default(),
         promised: Some(attach_signature(BALLOT)),
         accepted: Some(build_proposal()),
         latest_root: Some(build_root()),

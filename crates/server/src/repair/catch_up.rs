@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use truckee_format::{Change, NodeId, SignedRoot, Version, View};
+use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{MAX_ROOT_COUNT, Standing};
 use truckee_quorum::{RemoteFile, TreeSource, TreeWalk, VersionPin};
 use truckee_store::{StagingBase, StoreError};

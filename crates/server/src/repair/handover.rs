@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use truckee_format::{Payload, ShareIndex, SignedProposal};
+use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
     FileRequest, ShareReport, ShareSet, SignedPlacement, Takeover, TakeoverStep,
 };

@@ -19,6 +19,7 @@ pub(crate) use scrub::run_scrubber;
 pub(crate) use sweep::run_sweeps;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
+use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{Fork, Standing, get_root_version};
 use truckee_quorum::{FetchError, RemoteFile};
 use truckee_store::StoreError;

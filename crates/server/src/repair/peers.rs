@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use truckee_format::ShareIndex;
+use truckee_protocol::machine::share::{Control, ShareHost};
 use truckee_protocol::{
     FileRequest, Placement, Refusal, Reply, ShareReport, ShareSet, SignedPlacement, Standing,
     SyncState, get_root_version,
@@ -14,7 +15,6 @@ use truckee_quorum::{Event, Failure, Round};
 use truckee_transport::Lane;
 
 use super::{Repair, RepairError, RepairResult};
-use crate::control::Control;
 
 /// How long a share waits for all of its peers, once enough of them have answered.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);

@@ -4,6 +4,7 @@ use futures::TryStreamExt;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 use truckee_format::{Blob, Change, Hash, RecordRun, StagingId, compute_changes};
+use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{MAX_INLINE_BYTES, MAX_NODE_COUNT, Standing};
 use truckee_quorum::{Rebuilt, RemoteFile, TreeSource, TreeWalk};
 use truckee_store::{StagingBase, StoreError};

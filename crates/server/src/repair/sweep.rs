@@ -8,6 +8,7 @@ use futures::stream::{self, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use truckee_format::FileId;
+use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{ShareSet, Standing};
 use truckee_quorum::RemoteFile;
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
     AcceptorReport, ShareReport, SignedPlacement, SyncRound, SyncState, SyncStep,
 };
@@ -56,7 +57,7 @@ impl Repair<'_> {
     }
 
     pub(super) fn build_own_report(&self) -> AcceptorReport {
-        self.hosted.lock(self.server).get_acceptor().build_report()
+        self.hosted.lock(self.server).build_acceptor_report()
     }
 
     /// Feeds the share's own state and the answers of the members of `placement` to the rule.

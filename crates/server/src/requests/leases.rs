@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use truckee_format::{Ballot, SignedBallot};
+use truckee_format::{Ballot, FileId, SignedBallot};
+use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
     ClientId, Epoch, LeaseClaim, LeaseRequest, LeaseTable, MAX_HOST_NAME_BYTES, Refusal, Reply,
     get_root_version,
@@ -27,6 +28,15 @@ impl Leases {
     pub(crate) fn new(is_restart: bool) -> Self {
         Self { table: Mutex::new(LeaseTable::new(is_restart)), start_time: Instant::now() }
     }
+
+    /// Fails if another client's lease excludes the writer of `ballot`.
+    pub(crate) fn admit_writer(&self, file_id: FileId, ballot: &Ballot) -> Result<(), Refusal> {
+        self.table.lock().admit_writer(
+            file_id,
+            ClientId::from_ballot(ballot),
+            self.start_time.elapsed(),
+        )
+    }
 }
 
 /// Checks the claim's key and size. The clients that are shown the credential verify its signature.
@@ -45,13 +55,6 @@ fn check_claim(caller: &Caller, claim: &LeaseClaim) -> Result<(), Refusal> {
 }
 
 impl LockedShare<'_> {
-    /// Fails if another client's lease excludes the writer of `ballot`.
-    pub(super) fn admit_writer(&self, ballot: &Ballot) -> Result<(), Refusal> {
-        let Leases { table, start_time } = &self.server.leases;
-        let client_id = ClientId::from_ballot(ballot);
-        table.lock().admit_writer(self.hosted.get_file_id(), client_id, start_time.elapsed())
-    }
-
     /// The lease stays granted if the ballot is preempted, since the writer follows with a higher one.
     pub(super) fn promise_with_lease(
         &mut self,
@@ -70,7 +73,7 @@ impl LockedShare<'_> {
         epoch: Epoch,
         request: LeaseRequest,
     ) -> Answered {
-        let vote = self.check_vote(epoch);
+        let vote = self.get_machine().check_vote(epoch);
         let (file_id, now) = (self.hosted.get_file_id(), self.server.leases.start_time.elapsed());
         let mut table = self.server.leases.table.lock();
         match &request {

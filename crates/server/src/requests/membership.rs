@@ -5,15 +5,14 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use truckee_format::{FileId, ShareIndex};
+use truckee_protocol::machine::share::{Control, ShareHost};
 use truckee_protocol::{
-    Epoch, Incarnation, MAX_LISTED_SHARES, PlacementRegister, Refusal, Reply, ShareSummary,
-    SignedManagerBallot, SignedPlacement, SignedPlacementProposal, SignedTombstone, Standing,
-    get_root_version,
+    Epoch, Incarnation, MAX_LISTED_SHARES, Refusal, Reply, ShareSummary, SignedManagerBallot,
+    SignedPlacement, SignedPlacementProposal, SignedTombstone, Standing, get_root_version,
 };
 
-use super::{Answer, Answered};
+use super::Answered;
 use crate::Server;
-use crate::control::Control;
 use crate::error::convert_store_error;
 use crate::hosted_share::{HostedShare, LockedShare};
 
@@ -205,7 +204,7 @@ impl LockedShare<'_> {
     }
 
     pub(super) fn promise_placement(&mut self, ballot: &SignedManagerBallot) -> Answered {
-        self.check_vote(ballot.epoch)?;
+        self.get_machine().check_vote(ballot.epoch)?;
         if !self
             .server
             .pool
@@ -219,11 +218,12 @@ impl LockedShare<'_> {
         for member in members.filter(|member| member.server != self.server.id) {
             drop(self.server.pool.probe(member.server));
         }
-        self.update_register(|register| register.promise_ballot(ballot))
+        let register = self.get_machine().promise_placement(ballot)?;
+        Ok(self.answer_durably(Reply::Register(Box::new(register))))
     }
 
     pub(super) fn accept_placement(&mut self, proposal: &SignedPlacementProposal) -> Answered {
-        self.check_vote(proposal.ballot.epoch)?;
+        self.get_machine().check_vote(proposal.ballot.epoch)?;
         if !self
             .server
             .pool
@@ -234,17 +234,7 @@ impl LockedShare<'_> {
                 "the proposed placement breaks the rack rule or is not signed by a manager".into(),
             ));
         }
-        self.update_register(|register| register.accept_proposal(proposal))
-    }
-
-    fn update_register(
-        &mut self,
-        update: impl FnOnce(&mut PlacementRegister) -> Result<(), Refusal>,
-    ) -> Result<Answer, Refusal> {
-        let mut register = self.get_control().register.clone();
-        update(&mut register)?;
-        self.update_control(|control| control.register = register.clone())
-            .map_err(convert_store_error)?;
+        let register = self.get_machine().accept_placement(proposal)?;
         Ok(self.answer_durably(Reply::Register(Box::new(register))))
     }
 }

@@ -1,6 +1,7 @@
 //! Dispatches requests, and delays each reply until the state that it reports is durable.
 
 mod announcements;
+mod heads;
 mod leases;
 mod membership;
 mod positions;
@@ -15,8 +16,9 @@ use futures::future::BoxFuture;
 pub(crate) use leases::Leases;
 use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot};
+use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    FileRequest, Refusal, Reply, Request, Response, Role, StagingStep, Standing,
+    FileRequest, Refusal, Reply, Request, Response, Role, StagingStep, Standing, WireVersion,
 };
 use truckee_store::LogPosition;
 use truckee_transport::{Caller, Handler, Outcome};
@@ -43,7 +45,13 @@ type Answered = Result<Answer, Refusal>;
 
 fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusal> {
     let is_permitted = match request {
+        // A version-1 writer would sign the root after W acceptances, which do not decide it.
+        FileRequest::Propose { proposal, .. } if proposal.body.is_fast() => {
+            caller.is_writer && caller.wire_version >= WireVersion::V2
+        }
+        FileRequest::Recover(_) => caller.role == Role::Server,
         FileRequest::Create(_)
+        | FileRequest::Confirm(_)
         | FileRequest::Promise { .. }
         | FileRequest::PromiseWithLease { .. }
         | FileRequest::Propose { .. }
@@ -58,6 +66,8 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         FileRequest::Locate
         | FileRequest::Inspect
         | FileRequest::Commit { .. }
+        | FileRequest::PublishRoot { .. }
+        | FileRequest::ReadHead(_)
         | FileRequest::ReadLatest { .. }
         | FileRequest::ReadRange { .. }
         | FileRequest::GetNodes { .. }
@@ -150,7 +160,7 @@ impl Handler for RequestHandler {
             Request::GetStatus
                 | Request::GetHealth
                 | Request::ListShares { .. }
-                | Request::File(_, FileRequest::ReadLatest { .. })
+                | Request::File(_, FileRequest::ReadLatest { .. } | FileRequest::ReadHead(_))
         );
         if is_read_only || self.0.store.has_log_space() {
             return None;
@@ -182,7 +192,10 @@ impl Server {
         request: FileRequest,
     ) -> Answered {
         check_permission(caller, &request)?;
-        if matches!(request, FileRequest::ReadLatest { .. } | FileRequest::Propose { .. }) {
+        if matches!(
+            request,
+            FileRequest::ReadLatest { .. } | FileRequest::ReadHead(_) | FileRequest::Propose { .. }
+        ) {
             self.repair_limits.move_pacer.count_client_request();
         }
         let hosted = self.find_share(file_id).map_err(convert_store_error)?;
@@ -232,12 +245,21 @@ impl Server {
             FileRequest::Commit { epoch, root } => {
                 share.compare_with_history(&root)?;
                 share.receive_root(caller, Some(&root))?;
-                share.check_vote(epoch)?;
+                share.get_machine().check_vote(epoch)?;
                 Ok(Answer {
                     reply: Reply::Done,
                     position: Some(share.store.get_root_log_position()),
                 })
             }
+            FileRequest::PublishRoot { root, .. } => {
+                share.receive_root(caller, Some(&root)).map(|()| Reply::Done.into())
+            }
+            FileRequest::Confirm(subject) => share.confirm_proposal(subject),
+            FileRequest::ReadHead(request) => {
+                share.receive_root(caller, request.root.as_ref())?;
+                Ok(Reply::Head(Box::new(share.read_head(&request)?)).into())
+            }
+            FileRequest::Recover(_) => Err(Refusal::Forbidden),
             FileRequest::Stage { staging_id, step } => share.update_staging(staging_id, step),
             FileRequest::ReadLatest { epoch, known_version, range } => {
                 share.read_latest(epoch, known_version, range)
@@ -288,7 +310,7 @@ impl LockedShare<'_> {
         root: Option<&Arc<SignedRoot>>,
     ) -> Result<(), Refusal> {
         let Some(root) = root else { return Ok(()) };
-        if root.version <= self.store.get_applied_version() {
+        if !root.supersedes_root(self.store.get_applied_root().map(Arc::as_ref)) {
             return self.compare_with_head(root);
         }
         let file_id = self.hosted.get_file_id();
@@ -296,7 +318,7 @@ impl LockedShare<'_> {
             && root.encoding == self.hosted.store_share.get_encoding()
             && (caller.is_writer
                 || self.store.get_latest_root() == Some(root)
-                || root.is_valid_for(&file_id));
+                || self.server.pool.get_roster().is_valid_root(&file_id, root));
         if !is_authentic {
             return Err(Refusal::Invalid("the root is not signed for this file".into()));
         }

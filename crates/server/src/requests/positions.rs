@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
     DurablePosition, MAX_LISTED_FORKS, Refusal, Reply, Role, ServerId, SignedPosition, Standing,
     SyncState, SyncStatus,

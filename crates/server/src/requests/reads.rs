@@ -1,6 +1,7 @@
 //! The requests that return data. The server checks nothing that it returns: readers verify it.
 
 use truckee_format::{Hash, NodeId, RangeData, SegmentRange, Version, View};
+use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
     Epoch, MAX_ROOT_COUNT, PIN_LIFETIME, Refusal, Reply, get_max_range_segments, get_root_version,
 };
@@ -36,7 +37,7 @@ impl LockedShare<'_> {
         known_version: Version,
         range: Option<SegmentRange>,
     ) -> Answered {
-        self.check_vote(epoch)?;
+        self.get_machine().check_vote(epoch)?;
         if self.is_behind() {
             self.start_repair();
         }

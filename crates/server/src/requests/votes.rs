@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 
-use truckee_format::{Payload, SignedBallot, SignedProposal, StagingId, View, list_siblings};
+use truckee_format::{
+    Payload, Signed, SignedBallot, SignedProposal, StagingId, View, list_siblings,
+};
+use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    Epoch, MAX_INLINE_BYTES, MAX_NODE_COUNT, Refusal, Reply, StagingStep, TreeProof,
+    Confirmation, Epoch, MAX_INLINE_BYTES, MAX_NODE_COUNT, Refusal, Reply, StagingStep, TreeProof,
+    VoteSubject,
 };
 use truckee_store::StagingBase;
 
@@ -13,20 +17,8 @@ use crate::error::convert_store_error;
 use crate::hosted_share::LockedShare;
 
 impl LockedShare<'_> {
-    fn raise_promised(&mut self, ballot: &SignedBallot) -> Result<(), Refusal> {
-        self.update_control(|control| control.raise_promised(ballot)).map_err(convert_store_error)
-    }
-
     pub(super) fn promise_ballot(&mut self, epoch: Epoch, ballot: &SignedBallot) -> Answered {
-        self.check_vote(epoch)?;
-        self.admit_writer(ballot)?;
-        if self.get_acceptor().check_promise(ballot)? {
-            self.raise_promised(ballot)?;
-        }
-        if self.is_behind() {
-            self.start_repair();
-        }
-        let report = self.get_acceptor().build_report();
+        let report = self.get_machine().promise_ballot(epoch, ballot)?;
         Ok(self.answer_durably(Reply::Promised { report, has_space: self.server.has_space() }))
     }
 
@@ -43,30 +35,17 @@ impl LockedShare<'_> {
                 "the inline records are over {MAX_INLINE_BYTES} bytes"
             )));
         }
-        let verdict = match self
-            .check_vote(epoch)
-            .and_then(|()| self.get_acceptor().check_proposal(&proposal))
-        {
-            Ok(_) if self.state.is_healing => Err(Refusal::Behind),
-            Ok(raises_promised) => self.admit_writer(&proposal.ballot).map(|()| raises_promised),
-            verdict => verdict,
-        };
-        let raises_promised = match verdict {
-            Ok(raises_promised) => raises_promised,
-            Err(refusal) => {
-                self.defer_proposal(proposal, payload, &refusal);
-                return Err(refusal);
-            }
-        };
-        // The promise is logged first, so no crash leaves an accepted ballot above the promised one.
-        if raises_promised {
-            self.raise_promised(&proposal.ballot)?;
+        if let Err(refusal) = self.get_machine().accept_proposal(epoch, &proposal, &payload) {
+            self.defer_proposal(proposal, payload, &refusal);
+            return Err(refusal);
         }
-        self.store
-            .accept(proposal.clone(), &payload)
-            .map_err(|error| self.handle_store_error(error))?;
         let proof = if include_proof { self.build_proof(&proposal) } else { None };
         Ok(self.answer_durably(Reply::Accepted { proof, has_space: self.server.has_space() }))
+    }
+
+    pub(super) fn confirm_proposal(&mut self, subject: Arc<Signed<VoteSubject>>) -> Answered {
+        self.get_machine().confirm_proposal(&Confirmation::Writer(subject))?;
+        Ok(self.answer_durably(Reply::Done))
     }
 
     /// Keeps a refused proposal that the other shares may commit. This is no vote.

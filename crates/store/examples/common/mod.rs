@@ -41,6 +41,6 @@ pub fn commit_changes(share: &Share, changes: Vec<Change>, payload: Payload) -> 
     let proposal = Signed::from_parts(Proposal { ballot, body }, SIGNATURE);
     let start = Instant::now();
     guard.accept(Arc::new(proposal), &payload)?;
-    guard.record_root(Arc::new(root))?;
+    guard.record_root(Arc::new(root.into()))?;
     Ok(start.elapsed())
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use truckee_format::{SignedRoot, Version};
+use truckee_format::{MAX_CERTIFICATE_BYTES, RootProof, SignedRoot, Version};
 
 use super::{Entry, ShareGuard};
 use crate::checksum::{FRAME_OVERHEAD_BYTES, decode_frame, encode_frame};
@@ -19,6 +19,10 @@ const HISTORY_SUFFIX: &str = "history";
 const CHUNK_SLOT_COUNT: usize = 1024;
 
 pub(super) fn check_root_size(root: &SignedRoot) -> Result<()> {
+    if let RootProof::Certificate(certificate) = &root.proof {
+        let byte_count = certificate.len() as u64;
+        return check_limit("the certificate's byte count", byte_count, MAX_CERTIFICATE_BYTES);
+    }
     let byte_count = borsh::object_length(root)? as u64;
     check_limit("the root's byte count", byte_count, SECTOR_BYTES - FRAME_OVERHEAD_BYTES)
 }
@@ -116,7 +120,8 @@ impl ShareGuard<'_> {
         check_limit("the root count", roots.len() as u64, MAX_HISTORIC_ROOT_COUNT)?;
         roots.iter().try_for_each(|root| self.check_root(root))?;
         let window = self.get_history_window();
-        let recent = roots.iter().filter(|root| window.contains(&root.version.0));
+        let recent =
+            roots.iter().filter(|root| window.contains(&root.version.0) && !root.is_certified());
         let roots: Vec<_> = recent.cloned().map(Arc::new).collect();
         if roots.is_empty() { Ok(()) } else { self.submit_entry(Entry::AddHistory(roots)) }
     }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::Instant;
 use truckee_format::{
-    Blob, Encoding, Hash, NodeId, RecordRun, ShareIndex, SignedProposal, SignedRoot, StagingId,
-    Version,
+    Blob, DataEffect, Encoding, Hash, NodeId, RecordRun, RootEffect, ShareIndex, SignedProposal,
+    SignedRoot, StagingId, Version,
 };
 
 use super::pins::Pin;
@@ -127,10 +127,13 @@ impl Transition {
     }
 
     fn raise_latest_root(&mut self, root: &Arc<SignedRoot>) {
-        if root.version > self.state.get_latest_version() {
+        if root.supersedes_root(self.state.latest_root.as_deref()) {
             self.state.latest_root = Some(root.clone());
         }
-        self.historic_roots = vec![root.clone()];
+        // A certified root exceeds a history slot. Its writer-signed form precedes the next version.
+        if !root.is_certified() {
+            self.historic_roots = vec![root.clone()];
+        }
     }
 
     /// Applies `root`, whose tree is that of `delta`, or empty.
@@ -314,23 +317,22 @@ impl Core {
 
 fn prepare_root(mut next: Transition, root: &Arc<SignedRoot>) -> Option<Transition> {
     let state = &mut next.state;
-    if state.is_deleted() || root.version <= state.get_applied_version() {
-        return None;
-    }
-    if root.deleted {
-        next.apply_root(root, None);
-        return Some(next);
-    }
-    let parent = state.applied_root.as_ref().map_or(Hash::HOLE, |parent| parent.compute_digest());
-    match state.accepted.take_if(|accepted| accepted.proposal.body.version == root.version) {
-        Some(Accepted { digest, delta, .. })
-            if (digest, parent, delta.root.hash)
-                == (root.proposal_digest, root.parent, root.tree_root) =>
-        {
-            next.apply_root(root, Some(delta));
+    let matches_accepted = state.accepted.as_ref().map(|accepted| {
+        (accepted.digest, accepted.delta.root.hash) == (root.proposal_digest, root.tree_root)
+    });
+    let (applied_root, latest_root) = (state.applied_root.as_deref(), state.latest_root.as_deref());
+    let effect = RootEffect::classify(root, applied_root, latest_root, matches_accepted);
+    match effect.data {
+        DataEffect::None if !effect.sets_latest_root => return None,
+        DataEffect::None => {}
+        DataEffect::ReplaceCertified => state.applied_root = Some(root.clone()),
+        DataEffect::DropAccepted => state.accepted = None,
+        DataEffect::ApplyAccepted | DataEffect::Delete => {
+            let accepted = state.accepted.take().filter(|_| !root.deleted);
+            next.apply_root(root, accepted.map(|accepted| accepted.delta));
+            return Some(next);
         }
-        None if root.version <= state.get_latest_version() => return None,
-        _ => next.raise_latest_root(root),
     }
+    next.raise_latest_root(root);
     Some(next)
 }

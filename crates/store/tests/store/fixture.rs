@@ -122,7 +122,7 @@ impl Content {
             changes,
         };
         let root = body.build_root(encoding, content.compute_hash(NodeId::ROOT));
-        content.root = Some(Arc::new(Signed::from_parts(root, SIGNATURE)));
+        content.root = Some(Arc::new(Signed::from_parts(root, SIGNATURE).into()));
         let ballot = Signed::from_parts(Ballot { counter: 1, writer_id: 1 }, SIGNATURE);
         let proposal = Arc::new(Signed::from_parts(Proposal { ballot, body }, SIGNATURE));
         Candidate { proposal, payload: Payload { staging: None, runs }, content }

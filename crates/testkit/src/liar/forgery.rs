@@ -255,7 +255,8 @@ impl Forgery {
             4 => root.write_id.0 ^= 1,
             _ => (root.version, root.deleted) = (root.version.get_next(), true),
         }
-        Some(Arc::new(self.forge_signature(root, Some(&original))))
+        let original = original.to_signed_record();
+        Some(Arc::new(self.forge_signature(root, original.as_ref()).into()))
     }
 
     fn corrupt_signed_records(&mut self, records: &FileRecords, response: &mut Response) {
@@ -304,7 +305,8 @@ impl Forgery {
         if let FileRequest::Promise { ballot, .. } = &self.request {
             let latest_root = self.random.find_item(&records.roots);
             let (promised, applied_version) = (Some(ballot.clone()), Version(u64::MAX));
-            let report = AcceptorReport { promised, accepted: None, latest_root, applied_version };
+            let report =
+                AcceptorReport { promised, latest_root, applied_version, ..Default::default() };
             *response = Ok(Reply::Promised { report, has_space: true });
         } else if let Some(report) = response.as_mut().ok().and_then(get_report) {
             (report.promised, report.accepted) = (None, None);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use truckee_client::{Capability, Edit, Encoding, Error, File, StreamPosition};
-use truckee_format::{Signable, Signed, SigningKey, StagingId, encode_to_vec};
+use truckee_format::{Signable, Signed, SignedRoot, SigningKey, StagingId, encode_to_vec};
 use truckee_protocol::{Epoch, FileRequest, Refusal, Request, StagingStep};
 use truckee_store::Disk;
 use truckee_testkit::{SimulatedGrid, run_simulation};
@@ -48,20 +48,22 @@ fn forge_records<T: Signable + Clone>(
 fn forge_requests(request: &FileRequest, key: &SigningKey) -> Vec<FileRequest> {
     let epoch = Epoch(0);
     match request {
-        FileRequest::Commit { root, .. } => forge_records(root, key, |root| {
-            (root.version, root.deleted) = (root.version.get_next(), true);
-        })
-        .into_iter()
-        .map(Arc::new)
-        .flat_map(|root| {
-            let view = truckee_format::View::Version(root.version);
-            [
-                FileRequest::Commit { epoch, root: root.clone() },
-                FileRequest::Pin { pin_id: 1, root: root.clone() },
-                FileRequest::GetNodes { view, root: Some(root), nodes: Vec::new() },
-            ]
-        })
-        .collect(),
+        FileRequest::Commit { root, .. } => {
+            forge_records(&root.to_signed_record().unwrap(), key, |root| {
+                (root.version, root.deleted) = (root.version.get_next(), true);
+            })
+            .into_iter()
+            .map(|root| Arc::new(SignedRoot::from(root)))
+            .flat_map(|root| {
+                let view = truckee_format::View::Version(root.version);
+                [
+                    FileRequest::Commit { epoch, root: root.clone() },
+                    FileRequest::Pin { pin_id: 1, root: root.clone() },
+                    FileRequest::GetNodes { view, root: Some(root), nodes: Vec::new() },
+                ]
+            })
+            .collect()
+        }
         FileRequest::Propose { proposal, payload, .. } => {
             let ballots = forge_records(&proposal.ballot, key, |ballot| ballot.counter = u64::MAX);
             let proposals = forge_records(proposal, key, |proposal| proposal.body.deleted = true);

@@ -130,7 +130,10 @@ fn liar_cannot_plant_history_roots_with_bad_signatures() {
             let mut outcome = handler.handle_request(caller, request);
             if let Outcome::Ready(Ok(Reply::Roots(roots))) = &mut outcome {
                 counter.fetch_add(roots.len() - 1, Ordering::Relaxed);
-                roots.iter_mut().skip(1).for_each(|root| Arc::make_mut(root).signature.0[0] ^= 1);
+                roots.iter_mut().skip(1).for_each(|root| {
+                    Arc::make_mut(root).proof =
+                        truckee_format::RootProof::Signature(truckee_format::Signature([1; 64]))
+                });
             }
             outcome
         };

@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
-use truckee_protocol::{Response, WireVersion, downgrade_request};
+use truckee_protocol::{Reply, Response, WireVersion, downgrade_request};
 
 use super::peer::{Call, LaneGuard, Peer, QueuedCall};
 use super::{CallError, Lane, Traffic};
@@ -28,6 +28,7 @@ pub(super) async fn run_connection(mut guard: LaneGuard) {
         Ok(opened) => opened,
         Err(error) => return guard.close_with_error(&error),
     };
+    guard.peer.state.lock().wire_version = Some(channel.wire_version);
     guard.record_connected(round_trip);
     let mut connection = Connection::new(guard, channel, proofs);
     let result = poll_fn(|context| connection.poll_until_closed(context)).await;
@@ -207,7 +208,7 @@ impl Connection {
     fn encode_request(&mut self, QueuedCall { call, request, writer_key, .. }: QueuedCall) {
         let server_version = self.channel.wire_version;
         let Some(request) = downgrade_request(request, server_version) else {
-            self.guard.peer.state.lock().get_lane(self.guard.lane).record_unsent();
+            self.guard.peer.state.lock().get_lane(self.guard.lane).record_no_response();
             return call.complete_with(Err(CallError::UnsupportedRequest { server_version }));
         };
         // The serial is read after the dequeue, so a request never overtakes a roster that its caller
@@ -216,8 +217,14 @@ impl Connection {
         let id = self.next_request_id;
         self.next_request_id += 1;
         let writer_proof = writer_key.map(|key| self.proofs.sign_proof(&key));
+        let expects_response = request.expects_response();
         self.channel.writer.push_frame(&Frame::Request { id, writer_proof, request });
-        self.written_calls.insert(id, call);
+        if expects_response {
+            self.written_calls.insert(id, call);
+        } else {
+            self.guard.peer.state.lock().get_lane(self.guard.lane).record_no_response();
+            call.complete_with(Ok(Ok(Reply::Done)));
+        }
     }
 
     fn check_timeouts(&mut self) -> Result<(), CallError> {

@@ -17,7 +17,9 @@ use parking_lot::RwLock;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use truckee_format::SigningKey;
-use truckee_protocol::{Request, Response, ServerId, SignedCredential, VerifiedRoster};
+use truckee_protocol::{
+    Request, Response, ServerId, SignedCredential, VerifiedRoster, WireVersion,
+};
 
 use crate::wire::measure_bytes;
 use crate::{Network, RosterCell};
@@ -143,6 +145,8 @@ impl Pool {
 
     /// Queues `request`. It is sent even if the result is dropped, in order with the other requests
     /// for `server` and `lane`, and at most once. With `writer_key`, it proves that key.
+    ///
+    /// A request that expects no response yields `Reply::Done` once it is encoded.
     pub fn send(
         &self,
         server: ServerId,
@@ -176,6 +180,11 @@ impl Pool {
     /// connection attempt if the backoff has passed.
     pub fn estimate_latency(&self, server: ServerId) -> Option<Duration> {
         self.find_peer(server)?.estimate_latency()
+    }
+
+    /// Returns the wire version of the last connection to `server`, or `None` before the first.
+    pub fn get_wire_version(&self, server: ServerId) -> Option<WireVersion> {
+        self.find_peer(server)?.state.lock().wire_version
     }
 
     /// Returns the totals over all connections.

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use truckee_format::SigningKey;
-use truckee_protocol::{MAX_MESSAGE_BYTES, Request, Response, ServerId};
+use truckee_protocol::{MAX_MESSAGE_BYTES, Request, Response, ServerId, WireVersion};
 
 use super::connection::run_connection;
 use super::{CallError, Lane, Shared};
@@ -76,8 +76,8 @@ impl LaneState {
         self.waiting_since = (self.outstanding_count > 0).then_some(now);
     }
 
-    /// Records a request that left the queue unsent, which is no sample of the round trip.
-    pub(super) fn record_unsent(&mut self) {
+    /// Records a request that gets no response, and so is no sample of the round trip.
+    pub(super) fn record_no_response(&mut self) {
         self.outstanding_count -= 1;
         self.waiting_since = self.waiting_since.filter(|_| self.outstanding_count > 0);
     }
@@ -97,6 +97,8 @@ pub(super) struct PeerState {
     /// The serial of the last roster in which the server was live.
     live_serial: Option<u64>,
     pub(super) is_pool_dropped: bool,
+    /// The wire version of the last connection.
+    pub(super) wire_version: Option<WireVersion>,
 }
 
 impl PeerState {

@@ -226,7 +226,9 @@ impl Connection {
             _ => false,
         };
         let slot = ReplySlot { id, estimated_bytes: estimated_reply_bytes, reservation };
+        let expects_response = request.expects_response();
         match self.handler.handle_request(&Caller { is_writer, ..self.caller }, request) {
+            _ if !expects_response => {}
             Outcome::Ready(response) => self.queue_response(context, slot, response)?,
             Outcome::Pending(future) => {
                 self.pending_estimate_bytes += slot.estimated_bytes;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use truckee_format::PublicKey;
-use truckee_protocol::{Request, Response, Role};
+use truckee_protocol::{Request, Response, Role, WireVersion};
 
 use crate::wire::{Channel, ProofCache};
 use crate::{Link, RosterCell};
@@ -27,9 +27,12 @@ pub struct Caller {
     pub key: PublicKey,
     /// Whether it proved the key of this request's file.
     pub is_writer: bool,
+    /// The wire version of its connection.
+    pub wire_version: WireVersion,
 }
 
 /// A handler's answer to one request.
+#[allow(clippy::large_enum_variant, reason = "boxing would allocate for every response")]
 pub enum Outcome {
     /// The response.
     Ready(Response),
@@ -40,6 +43,7 @@ pub enum Outcome {
 /// Answers requests.
 pub trait Handler: Send + Sync + 'static {
     /// Starts `request`. The requests of one connection arrive in the order in which they were sent.
+    /// If the request expects no response, the outcome is dropped.
     fn handle_request(&self, caller: &Caller, request: Request) -> Outcome;
 
     /// Returns a future that must complete before `request`, or any later request of its
@@ -62,7 +66,7 @@ pub async fn serve_link(
         Ok(role) => role,
         Err(error) => return tracing::debug!(caller = ?key, %error, "caller not admitted"),
     };
-    let caller = Caller { role, key, is_writer: false };
+    let caller = Caller { role, key, is_writer: false, wire_version: channel.wire_version };
     let proofs = ProofCache::new(link.channel_binding);
     Connection::new(channel, caller, proofs, handler, budget.open_account(key))
         .run_until_closed()

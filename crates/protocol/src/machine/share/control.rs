@@ -2,42 +2,57 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{ShareIndex, SignedBallot, VersionByte};
-use truckee_protocol::{
-    Epoch, Incarnation, PlacementRegister, ServerId, SignedPlacement, SignedTombstone, Standing,
+
+use crate::votes::implement_extended_encoding;
+use crate::{
+    Epoch, FastVotes, Incarnation, PlacementRegister, ServerId, SignedPlacement, SignedTombstone,
+    Standing,
 };
-use truckee_store::{Share, StoreError};
 
 /// The store keeps this record for the server and does not interpret it.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Control {
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Control {
     /// The version of this record's layout.
     control_version: VersionByte<1>,
     /// The highest placement that the share has installed.
-    pub(crate) placement: Arc<SignedPlacement>,
+    pub placement: Arc<SignedPlacement>,
     /// The placement before it, whose members hand their state over.
-    pub(crate) previous_placement: Option<Arc<SignedPlacement>>,
-    pub(crate) incarnation: Incarnation,
+    pub previous_placement: Option<Arc<SignedPlacement>>,
+    /// Which copy of the share this is.
+    pub incarnation: Incarnation,
     /// The last epoch in which the share was allowed to vote.
-    pub(crate) voted_epoch: Option<Epoch>,
+    pub voted_epoch: Option<Epoch>,
     /// Whether the share's data and votes are gone, and only this record remains.
-    pub(crate) is_released: bool,
-    pub(crate) promised: Option<SignedBallot>,
-    pub(crate) register: PlacementRegister,
+    pub is_released: bool,
+    /// The highest writer ballot that the share has promised or accepted.
+    pub promised: Option<SignedBallot>,
+    /// The votes on the next placement.
+    pub register: PlacementRegister,
     /// The start of the server in which the share last compared itself with its peers.
-    pub(crate) synced_boot_id: u128,
+    pub synced_boot_id: u128,
     /// The authority's deletion of the file. A share that has one is released.
-    pub(crate) tombstone: Option<Arc<SignedTombstone>>,
+    pub tombstone: Option<Arc<SignedTombstone>>,
+    /// Logged before the proposal that they concern, so only those that match the held one count.
+    pub fast_votes: FastVotes,
 }
+
+implement_extended_encoding!(Control {
+    control_version,
+    placement,
+    previous_placement,
+    incarnation,
+    voted_epoch,
+    is_released,
+    promised,
+    register,
+    synced_boot_id,
+    tombstone
+});
 
 impl Control {
     /// Describes a share that has never voted.
-    pub(crate) fn new(
-        placement: Arc<SignedPlacement>,
-        incarnation: Incarnation,
-        boot_id: u128,
-    ) -> Self {
+    pub fn new(placement: Arc<SignedPlacement>, incarnation: Incarnation, boot_id: u128) -> Self {
         Self {
             control_version: VersionByte,
             placement,
@@ -49,19 +64,12 @@ impl Control {
             register: PlacementRegister::default(),
             synced_boot_id: boot_id,
             tombstone: None,
+            fast_votes: FastVotes::default(),
         }
     }
 
-    /// Decodes the record of `share`. The store has verified its checksum, so an error means that
-    /// another release wrote it.
-    pub(crate) fn read_from(share: &Share) -> Result<Self, StoreError> {
-        borsh::from_slice(share.lock().get_control()).map_err(|cause| {
-            let structure = format!("the control record of file {}", share.get_file_id());
-            StoreError::from_decode_error(structure, cause)
-        })
-    }
-
-    pub(crate) fn get_standing(&self, server: ServerId, index: ShareIndex) -> Standing {
+    /// Returns the relation of the share `index` on `server` to the installed placement.
+    pub fn get_standing(&self, server: ServerId, index: ShareIndex) -> Standing {
         let member = self.placement.get_member(index);
         let is_member = member.server == server && member.incarnation == self.incarnation;
         match self.voted_epoch {
@@ -74,7 +82,7 @@ impl Control {
     }
 
     /// Raises `promised` to the authenticated `ballot`, unless it is higher already.
-    pub(crate) fn raise_promised(&mut self, ballot: &SignedBallot) {
+    pub fn raise_promised(&mut self, ballot: &SignedBallot) {
         if self.promised.as_ref().is_none_or(|promised| promised.content < ballot.content) {
             self.promised = Some(ballot.clone());
         }

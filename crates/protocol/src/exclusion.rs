@@ -1,0 +1,188 @@
+//! The rule that shows from a quorum's reports that a proposal is not decided.
+//!
+//! Takeovers, handovers, reads and recoveries all use it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use truckee_format::{Encoding, ProposalBody, ShareIndex, SignedProposal, Version};
+
+use crate::{
+    AcceptorReport, Epoch, FastVotes, Placement, Quorums, Rank, ShareSet, get_root_version,
+};
+
+/// The authenticated reports of one epoch's members, read as evidence about one version.
+#[derive(Clone, Copy, Debug)]
+pub struct Evidence<'a> {
+    pub(crate) epoch: Epoch,
+    pub(crate) quorums: Quorums,
+    pub(crate) encoding: Encoding,
+    pub(crate) reports: &'a BTreeMap<ShareIndex, AcceptorReport>,
+    pub(crate) version: Version,
+    /// Members without a report whose intact state shows that they never voted in the epoch.
+    pub(crate) non_voters: ShareSet,
+}
+
+/// A proposal body, and a ballot under which it was proposed.
+type RankedProposal<'a> = (Rank, &'a Arc<SignedProposal>);
+
+impl<'a> Evidence<'a> {
+    /// Reads `reports` of members of `placement` as evidence about `version`.
+    ///
+    /// A report with a root of `version` or above counts as a holder of every proposal, since the share
+    /// no longer shows what it accepted. Use that root.
+    pub fn new(
+        placement: &Placement,
+        reports: &'a BTreeMap<ShareIndex, AcceptorReport>,
+        version: Version,
+    ) -> Self {
+        let Placement { epoch, quorums, encoding, .. } = *placement;
+        Self { epoch, quorums, encoding, reports, version, non_voters: ShareSet::default() }
+    }
+
+    fn select_shares(self, predicate: impl Fn(&AcceptorReport) -> bool) -> ShareSet {
+        self.reports
+            .iter()
+            .filter(|(_, report)| predicate(report))
+            .map(|(index, _)| *index)
+            .collect()
+    }
+
+    /// Returns the shares that claim to hold the blocks of `body`, under any ballot.
+    pub fn select_holders(self, body: &ProposalBody) -> ShareSet {
+        self.select_shares(|report| report.holds_body(body))
+    }
+
+    /// Lists each held proposal once for every ballot under which its report shows it.
+    fn list_held_proposals(self) -> impl Iterator<Item = RankedProposal<'a>> {
+        let holders = self.reports.values().filter_map(move |report| {
+            Some((
+                report,
+                report.accepted.as_ref().filter(|held| held.body.version == self.version)?,
+            ))
+        });
+        holders.flat_map(|(report, held)| {
+            let ranks = report.fast_votes.list_subjects().flat_map(|subject| {
+                [
+                    Some(subject.rank),
+                    subject.rank.origin.map(|ballot| Rank { ballot, origin: None }),
+                ]
+            });
+            ranks.flatten().chain([Rank::from(&held.ballot)]).map(move |rank| (rank, held))
+        })
+    }
+
+    /// Lists the writer-signed proposals that are held, or named in a recovery promise.
+    pub fn list_signed_proposals(self) -> impl Iterator<Item = &'a Arc<SignedProposal>> {
+        let proposals = self.reports.values().flat_map(|report| {
+            let origin = report.fast_votes.recovery_promise.iter().map(|ballot| &ballot.origin);
+            origin.chain(&report.accepted)
+        });
+        proposals.filter(move |proposal| proposal.body.version == self.version)
+    }
+
+    /// Returns whether `body` was not decided under the ballot `rank` when the reports were requested.
+    /// `false_holders` claim the body, and have returned invalid blocks for it.
+    pub fn is_excluded(self, body: &ProposalBody, rank: Rank, false_holders: ShareSet) -> bool {
+        // Once a body is decided, every higher ballot repeats it.
+        let signed = self.list_signed_proposals().map(|other| (Rank::from(&other.ballot), other));
+        let mut proposals = self.list_held_proposals().chain(signed);
+        if proposals.any(|(other_rank, other)| other_rank > rank && other.body != *body) {
+            return true;
+        }
+        // A confirmation of an earlier epoch proves nothing: if it was part of a decision, the handover
+        // has made every honest member a holder. A later epoch's may have replaced this epoch's.
+        let confirmers = self.select_shares(|report| {
+            let mut subjects = report.fast_votes.confirmation.iter().map(|it| it.get_subject());
+            subjects.any(|subject| subject.epoch >= self.epoch && subject.rank >= rank)
+                && report.holds_body(body)
+        });
+        let holders = self.select_shares(|report| {
+            // Version-1 members of a handover count a classic body under any ballot, so all do.
+            let has_rank = !body.is_fast() || report.get_held_rank() >= Some(rank);
+            (has_rank && report.holds_body(body))
+                || get_root_version(report.latest_root.as_ref()) >= self.version
+        });
+        let reporters = self.select_shares(|_| true);
+        let mut non_holders = reporters.difference(holders.difference(false_holders));
+        // Every honest voter holds what an earlier epoch has decided. So over f non-holders leave
+        // only this epoch, in which a non-voter has accepted nothing.
+        if non_holders.count_shares() > self.encoding.tolerated_liars() {
+            non_holders = non_holders.union(self.non_voters);
+        }
+        // Only R reports are certain to include an honest one of W confirmers.
+        self.quorums.is_read_quorum(reporters)
+            && confirmers.is_empty()
+            && non_holders.count_shares()
+                >= self.quorums.get_exclusion_threshold(&self.encoding, body.is_fast())
+    }
+
+    /// Returns the held proposal that may be decided, if any. At most one body is not excluded.
+    ///
+    /// A takeover must propose it, and a handover must adopt it.
+    pub fn find_candidate(
+        self,
+        get_false_holders: impl Fn(&ProposalBody) -> ShareSet,
+    ) -> Option<&'a Arc<SignedProposal>> {
+        let (_, held) = self.list_held_proposals().find(|(rank, held)| {
+            !self.is_excluded(&held.body, *rank, get_false_holders(&held.body))
+        })?;
+        let proposals = self.list_signed_proposals().filter(|proposal| proposal.body == held.body);
+        proposals.max_by_key(|proposal| proposal.ballot.content)
+    }
+
+    /// Returns a proposal that a client may have acknowledged or read although no report has its
+    /// root. If R reports have none, a read may return the version before.
+    ///
+    /// Only a fast proposal under a writer's ballot qualifies. Every other decision becomes visible
+    /// only after its root is durable on W servers.
+    pub fn find_pending(self) -> Option<&'a Arc<SignedProposal>> {
+        self.list_held_proposals()
+            .filter(|(rank, held)| rank.origin.is_none() && held.body.is_fast())
+            .find(|(rank, held)| !self.is_excluded(&held.body, *rank, ShareSet::default()))
+            .map(|(_, held)| held)
+    }
+
+    /// Returns the fast proposal for which the reports show F acceptances or W confirmations under one
+    /// writer's ballot in this epoch. A read may return it without a write-back.
+    pub fn find_decided(self) -> Option<&'a Arc<SignedProposal>> {
+        let is_decided = |(rank, held): &RankedProposal| {
+            let acceptors = self.select_shares(|report| {
+                report.fast_votes.acceptance == Some((self.epoch, *rank))
+                    && report.holds_body(&held.body)
+            });
+            let confirmers = self.select_shares(|report| {
+                let mut subjects = report.fast_votes.confirmation.iter().map(|it| it.get_subject());
+                subjects.any(|subject| (subject.epoch, subject.rank) == (self.epoch, *rank))
+            });
+            self.quorums.is_fast_quorum(&self.encoding, acceptors)
+                || self.quorums.is_write_quorum(acceptors.intersection(confirmers))
+        };
+        self.list_held_proposals()
+            .filter(|(rank, held)| rank.origin.is_none() && held.body.is_fast())
+            .find(is_decided)
+            .map(|(_, held)| held)
+    }
+
+    /// Returns the highest confirmation and recovery proposal of `body`, to adopt together with it.
+    pub fn collect_votes(self, body: &ProposalBody) -> FastVotes {
+        let holders = self.reports.values().filter(|report| report.holds_body(body));
+        FastVotes::merge_votes(holders.map(|report| &report.fast_votes))
+    }
+}
+
+impl FastVotes {
+    /// Returns the highest confirmation and recovery proposal in `votes`, which concern one body.
+    pub fn merge_votes<'a>(votes: impl Iterator<Item = &'a Self> + Clone) -> Self {
+        let confirmations = votes.clone().filter_map(|votes| votes.confirmation.clone());
+        let proposals = votes.filter_map(|votes| votes.recovery_proposal.clone());
+        Self {
+            confirmation: confirmations.max_by_key(|confirmation| {
+                let subject = confirmation.get_subject();
+                (subject.epoch, subject.rank)
+            }),
+            recovery_proposal: proposals.max_by_key(|promises| promises.subject.rank),
+            ..Self::default()
+        }
+    }
+}

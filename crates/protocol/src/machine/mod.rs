@@ -1,0 +1,12 @@
+//! The protocol's roles as state machines without I/O, clocks, randomness or cryptography.
+//!
+//! A role that sends requests has `handle_event(event, &mut actions)`. Its driver authenticates each
+//! record before it becomes an event, and carries out the actions in order. The share only answers
+//! requests, so it has one method for each, and logs through [`share::ShareHost`].
+//!
+//! The servers, the clients and the model checker drive the same machines.
+
+pub mod share;
+mod timer;
+
+pub use timer::Timer;

@@ -1,0 +1,131 @@
+//! Placements, the placement register, and the state that a share adopts from its peers.
+
+use std::sync::Arc;
+
+use truckee_format::SignedProposal;
+
+use super::{ShareHost, ShareMachine};
+use crate::{
+    AcceptorReport, Epoch, FastVotes, PlacementRegister, Refusal, SignedManagerBallot,
+    SignedPlacement, SignedPlacementProposal, Standing, get_root_version,
+};
+
+impl<H: ShareHost> ShareMachine<'_, H> {
+    /// Installs a decided placement, which ends the share's votes in earlier epochs, and learns the
+    /// placement before it.
+    pub fn install_placement(
+        &mut self,
+        placement: &Arc<SignedPlacement>,
+        previous: Option<&Arc<SignedPlacement>>,
+    ) -> Result<(), H::Error> {
+        self.update_control(|control| {
+            if placement.epoch > control.placement.epoch {
+                let replaced = std::mem::replace(&mut control.placement, placement.clone());
+                control.previous_placement =
+                    Some(replaced).filter(|replaced| replaced.epoch.get_next() == placement.epoch);
+                control.register = PlacementRegister::default();
+            } else if placement.placement == control.placement.placement {
+                // Another manager has signed the same decision.
+                control.placement = placement.clone();
+            }
+            if control.previous_placement.is_none() {
+                control.previous_placement = previous
+                    .filter(|previous| previous.epoch.get_next() == control.placement.epoch)
+                    .cloned();
+            }
+        })?;
+        if matches!(self.host.get_standing(), Standing::Joining | Standing::Retired) {
+            self.host.request_repair(false);
+        }
+        Ok(())
+    }
+
+    /// Promises a manager's ballot, and returns the register.
+    pub fn promise_placement(
+        &mut self,
+        ballot: &SignedManagerBallot,
+    ) -> Result<PlacementRegister, Refusal> {
+        self.update_register(ballot.epoch, |register| register.promise_ballot(ballot))
+    }
+
+    /// Accepts a candidate for the next placement, and returns the register.
+    pub fn accept_placement(
+        &mut self,
+        proposal: &SignedPlacementProposal,
+    ) -> Result<PlacementRegister, Refusal> {
+        self.update_register(proposal.ballot.epoch, |register| register.accept_proposal(proposal))
+    }
+
+    fn update_register(
+        &mut self,
+        epoch: Epoch,
+        update: impl FnOnce(&mut PlacementRegister) -> Result<(), Refusal>,
+    ) -> Result<PlacementRegister, Refusal> {
+        self.check_vote(epoch)?;
+        let mut register = self.host.get_control().register.clone();
+        update(&mut register)?;
+        self.log_vote(|control| control.register = register.clone())?;
+        Ok(register)
+    }
+
+    /// Raises the register to a peer's votes in the installed epoch.
+    pub fn adopt_register(&mut self, register: &PlacementRegister) -> Result<(), H::Error> {
+        self.update_control(|control| control.register.adopt_votes(register))
+    }
+
+    /// Raises the promised writer and recovery ballots to a peer's. Record the peer's root first.
+    pub fn adopt_promises(&mut self, report: &AcceptorReport) -> Result<(), H::Error> {
+        let own = self.host.build_acceptor_report();
+        let own_rank = own.fast_votes.recovery_promise.map(|ballot| ballot.get_rank());
+        let recovery_promise = report.fast_votes.recovery_promise.as_ref().filter(|ballot| {
+            ballot.origin.body.version == get_root_version(own.latest_root.as_ref()).get_next()
+                && Some(ballot.get_rank()) > own_rank
+        });
+        self.update_control(|control| {
+            report.promised.iter().for_each(|ballot| control.raise_promised(ballot));
+            if let Some(ballot) = recovery_promise {
+                control.raise_promised(&ballot.promised);
+                control.fast_votes.recovery_promise = Some(ballot.clone());
+            }
+        })
+    }
+
+    /// Makes the share a holder of a proposal that may be decided, with the peers' `votes` on its body.
+    /// The share's data must be at the proposal's parent, or beyond.
+    ///
+    /// An adoption ignores the promised ballot, so it never counts as an acceptance.
+    pub fn adopt_proposal(
+        &mut self,
+        proposal: &Arc<SignedProposal>,
+        votes: &FastVotes,
+        payload: &H::Payload,
+    ) -> Result<(), H::Error> {
+        let own = self.host.build_acceptor_report();
+        if own.covers_votes(proposal, votes) {
+            return Ok(());
+        }
+        let own_votes = own.holds_body(&proposal.body).then_some(&own.fast_votes);
+        let merged = FastVotes::merge_votes(own_votes.into_iter().chain([votes]));
+        self.update_control(|control| {
+            control.raise_promised(&proposal.ballot);
+            let recovery_promise = control.fast_votes.recovery_promise.take();
+            control.fast_votes = FastVotes { recovery_promise, ..merged };
+        })?;
+        self.hold_proposal(proposal, payload)
+    }
+
+    /// Lets the share vote once its handover into `epoch` is complete, unless it has moved on since.
+    pub fn finish_handover(&mut self, epoch: Epoch) -> Result<(), H::Error> {
+        if self.host.get_control().placement.epoch != epoch
+            || self.host.get_standing() != Standing::Joining
+        {
+            return Ok(());
+        }
+        self.update_control(|control| control.voted_epoch = Some(epoch))
+    }
+
+    /// Records that the share has compared itself with its peers in the boot `boot_id`.
+    pub fn finish_sync(&mut self, boot_id: u128) -> Result<(), H::Error> {
+        self.update_control(|control| control.synced_boot_id = boot_id)
+    }
+}

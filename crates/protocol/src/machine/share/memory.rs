@@ -1,0 +1,124 @@
+//! A share without blocks or a disk, for tests and the model checker.
+
+use std::sync::Arc;
+
+use truckee_format::{Ballot, DataEffect, RootEffect, ShareIndex, SignedProposal, SignedRoot};
+
+use super::{Control, ShareHost};
+use crate::{Acceptor, Epoch, Refusal, ServerId, SignedPlacement, get_root_version};
+
+/// A share's whole state as a value. To model a crash or a rollback, restore an earlier clone and
+/// change `boot_id`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct MemoryShare {
+    /// The share's server.
+    pub server: ServerId,
+    /// The share's index.
+    pub index: ShareIndex,
+    /// The server's current boot.
+    pub boot_id: u128,
+    /// The control record.
+    pub control: Control,
+    /// The proposal for the version after `applied_root`.
+    pub accepted: Option<Arc<SignedProposal>>,
+    /// The highest recorded root.
+    pub latest_root: Option<Arc<SignedRoot>>,
+    /// The root of the share's data.
+    pub applied_root: Option<Arc<SignedRoot>>,
+}
+
+impl MemoryShare {
+    /// Returns the empty member `index` of `placement`. It votes in epoch 0, and must join any other.
+    pub fn new(placement: &Arc<SignedPlacement>, index: ShareIndex) -> Self {
+        let member = placement.get_member(index);
+        let mut control = Control::new(placement.clone(), member.incarnation, 0);
+        control.voted_epoch = Some(Epoch(0)).filter(|epoch| *epoch == placement.epoch);
+        let (accepted, latest_root, applied_root) = (None, None, None);
+        Self {
+            server: member.server,
+            index,
+            boot_id: 0,
+            control,
+            accepted,
+            latest_root,
+            applied_root,
+        }
+    }
+}
+
+impl ShareHost for MemoryShare {
+    type Payload = ();
+    type Error = Refusal;
+
+    fn get_identity(&self) -> (ServerId, ShareIndex) {
+        (self.server, self.index)
+    }
+
+    fn get_control(&self) -> &Control {
+        &self.control
+    }
+
+    fn get_acceptor(&self) -> Acceptor<'_> {
+        Acceptor {
+            promised: self.control.promised.as_ref(),
+            accepted: self.accepted.as_ref(),
+            latest_root: self.latest_root.as_ref(),
+            applied_root: self.applied_root.as_ref(),
+        }
+    }
+
+    fn is_synced(&self) -> bool {
+        self.control.synced_boot_id == self.boot_id
+    }
+
+    fn check_fork(&self) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn admit_writer(&self, _: &Ballot) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn is_healing(&self) -> bool {
+        false
+    }
+
+    fn log_control(&mut self, control: Control) -> Result<(), Refusal> {
+        self.control = control;
+        Ok(())
+    }
+
+    fn log_proposal(&mut self, proposal: &Arc<SignedProposal>, (): &()) -> Result<(), Refusal> {
+        if proposal.body.version != get_root_version(self.applied_root.as_ref()).get_next() {
+            return Err(Refusal::Behind);
+        }
+        self.accepted = Some(proposal.clone());
+        Ok(())
+    }
+
+    fn log_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), Refusal> {
+        let matches_accepted =
+            self.accepted.as_ref().map(|held| held.body.compute_digest() == root.proposal_digest);
+        let (applied_root, latest_root) =
+            (self.applied_root.as_deref(), self.latest_root.as_deref());
+        let effect = RootEffect::classify(root, applied_root, latest_root, matches_accepted);
+        if effect.sets_latest_root {
+            self.latest_root = Some(root.clone());
+        }
+        match effect.data {
+            DataEffect::None => {}
+            DataEffect::ReplaceCertified => self.applied_root = Some(root.clone()),
+            DataEffect::DropAccepted => self.accepted = None,
+            DataEffect::ApplyAccepted | DataEffect::Delete => {
+                (self.applied_root, self.accepted) = (Some(root.clone()), None)
+            }
+        }
+        Ok(())
+    }
+
+    fn request_repair(&mut self, _: bool) {}
+
+    fn convert_error(&mut self, refusal: Refusal) -> Refusal {
+        refusal
+    }
+}

@@ -1,0 +1,192 @@
+//! The rules by which one share votes, records roots and follows its placement.
+//!
+//! The machine takes authenticated records. Its state lives in a [`ShareHost`], whose log makes
+//! changes durable in order. A driver sends a vote only once everything logged so far is durable.
+
+mod control;
+mod membership;
+mod memory;
+mod recovery_votes;
+mod writer_votes;
+
+use std::sync::Arc;
+
+pub use control::Control;
+pub use memory::MemoryShare;
+use truckee_format::{Ballot, ShareIndex, SignedProposal, SignedRoot};
+
+use crate::{
+    Acceptor, AcceptorReport, Epoch, FastVotes, Refusal, ServerId, ShareReport, Standing,
+    get_root_version,
+};
+
+/// The storage and the environment of one share.
+pub trait ShareHost: Sized {
+    /// The share's blocks of one proposal.
+    type Payload;
+    /// A failure to log.
+    type Error;
+
+    /// Returns the share's server and index.
+    fn get_identity(&self) -> (ServerId, ShareIndex);
+    /// Returns the last logged control record.
+    fn get_control(&self) -> &Control;
+    /// Returns the promised ballot, the accepted proposal and the roots, as last logged.
+    fn get_acceptor(&self) -> Acceptor<'_>;
+    /// Returns whether the share has compared itself with its peers since its server started.
+    fn is_synced(&self) -> bool;
+    /// Fails if the file is known to have two histories.
+    fn check_fork(&self) -> Result<(), Refusal>;
+    /// Fails if another client's lease excludes the writer of `ballot`.
+    fn admit_writer(&self, ballot: &Ballot) -> Result<(), Refusal>;
+    /// Returns whether damage is being replaced, for which the applied version must not change.
+    fn is_healing(&self) -> bool;
+
+    /// Replaces the control record.
+    fn log_control(&mut self, control: Control) -> Result<(), Self::Error>;
+    /// Replaces the accepted proposal. If the body stays the same, `payload` is ignored.
+    fn log_proposal(
+        &mut self,
+        proposal: &Arc<SignedProposal>,
+        payload: &Self::Payload,
+    ) -> Result<(), Self::Error>;
+    /// Carries out the [`truckee_format::RootEffect`] of `root`.
+    fn log_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), Self::Error>;
+    /// Starts the work that lets the share vote. With `needs_resync`, it asks its peers even if synced.
+    fn request_repair(&mut self, needs_resync: bool);
+    /// Returns the refusal that reports `error`.
+    fn convert_error(&mut self, error: Self::Error) -> Refusal;
+
+    /// Returns the machine that changes this share.
+    fn get_machine(&mut self) -> ShareMachine<'_, Self> {
+        ShareMachine { host: self }
+    }
+
+    /// Returns the share's relation to its placement.
+    fn get_standing(&self) -> Standing {
+        let (server, index) = self.get_identity();
+        self.get_control().get_standing(server, index)
+    }
+
+    /// Returns whether the share knows a root beyond its data.
+    fn is_behind(&self) -> bool {
+        let Acceptor { applied_root, latest_root, .. } = self.get_acceptor();
+        get_root_version(applied_root) < get_root_version(latest_root)
+    }
+
+    /// Returns the held proposal if it is fast and has no root. It may be acknowledged.
+    fn get_pending_proposal(&self) -> Option<&Arc<SignedProposal>> {
+        let Acceptor { accepted, latest_root, .. } = self.get_acceptor();
+        accepted
+            .filter(|held| held.body.is_fast() && held.body.version > get_root_version(latest_root))
+    }
+
+    /// Returns the share's votes on versions.
+    fn build_acceptor_report(&self) -> AcceptorReport {
+        let (mut report, logged) =
+            (self.get_acceptor().build_report(), &self.get_control().fast_votes);
+        let latest_version = get_root_version(report.latest_root.as_ref());
+        if let Some(held) = self.get_pending_proposal() {
+            let is_held = |digest| digest == held.body.compute_digest();
+            let FastVotes { confirmation, recovery_proposal, .. } = logged.clone();
+            report.fast_votes.confirmation =
+                confirmation.filter(|confirmation| is_held(confirmation.get_subject().digest));
+            report.fast_votes.recovery_proposal =
+                recovery_proposal.filter(|promises| is_held(promises.subject.digest));
+            report.fast_votes.acceptance =
+                logged.acceptance.filter(|(_, rank)| Some(*rank) == report.get_held_rank());
+        }
+        report.fast_votes.recovery_promise = logged
+            .recovery_promise
+            .clone()
+            .filter(|ballot| ballot.origin.body.version > latest_version);
+        report
+    }
+
+    /// Returns everything that a peer or a manager may learn of the share.
+    fn build_report(&self) -> ShareReport {
+        let control = self.get_control();
+        ShareReport {
+            placement: control.placement.clone(),
+            previous_placement: control.previous_placement.clone(),
+            share_index: self.get_identity().1,
+            incarnation: control.incarnation,
+            standing: self.get_standing(),
+            voted_epoch: control.voted_epoch,
+            acceptor: self.build_acceptor_report(),
+            register: control.register.clone(),
+        }
+    }
+}
+
+/// Applies the protocol's rules to one share. Each method is one event.
+pub struct ShareMachine<'a, H> {
+    host: &'a mut H,
+}
+
+impl<H: ShareHost> ShareMachine<'_, H> {
+    /// Fails unless the share may vote in `epoch`. An answer to a read is a vote too.
+    pub fn check_vote(&mut self, epoch: Epoch) -> Result<(), Refusal> {
+        self.host.check_fork()?;
+        let placement = &self.host.get_control().placement;
+        if epoch < placement.epoch {
+            return Err(Refusal::Moved(placement.clone()));
+        }
+        let has_missed_move = epoch > placement.epoch;
+        match self.host.get_standing() {
+            _ if has_missed_move => {}
+            Standing::Voting if self.host.is_synced() => return Ok(()),
+            Standing::Voting | Standing::Joining => {}
+            Standing::Target | Standing::Retired | Standing::Released => {
+                return Err(Refusal::NoSuchShare);
+            }
+        }
+        self.host.request_repair(has_missed_move);
+        Err(Refusal::Syncing)
+    }
+
+    /// Records a root, in any epoch and from any sender, and applies the proposal that it names.
+    pub fn record_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), H::Error> {
+        if self.host.get_control().is_released {
+            return Ok(());
+        }
+        self.host.log_root(root)?;
+        let votes = &self.host.get_control().fast_votes;
+        if votes.list_subjects().next().is_none() && votes.recovery_promise.is_none() {
+            return Ok(());
+        }
+        // The root is logged first, so no crash loses both it and the votes that it replaces.
+        self.update_control(|Control { fast_votes: votes, .. }| {
+            votes
+                .confirmation
+                .take_if(|confirmation| confirmation.get_subject().version <= root.version);
+            votes.recovery_proposal.take_if(|promises| promises.subject.version <= root.version);
+            votes.recovery_promise.take_if(|ballot| ballot.origin.body.version <= root.version);
+        })
+    }
+
+    /// Changes the control record, and logs it if it differs.
+    fn update_control(&mut self, update: impl FnOnce(&mut Control)) -> Result<(), H::Error> {
+        let old = self.host.get_control();
+        let mut new = old.clone();
+        update(&mut new);
+        if new == *old {
+            return Ok(());
+        }
+        let get_promised =
+            |control: &Control| control.promised.as_ref().map(|ballot| ballot.content);
+        assert!(get_promised(&new) >= get_promised(old), "the promised ballot decreased");
+        assert!(new.placement.epoch >= old.placement.epoch, "the placement's epoch decreased");
+        assert!(
+            (old.voted_epoch..=Some(new.placement.epoch)).contains(&new.voted_epoch)
+                || new.voted_epoch == old.voted_epoch,
+            "voted_epoch decreased or passed the placement's epoch"
+        );
+        self.host.log_control(new)
+    }
+
+    /// Like [`Self::update_control`], for a request that can be refused.
+    fn log_vote(&mut self, update: impl FnOnce(&mut Control)) -> Result<(), Refusal> {
+        self.update_control(update).map_err(|error| self.host.convert_error(error))
+    }
+}

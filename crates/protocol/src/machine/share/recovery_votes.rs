@@ -1,0 +1,86 @@
+//! A share's votes in a recovery without the file's key.
+
+use std::sync::Arc;
+
+use super::{ShareHost, ShareMachine};
+use crate::{
+    Confirmation, Epoch, Rank, RecoveryBallot, RecoveryRequest, RecoveryStep, Refusal, ServerVote,
+    VoteCertificate, get_root_version,
+};
+
+impl<H: ShareHost> ShareMachine<'_, H> {
+    /// Casts the vote that `request` asks for, and returns it for signing. Record the request's parent
+    /// root first. Only the accept step on a share that does not hold the body uses `payload`.
+    pub fn vote_in_recovery(
+        &mut self,
+        request: &RecoveryRequest,
+        payload: &H::Payload,
+    ) -> Result<ServerVote, Refusal> {
+        self.check_recovery(request)?;
+        match &request.step {
+            RecoveryStep::Promise => self.promise_recovery(&request.ballot)?,
+            RecoveryStep::Accept(promises) => {
+                self.accept_recovery(request.epoch, &request.ballot, promises, payload)?
+            }
+            RecoveryStep::Confirm(acceptances) => {
+                self.confirm_proposal(&Confirmation::Servers(acceptances.clone()))?
+            }
+        }
+        Ok(request.build_vote())
+    }
+
+    /// Makes the checks that all steps share. A driver also calls it before it fetches blocks.
+    pub fn check_recovery(&mut self, request: &RecoveryRequest) -> Result<(), Refusal> {
+        self.check_vote(request.epoch)?;
+        let (acceptor, version) = (self.host.get_acceptor(), request.ballot.origin.body.version);
+        acceptor.check_undecided(version)?;
+        if get_root_version(acceptor.latest_root).get_next() != version {
+            return Err(Refusal::Behind);
+        }
+        let subject = request.build_vote().subject;
+        if request.step.get_certificate().is_some_and(|(_, votes)| votes.subject != subject) {
+            return Err(Refusal::Invalid("the certificate is for another recovery ballot".into()));
+        }
+        self.check_rank(subject.rank)
+    }
+
+    /// W such promises prove that no ballot between the origin and the recovery ballot decides
+    /// another body, and that no writer ballot above the origin has decided this one.
+    fn promise_recovery(&mut self, ballot: &Arc<RecoveryBallot>) -> Result<(), Refusal> {
+        let (report, origin) = (self.host.build_acceptor_report(), &ballot.origin);
+        let has_higher_origin =
+            report.accepted.iter().any(|held| held.ballot.content > origin.ballot.content);
+        let has_higher_rival = !report.holds_body(&origin.body)
+            && report.get_held_rank() > Some(Rank::from(&origin.ballot));
+        if has_higher_origin || has_higher_rival {
+            return Err(Refusal::Recovering);
+        }
+        self.log_vote(|control| {
+            control.raise_promised(&ballot.promised);
+            control.fast_votes.recovery_promise = Some(ballot.clone());
+        })
+    }
+
+    fn accept_recovery(
+        &mut self,
+        epoch: Epoch,
+        ballot: &Arc<RecoveryBallot>,
+        promises: &Arc<VoteCertificate>,
+        payload: &H::Payload,
+    ) -> Result<(), Refusal> {
+        if !ballot.origin.body.is_fast() {
+            return Err(Refusal::Invalid("only a fast proposal can be recovered".into()));
+        }
+        self.host.get_acceptor().check_parent(&ballot.origin.body)?;
+        if self.host.is_healing() {
+            return Err(Refusal::Behind);
+        }
+        self.log_vote(|control| {
+            control.raise_promised(&ballot.promised);
+            control.fast_votes.recovery_promise = Some(ballot.clone());
+            control.fast_votes.recovery_proposal = Some(promises.clone());
+            control.fast_votes.acceptance = Some((epoch, ballot.get_rank()));
+        })?;
+        self.hold_proposal(&ballot.origin, payload).map_err(|error| self.host.convert_error(error))
+    }
+}

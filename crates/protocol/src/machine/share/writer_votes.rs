@@ -1,0 +1,99 @@
+//! Promises, acceptances and confirmations.
+
+use std::sync::Arc;
+
+use truckee_format::{SignedBallot, SignedProposal};
+
+use super::{ShareHost, ShareMachine};
+use crate::{AcceptorReport, Confirmation, Epoch, Rank, Refusal, get_root_version};
+
+impl<H: ShareHost> ShareMachine<'_, H> {
+    /// Fails if the share has promised a writer's ballot or a recovery ballot above `rank`.
+    pub(super) fn check_rank(&self, rank: Rank) -> Result<(), Refusal> {
+        let acceptor = self.host.get_acceptor();
+        acceptor.check_promise(&rank.ballot)?;
+        let recovery_promise = self.host.get_control().fast_votes.recovery_promise.as_ref();
+        if recovery_promise.is_some_and(|ballot| {
+            ballot.origin.body.version > get_root_version(acceptor.latest_root)
+                && ballot.get_rank() > rank
+        }) {
+            return Err(Refusal::Recovering);
+        }
+        Ok(())
+    }
+
+    /// Promises `ballot` for all future versions, and returns the share's votes.
+    pub fn promise_ballot(
+        &mut self,
+        epoch: Epoch,
+        ballot: &SignedBallot,
+    ) -> Result<AcceptorReport, Refusal> {
+        self.check_vote(epoch)?;
+        self.host.admit_writer(ballot)?;
+        self.check_rank(ballot.into())?;
+        self.log_vote(|control| control.raise_promised(ballot))?;
+        if self.host.is_behind() {
+            self.host.request_repair(false);
+        }
+        Ok(self.host.build_acceptor_report())
+    }
+
+    /// Accepts a writer's proposal. Record its parent root first.
+    pub fn accept_proposal(
+        &mut self,
+        epoch: Epoch,
+        proposal: &Arc<SignedProposal>,
+        payload: &H::Payload,
+    ) -> Result<(), Refusal> {
+        self.check_vote(epoch)?;
+        let raises_promised = self.host.get_acceptor().check_proposal(proposal)?;
+        let rank = Rank::from(&proposal.ballot);
+        self.check_rank(rank)?;
+        if self.host.is_healing() {
+            return Err(Refusal::Behind);
+        }
+        self.host.admit_writer(&proposal.ballot)?;
+        // `acceptance` names no version, so a writer's consecutive edits do not change the record.
+        let logged = self.host.get_control().fast_votes.acceptance;
+        let acceptance = if proposal.body.is_fast() { Some((epoch, rank)) } else { logged };
+        if raises_promised || acceptance != logged {
+            self.log_vote(|control| {
+                control.raise_promised(&proposal.ballot);
+                control.fast_votes.acceptance = acceptance;
+            })?;
+        }
+        self.hold_proposal(proposal, payload).map_err(|error| self.host.convert_error(error))
+    }
+
+    /// Logs `proposal`, unless the share holds its body under a higher writer ballot.
+    pub(super) fn hold_proposal(
+        &mut self,
+        proposal: &Arc<SignedProposal>,
+        payload: &H::Payload,
+    ) -> Result<(), H::Error> {
+        let (acceptor, ballot) = (self.host.get_acceptor(), proposal.ballot.content);
+        assert!(
+            acceptor.promised.is_some_and(|promised| promised.content >= ballot),
+            "the proposal's ballot must be logged as promised first"
+        );
+        match acceptor.accepted {
+            Some(held) if held.ballot.content > ballot && held.body == proposal.body => Ok(()),
+            _ => self.host.log_proposal(proposal, payload),
+        }
+    }
+
+    /// Records a confirmation, if the share accepted that proposal and has promised nothing higher.
+    pub fn confirm_proposal(&mut self, confirmation: &Confirmation) -> Result<(), Refusal> {
+        let subject = confirmation.get_subject();
+        self.check_vote(subject.epoch)?;
+        self.host.get_acceptor().check_undecided(subject.version)?;
+        self.check_rank(subject.rank)?;
+        let report = self.host.build_acceptor_report();
+        if report.fast_votes.acceptance != Some((subject.epoch, subject.rank))
+            || report.accepted.is_none_or(|held| held.body.compute_digest() != subject.digest)
+        {
+            return Err(Refusal::Behind);
+        }
+        self.log_vote(|control| control.fast_votes.confirmation = Some(confirmation.clone()))
+    }
+}

@@ -1,0 +1,52 @@
+//! Every timer of the protocol. No safety property depends on any of them.
+
+use std::time::Duration;
+
+/// A timer that a machine asks its driver to set. Setting a running timer restarts it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Timer {
+    /// The wait for a slow share before another one is asked.
+    Hedge,
+    /// The wait for further replies that may save work, once a quorum has answered.
+    Straggler,
+
+    /// A writer's wait for F acceptances, once it has W, before it sends a confirmation.
+    Confirm,
+    /// A writer's wait for a request that carries its root, before it sends the root alone.
+    PublishRoot,
+
+    /// The longest that a share delays a read that awaits a root.
+    RootWait,
+
+    /// The silence of all writers after which a share votes in a recovery.
+    WriterSilence,
+    /// The silence of all writers, or the pause after a failed attempt, before a share coordinates a
+    /// recovery.
+    RecoveryStart,
+    /// The delay between the recoveries of consecutive share indexes, unless a reader waits.
+    RecoveryStagger,
+    /// The timeout of one round of a recovery.
+    RecoveryRound,
+}
+
+impl Timer {
+    /// Returns the timer's duration. `attempt` counts the earlier failures of the same step.
+    pub fn get_duration(self, hedge_delay: Duration, attempt: u32) -> Duration {
+        let back_off = |first_millis: u64, max_millis: u64| {
+            Duration::from_millis(max_millis.min(first_millis << attempt.min(16)))
+        };
+        match self {
+            Self::Hedge | Self::Straggler => hedge_delay,
+
+            Self::Confirm => hedge_delay,
+            Self::PublishRoot => Duration::from_millis(2),
+
+            Self::RootWait => Duration::from_millis(500),
+
+            Self::WriterSilence => Duration::from_millis(500),
+            Self::RecoveryStart => back_off(1000, 32_000),
+            Self::RecoveryStagger => Duration::from_millis(100),
+            Self::RecoveryRound => back_off(2000, 16_000),
+        }
+    }
+}

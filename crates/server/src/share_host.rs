@@ -1,0 +1,88 @@
+//! Connects the share machine to the store.
+
+use std::sync::Arc;
+
+use truckee_format::{Ballot, Payload, ShareIndex, SignedProposal, SignedRoot, encode_to_vec};
+use truckee_protocol::machine::share::{Control, ShareHost};
+use truckee_protocol::{Acceptor, Refusal, ServerId};
+use truckee_store::{Share, StoreError};
+
+use crate::hosted_share::LockedShare;
+
+/// Decodes the control record of `share`. The store has verified its checksum, so an error means that
+/// another release wrote it.
+pub(crate) fn read_control(share: &Share) -> Result<Control, StoreError> {
+    borsh::from_slice(share.lock().get_control()).map_err(|cause| {
+        let structure = format!("the control record of file {}", share.get_file_id());
+        StoreError::from_decode_error(structure, cause)
+    })
+}
+
+impl ShareHost for LockedShare<'_> {
+    type Payload = Payload;
+    type Error = StoreError;
+
+    fn get_identity(&self) -> (ServerId, ShareIndex) {
+        (self.server.id, self.hosted.store_share.get_share_index())
+    }
+
+    fn get_control(&self) -> &Control {
+        &self.state.control
+    }
+
+    fn get_acceptor(&self) -> Acceptor<'_> {
+        Acceptor {
+            promised: self.state.control.promised.as_ref(),
+            accepted: self.store.get_accepted(),
+            latest_root: self.store.get_latest_root(),
+            applied_root: self.store.get_applied_root(),
+        }
+    }
+
+    fn is_synced(&self) -> bool {
+        self.state.control.synced_boot_id == self.server.rollback_detector.get_boot_id()
+    }
+
+    fn check_fork(&self) -> Result<(), Refusal> {
+        let fork = self.server.blocked_files.get_fork(&self.hosted.get_file_id());
+        fork.map_or(Ok(()), |fork| Err(Refusal::Forked(fork)))
+    }
+
+    fn admit_writer(&self, ballot: &Ballot) -> Result<(), Refusal> {
+        self.server.leases.admit_writer(self.hosted.get_file_id(), ballot)
+    }
+
+    fn is_healing(&self) -> bool {
+        self.state.is_healing
+    }
+
+    fn log_control(&mut self, control: Control) -> Result<(), StoreError> {
+        self.store.set_control(encode_to_vec(&control).into())?;
+        if control.placement.epoch > self.state.control.placement.epoch {
+            self.hosted.placement_change.notify_waiters();
+        }
+        self.state.control = control;
+        Ok(())
+    }
+
+    fn log_proposal(
+        &mut self,
+        proposal: &Arc<SignedProposal>,
+        payload: &Payload,
+    ) -> Result<(), StoreError> {
+        self.store.accept(proposal.clone(), payload)
+    }
+
+    fn log_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), StoreError> {
+        self.store.record_root(root.clone())
+    }
+
+    fn request_repair(&mut self, needs_resync: bool) {
+        self.state.needs_resync |= needs_resync;
+        self.start_repair();
+    }
+
+    fn convert_error(&mut self, error: StoreError) -> Refusal {
+        self.handle_store_error(error)
+    }
+}
