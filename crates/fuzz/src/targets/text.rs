@@ -79,7 +79,7 @@ pub(super) fn build_config_files() -> Vec<Vec<u8>> {
         grid.get_credentials_path(),
     ];
     let mut files = paths.map(|path| fs::read(path).unwrap());
-    files[0].extend(b"capacity = \"1.5 TiB\"\nsweep_interval = \"5m 3s\"\nmove_rate = 1000\n");
+    files[0].extend(b"capacity = \"1.5 TiB\"\nsweep_interval = \"5m 3s\"\nmove_rate = 10000\n");
     files.into()
 }
 
