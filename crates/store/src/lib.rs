@@ -18,7 +18,9 @@ mod share;
 mod store;
 mod tree;
 
-pub use disk::{DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, FileSystemDisk};
+pub use disk::{
+    DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, FileSystemDisk, IoPriority,
+};
 #[cfg(feature = "memory-disk")]
 pub use disk::{DiskCounters, DiskSnapshot, MemoryDisk, PowerLoss};
 pub use error::{Result, StoreError};

@@ -11,6 +11,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use bytes::Bytes;
 pub use file_system::FileSystemDisk;
 use futures::future::BoxFuture;
 #[cfg(feature = "memory-disk")]
@@ -39,6 +40,17 @@ pub struct DiskSpace {
     pub free_bytes: u64,
 }
 
+/// The class of a disk request, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum IoPriority {
+    /// A client waits for the request.
+    Foreground,
+    /// Large writes and repair.
+    Bulk,
+    /// Checkpoints and scrubbing.
+    Background,
+}
+
 /// A directory tree. Paths are relative and use `/`; the top directory is the empty path.
 ///
 /// A created, removed or renamed name is durable only after [`DiskDirectory::sync_names`].
@@ -47,6 +59,10 @@ pub trait Disk: Send + Sync + 'static {
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>>;
     /// Opens an existing file for small writes that are each synced at once.
     fn open_log_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_file(path)
+    }
+    /// Opens an existing file for random reads and writes of whole sectors.
+    fn open_data_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
         self.open_file(path)
     }
     /// Creates an empty file, replacing any file at `path`.
@@ -71,6 +87,41 @@ pub trait Disk: Send + Sync + 'static {
     fn generate_salt(&self) -> u64;
     /// Runs `job` where it may block, and resolves when it has returned.
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;
+    /// Reads `length` bytes of `file` at `offset` without blocking the caller.
+    fn submit_read(
+        &self,
+        file: Arc<dyn DiskFile>,
+        offset: u64,
+        length: usize,
+        _priority: IoPriority,
+    ) -> BoxFuture<'static, io::Result<Bytes>> {
+        submit_job(self, move || {
+            let mut buffer = vec![0; length];
+            file.read_at(offset, &mut buffer).map(|()| buffer.into())
+        })
+    }
+    /// Writes `bytes` to `file` at `offset` without blocking the caller.
+    fn submit_write(
+        &self,
+        file: Arc<dyn DiskFile>,
+        offset: u64,
+        bytes: Bytes,
+        _priority: IoPriority,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        submit_job(self, move || file.write_at(offset, &bytes))
+    }
+}
+
+fn submit_job<T: Send + 'static>(
+    disk: &(impl Disk + ?Sized),
+    job: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> BoxFuture<'static, io::Result<T>> {
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    let completion = disk.run_blocking(Box::new(move || drop(sender.send(job()))));
+    Box::pin(async move {
+        completion.await;
+        receiver.await.unwrap_or_else(|_| Err(io::Error::other("a disk job did not finish")))
+    })
 }
 
 /// An open directory.
