@@ -51,6 +51,19 @@ must fit a restore and a sync into one round, so it stays a stated limit.
   once, and a boot counter overtakes them after a few restarts. Positions now name a random boot, the server keeps where each
   boot ended, and a witness replaces a position only by compare-and-swap.
 
+## Simulation
+
+| Seeds | Count | Failures |
+|---|---|---|
+| Plain | 5,000 | 0 |
+| Managed | 1,700 | 1: a write was refused for space 0.5 s after full disks were freed. No disk was rolled back |
+| Old disks | 1,500 | 0 |
+| Managed with old disks | 800 | 2, both at stated limits |
+
+In the first of those two, a writer signed a root and died. Four of its seven acceptors were rolled back, and a later writer
+reused the version. No client had seen the first root. In the second, three servers missed two moves and four were rolled
+back to before them, which left fewer than R voters. Neither history had a wrong answer. Neither is fixed.
+
 ## Cost
 
 Exchanging positions among 600 servers once a second would take 359,400 requests a second. Nine witnesses in rotation take

@@ -13,7 +13,8 @@ impl Plan {
     /// Replaces the liars, rot and wipes with rollbacks of more servers.
     ///
     /// Their number leaves k holders of every write, R shares to sync from, and a holder outside any
-    /// two racks. So no seed needs an operator, or depends on a witness being reachable.
+    /// two racks. A rare seed still reaches a limit of docs/rollbacks.md: an unacknowledged write loses
+    /// its version, or a move loses its voters. journal/old-disks.md has the rate.
     pub(super) fn add_old_disks(mut self, seed: u64) -> Self {
         // With 1-of-6, two racks and f + 1 old disks are a whole write quorum.
         if self.encoding.total_shares() == 6 {
