@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 use truckee_format::{Entropy, Version};
 
 use super::proposer::Proposer;
@@ -50,7 +50,8 @@ impl Proposer {
         let unit = remote.estimate_hedge_delay(&remote.get_placement());
         let limit = unit * (1 << contention.backoff_count.min(MAX_BACKOFF_EXPONENT));
         let delay = generate_delay(remote.get_entropy(), limit.min(self.timeout / 2));
-        sleep_until((*deadline).min(Instant::now() + delay)).await;
+        // The read below needs time to see the rivals' progress.
+        sleep(delay.min((*deadline - Instant::now()) / 2)).await;
         // A preemption carries no root. If this read fails, the next ballot reports why.
         let _ = Box::pin(remote.read_latest(None, *deadline)).await;
         let version = remote.get_highest_version();

@@ -118,9 +118,7 @@ fn proposal_on_three_shares_is_no_rival_after_an_outage() {
         client.send_write(0, &[2; 4096]).await;
         sleep(Duration::from_millis(100)).await;
         fixture.grid.get_network().kill_after_writes(fixture.export_node, 0);
-        // Restarted holders could not vote below, with only four peers that have stayed in sync.
-        let holder_nodes: Vec<_> = holders.iter().map(|it| fixture.grid.get_node(*it)).collect();
-        holder_nodes.iter().for_each(|node| fixture.grid.get_network().set_paused(*node, true));
+        holders.iter().for_each(|server| fixture.grid.kill_server(*server));
 
         fixture.reopen_export(fixture.file.get_capability().clone()).await;
         let mut client = fixture.connect_client(true).await;
@@ -129,7 +127,7 @@ fn proposal_on_three_shares_is_no_rival_after_an_outage() {
         sleep(Duration::from_secs(1)).await;
         client.send_write(4096, &[3; 4096]).await;
         sleep(Duration::from_secs(1)).await;
-        holder_nodes.iter().for_each(|node| fixture.grid.get_network().set_paused(*node, false));
+        holders.iter().for_each(|server| fixture.grid.start_server(*server));
         assert_eq!(client.receive_reply(0).await.1, Ok(vec![]));
         assert_eq!(client.read_range(4095, 2).await.unwrap(), [1, 3]);
     });
