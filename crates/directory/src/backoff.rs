@@ -10,7 +10,7 @@ use crate::{Error, Result};
 /// How long a change retries while other clients win.
 pub(crate) const CONTENTION_TIMEOUT: Duration = Duration::from_secs(600);
 const MIN_WINDOW: Duration = Duration::from_millis(1);
-const MAX_WINDOW: Duration = Duration::from_secs(8);
+const MAX_WINDOW: Duration = Duration::from_secs(20);
 
 /// The delay is random in a window that starts at the duration of a lost attempt and doubles, so it
 /// adapts to the grid's latency and to the number of competitors.

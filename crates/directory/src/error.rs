@@ -51,11 +51,10 @@ pub enum Error {
     /// `EBUSY`: a file to purge has a [`crate::FileHold`].
     #[error("a file to purge is still open")]
     InUse,
-    /// `EIO`: the grid failed during the decision of a transaction, which is applied wholly or not
-    /// at all. The next change to one of its names decides it. From
-    /// [`crate::Directory::delete_entry`], the entry is in the trash and may not be purged yet.
+    /// `EIO`: either the grid failed during the decision of a transaction, which is applied wholly or
+    /// not at all, or a purge has begun and a later one resumes it.
     #[error(
-        "indeterminate: the change may or may not be applied; list the directory, and repeat the change if it is missing: {0}"
+        "indeterminate: the change is unfinished; list the directory or its trash, and repeat it if needed: {0}"
     )]
     Incomplete(Box<Error>),
     /// `EIO`: a holder of the write capability stored bytes that are not a valid directory.
@@ -86,6 +85,11 @@ impl Error {
 
     pub(crate) fn is_unavailable(&self) -> bool {
         matches!(self, Self::Client(truckee_client::Error::Unavailable(_)))
+    }
+
+    /// Converts a failure that follows a visible step.
+    pub(crate) fn into_incomplete(self) -> Self {
+        Self::Incomplete(Box::new(self.into_definite()))
     }
 
     /// Converts the failure of a preparatory write, whose outcome no caller can observe.

@@ -85,11 +85,13 @@ impl Directory {
         let Some(entry) = self.apply_change(claim_entry).await? else {
             return Ok(false);
         };
-        if entry.is_owner {
-            Box::pin(self.destroy_tree(id, entry)).await?;
-        }
-        self.apply_change(move |tree| tree.remove_value(&id.to_key())).await?;
-        Ok(true)
+        let finish_purge = async {
+            if entry.is_owner {
+                Box::pin(self.destroy_tree(id, entry)).await?;
+            }
+            self.apply_change(move |tree| tree.remove_value(&id.to_key())).await
+        };
+        finish_purge.await.map(|()| true).map_err(Error::into_incomplete)
     }
 
     /// Excludes other clients from the regular file of the entry `id`. If one of them is using it, the
@@ -124,8 +126,7 @@ impl Directory {
         self.remove_file(&entry.name, Precondition::File(entry.file_id)).await?;
         for trashed in self.list_trash().await? {
             if trashed.entry.file_id == entry.file_id {
-                let result = self.purge_entry(trashed.id).await;
-                result.map_err(|error| Error::Incomplete(Box::new(error.into_definite())))?;
+                self.purge_entry(trashed.id).await.map_err(Error::into_incomplete)?;
             }
         }
         Ok(())

@@ -5,10 +5,12 @@ use std::any::Any;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 use truckee_client::{Edit, Error as ClientError, File, Version, VersionView};
 use truckee_format::Entropy;
 
@@ -23,6 +25,8 @@ const MAX_CONCURRENT_READS: usize = 64;
 /// A change touches a few pages, so a batch stays far below the limits of an edit.
 const MAX_BATCH_CHANGES: usize = 128;
 const MAX_QUEUED_CHANGES: usize = 65536;
+/// With the client's default timeout, an outage is still reported within 10 s.
+const PROGRESS_PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The failure of an operation that meets an intent and does not resolve it.
 const BLOCKED: Error = Error::Contended { attempt_count: 1 };
 
@@ -280,7 +284,9 @@ impl PageStore {
             match snapshot.run_operation(|tree| plan_batch(tree, batch)).await {
                 Ok(plan) if plan.changed_pages.is_empty() && is_fresh => return Ok(plan.outputs),
                 Ok(plan) if plan.changed_pages.is_empty() => continue,
-                Ok(plan) if self.commit_plan(&snapshot, &plan).await? => return Ok(plan.outputs),
+                Ok(plan) if self.commit_plan(&snapshot, &plan, is_fresh).await? => {
+                    return Ok(plan.outputs);
+                }
                 Ok(_) => {}
                 Err(error) if self.is_superseded(&error, snapshot.get_version()) => {}
                 Err(error) => return Err(error),
@@ -292,8 +298,25 @@ impl PageStore {
         }
     }
 
-    /// Returns whether `plan` became the successor of `snapshot`.
-    async fn commit_plan(&self, snapshot: &Snapshot, plan: &BatchPlan) -> Result<bool> {
+    /// Returns whether another client has committed after `version`. If so, a write has timed out
+    /// behind its rivals, and not for lack of servers.
+    async fn has_advanced(&self, version: Version) -> bool {
+        let result = timeout(PROGRESS_PROBE_TIMEOUT, self.file.get_status()).await;
+        matches!(result, Ok(Ok(status)) if status.version > version)
+    }
+
+    fn get_newest_version(&self) -> Version {
+        self.file.get_newest_view().map_or(Version(0), |view| view.get_status().version)
+    }
+
+    /// Returns whether `plan` became the successor of `snapshot`. Unless `is_fresh`, that version may
+    /// have been superseded long ago.
+    async fn commit_plan(
+        &self,
+        snapshot: &Snapshot,
+        plan: &BatchPlan,
+        is_fresh: bool,
+    ) -> Result<bool> {
         let mut edit = Edit::new().if_version(snapshot.get_version());
         for (index, page) in &plan.changed_pages {
             edit = edit.write(get_page_offset(*index), page.encode());
@@ -307,6 +330,11 @@ impl PageStore {
             Err(ClientError::Conflict { .. } | ClientError::Contended { .. }) => false,
             Err(error @ ClientError::Indeterminate { pending, .. }) => {
                 self.file.resolve_write(pending).await.map_err(|_| error)?
+            }
+            Err(error @ ClientError::Unavailable(_)) => {
+                let version =
+                    if is_fresh { snapshot.get_version() } else { self.get_newest_version() };
+                return self.has_advanced(version).await.then_some(false).ok_or(error.into());
             }
             Err(error) => return Err(error.into()),
         };

@@ -14,7 +14,7 @@ pub(super) fn build_corpus() -> Vec<Vec<u8>> {
 async fn use_trash(root: &Directory) -> Result<()> {
     for entry in root.list_trash().await?.iter().take(2) {
         assert!(entry.get_removal_time().max(entry.get_expiry_time()) >= std::time::UNIX_EPOCH);
-        root.restore_entry(entry.id, b"restored").await?;
+        root.restore_entry(entry.id, entry.id.to_string().as_bytes()).await?;
     }
     Ok(())
 }
