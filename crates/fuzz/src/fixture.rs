@@ -58,7 +58,12 @@ pub(crate) fn build_grid_options() -> GridOptions {
 
 pub(crate) fn open_directories(grid: &SimulatedGrid) -> Directories {
     let options = DirectoryOptions { encoding: get_encoding(), ..Default::default() };
-    Directories::new((*grid.create_client()).clone(), options)
+    // Stored times are part of the corpus, so a fixed clock makes each seed replay.
+    Directories::with_clock(
+        (*grid.create_client()).clone(),
+        options,
+        Arc::new(|| std::time::UNIX_EPOCH),
+    )
 }
 
 /// The disks of all servers.
@@ -196,6 +201,11 @@ async fn build_tree() -> TreeFixture {
     }
     for index in 0..12 {
         root.remove_file(&build_link_name(index), Precondition::Any).await.unwrap();
+    }
+    // This leaves free pages.
+    for trashed in root.list_trash().await.unwrap().iter().filter(|trashed| trashed.entry.is_link())
+    {
+        root.purge_entry(trashed.id).await.unwrap();
     }
     let pages = root.get_file().read(0, 1 << 20).await.unwrap().data.to_vec();
     sleep(CHECKPOINT_DELAY).await;
