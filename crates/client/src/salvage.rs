@@ -13,12 +13,12 @@ use futures::future::join_all;
 use futures::stream::{self, BoxStream, FuturesOrdered, StreamExt, TryStreamExt};
 use tokio::time::timeout;
 use truckee_format::{
-    Capability, FileId, Hash, RangeData, ReadKey, SegmentCodec, SegmentRange, ShareIndex,
-    SignedRoot, Version, View, list_siblings,
+    Capability, Encoding, FileId, Hash, ProposalBody, RangeData, ReadKey, Root, SegmentCodec,
+    SegmentRange, ShareIndex, SignedProposal, SignedRoot, Version, View, list_siblings,
 };
 use truckee_protocol::{
-    FileRequest, Fork, Refusal, Reply, Request, ServerId, ServerState, Standing,
-    get_max_range_segments,
+    FileRequest, Fork, MAX_NODE_COUNT, Refusal, Reply, Request, ServerId, ServerState, Standing,
+    TreeProof, get_max_range_segments, is_valid_proposal,
 };
 use truckee_quorum::{Failure, RangeCollector, Unavailable, VerifiedRange};
 use truckee_transport::{Lane, Pool};
@@ -33,8 +33,11 @@ const FETCH_WINDOW: usize = 16;
 struct Holder {
     server: ServerId,
     share_index: ShareIndex,
+    /// The encoding in its placement, if that is authentic.
+    encoding: Option<Encoding>,
     applied_version: Version,
-    accepted_digest: Option<Hash>,
+    /// Its authentic accepted proposal.
+    accepted: Option<Arc<SignedProposal>>,
     /// The authentic roots of its latest and applied versions.
     roots: Vec<Arc<SignedRoot>>,
     /// Whether a request to it has had no response, so that it is asked last.
@@ -66,12 +69,12 @@ pub struct SalvagedChunk {
 
 /// A version of which every segment can be rebuilt. It may not be the latest.
 pub struct SalvagedVersion {
-    /// The highest version that any reachable server has a root for.
+    /// The highest version that any reachable server has a root or a fast proposal for.
     pub highest_known_version: Version,
     /// The number of servers that claim a share.
     pub holder_count: usize,
     survivors: Survivors,
-    root: Arc<SignedRoot>,
+    root: Root,
     read_key: ReadKey,
 }
 
@@ -114,13 +117,18 @@ impl Client {
             None => survivors.list_consistent_roots().await?,
         };
         let roots: BTreeMap<_, _> = roots.into_iter().map(|root| (root.version, root)).collect();
-        let highest = roots.last_key_value().ok_or(Error::NoVersion)?.1;
+        let mut candidates = match branch_server {
+            Some(_) => Vec::new(),
+            None => survivors.build_pending_roots(roots.values().next_back()).await,
+        };
+        candidates.extend(roots.values().rev().map(|root| root.content.clone()));
+        let highest = candidates.first().ok_or(Error::NoVersion)?;
         if highest.deleted {
             return Err(Error::Deleted);
         }
         read_key.decrypt_metadata(&highest.metadata)?;
         let (highest_known_version, mut first_error) = (highest.version, None);
-        for root in roots.into_values().rev() {
+        for root in candidates {
             match survivors.stream_ranges(&root).try_for_each(async |_| Ok(())).await {
                 Ok(()) => {
                     let holder_count = survivors.holders.len();
@@ -218,11 +226,68 @@ impl Survivors {
         }
         let historic_roots = join_all(fetches).await;
         for other in historic_roots.iter().flatten().chain(&roots) {
-            if let Some(fork) = roots.iter().find_map(|root| Fork::from_roots(root, other)) {
+            if let Some(fork) =
+                roots.iter().find_map(|root| Fork::from_roots(&self.pool.get_roster(), root, other))
+            {
                 return Err(Error::Forked { version: fork.get_version() });
             }
         }
         Ok(roots)
+    }
+
+    /// Returns the roots that the fast proposals after `head` would get, highest ballot first. Such a
+    /// proposal may be acknowledged. A deletion is skipped, since it has nothing to salvage.
+    async fn build_pending_roots(&self, head: Option<&Arc<SignedRoot>>) -> Vec<Root> {
+        let parent_digest = head.map_or(Hash::HOLE, |head| head.compute_digest());
+        let mut pending: Vec<_> = (self.holders.iter())
+            .filter_map(|holder| Some((holder, holder.accepted.as_ref()?)))
+            .filter(|(_, held)| {
+                held.body.is_fast() && !held.body.deleted && held.body.parent == parent_digest
+            })
+            .collect();
+        pending.sort_by_key(|(_, held)| std::cmp::Reverse(held.ballot.content));
+        let mut roots = Vec::<Root>::new();
+        for (holder, held) in pending {
+            let Some(encoding) = head.map(|head| head.encoding).or(holder.encoding) else {
+                continue;
+            };
+            if !roots
+                .iter()
+                .any(|root| (root.write_id, root.encoding) == (held.body.write_id, encoding))
+            {
+                let tree_root = self.compute_tree_root(holder.server, head, &held.body).await;
+                roots.extend(tree_root.map(|tree_root| held.body.build_root(encoding, tree_root)));
+            }
+        }
+        roots
+    }
+
+    /// Returns the tree root after `body`, from a proof that `server` gives in the tree of `head`.
+    async fn compute_tree_root(
+        &self,
+        server: ServerId,
+        head: Option<&Arc<SignedRoot>>,
+        body: &ProposalBody,
+    ) -> Option<Hash> {
+        let (version, tree_root) =
+            head.map_or((Version(0), Hash::HOLE), |head| (head.version, head.tree_root));
+        let changed_nodes = body.changes.iter().map(|change| change.node);
+        let nodes: Vec<_> = changed_nodes.clone().chain(list_siblings(changed_nodes)).collect();
+        let mut hashes = Vec::new();
+        for chunk in nodes.chunks(MAX_NODE_COUNT) {
+            let request = FileRequest::GetNodes {
+                view: View::Version(version),
+                root: None,
+                nodes: chunk.to_vec(),
+            };
+            let Ok(Reply::Nodes(chunk_hashes)) = self.call_server(server, request).await else {
+                return None;
+            };
+            hashes.extend(chunk_hashes);
+        }
+        let (replaced, siblings) = hashes.split_at_checked(body.changes.len())?;
+        TreeProof { replaced: replaced.to_vec(), siblings: siblings.to_vec() }
+            .apply_changes(&tree_root, &body.changes)
     }
 
     /// Returns the unverified root of `version` from the history of `server`.
@@ -272,22 +337,28 @@ impl Survivors {
         if roots.first().is_some_and(|latest| latest.version != applied_version) {
             roots.extend(self.fetch_root(server, applied_version).await);
         }
-        roots.retain(|root| root.is_valid_for(&self.file_id));
+        roots.retain(|root| self.pool.get_roster().is_valid_root(&self.file_id, root));
         Ok(Holder {
             server,
             roots,
             share_index: report.share_index,
+            encoding: self
+                .pool
+                .get_roster()
+                .check_placement(&self.file_id, &report.placement)
+                .ok()
+                .map(|()| report.placement.encoding),
             applied_version,
-            accepted_digest: report
+            accepted: report
                 .acceptor
                 .accepted
-                .map(|proposal| proposal.body.compute_digest()),
+                .filter(|proposal| is_valid_proposal(&self.file_id, proposal)),
             is_unresponsive: AtomicBool::new(false),
         })
     }
 
     /// Yields ranges that, with the holes after them, cover the version of `root` in order.
-    fn stream_ranges<'a>(&'a self, root: &'a SignedRoot) -> BoxStream<'a, Result<FetchedRange>> {
+    fn stream_ranges<'a>(&'a self, root: &'a Root) -> BoxStream<'a, Result<FetchedRange>> {
         let end = root.encoding.locate_bytes(0, root.size).end;
         let chunk_segments = get_max_range_segments(&root.encoding);
         let fetch_next =
@@ -311,7 +382,7 @@ impl Survivors {
     }
 
     /// Asks the holders nearest to the version of `root` first, until each segment has k records.
-    async fn fetch_range(&self, root: &SignedRoot, range: SegmentRange) -> Result<FetchedRange> {
+    async fn fetch_range(&self, root: &Root, range: SegmentRange) -> Result<FetchedRange> {
         let is_in_range =
             |holder: &&Holder| holder.share_index.as_usize() < root.encoding.total_shares();
         let mut unasked: Vec<_> = self.holders.iter().filter(is_in_range).collect();
@@ -353,11 +424,14 @@ impl Survivors {
     async fn read_holder(
         &self,
         holder: &Holder,
-        root: &SignedRoot,
+        root: &Root,
         range: SegmentRange,
     ) -> Result<RangeData, Failure> {
-        let accepted_digest =
-            holder.accepted_digest.filter(|digest| *digest == root.proposal_digest);
+        let accepted_digest = holder
+            .accepted
+            .as_ref()
+            .map(|proposal| proposal.body.compute_digest())
+            .filter(|digest| *digest == root.proposal_digest);
         let mut views = vec![View::Version(root.version)];
         views.extend(accepted_digest.map(View::Accepted));
         views.push(View::Version(holder.applied_version));

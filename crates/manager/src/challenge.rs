@@ -95,7 +95,9 @@ impl Challenge {
             Ok(Ok(Err(Refusal::Moved(placement)))) if remote.adopt_placement(&placement) => {
                 return Verdict::Excused;
             }
-            Ok(Ok(Err(Refusal::Forked(fork)))) if fork.is_valid_for(&self.root.file_id) => {
+            Ok(Ok(Err(Refusal::Forked(fork))))
+                if fork.is_valid_for(&remote.get_pool().get_roster(), &self.root.file_id) =>
+            {
                 return Verdict::Excused;
             }
             Ok(Ok(Ok(_))) => Failure::InvalidReply,

@@ -49,7 +49,9 @@ impl Manager {
             return;
         };
         status.forks.truncate(MAX_LISTED_FORKS);
-        status.forks.retain(|it| old.forks.contains(it) || it.is_valid_for(&it.roots[0].file_id));
+        status.forks.retain(|it| {
+            old.forks.contains(it) || it.is_valid_for(&self.pool.get_roster(), &it.roots[0].file_id)
+        });
         let name = self.pool.get_roster().get_server_name(&server);
         if let (None, Some((_, cause))) = (assess_sync_status(&old), assess_sync_status(&status)) {
             tracing::warn!(server = name, cause, "a server reports a rollback or unsynced shares");

@@ -8,7 +8,7 @@ use truckee_format::{RangeData, SegmentRange, SignedRoot, Version};
 use crate::{AcceptorReport, Epoch, RecoveryBallot, ServerVote, VoteCertificate, VotePhase};
 
 /// Asks a voting share for its latest root and its pending proposal.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeadRequest {
     /// The placement that the reader uses.
     pub epoch: Epoch,

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{FileId, SignedRoot, Version};
 
+use crate::VerifiedRoster;
+
 /// Two roots that cannot both be in one file's history.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Fork {
@@ -16,25 +18,34 @@ fn are_contradictory(older: &SignedRoot, newer: &SignedRoot) -> bool {
     if older.version == newer.version {
         older.content != newer.content
     } else {
-        older.version.get_next() == newer.version && newer.parent != older.compute_digest()
+        older.version.get_next() == newer.version
+// The parent digest covers the writer's signature, which a certified root lacks.
+ && !older.is_certified() && newer.parent != older.compute_digest()
     }
 }
 
 impl Fork {
     /// Returns the fork that `first` and `second` prove, if any. It checks their signatures only if
     /// they contradict each other.
-    pub fn from_roots(first: &Arc<SignedRoot>, second: &Arc<SignedRoot>) -> Option<Self> {
+    pub fn from_roots(
+        roster: &VerifiedRoster,
+        first: &Arc<SignedRoot>,
+        second: &Arc<SignedRoot>,
+    ) -> Option<Self> {
         let [older, newer] =
             if first.version <= second.version { [first, second] } else { [second, first] };
         are_contradictory(older, newer)
             .then(|| Self { roots: [older.clone(), newer.clone()] })
-            .filter(|fork| fork.is_valid_for(&first.file_id))
+            .filter(|fork| fork.is_valid_for(roster, &first.file_id))
     }
 
-    /// Returns whether the key of `file_id` signed both roots, and they contradict each other.
-    pub fn is_valid_for(&self, file_id: &FileId) -> bool {
+    /// Returns whether both roots are authentic roots of `file_id`, and contradict each other.
+    pub fn is_valid_for(&self, roster: &VerifiedRoster, file_id: &FileId) -> bool {
         let [older, newer] = &self.roots;
-        are_contradictory(older, newer) && self.roots.iter().all(|root| root.is_valid_for(file_id))
+        are_contradictory(older, newer)
+            && self.roots.iter().all(|root| {
+                roster.is_valid_root(file_id, root) && !roster.has_revoked_certifier(root)
+            })
     }
 
     /// Returns the version that has two roots.

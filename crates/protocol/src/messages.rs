@@ -223,6 +223,9 @@ pub enum FileRequest {
         epoch: Epoch,
         /// The root.
         root: Arc<SignedRoot>,
+        /// Nothing, or the hashes of the changed nodes' siblings below tree level 4, in the order of
+        /// `list_siblings`. They spare the share disk reads, and it checks them against the root.
+        siblings: Vec<Hash>,
     },
     /// Asks for [`Reply::Head`].
     ReadHead(HeadRequest),

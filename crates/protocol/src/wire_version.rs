@@ -77,7 +77,7 @@ fn downgrade_file_request(request: FileRequest, version: WireVersion) -> Option<
         {
             None
         }
-        FileRequest::PublishRoot { epoch, root } => Some(FileRequest::Commit { epoch, root }),
+        FileRequest::PublishRoot { epoch, root, .. } => Some(FileRequest::Commit { epoch, root }),
         FileRequest::ReadHead(HeadRequest { epoch, known_version, range, .. }) => {
             Some(FileRequest::ReadLatest { epoch, known_version, range })
         }

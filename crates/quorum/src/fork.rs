@@ -43,7 +43,7 @@ impl RemoteFile {
             let readable_root = state.readable_root.iter();
             let other_root = readable_root.filter(|it| Some(*it) != state.highest_root.as_ref());
             let mut known_roots = state.highest_root.iter().chain(other_root);
-            known_roots.find_map(|known| Fork::from_roots(known, root))
+            known_roots.find_map(|known| Fork::from_roots(&self.0.pool.get_roster(), known, root))
         };
         fork.inspect(|fork| self.report_fork(fork));
     }

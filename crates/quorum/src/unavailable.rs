@@ -35,7 +35,7 @@ impl Failure {
             Refusal::Tombstoned(tombstone) if !roster.is_valid_tombstone(file_id, &tombstone) => {
                 Self::InvalidReply
             }
-            Refusal::Forked(fork) if !fork.is_valid_for(file_id) => Self::InvalidReply,
+            Refusal::Forked(fork) if !fork.is_valid_for(roster, file_id) => Self::InvalidReply,
             refusal => Self::Refused(refusal),
         }
     }

@@ -28,7 +28,9 @@ impl LockedShare<'_> {
     pub(crate) fn compare_with_head(&mut self, root: &Arc<SignedRoot>) -> Result<(), Refusal> {
         let latest_root = self.store.get_latest_root().filter(|_| self.is_behind());
         let mut own_roots = self.store.get_applied_root().into_iter().chain(latest_root);
-        self.refuse_fork(own_roots.find_map(|own| Fork::from_roots(own, root)))
+        self.refuse_fork(
+            own_roots.find_map(|own| Fork::from_roots(&self.server.pool.get_roster(), own, root)),
+        )
     }
 
     /// Like [`Self::compare_with_head`], and reads the history for a root below the applied one.
@@ -37,6 +39,8 @@ impl LockedShare<'_> {
             return self.compare_with_head(root);
         }
         let own_root = self.store.get_historic_root(root.version).ok().flatten();
-        self.refuse_fork(own_root.and_then(|own| Fork::from_roots(&own, root)))
+        self.refuse_fork(
+            own_root.and_then(|own| Fork::from_roots(&self.server.pool.get_roster(), &own, root)),
+        )
     }
 }

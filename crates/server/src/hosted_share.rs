@@ -13,6 +13,7 @@ use truckee_store::{Share, ShareGuard, StoreError};
 use crate::Server;
 use crate::backlog::Backlog;
 use crate::error::convert_store_error;
+use crate::recovery::RecoveryState;
 
 /// The damaged nodes that one share remembers. Scrubbing finds the rest again.
 const MAX_DAMAGED_NODES: usize = 4096;
@@ -22,12 +23,16 @@ pub(crate) struct HostedShare {
     state: Mutex<State>,
     /// Signals that a placement of a higher epoch is installed.
     pub(crate) placement_change: Notify,
+    /// Signals a new root, an exclusion or a new epoch to the reads that wait for one.
+    pub(crate) head_change: Notify,
+    pub(crate) recovery_vote_lock: tokio::sync::Mutex<()>,
 }
 
 pub(crate) struct State {
     /// Always equal to the record in the store.
     pub(crate) control: Control,
     pub(crate) backlog: Backlog,
+    pub(crate) recovery: RecoveryState,
     /// The subtrees to fetch again although their hashes match.
     pub(crate) damaged_nodes: Vec<NodeId>,
     /// Whether a repair task exists for the share.
@@ -62,6 +67,7 @@ impl HostedShare {
         let state = State {
             control,
             backlog: Backlog::default(),
+            recovery: RecoveryState::default(),
             damaged_nodes: Vec::new(),
             is_repairing: false,
             is_healing: false,
@@ -72,6 +78,8 @@ impl HostedShare {
             store_share,
             state: Mutex::new(state),
             placement_change: Notify::new(),
+            head_change: Notify::new(),
+            recovery_vote_lock: tokio::sync::Mutex::default(),
         }))
     }
 
@@ -98,16 +106,6 @@ impl HostedShare {
 }
 
 impl LockedShare<'_> {
-    /// Changes the control record, and logs it if it differs.
-    pub(crate) fn update_control(
-        &mut self,
-        update: impl FnOnce(&mut Control),
-    ) -> Result<(), StoreError> {
-        let mut control = self.state.control.clone();
-        update(&mut control);
-        if control == self.state.control { Ok(()) } else { self.log_control(control) }
-    }
-
     pub(crate) fn get_sync_state(&self) -> SyncState {
         self.server.rollback_detector.get_sync_state(self.state.control.synced_boot_id)
     }

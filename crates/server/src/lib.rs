@@ -12,6 +12,7 @@ mod hosted_share;
 mod metrics;
 mod options;
 mod process;
+mod recovery;
 mod repair;
 mod requests;
 mod rollback;

@@ -75,6 +75,10 @@ impl RequestMetrics {
             Ok(Reply::Range(data) | Reply::Latest { data: Some(data), .. }) => {
                 self.sent_bytes.inc_by(data.records.len() as u64);
             }
+            Ok(Reply::Head(head)) => {
+                self.sent_bytes
+                    .inc_by(head.data.as_ref().map_or(0, |data| data.records.len() as u64));
+            }
             Ok(_) => {}
             Err(refusal) => {
                 _ = self.refusals.by_discriminant[refusal.discriminant() as usize].inc()
@@ -95,6 +99,8 @@ pub(crate) struct RepairMetrics {
     pub(crate) damaged_ranges: Counter,
     pub(crate) healed_ranges: Counter,
     pub(crate) lost_shares: Counter,
+    pub(crate) certified_roots: Counter,
+    pub(crate) failed_recoveries: Counter,
 }
 
 impl Server {
@@ -147,6 +153,8 @@ impl Server {
             (Counter, "rollbacks", "Detected rollbacks of the disk", self.rollback_detector.get_rollback_count()),
             (Gauge, "waiting_shares", "Shares that lack the peers to sync", self.blocked_files.count_waiting_shares()),
             (Gauge, "forked_files", "Files with two roots for one version", self.blocked_files.count_forks()),
+            (Counter, "certified_roots", "Roots certified for silent writers", repairs.certified_roots.get()),
+            (Counter, "failed_recoveries", "Failed attempts to certify a root", repairs.failed_recoveries.get()),
             (Counter, "lost_shares", "Shares removed as corrupt", repairs.lost_shares.get()),
         ]
     }

@@ -17,6 +17,7 @@ use crate::backlog::BACKLOG_BYTES;
 use crate::health::CatchUpFailures;
 use crate::hosted_share::HostedShare;
 use crate::metrics::{RepairMetrics, RequestMetrics};
+use crate::recovery::{WatchList, run_recoveries};
 use crate::repair::{self, RepairLimits};
 use crate::requests::{Announcements, Leases, RequestHandler};
 use crate::rollback::{BlockedFiles, RollbackDetector, WitnessTable, run_rollback_detection};
@@ -35,6 +36,8 @@ const MAX_RESERVE_BYTES: u64 = 256 << 20;
 /// replacement of a share is atomic.
 pub struct Server {
     pub(crate) id: ServerId,
+    pub(crate) key: Arc<SigningKey>,
+    pub(crate) watch_list: WatchList,
     pub(crate) rollback_detector: RollbackDetector,
     pub(crate) witness_table: WitnessTable,
     pub(crate) blocked_files: BlockedFiles,
@@ -90,6 +93,8 @@ impl Server {
         let store = Store::open(disk.clone(), options.store.clone())?;
         Ok(Arc::new(Self {
             id: ServerId(key.get_public_key()),
+            key: key.clone(),
+            watch_list: WatchList::default(),
             witness_table: WitnessTable::open(disk.clone())?,
             rollback_detector: RollbackDetector::open(key, disk, store.clone(), entropy.clone())?,
             blocked_files: BlockedFiles::default(),
@@ -121,7 +126,7 @@ impl Server {
     pub async fn run(&self) -> ServerError {
         let receiver = self.repair_receiver.lock().take().expect("run is called once");
         let background = async {
-            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self));
+            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self));
             std::future::pending().await
         };
         // Each half is polled only when it is woken, since group commit wakes the store very often.
@@ -151,7 +156,11 @@ impl Server {
         }
         let control = read_control(&stored).map_err(|error| self.store.stop_with_error(error))?;
         let share = HostedShare::from_control(stored, control);
-        share.iter().for_each(|share| table.insert_share(share.clone()));
+        if let Some(share) = &share {
+            table.insert_share(share.clone());
+            // A proposal that survived a restart may be acknowledged.
+            share.lock(self).restart_recovery_timer();
+        }
         Ok(share)
     }
 

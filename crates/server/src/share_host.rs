@@ -60,6 +60,7 @@ impl ShareHost for LockedShare<'_> {
         self.store.set_control(encode_to_vec(&control).into())?;
         if control.placement.epoch > self.state.control.placement.epoch {
             self.hosted.placement_change.notify_waiters();
+            self.hosted.head_change.notify_waiters();
         }
         self.state.control = control;
         Ok(())
@@ -70,11 +71,19 @@ impl ShareHost for LockedShare<'_> {
         proposal: &Arc<SignedProposal>,
         payload: &Payload,
     ) -> Result<(), StoreError> {
-        self.store.accept(proposal.clone(), payload)
+        let was_pending = self.get_pending_proposal().is_some();
+        self.store.accept(proposal.clone(), payload)?;
+        // A lying coordinator must not postpone this share's own attempt by repeating its request.
+        if !was_pending {
+            self.restart_recovery_timer();
+        }
+        Ok(())
     }
 
     fn log_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), StoreError> {
-        self.store.record_root(root.clone())
+        self.store.record_root(root.clone())?;
+        self.hosted.head_change.notify_waiters();
+        Ok(())
     }
 
     fn request_repair(&mut self, needs_resync: bool) {

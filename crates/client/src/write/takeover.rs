@@ -172,6 +172,13 @@ impl Proposer {
                     }
                     TakeoverStep::Wait => {}
                     TakeoverStep::Proceed => {
+                        if let Some(head) = session.head.take_if(|head| head.is_certified()) {
+                            let result = remote.commit_root(&head, None, *deadline).await;
+                            result.map_err(|cause| Setback::Failed(cause.into()))?;
+                            session.head = Some(Arc::new(
+                                self.key.get_signing_key().sign_root(head.content.clone()),
+                            ));
+                        }
                         if let Some(root) = &session.head {
                             remote.mark_confirmed(root);
                         }

@@ -17,6 +17,8 @@ pub enum Timer {
 
     /// The longest that a share delays a read that awaits a root.
     RootWait,
+    /// The longest that a share with a pending proposal delays a reader that sees only roots.
+    RootOnlyRead,
 
     /// The silence of all writers after which a share votes in a recovery.
     WriterSilence,
@@ -25,6 +27,8 @@ pub enum Timer {
     RecoveryStart,
     /// The delay between the recoveries of consecutive share indexes, unless a reader waits.
     RecoveryStagger,
+    /// A coordinator's wait for further reports once it has W. A slow member may hold a higher ballot.
+    RecoveryStraggler,
     /// The timeout of one round of a recovery.
     RecoveryRound,
 }
@@ -42,10 +46,12 @@ impl Timer {
             Self::PublishRoot => Duration::from_millis(2),
 
             Self::RootWait => Duration::from_millis(500),
+            Self::RootOnlyRead => Duration::from_secs(5),
 
             Self::WriterSilence => Duration::from_millis(500),
             Self::RecoveryStart => back_off(1000, 32_000),
             Self::RecoveryStagger => Duration::from_millis(100),
+            Self::RecoveryStraggler => back_off(50, 1600),
             Self::RecoveryRound => back_off(2000, 16_000),
         }
     }

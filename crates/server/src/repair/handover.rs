@@ -9,15 +9,14 @@ use tokio::time::Instant;
 use truckee_format::{Payload, ShareIndex, SignedProposal};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    FileRequest, ShareReport, ShareSet, SignedPlacement, Takeover, TakeoverStep,
+    FastVotes, FileRequest, ShareReport, ShareSet, SignedPlacement, Takeover, TakeoverStep,
 };
-use truckee_quorum::{RemoteFile, TreeSource, TreeWalk};
+use truckee_quorum::RemoteFile;
 use truckee_store::StagingBase;
-use truckee_transport::Lane;
 
 use super::peers::PeerReports;
 use super::sink::Sink;
-use super::{FETCH_TIMEOUT, Repair, RepairError, RepairResult};
+use super::{Repair, RepairError, RepairResult};
 
 impl Repair<'_> {
     pub(super) async fn join_placement(&self) -> RepairResult {
@@ -42,7 +41,7 @@ impl Repair<'_> {
         result?;
         // An unsynced share must still sync: it may have voted in this epoch before a rollback, which
         // the previous members cannot know.
-        share.update_control(|control| control.voted_epoch = Some(report.placement.epoch))?;
+        share.get_machine().finish_handover(report.placement.epoch)?;
         tracing::debug!(file_id = %report.placement.file_id, epoch = report.placement.epoch.0, "joined a placement");
         Ok(())
     }
@@ -86,7 +85,9 @@ impl Repair<'_> {
             }
             TakeoverStep::Wait => None,
             TakeoverStep::Proceed => Some(Instant::now()),
-            TakeoverStep::Recover { candidate, .. } if self.is_settled(&candidate) => {
+            TakeoverStep::Recover { candidate, .. }
+                if self.build_own_report().covers_proposal(&candidate) =>
+            {
                 Some(Instant::now())
             }
             // A false holder is known only after the fetch, and more reports may then be needed.
@@ -113,7 +114,8 @@ impl Repair<'_> {
                 TakeoverStep::Wait => return Err(RepairError::TooFewPeers),
                 TakeoverStep::Proceed => break,
                 TakeoverStep::Recover { candidate, holders } => {
-                    match self.adopt_candidate(voters, &candidate, holders).await? {
+                    let votes = takeover.get_evidence().collect_votes(&candidate.body);
+                    match self.adopt_candidate(voters, &candidate, &votes, holders).await? {
                         None => break,
                         Some(false_holders) => takeover.reject_holders(&candidate, false_holders),
                     }
@@ -126,30 +128,22 @@ impl Repair<'_> {
         Ok(())
     }
 
-    fn is_settled(&self, candidate: &SignedProposal) -> bool {
-        self.build_own_report().covers_proposal(candidate)
-    }
-
     /// Makes the share a holder of `candidate`. If it cannot be fetched, returns the false holders.
     pub(super) async fn adopt_candidate(
         &self,
         voters: &Arc<SignedPlacement>,
         candidate: &Arc<SignedProposal>,
+        votes: &FastVotes,
         holders: ShareSet,
     ) -> RepairResult<Option<ShareSet>> {
-        while !self.is_settled(candidate) && self.hosted.lock(self.server).is_behind() {
+        let is_covered = || self.build_own_report().covers_votes(candidate, votes);
+        while !is_covered() && self.hosted.lock(self.server).is_behind() {
             self.catch_up_on_own_branch().await?;
         }
-        if self.is_settled(candidate) {
+        if is_covered() {
             return Ok(None);
         }
-        let (parent_root, is_held) = {
-            let share = self.hosted.store_share.lock();
-            (
-                share.get_applied_root().cloned(),
-                share.get_accepted().is_some_and(|held| held.body == candidate.body),
-            )
-        };
+        let is_held = self.build_own_report().holds_body(&candidate.body);
         let mut sink = Sink::new(self, StagingBase::Empty).await;
         if !is_held {
             let remote = RemoteFile::new(
@@ -157,26 +151,9 @@ impl Repair<'_> {
                 self.server.entropy.clone(),
                 voters.clone(),
             );
-            let parent =
-                TreeSource::from_root(parent_root.as_ref(), Lane::Interactive, FETCH_TIMEOUT);
-            let result = match remote.build_accepted_source(&parent, &candidate.body, holders).await
-            {
-                Ok(source) => {
-                    sink.copy_tree(
-                        &remote,
-                        &source,
-                        TreeWalk::new(&remote, &source, candidate.body.changes.clone()),
-                        |_| Ok(()),
-                    )
-                    .await
-                }
-                Err(_) => Err(RepairError::TooFewPeers),
-            };
-            if let Some(root) = remote.get_highest_root() {
-                self.hosted.lock(self.server).record_root(&root)?;
-            }
+            let result = self.copy_proposal(&remote, &candidate.body, holders, &mut sink).await;
             match result {
-                _ if self.is_settled(candidate) => return Ok(None),
+                _ if is_covered() => return Ok(None),
                 // In another epoch the same indexes name other servers, whose denials prove nothing.
                 Err(RepairError::Fetch(error))
                     if remote.get_placement().epoch == voters.epoch
@@ -187,11 +164,10 @@ impl Repair<'_> {
                 result => result?,
             }
         }
-        if !self.is_settled(candidate) {
+        if !is_covered() {
             let payload = Payload { staging: sink.staging_id, runs: sink.runs.clone() };
             let mut share = self.hosted.lock(self.server);
-            share.update_control(|control| control.raise_promised(&candidate.ballot))?;
-            share.store.accept(candidate.clone(), &payload)?;
+            share.get_machine().adopt_proposal(candidate, votes, &payload)?;
         }
         Ok(None)
     }

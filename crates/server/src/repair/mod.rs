@@ -4,6 +4,7 @@ mod catch_up;
 mod handover;
 mod pacer;
 mod peers;
+mod proposal_fetch;
 mod redundancy;
 mod scrub;
 mod sink;
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 
+pub(crate) use proposal_fetch::fetch_proposal_blocks;
 pub(crate) use scrub::run_scrubber;
 pub(crate) use sweep::run_sweeps;
 use tokio::sync::{Semaphore, mpsc};

@@ -131,14 +131,12 @@ impl Repair<'_> {
                 || own.accepted.as_ref() == Some(proposal)
                 || !roster.is_valid_placement_proposal(&control.placement, proposal)
         });
-        share.update_control(|control| {
-            report.acceptor.promised.iter().for_each(|ballot| control.raise_promised(ballot));
-            control.register.adopt_votes(&register);
-        })?;
+        share.get_machine().adopt_register(&register)?;
         if let Some(root) = &report.acceptor.latest_root {
             share.compare_with_history(root).map_err(|_| RepairError::Forked)?;
             share.record_root(root)?;
         }
+        share.get_machine().adopt_promises(&report.acceptor)?;
         Ok(true)
     }
 

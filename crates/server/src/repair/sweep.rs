@@ -7,9 +7,9 @@ use std::time::Duration;
 use futures::stream::{self, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use truckee_format::FileId;
+use truckee_format::{FileId, Version};
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{ShareSet, Standing};
+use truckee_protocol::{Evidence, ShareSet, Standing};
 use truckee_quorum::RemoteFile;
 
 use super::{Repair, RepairError, RepairResult, repair_share};
@@ -178,6 +178,18 @@ impl Sweep<'_> {
         let peers = repair.inspect_peers(&placement).await?;
         if has_root(hosted) {
             return Ok(server.is_share_redundant(placement).await);
+        }
+        // A fast first version may be acknowledged although no share has its root.
+        let own_report =
+            (hosted.store_share.get_share_index(), hosted.lock(server).build_acceptor_report());
+        let reports = peers.reports.iter().map(|(index, report)| (*index, report.acceptor.clone()));
+        let reports = reports.chain([own_report]).collect();
+        let evidence = Evidence::new(&placement, &reports, Version(1));
+        if evidence.find_pending().is_some_and(|pending| {
+            evidence.select_holders(&pending.body).count_shares()
+                >= placement.encoding.needed_shares()
+        }) {
+            return Ok(false);
         }
         let live_shares = placement.get_live_shares(&server.pool.get_roster());
         let own_share: ShareSet = placement.find_share_index(&server.id).into_iter().collect();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    AcceptorReport, ShareReport, SignedPlacement, SyncRound, SyncState, SyncStep,
+    AcceptorReport, FastVotes, ShareReport, SignedPlacement, SyncRound, SyncState, SyncStep,
 };
 
 use super::peers::PeerReports;
@@ -36,7 +36,7 @@ impl Repair<'_> {
         }
         self.server.blocked_files.set_waiting(placement.file_id, result.is_err());
         result?;
-        Ok(share.update_control(|control| control.synced_boot_id = boot_id)?)
+        Ok(share.get_machine().finish_sync(boot_id)?)
     }
 
     async fn collect_sync_reports(
@@ -86,6 +86,16 @@ impl Repair<'_> {
         round
     }
 
+    /// Adopts the peers' confirmations of the held proposal, which an old disk may have lost.
+    fn adopt_lost_votes(&self, peers: &PeerReports) -> RepairResult {
+        let mut share = self.hosted.lock(self.server);
+        let Some(held) = share.get_pending_proposal().cloned() else { return Ok(()) };
+        let reports = peers.reports.iter().map(|(_, report)| &report.acceptor);
+        let holders = reports.filter(|report| report.holds_body(&held.body));
+        let votes = FastVotes::merge_votes(holders.map(|report| &report.fast_votes));
+        Ok(share.get_machine().adopt_proposal(&held, &votes, &Default::default())?)
+    }
+
     /// Adopts the proposals that the rule demands, and fails unless it then lets the share vote.
     pub(super) async fn apply_sync_rule(
         &self,
@@ -96,9 +106,12 @@ impl Repair<'_> {
         loop {
             match round.decide_step(&self.build_own_report()) {
                 SyncStep::Wait => return Err(RepairError::TooFewPeers),
-                SyncStep::Vote => return Ok(()),
+                SyncStep::Vote => return self.adopt_lost_votes(peers),
                 SyncStep::Adopt { candidate, holders } => {
-                    if let Err(error) = self.adopt_candidate(placement, &candidate, holders).await {
+                    if let Err(error) = self
+                        .adopt_candidate(placement, &candidate, &FastVotes::default(), holders)
+                        .await
+                    {
                         tracing::debug!(file_id = %placement.file_id, %error, "cannot adopt a proposal");
                     }
                     // This changes nothing if the share now covers the candidate.

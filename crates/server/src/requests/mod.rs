@@ -6,6 +6,7 @@ mod leases;
 mod membership;
 mod positions;
 mod reads;
+mod recovery_votes;
 mod votes;
 
 use std::sync::Arc;
@@ -18,14 +19,15 @@ use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    FileRequest, Refusal, Reply, Request, Response, Role, StagingStep, Standing, WireVersion,
+    FileRequest, HeadRequest, RecoveryRequest, Refusal, Reply, Request, Response, Role, ServerId,
+    StagingStep, Standing, WireVersion,
 };
 use truckee_store::LogPosition;
 use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::Server;
 use crate::error::convert_store_error;
-use crate::hosted_share::LockedShare;
+use crate::hosted_share::{HostedShare, LockedShare};
 
 pub(crate) struct RequestHandler(pub(crate) Arc<Server>);
 
@@ -33,11 +35,20 @@ pub(crate) struct RequestHandler(pub(crate) Arc<Server>);
 struct Answer {
     reply: Reply,
     position: Option<LogPosition>,
+    /// Work whose response replaces `reply`.
+    delayed: Option<Box<(Arc<HostedShare>, DelayedRequest)>>,
+}
+
+/// An authenticated request whose reply waits for other servers.
+enum DelayedRequest {
+    Head(HeadRequest),
+    Latest(heads::DelayedRead),
+    Recovery(RecoveryRequest),
 }
 
 impl From<Reply> for Answer {
     fn from(reply: Reply) -> Self {
-        Self { reply, position: None }
+        Self { reply, position: None, delayed: None }
     }
 }
 
@@ -125,15 +136,16 @@ impl Handler for RequestHandler {
                     server.check_replaceable(file_id, &placement).await?;
                     let request = FileRequest::PrepareTarget { placement, share_index };
                     let answer = server.answer_file_request(&caller, file_id, request)?;
-                    let result =
-                        server.store.wait_until_durable(answer.position.unwrap_or_default()).await;
-                    result.map(|()| answer.reply).map_err(convert_store_error)
+                    server.wait_for_durable_reply(answer).await
                 });
             }
             Request::File(file_id, request) => server.answer_file_request(caller, file_id, request),
         };
         match answered {
-            Ok(Answer { reply, position: Some(position) })
+            Ok(Answer { delayed: Some(delayed), .. }) => Outcome::Pending(
+                server.clone().answer_delayed_request(delayed.0, delayed.1).boxed(),
+            ),
+            Ok(Answer { reply, position: Some(position), .. })
                 if !server.store.is_durable(position) =>
             {
                 let store = server.store.clone();
@@ -183,6 +195,27 @@ impl Server {
             server.request_metrics.count_response(response);
         };
         Outcome::Pending(response.inspect(count_response).boxed())
+    }
+
+    async fn wait_for_durable_reply(&self, answer: Answer) -> Response {
+        let result = self.store.wait_until_durable(answer.position.unwrap_or_default()).await;
+        result.map(|()| answer.reply).map_err(convert_store_error)
+    }
+
+    async fn answer_delayed_request(
+        self: Arc<Self>,
+        hosted: Arc<HostedShare>,
+        request: DelayedRequest,
+    ) -> Response {
+        let response = match request {
+            DelayedRequest::Head(request) => self.read_awaited_head(&hosted, request).await,
+            DelayedRequest::Latest(read) => self.read_delayed_latest(&hosted, read).await,
+            DelayedRequest::Recovery(request) => {
+                Box::pin(self.vote_in_recovery(&hosted, request)).await
+            }
+        };
+        self.request_metrics.count_response(&response);
+        response
     }
 
     fn answer_file_request(
@@ -246,10 +279,7 @@ impl Server {
                 share.compare_with_history(&root)?;
                 share.receive_root(caller, Some(&root))?;
                 share.get_machine().check_vote(epoch)?;
-                Ok(Answer {
-                    reply: Reply::Done,
-                    position: Some(share.store.get_root_log_position()),
-                })
+                Ok(share.answer_after_root_sync(Reply::Done))
             }
             FileRequest::PublishRoot { root, .. } => {
                 share.receive_root(caller, Some(&root)).map(|()| Reply::Done.into())
@@ -257,12 +287,15 @@ impl Server {
             FileRequest::Confirm(subject) => share.confirm_proposal(subject),
             FileRequest::ReadHead(request) => {
                 share.receive_root(caller, request.root.as_ref())?;
-                Ok(Reply::Head(Box::new(share.read_head(&request)?)).into())
+                share.answer_head_request(request)
             }
-            FileRequest::Recover(_) => Err(Refusal::Forbidden),
+            FileRequest::Recover(request) => {
+                share.authenticate_recovery(caller, &request)?;
+                Ok(share.delay_request(DelayedRequest::Recovery(request)))
+            }
             FileRequest::Stage { staging_id, step } => share.update_staging(staging_id, step),
             FileRequest::ReadLatest { epoch, known_version, range } => {
-                share.read_latest(epoch, known_version, range)
+                share.answer_latest_request(epoch, known_version, range)
             }
             FileRequest::ReadRange { view, root, range } => {
                 share.receive_root(caller, root.as_ref())?;
@@ -296,7 +329,16 @@ impl Server {
 impl LockedShare<'_> {
     /// Answers once everything that the share has logged is durable.
     fn answer_durably(&self, reply: Reply) -> Answer {
-        Answer { reply, position: Some(self.store.get_log_position()) }
+        Answer { position: Some(self.store.get_log_position()), ..reply.into() }
+    }
+
+    /// Answers once the share's latest root is durable.
+    fn answer_after_root_sync(&self, reply: Reply) -> Answer {
+        Answer { position: Some(self.store.get_root_log_position()), ..reply.into() }
+    }
+
+    fn delay_request(&self, request: DelayedRequest) -> Answer {
+        Answer { delayed: Some(Box::new((self.hosted.clone(), request))), ..Reply::Done.into() }
     }
 
     fn answer_with_report(&self) -> Answer {
@@ -321,6 +363,14 @@ impl LockedShare<'_> {
                 || self.server.pool.get_roster().is_valid_root(&file_id, root));
         if !is_authentic {
             return Err(Refusal::Invalid("the root is not signed for this file".into()));
+        }
+        // The sync takes such a root from the members, if they have it.
+        if root.supersedes_root(self.store.get_latest_root().map(Arc::as_ref))
+            && self.get_control().placement.find_share_index(&ServerId(caller.key)).is_none()
+            && self.server.pool.get_roster().has_revoked_certifier(root)
+        {
+            self.request_repair(true);
+            return Err(Refusal::Syncing);
         }
         self.record_root(root).map_err(|error| self.handle_store_error(error))?;
         self.check_fork()

@@ -6,7 +6,7 @@ use truckee_protocol::{
     Epoch, MAX_ROOT_COUNT, PIN_LIFETIME, Refusal, Reply, get_max_range_segments, get_root_version,
 };
 
-use super::{Answer, Answered};
+use super::Answered;
 use crate::hosted_share::LockedShare;
 
 impl LockedShare<'_> {
@@ -51,7 +51,7 @@ impl LockedShare<'_> {
             data,
         };
         // The reader counts this share as a durable holder of the root.
-        Ok(Answer { reply, position: Some(self.store.get_root_log_position()) })
+        Ok(self.answer_after_root_sync(reply))
     }
 
     pub(super) fn read_range(

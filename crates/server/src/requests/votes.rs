@@ -39,12 +39,14 @@ impl LockedShare<'_> {
             self.defer_proposal(proposal, payload, &refusal);
             return Err(refusal);
         }
+        self.record_writer_activity();
         let proof = if include_proof { self.build_proof(&proposal) } else { None };
         Ok(self.answer_durably(Reply::Accepted { proof, has_space: self.server.has_space() }))
     }
 
     pub(super) fn confirm_proposal(&mut self, subject: Arc<Signed<VoteSubject>>) -> Answered {
         self.get_machine().confirm_proposal(&Confirmation::Writer(subject))?;
+        self.record_writer_activity();
         Ok(self.answer_durably(Reply::Done))
     }
 

@@ -1,0 +1,256 @@
+//! One member's attempt to give a fast proposal a root without the file's key.
+//!
+//! The coordinator is not trusted: each share checks every step. Concurrent coordinators derive the
+//! same ballot from the same reports, so they do not preempt each other.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use truckee_format::{ShareIndex, Signature, SignedProposal, SignedRoot};
+
+use super::Timer;
+use crate::{
+    AcceptorReport, Evidence, RecoveryBallot, RecoveryRequest, RecoveryStep, ShareSet,
+    SignedPlacement, VoteCertificate, get_root_version,
+};
+
+/// An input. The driver delivers only responses to the last request that the machine sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RecoveryEvent {
+    /// The report of a synced voter of the placement.
+    Report(ShareIndex, Box<AcceptorReport>),
+    /// A member's verified signature on the requested vote.
+    Vote(ShareIndex, Signature),
+    /// A member has made the root durable.
+    Committed(ShareIndex),
+    /// A member refused, was unreachable, or sent an invalid reply.
+    Failed(ShareIndex),
+    /// A root from a refusal, or the result of [`RecoveryAction::BuildRoot`].
+    Root(Arc<SignedRoot>),
+    /// A timer has expired.
+    Timeout(Timer),
+}
+
+/// An output. Every request goes to all members, the coordinator included.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RecoveryAction {
+    /// Asks for the members' reports.
+    Inspect,
+    /// Asks for the members' votes.
+    RequestVotes(RecoveryRequest),
+    /// Proves the changed nodes in the parent's tree, and builds the certified root.
+    BuildRoot {
+        /// The decided proposal.
+        proposal: Arc<SignedProposal>,
+        /// The signed confirmations.
+        confirmations: Arc<VoteCertificate>,
+    },
+    /// Asks the members to make the root durable.
+    Commit(Arc<SignedRoot>),
+    /// Starts or restarts a timer.
+    SetTimer(Timer),
+    /// A read that arrived before this attempt started may return the parent's version.
+    ReportExclusion,
+    /// Ends the attempt.
+    Finish(RecoveryOutcome),
+}
+
+/// How an attempt ended.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum RecoveryOutcome {
+    /// This root supersedes the parent.
+    Root(Arc<SignedRoot>),
+    /// No client can have acknowledged or read a proposal of the version.
+    Excluded,
+    /// Too few members answered or voted.
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    Inspecting { reports: BTreeMap<ShareIndex, AcceptorReport>, is_excluded: bool },
+    Voting { request: RecoveryRequest, signatures: BTreeMap<ShareIndex, Signature> },
+    BuildingRoot,
+    Committing { root: Arc<SignedRoot>, holders: ShareSet },
+    Finished,
+}
+
+/// The coordinator of one attempt.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RecoveryMachine {
+    placement: Arc<SignedPlacement>,
+    parent: Option<Arc<SignedRoot>>,
+    is_forced: bool,
+    /// The members that have failed in the current phase.
+    failed_shares: ShareSet,
+    phase: Phase,
+}
+
+impl RecoveryMachine {
+    /// Starts an attempt for the version after `parent`.
+    ///
+    /// With `is_forced` it also recovers a proposal that its own reports exclude. A reader needs that,
+    /// because liars can deny to the coordinator what they claim to the reader.
+    pub fn start(
+        placement: Arc<SignedPlacement>,
+        parent: Option<Arc<SignedRoot>>,
+        is_forced: bool,
+        actions: &mut Vec<RecoveryAction>,
+    ) -> Self {
+        actions.extend([RecoveryAction::SetTimer(Timer::RecoveryRound), RecoveryAction::Inspect]);
+        let phase = Phase::Inspecting { reports: BTreeMap::new(), is_excluded: false };
+        Self { placement, parent, is_forced, failed_shares: ShareSet::default(), phase }
+    }
+
+    /// Applies `event`, and appends what the driver must do to `actions`.
+    pub fn handle_event(&mut self, event: RecoveryEvent, actions: &mut Vec<RecoveryAction>) {
+        match (event, &mut self.phase) {
+            (_, Phase::Finished) => return,
+            (RecoveryEvent::Report(index, report), Phase::Inspecting { reports, .. }) => {
+                let root = report.latest_root.clone();
+                reports.insert(index, *report);
+                root.into_iter().for_each(|root| self.receive_root(root, actions));
+                self.evaluate_reports(actions);
+            }
+            (RecoveryEvent::Vote(index, signature), Phase::Voting { signatures, .. }) => {
+                signatures.insert(index, signature);
+                self.evaluate_votes(actions);
+            }
+            (RecoveryEvent::Committed(index), Phase::Committing { root, holders }) => {
+                holders.insert(index);
+                if self.placement.quorums.is_write_quorum(*holders) {
+                    let outcome = RecoveryOutcome::Root(root.clone());
+                    self.finish_attempt(outcome, actions);
+                }
+            }
+            (RecoveryEvent::Failed(index), _) => self.failed_shares.insert(index),
+            (RecoveryEvent::Root(_), Phase::Committing { .. }) => {}
+            (RecoveryEvent::Root(root), _) => self.receive_root(root, actions),
+            (RecoveryEvent::Timeout(Timer::RecoveryStraggler), _) => self.start_ballot(actions),
+            (RecoveryEvent::Timeout(_), _) => self.finish_attempt(RecoveryOutcome::Failed, actions),
+            (
+                RecoveryEvent::Report(..) | RecoveryEvent::Vote(..) | RecoveryEvent::Committed(_),
+                _,
+            ) => {}
+        }
+        let usable_shares = self.placement.get_all_shares().difference(self.failed_shares);
+        match &self.phase {
+            Phase::Inspecting { reports, .. } if reports.len() >= usable_shares.count_shares() => {
+                self.start_ballot(actions)
+            }
+            Phase::Voting { .. } | Phase::Committing { .. }
+                if !self.placement.quorums.is_write_quorum(usable_shares) =>
+            {
+                self.finish_attempt(RecoveryOutcome::Failed, actions)
+            }
+            _ => {}
+        }
+    }
+
+    fn enter_phase(
+        &mut self,
+        phase: Phase,
+        action: RecoveryAction,
+        actions: &mut Vec<RecoveryAction>,
+    ) {
+        (self.phase, self.failed_shares) = (phase, ShareSet::default());
+        actions.extend([RecoveryAction::SetTimer(Timer::RecoveryRound), action]);
+    }
+
+    fn finish_attempt(&mut self, outcome: RecoveryOutcome, actions: &mut Vec<RecoveryAction>) {
+        self.phase = Phase::Finished;
+        actions.push(RecoveryAction::Finish(outcome));
+    }
+
+    fn receive_root(&mut self, root: Arc<SignedRoot>, actions: &mut Vec<RecoveryAction>) {
+        if !root.supersedes_root(self.parent.as_deref()) {
+            return;
+        }
+        if root.is_certified() {
+            let phase = Phase::Committing { root: root.clone(), holders: ShareSet::default() };
+            self.enter_phase(phase, RecoveryAction::Commit(root), actions);
+        } else {
+            self.finish_attempt(RecoveryOutcome::Root(root), actions);
+        }
+    }
+
+    fn evaluate_reports(&mut self, actions: &mut Vec<RecoveryAction>) {
+        let Phase::Inspecting { reports, is_excluded } = &mut self.phase else { return };
+        let (quorums, version) =
+            (self.placement.quorums, get_root_version(self.parent.as_ref()).get_next());
+        if !*is_excluded
+            && reports.len() >= usize::from(quorums.read)
+            && Evidence::new(&self.placement, reports, version).find_pending().is_none()
+        {
+            *is_excluded = true;
+            actions.push(RecoveryAction::ReportExclusion);
+            if !self.is_forced {
+                return self.finish_attempt(RecoveryOutcome::Excluded, actions);
+            }
+        }
+        if reports.len() == usize::from(quorums.write) {
+            actions.push(RecoveryAction::SetTimer(Timer::RecoveryStraggler));
+        }
+    }
+
+    fn start_ballot(&mut self, actions: &mut Vec<RecoveryAction>) {
+        let Phase::Inspecting { reports, is_excluded } = &self.phase else { return };
+        let version = get_root_version(self.parent.as_ref()).get_next();
+        let evidence = Evidence::new(&self.placement, reports, version);
+        // The promise is useful even if this origin cannot be recovered: it makes the members show
+        // readers a proposal that excludes all lower ones, which only a liar may have held so far.
+        let origin =
+            evidence.list_signed_proposals().max_by_key(|proposal| proposal.ballot.content);
+        let Some(origin) = origin.filter(|_| {
+            reports.len() >= usize::from(self.placement.quorums.write)
+                && evidence.list_signed_proposals().any(|proposal| proposal.body.is_fast())
+        }) else {
+            let outcome =
+                if *is_excluded { RecoveryOutcome::Excluded } else { RecoveryOutcome::Failed };
+            return self.finish_attempt(outcome, actions);
+        };
+        let promised = reports.values().filter_map(|report| report.promised.as_ref());
+        let promised = promised.fold(&origin.ballot, |highest, ballot| {
+            std::cmp::max_by_key(highest, ballot, |ballot| ballot.content)
+        });
+        let request = RecoveryRequest {
+            epoch: self.placement.epoch,
+            parent: self.parent.clone(),
+            ballot: Arc::new(RecoveryBallot { promised: promised.clone(), origin: origin.clone() }),
+            step: RecoveryStep::Promise,
+        };
+        self.request_votes(request, actions);
+    }
+
+    fn request_votes(&mut self, request: RecoveryRequest, actions: &mut Vec<RecoveryAction>) {
+        let phase = Phase::Voting { request: request.clone(), signatures: BTreeMap::new() };
+        self.enter_phase(phase, RecoveryAction::RequestVotes(request), actions);
+    }
+
+    fn evaluate_votes(&mut self, actions: &mut Vec<RecoveryAction>) {
+        let Phase::Voting { request, signatures } = &self.phase else { return };
+        let write_quorum = usize::from(self.placement.quorums.write);
+        if signatures.len() < write_quorum {
+            return;
+        }
+        assert_eq!(signatures.len(), write_quorum, "a phase ends at its W-th vote");
+        let certificate = Arc::new(VoteCertificate {
+            subject: request.build_vote().subject,
+            placement: self.placement.clone(),
+            signatures: signatures.clone().into_iter().collect(),
+        });
+        let proposal = request.ballot.origin.clone();
+        let step = match request.step {
+            RecoveryStep::Promise if proposal.body.is_fast() => RecoveryStep::Accept(certificate),
+            RecoveryStep::Promise => {
+                return self.finish_attempt(RecoveryOutcome::Excluded, actions);
+            }
+            RecoveryStep::Accept(_) => RecoveryStep::Confirm(certificate),
+            RecoveryStep::Confirm(_) => {
+                let action = RecoveryAction::BuildRoot { proposal, confirmations: certificate };
+                return self.enter_phase(Phase::BuildingRoot, action, actions);
+            }
+        };
+        self.request_votes(RecoveryRequest { step, ..request.clone() }, actions);
+    }
+}

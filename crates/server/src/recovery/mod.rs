@@ -1,0 +1,197 @@
+//! Decides when a share coordinates the recovery of a fast proposal whose root has not arrived.
+
+mod coordinator;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
+use truckee_format::{FileId, Version};
+use truckee_protocol::machine::Timer;
+use truckee_protocol::machine::recovery::RecoveryOutcome;
+use truckee_protocol::machine::share::ShareHost;
+use truckee_protocol::{Standing, get_root_version};
+
+use crate::Server;
+use crate::hosted_share::{HostedShare, LockedShare};
+use coordinator::Coordinator;
+
+/// The recoveries that one server coordinates at once.
+const MAX_ACTIVE_RECOVERIES: usize = 64;
+/// How often the watched shares are checked. One scan costs less than a timer for each proposal.
+const SCAN_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The shares that hold a fast proposal, or at which a reader awaits a root.
+#[derive(Default)]
+pub(crate) struct WatchList {
+    shares: Mutex<BTreeMap<FileId, Arc<HostedShare>>>,
+    share_added: Notify,
+}
+
+/// One share's timers for recovery. None of it is durable.
+#[derive(Default)]
+pub(crate) struct RecoveryState {
+    is_watched: bool,
+    is_running: bool,
+    /// When the share last accepted or confirmed a writer's fast proposal. A promise does not count,
+    /// so a writer that reaches only a minority cannot delay a recovery.
+    last_writer_time: Option<Instant>,
+    /// The start of the wait for the next attempt.
+    wait_start_time: Option<Instant>,
+    /// The consecutive failed attempts.
+    failure_count: u32,
+    /// Whether a reader has started to wait since the last attempt began.
+    has_waiting_reader: bool,
+    /// The version that such a reader has asked to recover.
+    requested_version: Version,
+    /// The number of attempts that have started.
+    pub(crate) attempt_count: u64,
+    /// The value of `attempt_count` in the last attempt that excluded every proposal.
+    pub(crate) excluding_attempt: u64,
+}
+
+impl RecoveryState {
+    /// Returns whether the share may vote in a recovery without preempting a live writer.
+    pub(crate) fn is_writer_silent(&self) -> bool {
+        let silence = Timer::WriterSilence.get_duration(Duration::ZERO, 0);
+        self.last_writer_time.is_none_or(|time| time.elapsed() >= silence)
+    }
+}
+
+impl LockedShare<'_> {
+    fn watch_share(&mut self) {
+        if !std::mem::replace(&mut self.state.recovery.is_watched, true) {
+            let list = &self.server.watch_list;
+            let mut shares = list.shares.lock();
+            if shares.is_empty() {
+                list.share_added.notify_one();
+            }
+            shares.insert(self.hosted.get_file_id(), self.hosted.clone());
+        }
+    }
+
+    /// Restarts the wait after which the share recovers its pending proposal, if it has one.
+    pub(crate) fn restart_recovery_timer(&mut self) {
+        if self.get_pending_proposal().is_some() {
+            self.state.recovery.wait_start_time = Some(Instant::now());
+            self.watch_share();
+        }
+    }
+
+    /// Records that a writer has just obtained a vote on the pending proposal, if there is one.
+    pub(crate) fn record_writer_activity(&mut self) {
+        self.restart_recovery_timer();
+        let state = &mut self.state.recovery;
+        (state.last_writer_time, state.failure_count) = (state.wait_start_time, 0);
+    }
+
+    /// Records that a reader waits for the next version's root or exclusion. With `is_forced`, an
+    /// exclusion does not end the attempt.
+    pub(crate) fn request_recovery(&mut self, is_forced: bool) {
+        self.state.recovery.has_waiting_reader = true;
+        if is_forced {
+            self.state.recovery.requested_version =
+                get_root_version(self.store.get_latest_root()).get_next();
+        }
+        self.watch_share();
+    }
+
+    fn is_recovery_forced(&self) -> bool {
+        self.state.recovery.requested_version > get_root_version(self.store.get_latest_root())
+    }
+
+    /// Returns whether an attempt starts now, and stops watching a share that needs none.
+    fn poll_recovery(&mut self) -> bool {
+        if self.state.recovery.is_running {
+            return false;
+        }
+        let standing = self.get_standing();
+        if (self.get_pending_proposal().is_none() && !self.is_recovery_forced())
+            || !matches!(standing, Standing::Voting | Standing::Joining)
+            || self.hosted.store_share.is_removed()
+            || self.check_fork().is_err()
+        {
+            let state = &mut self.state.recovery;
+            (state.is_watched, state.has_waiting_reader) = (false, false);
+            self.server.watch_list.shares.lock().remove(&self.hosted.get_file_id());
+            return false;
+        }
+        let can_vote = standing == Standing::Voting && self.is_synced();
+        let (index, state) = (self.get_identity().1, &mut self.state.recovery);
+        let delay = if state.has_waiting_reader {
+            Timer::RecoveryStart.get_duration(Duration::ZERO, 0)
+        } else {
+            Timer::RecoveryStart.get_duration(Duration::ZERO, state.failure_count)
+                + Timer::RecoveryStagger.get_duration(Duration::ZERO, 0) * index.0.into()
+        };
+        state.is_running =
+            can_vote && state.wait_start_time.is_none_or(|time| time.elapsed() >= delay);
+        state.is_running
+    }
+}
+
+/// Starts an attempt for each watched share whose wait has ended.
+pub(crate) async fn run_recoveries(server: &Server) {
+    let (list, mut attempts) = (&server.watch_list, FuturesUnordered::new());
+    loop {
+        if attempts.is_empty() && list.shares.lock().is_empty() {
+            list.share_added.notified().await;
+        }
+        let scan_time = Instant::now() + SCAN_INTERVAL;
+        while Instant::now() < scan_time {
+            tokio::select! {
+                biased;
+                Some(()) = attempts.next() => {}
+                () = sleep_until(scan_time) => {}
+            }
+        }
+        let watched: Vec<_> = list.shares.lock().values().cloned().collect();
+        for hosted in watched {
+            if attempts.len() < MAX_ACTIVE_RECOVERIES && hosted.lock(server).poll_recovery() {
+                attempts.push(run_attempt(server, hosted));
+            }
+        }
+    }
+}
+
+async fn run_attempt(server: &Server, hosted: Arc<HostedShare>) {
+    let (coordinator, is_forced, last_writer_time) = {
+        let mut share = hosted.lock(server);
+        let is_forced = share.is_recovery_forced();
+        let state = &mut share.state.recovery;
+        (state.has_waiting_reader, state.requested_version) = (false, Version(0));
+        state.attempt_count += 1;
+        (Coordinator::new(&share), is_forced, share.state.recovery.last_writer_time)
+    };
+    let outcome = Box::pin(coordinator.run_machine(is_forced)).await;
+    let mut share = hosted.lock(server);
+    let has_failed = match &outcome {
+        RecoveryOutcome::Root(root) => share.record_root(root).is_err(),
+        RecoveryOutcome::Excluded => false,
+        RecoveryOutcome::Failed => true,
+    };
+    server.repair_metrics.failed_recoveries.inc_by(has_failed.into());
+    let state = &mut share.state.recovery;
+    state.is_running = false;
+    state.failure_count = if has_failed { state.failure_count.saturating_add(1) } else { 0 };
+    // Any reader can force an attempt, so those are rate-limited like failures.
+    if has_failed || (is_forced && outcome == RecoveryOutcome::Excluded) {
+        state.wait_start_time = Some(Instant::now());
+    }
+    // A later vote that could decide the proposal makes its voter watch again.
+    if outcome == RecoveryOutcome::Excluded
+        && !state.has_waiting_reader
+        && state.last_writer_time == last_writer_time
+    {
+        state.is_watched = false;
+        let mut shares = server.watch_list.shares.lock();
+        if shares.get(&hosted.get_file_id()).is_some_and(|watched| Arc::ptr_eq(watched, &hosted)) {
+            shares.remove(&hosted.get_file_id());
+        }
+    }
+}

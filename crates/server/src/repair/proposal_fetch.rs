@@ -1,0 +1,63 @@
+//! Rebuilds a share's blocks of a proposal from the shares that hold it.
+
+use std::sync::Arc;
+
+use truckee_format::{Payload, ProposalBody, SignedProposal};
+use truckee_protocol::machine::share::ShareHost;
+use truckee_protocol::{Refusal, ShareSet};
+use truckee_quorum::{RemoteFile, TreeSource, TreeWalk};
+use truckee_store::StagingBase;
+use truckee_transport::Lane;
+
+use super::sink::Sink;
+use super::{FETCH_TIMEOUT, Repair, RepairError, RepairResult};
+use crate::Server;
+use crate::hosted_share::HostedShare;
+
+impl Repair<'_> {
+    /// Adds the blocks of `body` to `sink`. The share's applied root must be the body's parent.
+    pub(super) async fn copy_proposal(
+        &self,
+        remote: &RemoteFile,
+        body: &ProposalBody,
+        holders: ShareSet,
+        sink: &mut Sink<'_>,
+    ) -> RepairResult {
+        let parent_root = self.hosted.store_share.lock().get_applied_root().cloned();
+        let parent = TreeSource::from_root(parent_root.as_ref(), Lane::Interactive, FETCH_TIMEOUT);
+        let result = match remote.build_accepted_source(&parent, body, holders).await {
+            Ok(source) => {
+                let walk = TreeWalk::new(remote, &source, body.changes.clone());
+                sink.copy_tree(remote, &source, walk, |_| Ok(())).await
+            }
+            Err(_) => Err(RepairError::TooFewPeers),
+        };
+        if let Some(root) = remote.get_highest_root() {
+            self.hosted.lock(self.server).record_root(&root)?;
+        }
+        result
+    }
+}
+
+/// Fetches the share's blocks of `proposal` from the other members, and passes them to `accept`. A
+/// staging that the payload names is freed afterwards, unless the share has accepted it.
+pub(crate) async fn fetch_proposal_blocks<T>(
+    server: &Server,
+    hosted: &Arc<HostedShare>,
+    proposal: &SignedProposal,
+    accept: impl FnOnce(&Payload) -> Result<T, Refusal>,
+) -> Result<T, Refusal> {
+    let placement = hosted.lock(server).get_control().placement.clone();
+    let mut peers = placement.get_all_shares();
+    peers.remove(hosted.store_share.get_share_index());
+    let remote = RemoteFile::new(server.pool.clone(), server.entropy.clone(), placement);
+    let repair = Repair { server, hosted, remote };
+    let mut sink = Sink::new(&repair, StagingBase::Empty).await;
+    if let Err(error) =
+        Box::pin(repair.copy_proposal(&repair.remote, &proposal.body, peers, &mut sink)).await
+    {
+        tracing::debug!(file_id = %hosted.get_file_id(), %error, "cannot fetch a proposal");
+        return Err(Refusal::Behind);
+    }
+    accept(&Payload { staging: sink.staging_id, runs: sink.runs.clone() })
+}

@@ -1,0 +1,253 @@
+//! Each voting rule for fast proposals and recovery ballots, exercised with raw requests.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use truckee_format::{Hash, ShareIndex, Version};
+use truckee_protocol::{
+    Epoch, Evidence, FileRequest, RecoveryRequest, RecoveryStep, Refusal, Reply, RootCertificate,
+    ServerVote, VoteCertificate, VotePhase, WireVersion, downgrade_response,
+};
+use truckee_testkit::run_simulation;
+use truckee_transport::{Caller, Handler};
+
+use crate::raw_writer::RawWriter;
+
+/// Longer than the silence that a recovery vote needs, and shorter than the servers' own timers.
+const WRITER_SILENCE: Duration = Duration::from_millis(600);
+const READ_LATEST: FileRequest =
+    FileRequest::ReadLatest { epoch: Epoch(0), known_version: Version(0), range: None };
+
+#[test]
+fn confirmation_needs_an_acceptance_under_the_highest_promised_ballot() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let (edit, rival) = (writer.build_edit(1), writer.build_edit(2));
+        writer.propose_edit(0..2, &edit, 10).await;
+        writer.send_promise(1, 11).await.unwrap();
+        assert_eq!(writer.send_confirmation(0, &rival, 10).await, Err(Refusal::Behind));
+        assert_eq!(writer.send_confirmation(0, &edit, 11).await, Err(Refusal::Behind));
+        assert_eq!(writer.send_confirmation(2, &edit, 10).await, Err(Refusal::Behind));
+        assert_eq!(
+            writer.send_confirmation(1, &edit, 10).await,
+            Err(Refusal::Preempted(writer.sign_ballot(11)))
+        );
+        assert_eq!(writer.send_confirmation(0, &edit, 10).await, Ok(Reply::Done));
+
+        writer.propose_edit(0..1, &edit, 12).await;
+        assert!(writer.read_head(0, None).await.report.fast_votes.confirmation.is_some());
+        writer.propose_edit(0..1, &rival, 13).await;
+        assert_eq!(writer.read_head(0, None).await.report.fast_votes.confirmation, None);
+    });
+}
+
+#[test]
+fn heads_show_exclusion_and_both_kinds_of_decision() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let edit = writer.build_edit(1);
+        let evaluate_reports = async |indexes| {
+            let reports = writer.collect_reports(indexes).await;
+            let evidence = Evidence::new(&writer.placement, &reports, Version(2));
+            (evidence.find_pending().is_some(), evidence.find_decided().is_some())
+        };
+        writer.propose_edit(0..5, &edit, 10).await;
+        assert_eq!(evaluate_reports(4..10).await, (false, false));
+        assert_eq!(evaluate_reports(3..9).await, (true, false));
+        writer.propose_edit(5..7, &edit, 10).await;
+        assert_eq!(evaluate_reports(0..10).await, (true, false));
+        for index in 0..7 {
+            assert_eq!(evaluate_reports(0..10).await, (true, false));
+            writer.send_confirmation(index, &edit, 10).await.unwrap();
+        }
+        assert_eq!(evaluate_reports(0..7).await, (true, true));
+        // Acceptances under different ballots do not add up.
+        writer.propose_edit(3..10, &edit, 11).await;
+        assert_eq!(evaluate_reports(0..10).await, (true, false));
+        writer.propose_edit(2..3, &edit, 11).await;
+        assert_eq!(evaluate_reports(0..10).await, (true, true));
+    });
+}
+
+#[test]
+fn published_root_answers_the_reads_that_wait_for_it() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let edit = writer.build_edit(1);
+        let root = writer.sign_root(&edit, &writer.propose_edit(0..8, &edit, 10).await);
+        let publish_root = async {
+            sleep(Duration::from_millis(200)).await;
+            let request = FileRequest::PublishRoot {
+                epoch: Epoch(0),
+                root: root.clone(),
+                siblings: Vec::new(),
+            };
+            writer.send_request(0, request).await.unwrap();
+        };
+        let reads = async {
+            tokio::join!(biased; writer.read_head(0, Some(Version(2))), writer.send_request(0, READ_LATEST), publish_root)
+        };
+        let (head, latest, ()) = timeout(Duration::from_millis(300), reads).await.unwrap();
+        assert_eq!((head.report.latest_root, head.report.accepted), (Some(root), None));
+        assert!(matches!(latest, Ok(Reply::Latest { version: Version(2), .. })), "{latest:?}");
+    });
+}
+
+#[test]
+fn root_only_reader_needs_an_exclusion_that_follows_its_request() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let edit = writer.build_edit(1);
+        writer.propose_edit(0..4, &edit, 10).await;
+        let latest = writer.send_request(0, READ_LATEST).await;
+        assert!(matches!(latest, Ok(Reply::Latest { version: Version(1), .. })), "{latest:?}");
+        // The writer was only slow, and now acknowledges the edit.
+        writer.propose_edit(4..8, &edit, 10).await;
+        let latest = writer.send_request(0, READ_LATEST).await;
+        assert!(matches!(latest, Ok(Reply::Latest { version: Version(2), .. })), "{latest:?}");
+        assert!(matches!(downgrade_response(latest, WireVersion::V1), Err(Refusal::Invalid(_))));
+    });
+}
+
+#[test]
+fn version_1_writer_cannot_propose_a_fast_body() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let use_version_1 = |handler: &dyn Handler, caller: &Caller, request| {
+            handler.handle_request(&Caller { wire_version: WireVersion::V1, ..*caller }, request)
+        };
+        writer.grid.set_interceptor(writer.holders[0], Some(Arc::new(use_version_1)));
+        assert_eq!(
+            writer.send_proposal(0, &writer.build_edit(1), 10).await,
+            Err(Refusal::Forbidden)
+        );
+    });
+}
+
+#[test]
+fn recovery_promise_needs_a_member_a_silent_writer_and_the_highest_origin() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let (edit, rival) = (writer.build_edit(1), writer.build_edit(2));
+        writer.propose_edit(1..2, &edit, 11).await;
+        writer.send_promise(1, 13).await.unwrap();
+        let build_request = |edit, promised, origin| {
+            FileRequest::Recover(writer.build_recovery(edit, promised, origin))
+        };
+        let response = writer.send_as_member(1, build_request(&edit, 13, 11)).await;
+        assert!(matches!(response, Err(Refusal::Invalid(_))), "{response:?}");
+        sleep(WRITER_SILENCE).await;
+        assert_eq!(
+            writer.send_request(1, build_request(&edit, 13, 11)).await,
+            Err(Refusal::Forbidden)
+        );
+        for (request, expected) in [
+            (build_request(&edit, 12, 11), Refusal::Preempted(writer.sign_ballot(13))),
+            (build_request(&edit, 13, 10), Refusal::Recovering),
+            (build_request(&rival, 13, 10), Refusal::Recovering),
+        ] {
+            assert_eq!(writer.send_as_member(1, request).await, Err(expected));
+        }
+        writer.collect_votes(1..2, &writer.build_recovery(&edit, 13, 11)).await;
+
+        // (13, 11) sorts after ballot 13, before (13, 12), and before ballot 14.
+        assert_eq!(writer.send_proposal(1, &rival, 13).await, Err(Refusal::Recovering));
+        writer.collect_votes(1..2, &writer.build_recovery(&rival, 13, 12)).await;
+        assert_eq!(
+            writer.send_as_member(1, build_request(&edit, 13, 11)).await,
+            Err(Refusal::Recovering)
+        );
+        writer.propose_edit(1..2, &rival, 14).await;
+    });
+}
+
+#[test]
+fn recovery_step_needs_seven_distinct_votes_of_the_step_before() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let (edit, rival) = (writer.build_edit(1), writer.build_edit(2));
+        writer.propose_edit(0..5, &edit, 10).await;
+        sleep(WRITER_SILENCE).await;
+        let request = writer.build_recovery(&edit, 12, 10);
+        let with_step = |step| RecoveryRequest { step, ..request.clone() };
+        let lower_promises =
+            writer.collect_votes(0..7, &writer.build_recovery(&edit, 11, 10)).await;
+        let promises = writer.collect_votes(0..7, &request).await;
+        let change_promises = |change: fn(&mut VoteCertificate)| {
+            let mut certificate = VoteCertificate::clone(&promises);
+            change(&mut certificate);
+            RecoveryStep::Accept(Arc::new(certificate))
+        };
+        for step in [
+            change_promises(|votes| votes.signatures.truncate(6)),
+            change_promises(|votes| votes.signatures[1] = votes.signatures[0]),
+            change_promises(|votes| votes.signatures[6].0 = ShareIndex(9)),
+            change_promises(|votes| votes.signatures[6].0 = ShareIndex(200)),
+            RecoveryStep::Accept(lower_promises),
+            RecoveryStep::Confirm(promises.clone()),
+        ] {
+            let response = writer.send_as_member(1, FileRequest::Recover(with_step(step))).await;
+            assert!(matches!(response, Err(Refusal::Invalid(_))), "{response:?}");
+        }
+        // Share 9 fetches its blocks, and then holds the body above the rival's ballot.
+        writer.collect_votes(9..10, &with_step(RecoveryStep::Accept(promises))).await;
+        let rival_request = FileRequest::Recover(writer.build_recovery(&rival, 12, 11));
+        assert_eq!(writer.send_as_member(9, rival_request).await, Err(Refusal::Recovering));
+        let promised = writer.send_promise(9, 13).await;
+        assert!(promised.is_ok());
+        assert_eq!(downgrade_response(promised, WireVersion::V1), Err(Refusal::Syncing));
+    });
+}
+
+#[test]
+fn all_servers_together_cannot_certify_data_that_no_writer_signed() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let edit = writer.build_edit(1);
+        let tree_proof = writer.propose_edit(0..8, &edit, 10).await;
+        let certify_proposal = |request: RecoveryRequest, phase| {
+            let subject = request.build_vote().subject;
+            let sign_vote = |index: u8| {
+                let key = writer.grid.get_server_key(writer.holders[usize::from(index)]);
+                (ShareIndex(index), key.sign_record(ServerVote { phase, subject }).signature)
+            };
+            let (placement, signatures) =
+                (writer.placement.clone(), (0..7).map(sign_vote).collect());
+            let certificate = RootCertificate {
+                proposal: request.ballot.origin.clone(),
+                parent: request.parent,
+                tree_proof: tree_proof.clone(),
+                confirmations: Arc::new(VoteCertificate { subject, placement, signatures }),
+            };
+            certificate.build_root().unwrap()
+        };
+        let request = writer.build_recovery(&edit, 10, 10);
+        let valid_root = certify_proposal(request.clone(), VotePhase::Confirm);
+        let (mut forged_request, mut forged_tree, mut forged_size) =
+            (request.clone(), valid_root.clone(), valid_root.clone());
+        Arc::make_mut(&mut Arc::make_mut(&mut forged_request.ballot).origin).content.body.changes
+            [0]
+        .hash = Hash::HOLE;
+        forged_tree.content.tree_root = Hash::HOLE;
+        forged_size.content.size -= 1;
+        let commit_root = |root| {
+            writer.send_as_member(1, FileRequest::Commit { epoch: Epoch(0), root: Arc::new(root) })
+        };
+        for root in [
+            certify_proposal(forged_request, VotePhase::Confirm),
+            certify_proposal(request, VotePhase::Accept),
+            forged_tree,
+            forged_size,
+        ] {
+            let response = commit_root(root).await;
+            assert!(matches!(response, Err(Refusal::Invalid(_))), "{response:?}");
+        }
+        assert_eq!(commit_root(valid_root).await, Ok(Reply::Done));
+
+        // A signed root with other content proves a fork against the certified one.
+        let rival_root = writer.sign_root(&writer.build_edit(2), &tree_proof);
+        let response = commit_root(Arc::unwrap_or_clone(rival_root)).await;
+        assert!(matches!(response, Err(Refusal::Forked(_))), "{response:?}");
+    });
+}
