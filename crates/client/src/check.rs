@@ -5,7 +5,9 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt};
 use tokio::time::Instant;
 use truckee_format::{SegmentRange, ShareIndex, Version};
-use truckee_protocol::{FileRequest, Refusal, Reply, ShareSet, Standing, get_max_range_segments};
+use truckee_protocol::{
+    FileRequest, MembershipState, Refusal, Reply, ShareSet, get_max_range_segments,
+};
 use truckee_quorum::{Event, Failure, RangeCollector, Round, TreeSource, TreeWalk, group_leaves};
 use truckee_transport::Lane;
 
@@ -150,7 +152,7 @@ impl File {
                         let state = if report.incarnation != placement.get_member(index).incarnation
                         {
                             ShareState::Missing
-                        } else if report.standing != Standing::Voting
+                        } else if report.membership_state != MembershipState::Voting
                             || report.placement.epoch != placement.epoch
                         {
                             ShareState::Joining

@@ -17,8 +17,8 @@ use truckee_format::{
     SegmentRange, ShareIndex, SignedProposal, SignedRoot, Version, View, list_siblings,
 };
 use truckee_protocol::{
-    FileRequest, Fork, MAX_NODE_COUNT, Refusal, Reply, Request, ServerId, ServerState, Standing,
-    TreeProof, get_max_range_segments, is_valid_proposal,
+    FileRequest, Fork, MAX_NODE_COUNT, MembershipState, Refusal, Reply, Request, ServerId,
+    ServerState, TreeProof, get_max_range_segments, is_valid_proposal,
 };
 use truckee_quorum::{Failure, RangeCollector, Unavailable, VerifiedRange};
 use truckee_transport::{Lane, Pool};
@@ -329,7 +329,7 @@ impl Survivors {
         let Reply::Share(report) = self.call_server(server, FileRequest::Inspect).await? else {
             return Err(Failure::InvalidReply);
         };
-        if report.standing == Standing::Released {
+        if report.membership_state == MembershipState::Released {
             return Err(Failure::Refused(Refusal::Moved(report.placement)));
         }
         let applied_version = report.acceptor.applied_version;

@@ -11,9 +11,9 @@ use bytesize::ByteSize;
 use truckee_format::{Encoding, Entropy, FileId, Signature, Signed, SigningKey, Version};
 use truckee_manager::{Manager, ManagerOptions};
 use truckee_protocol::{
-    Credential, Epoch, Incarnation, MAX_LISTED_SHARES, Member, Placement, PlacementCertificate,
-    Refusal, Reply, Request, Role, Roster, ServerEntry, ServerId, ServerState, ServerStatus,
-    ShareSummary, Standing, VerifiedRoster,
+    Credential, Epoch, Incarnation, MAX_LISTED_SHARES, Member, MembershipState, Placement,
+    PlacementCertificate, Refusal, Reply, Request, Role, Roster, ServerEntry, ServerId,
+    ServerState, ServerStatus, ShareSummary, VerifiedRoster,
 };
 use truckee_transport::{Caller, Handler, MemoryNetwork, Outcome, Pool, PoolOptions, RosterCell};
 
@@ -66,7 +66,7 @@ impl SyntheticServer {
             let certificate = build_certificate(&self.roster, file.file_id, file.holders);
             ShareSummary {
                 placement: Arc::new(Signed::from_parts(certificate, file.signature)),
-                standing: Standing::Voting,
+                membership_state: MembershipState::Voting,
                 latest_version: Version(1),
                 applied_version: Version(1),
                 size: 1 << 30,

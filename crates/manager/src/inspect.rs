@@ -6,8 +6,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use truckee_format::{ShareIndex, Version};
 use truckee_protocol::{
-    FileRequest, Placement, Quorums, Refusal, Reply, ServerId, ShareReport, ShareSet,
-    SignedPlacement, SignedTombstone, Standing,
+    FileRequest, MembershipState, Placement, Quorums, Refusal, Reply, ServerId, ShareReport,
+    ShareSet, SignedPlacement, SignedTombstone,
 };
 use truckee_quorum::{Event, Failure, RemoteFile, Round};
 use truckee_transport::Lane;
@@ -41,7 +41,7 @@ impl Inspection {
         if report.incarnation != self.placement.get_member(index).incarnation {
             ShareCondition::Missing
         } else if report.placement.epoch != self.placement.epoch
-            || report.standing != Standing::Voting
+            || report.membership_state != MembershipState::Voting
         {
             ShareCondition::Joining
         } else if report.acceptor.applied_version < version {

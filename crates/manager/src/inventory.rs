@@ -11,8 +11,8 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt};
 use truckee_format::{FileId, ShareIndex, Version};
 use truckee_protocol::{
-    CredentialError, Epoch, MAX_LISTED_SHARES, PlacementError, RackLayout, Reply, Request,
-    ServerId, ShareSummary, SignedPlacement, Standing, VerifiedRoster,
+    CredentialError, Epoch, MAX_LISTED_SHARES, MembershipState, PlacementError, RackLayout, Reply,
+    Request, ServerId, ShareSummary, SignedPlacement, VerifiedRoster,
 };
 use truckee_transport::Lane;
 
@@ -52,7 +52,7 @@ impl Cursor {
 struct Claim {
     server: ServerId,
     epoch: Epoch,
-    standing: Standing,
+    membership_state: MembershipState,
     latest_version: Version,
     applied_version: Version,
     stored_bytes: u64,
@@ -182,7 +182,7 @@ impl<'a> Inventory<'a> {
             if known.is_none_or(|entry| entry.placement.epoch < placement.epoch) {
                 if let Err(error) = roster.check_placement(&file_id, placement) {
                     if error == PlacementError::Manager(CredentialError::Revoked)
-                        && summary.standing == Standing::Voting
+                        && summary.membership_state == MembershipState::Voting
                         && !summary.deleted
                     {
                         *self.revoked_claim_counts.entry(file_id).or_default() += 1;
@@ -196,7 +196,7 @@ impl<'a> Inventory<'a> {
             self.window.get_mut(&file_id).expect("the entry exists").claims.push(Claim {
                 server,
                 epoch: placement.epoch,
-                standing: summary.standing,
+                membership_state: summary.membership_state,
                 latest_version: summary.latest_version,
                 applied_version: summary.applied_version,
                 stored_bytes: summary.stored_bytes,
@@ -227,12 +227,14 @@ impl<'a> Inventory<'a> {
                     ShareCondition::Unreachable
                 };
             };
-            match claim.standing {
+            match claim.membership_state {
                 _ if claim.epoch < placement.epoch => ShareCondition::Joining,
-                Standing::Joining => ShareCondition::Joining,
-                Standing::Voting if claim.applied_version < version => ShareCondition::Behind,
-                Standing::Voting => ShareCondition::Sound,
-                Standing::Target | Standing::Retired | Standing::Released => {
+                MembershipState::Joining => ShareCondition::Joining,
+                MembershipState::Voting if claim.applied_version < version => {
+                    ShareCondition::Behind
+                }
+                MembershipState::Voting => ShareCondition::Sound,
+                MembershipState::Target | MembershipState::Retired | MembershipState::Released => {
                     ShareCondition::Missing
                 }
             }
@@ -259,15 +261,18 @@ impl<'a> Inventory<'a> {
         } else {
             FileKind::Live
         };
-        let is_stale =
-            |claim: &&&Claim| claim.standing != Standing::Released && claim.epoch < placement.epoch;
+        let is_stale = |claim: &&&Claim| {
+            claim.membership_state != MembershipState::Released && claim.epoch < placement.epoch
+        };
         FileState {
             kind,
             version,
             stored_bytes: select_credible(members.iter().map(|it| it.stored_bytes), liar_count),
             conditions,
             stale_holders: others.iter().filter(is_stale).map(|claim| claim.server).collect(),
-            has_target: others.iter().any(|claim| claim.standing == Standing::Target),
+            has_target: others
+                .iter()
+                .any(|claim| claim.membership_state == MembershipState::Target),
             placement,
         }
     }

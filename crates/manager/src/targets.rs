@@ -7,8 +7,8 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 use truckee_format::SignedRoot;
 use truckee_protocol::{
-    FileRequest, Incarnation, Member, Placement, Refusal, Reply, Request, ShareReport, Standing,
-    VerifiedRoster,
+    FileRequest, Incarnation, Member, MembershipState, Placement, Refusal, Reply, Request,
+    ShareReport, VerifiedRoster,
 };
 use truckee_quorum::{Failure, RemoteFile};
 use truckee_transport::Lane;
@@ -227,7 +227,8 @@ impl Manager {
         let response = timeout(ANSWER_TIMEOUT, response).await.map_err(|_| Failure::Silent)?;
         match response.map_err(Failure::Call)? {
             Ok(Reply::Share(report))
-                if report.standing == Standing::Target && report.share_index == *index =>
+                if report.membership_state == MembershipState::Target
+                    && report.share_index == *index =>
             {
                 Ok(report)
             }

@@ -10,9 +10,9 @@ use truckee_format::{
     Signed, SignedBallot, SignedProposal, SignedRoot, Version,
 };
 use truckee_protocol::{
-    Acceptor, AcceptorReport, Credential, Epoch, Incarnation, ManagerBallot, Placement,
-    PlacementProposal, PlacementRegister, Refusal, Role, ShareReport, ShareSet,
-    SignedManagerBallot, SignedPlacementProposal, Standing, Takeover, TakeoverStep,
+    Acceptor, AcceptorReport, Credential, Epoch, Incarnation, ManagerBallot, MembershipState,
+    Placement, PlacementProposal, PlacementRegister, Refusal, Role, ShareReport, ShareSet,
+    SignedManagerBallot, SignedPlacementProposal, Takeover, TakeoverStep,
 };
 
 use crate::Mutation;
@@ -149,7 +149,11 @@ impl Transition<'_> {
             previous_placement: None,
             share_index: self.model.servers[server].index,
             incarnation: Incarnation(share.incarnation.into()),
-            standing: if share.is_released { Standing::Released } else { Standing::Voting },
+            membership_state: if share.is_released {
+                MembershipState::Released
+            } else {
+                MembershipState::Voting
+            },
             voted_epoch: share.voted_epoch_end.checked_sub(1).map(|epoch| Epoch(epoch.into())),
             acceptor: AcceptorReport::default(),
             register: PlacementRegister::default(),

@@ -347,7 +347,7 @@ pub struct ServerStatus {
 
 /// A share's relation to the highest placement that it has installed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Standing {
+pub enum MembershipState {
     /// A member that votes.
     Voting,
     /// A member that has not yet collected the previous epoch's state.
@@ -366,7 +366,7 @@ pub struct ShareSummary {
     /// The highest placement that the share has installed.
     pub placement: Arc<SignedPlacement>,
     /// The share's relation to it.
-    pub standing: Standing,
+    pub membership_state: MembershipState,
     /// The version of its highest root.
     pub latest_version: Version,
     /// The version of its data.
@@ -391,7 +391,7 @@ pub struct ShareReport {
     /// Which copy of that share it is.
     pub incarnation: Incarnation,
     /// Its relation to `placement`.
-    pub standing: Standing,
+    pub membership_state: MembershipState,
     /// The last epoch in which it was allowed to vote.
     pub voted_epoch: Option<Epoch>,
     /// Its voting state for versions.
@@ -412,7 +412,7 @@ impl ShareReport {
     /// Returns whether this is the intact share `index` of `placement`, and has not voted in it.
     pub fn is_non_voter_in(&self, placement: &Placement, index: ShareIndex) -> bool {
         self.incarnation == placement.get_member(index).incarnation
-            && self.standing != Standing::Released
+            && self.membership_state != MembershipState::Released
             && self.voted_epoch < Some(placement.epoch)
     }
 }

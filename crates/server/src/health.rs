@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use truckee_format::FileId;
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{HealthReport, Standing};
+use truckee_protocol::{HealthReport, MembershipState};
 use truckee_store::StoreError;
 
 use crate::Server;
@@ -68,7 +68,7 @@ impl Server {
             let Ok(hosted) = self.find_share(file_id) else { continue };
             let needs_catch_up = hosted.is_some_and(|hosted| {
                 let share = hosted.lock(self);
-                share.get_standing() == Standing::Voting
+                share.get_membership_state() == MembershipState::Voting
                     && (share.is_behind() || !share.state.damaged_nodes.is_empty())
             });
             if !needs_catch_up {

@@ -9,8 +9,8 @@ use truckee_client::{Encoding, Version};
 use truckee_format::{Entropy, FileId, SigningKey};
 use truckee_manager::{ManagerOptions, MoveReason};
 use truckee_protocol::{
-    Epoch, FileRequest, Incarnation, Member, Placement, PlacementCertificate, Refusal, Reply,
-    Request, Role, ShareSummary, Standing,
+    Epoch, FileRequest, Incarnation, Member, MembershipState, Placement, PlacementCertificate,
+    Refusal, Reply, Request, Role, ShareSummary,
 };
 use truckee_testkit::{Coalition, Liar, Lie, SimulatedGrid, Strategy, run_simulation};
 use truckee_transport::{Caller, Handler, Outcome};
@@ -202,7 +202,7 @@ fn endless_listing_of_invented_files_is_cut_off() {
             let certificate = PlacementCertificate { placement: placement.unwrap(), manager: None };
             ShareSummary {
                 placement: Arc::new(key.sign_record(certificate)),
-                standing: Standing::Voting,
+                membership_state: MembershipState::Voting,
                 latest_version: Version(1),
                 applied_version: Version(1),
                 size: 1,

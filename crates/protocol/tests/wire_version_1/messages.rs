@@ -123,7 +123,7 @@ pub fn build_requests() -> impl Iterator<Item = Request> {
 }
 
 fn build_replies() -> Vec<Reply> {
-    use Standing::*;
+    use MembershipState::*;
     let acceptor = AcceptorReport {
         fast_votes: Default::default(),
         promised: Some(attach_signature(BALLOT)),
@@ -140,20 +140,21 @@ fn build_replies() -> Vec<Reply> {
         previous_placement: None,
         share_index: ShareIndex(3),
         incarnation: Incarnation(33),
-        standing: Target,
+        membership_state: Target,
         voted_epoch: Some(EPOCH),
         acceptor: acceptor.clone(),
         register: PlacementRegister::default(),
     };
-    let summaries = [Voting, Joining, Target, Retired, Released].map(|standing| ShareSummary {
-        placement: build_placement(),
-        standing,
-        latest_version: Version(34),
-        applied_version: Version(35),
-        size: 36,
-        stored_bytes: 37,
-        deleted: true,
-    });
+    let summaries =
+        [Voting, Joining, Target, Retired, Released].map(|membership_state| ShareSummary {
+            placement: build_placement(),
+            membership_state,
+            latest_version: Version(34),
+            applied_version: Version(35),
+            size: 36,
+            stored_bytes: 37,
+            deleted: true,
+        });
     let data = RangeData {
         leaves: build_hashes(38),
         siblings: build_hashes(39),

@@ -11,7 +11,7 @@ use truckee_protocol::machine::recovery::{
 };
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    FileRequest, Refusal, Reply, RootCertificate, ShareReport, SignedPlacement, Standing,
+    FileRequest, MembershipState, Refusal, Reply, RootCertificate, ShareReport, SignedPlacement,
     SyncState, VoteCertificate,
 };
 use truckee_quorum::{Event, Failure, RemoteFile, Round, TreeSource};
@@ -158,8 +158,8 @@ impl<'a> Coordinator<'a> {
             let mut share = self.hosted.lock(self.server);
             share.offer_placement(&report.placement, report.previous_placement.as_ref()).ok()?;
         }
-        let is_valid = (report.standing, report.placement.epoch)
-            == (Standing::Voting, self.placement.epoch)
+        let is_valid = (report.membership_state, report.placement.epoch)
+            == (MembershipState::Voting, self.placement.epoch)
             && report.has_voted_in(&self.placement, index)
             && self.remote.authenticate_report(&report.acceptor, None);
         is_valid.then(|| RecoveryEvent::Report(index, Box::new(report.acceptor)))

@@ -15,7 +15,7 @@ use truckee_format::{FileId, Version};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::recovery::RecoveryOutcome;
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{Standing, get_root_version};
+use truckee_protocol::{MembershipState, get_root_version};
 
 use crate::Server;
 use crate::hosted_share::{HostedShare, LockedShare};
@@ -110,9 +110,9 @@ impl LockedShare<'_> {
         if self.state.recovery.is_running {
             return false;
         }
-        let standing = self.get_standing();
+        let membership_state = self.get_membership_state();
         if (self.get_pending_proposal().is_none() && !self.is_recovery_forced())
-            || !matches!(standing, Standing::Voting | Standing::Joining)
+            || !matches!(membership_state, MembershipState::Voting | MembershipState::Joining)
             || self.hosted.store_share.is_removed()
             || self.check_fork().is_err()
         {
@@ -121,7 +121,7 @@ impl LockedShare<'_> {
             self.server.watch_list.shares.lock().remove(&self.hosted.get_file_id());
             return false;
         }
-        let can_vote = standing == Standing::Voting && self.is_synced();
+        let can_vote = membership_state == MembershipState::Voting && self.is_synced();
         let (index, state) = (self.get_identity().1, &mut self.state.recovery);
         let delay = if state.has_waiting_reader {
             Timer::RecoveryStart.get_duration(Duration::ZERO, 0)

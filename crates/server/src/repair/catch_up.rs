@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use truckee_format::{Change, NodeId, SignedRoot, Version, View};
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{MAX_ROOT_COUNT, Standing};
+use truckee_protocol::{MAX_ROOT_COUNT, MembershipState};
 use truckee_quorum::{RemoteFile, TreeSource, TreeWalk, VersionPin};
 use truckee_store::{StagingBase, StoreError};
 use truckee_transport::Lane;
@@ -24,7 +24,8 @@ impl Repair<'_> {
     pub(super) async fn catch_up(&self) -> RepairResult {
         let result = self.copy_latest_version().await;
         let (failures, file_id) = (&self.server.catch_up_failures, self.hosted.get_file_id());
-        let is_voting = self.hosted.lock(self.server).get_standing() == Standing::Voting;
+        let is_voting =
+            self.hosted.lock(self.server).get_membership_state() == MembershipState::Voting;
         match &result {
             // The manager reports a move's target that fails, and chooses another.
             Err(error) if is_voting => {
@@ -96,7 +97,7 @@ impl Repair<'_> {
         for _ in 0..MAX_PIN_ATTEMPT_COUNT {
             let root = {
                 let share = self.hosted.lock(self.server);
-                let is_target = share.get_standing() == Standing::Target;
+                let is_target = share.get_membership_state() == MembershipState::Target;
                 share.store.get_latest_root().filter(|root| is_target && !root.deleted).cloned()
             };
             let Some(root) = root else { break };

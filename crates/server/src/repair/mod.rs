@@ -22,7 +22,7 @@ pub(crate) use sweep::run_sweeps;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{Fork, Standing, get_root_version};
+use truckee_protocol::{Fork, MembershipState, get_root_version};
 use truckee_quorum::{FetchError, RemoteFile};
 use truckee_store::StoreError;
 
@@ -153,7 +153,12 @@ impl Repair<'_> {
         self.remote.adopt_placement(&share.get_control().placement);
         let (blocked_files, file_id) = (&self.server.blocked_files, self.hosted.get_file_id());
         let fork = blocked_files.get_fork(&file_id);
-        if fork.is_some() || !matches!(share.get_standing(), Standing::Voting | Standing::Target) {
+        if fork.is_some()
+            || !matches!(
+                share.get_membership_state(),
+                MembershipState::Voting | MembershipState::Target
+            )
+        {
             blocked_files.set_waiting(file_id, false);
         }
         if let Some(fork) = fork {
@@ -161,14 +166,14 @@ impl Repair<'_> {
             return std::mem::take(&mut share.state.needs_resync).then_some(Step::ReportFork(fork));
         }
         share.apply_backlog();
-        match share.get_standing() {
+        match share.get_membership_state() {
             _ if self.hosted.store_share.is_removed() => None,
-            Standing::Released => None,
-            Standing::Retired => Some(Step::Release),
-            Standing::Joining => Some(Step::Join),
+            MembershipState::Released => None,
+            MembershipState::Retired => Some(Step::Release),
+            MembershipState::Joining => Some(Step::Join),
             _ if share.state.needs_resync || !share.is_synced() => Some(Step::Sync),
             _ if share.is_behind() || !share.state.damaged_nodes.is_empty() => Some(Step::CatchUp),
-            Standing::Voting | Standing::Target => None,
+            MembershipState::Voting | MembershipState::Target => None,
         }
     }
 

@@ -8,8 +8,8 @@ use tokio::time::Instant;
 use truckee_format::ShareIndex;
 use truckee_protocol::machine::share::{Control, ShareHost};
 use truckee_protocol::{
-    FileRequest, Placement, Refusal, Reply, ShareReport, ShareSet, SignedPlacement, Standing,
-    SyncState, get_root_version,
+    FileRequest, MembershipState, Placement, Refusal, Reply, ShareReport, ShareSet,
+    SignedPlacement, SyncState, get_root_version,
 };
 use truckee_quorum::{Event, Failure, Round};
 use truckee_transport::Lane;
@@ -156,7 +156,8 @@ impl Repair<'_> {
         let peers = self.ask_peers(placement, &FileRequest::Inspect, get_deadline).await?;
         // Members that are still joining show as well as voters that the placement is in use.
         let members = peers.select_voters(placement).union(peers.select_shares(|_, report| {
-            report.standing == Standing::Joining && report.placement.epoch == placement.epoch
+            report.membership_state == MembershipState::Joining
+                && report.placement.epoch == placement.epoch
         }));
         if !placement.quorums.is_sync_quorum(members)
             && self.get_placement().epoch == placement.epoch
@@ -182,7 +183,8 @@ impl Repair<'_> {
         let holders = peers
             .select_shares(|_, report| report.acceptor.applied_version >= version)
             .intersection(peers.select_voters(&placement));
-        let joiners = peers.select_shares(|_, report| report.standing == Standing::Joining);
+        let joiners =
+            peers.select_shares(|_, report| report.membership_state == MembershipState::Joining);
         let share = self.hosted.lock(self.server);
         if share.get_control().placement.epoch != placement.epoch {
             return Ok(());

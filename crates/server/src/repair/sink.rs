@@ -5,7 +5,7 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 use truckee_format::{Blob, Change, Hash, RecordRun, StagingId, compute_changes};
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{MAX_INLINE_BYTES, MAX_NODE_COUNT, Standing};
+use truckee_protocol::{MAX_INLINE_BYTES, MAX_NODE_COUNT, MembershipState};
 use truckee_quorum::{Rebuilt, RemoteFile, TreeSource, TreeWalk};
 use truckee_store::{StagingBase, StoreError};
 
@@ -95,7 +95,7 @@ impl<'a> Sink<'a> {
     /// Paces the copy of a move's target. A member catches up at full speed, since quorums need it.
     async fn limit_move_rate(&self, byte_count: usize) {
         let server = self.repair.server;
-        if self.repair.hosted.lock(server).get_standing() != Standing::Target {
+        if self.repair.hosted.lock(server).get_membership_state() != MembershipState::Target {
             return;
         }
         let start_time = server.repair_limits.move_pacer.reserve_bytes(byte_count, Instant::now());

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use truckee_format::{FileId, Version};
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{Evidence, ShareSet, Standing};
+use truckee_protocol::{Evidence, MembershipState, ShareSet};
 use truckee_quorum::RemoteFile;
 
 use super::{Repair, RepairError, RepairResult, repair_share};
@@ -107,10 +107,10 @@ impl Sweep<'_> {
         // A failure leaves the share in place until the next sweep.
         let _ = self.expire_if_abandoned(&hosted).await;
         let share = hosted.lock(server);
-        match share.get_standing() {
-            Standing::Voting => share.is_synced() && !share.is_behind(),
-            Standing::Joining | Standing::Retired => false,
-            Standing::Target | Standing::Released => true,
+        match share.get_membership_state() {
+            MembershipState::Voting => share.is_synced() && !share.is_behind(),
+            MembershipState::Joining | MembershipState::Retired => false,
+            MembershipState::Target | MembershipState::Released => true,
         }
     }
 
@@ -137,9 +137,10 @@ impl Sweep<'_> {
         let (server, file_id) = (self.server, hosted.get_file_id());
         let is_unfinished = || {
             let share = hosted.lock(server);
-            let standing = share.get_standing();
-            standing == Standing::Target
-                || (standing != Standing::Released && share.store.get_latest_root().is_none())
+            let membership_state = share.get_membership_state();
+            membership_state == MembershipState::Target
+                || (membership_state != MembershipState::Released
+                    && share.store.get_latest_root().is_none())
         };
         if !is_unfinished() {
             return Ok(());

@@ -7,8 +7,9 @@ use tokio::time::Instant;
 use truckee_format::{FileId, ShareIndex};
 use truckee_protocol::machine::share::{Control, ShareHost};
 use truckee_protocol::{
-    Epoch, Incarnation, MAX_LISTED_SHARES, Refusal, Reply, ShareSummary, SignedManagerBallot,
-    SignedPlacement, SignedPlacementProposal, SignedTombstone, Standing, get_root_version,
+    Epoch, Incarnation, MAX_LISTED_SHARES, MembershipState, Refusal, Reply, ShareSummary,
+    SignedManagerBallot, SignedPlacement, SignedPlacementProposal, SignedTombstone,
+    get_root_version,
 };
 
 use super::Answered;
@@ -84,7 +85,7 @@ impl Server {
                 let mut share = hosted.lock(self);
                 share.offer_placement(placement, None).map_err(convert_store_error)?;
                 // A manager with an older placement is redirected, which replaces nothing.
-                share.get_standing() == Standing::Retired
+                share.get_membership_state() == MembershipState::Retired
                     && share.get_control().placement.epoch == placement.epoch
             }
             None => {
@@ -117,13 +118,15 @@ impl Server {
             if share.get_control().placement.epoch > placement.epoch {
                 return Err(Refusal::Moved(share.get_control().placement.clone()));
             }
-            match share.get_standing() {
-                Standing::Voting | Standing::Joining => return Ok(share.answer_with_report()),
-                Standing::Target if hosted.store_share.get_share_index() == index => {
+            match share.get_membership_state() {
+                MembershipState::Voting | MembershipState::Joining => {
+                    return Ok(share.answer_with_report());
+                }
+                MembershipState::Target if hosted.store_share.get_share_index() == index => {
                     is_reusable = true
                 }
                 // Two managers that want different shares here would restart each other's copy forever.
-                Standing::Target
+                MembershipState::Target
                     if share
                         .state
                         .last_request
@@ -131,10 +134,10 @@ impl Server {
                 {
                     return Ok(share.answer_with_report());
                 }
-                Standing::Target => {}
+                MembershipState::Target => {}
                 // `check_replaceable` has found a retired share redundant. Its release may never
                 // come, if its successor is the one that died.
-                Standing::Retired | Standing::Released => {}
+                MembershipState::Retired | MembershipState::Released => {}
             }
         }
         let hosted = match existing {
@@ -193,7 +196,7 @@ impl LockedShare<'_> {
         let latest_root = self.store.get_latest_root();
         ShareSummary {
             placement: self.get_control().placement.clone(),
-            standing: self.get_effective_standing(),
+            membership_state: self.get_effective_membership_state(),
             latest_version: get_root_version(latest_root),
             applied_version: self.store.get_applied_version(),
             size: latest_root.map_or(0, |root| root.size),

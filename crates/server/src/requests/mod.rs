@@ -19,8 +19,8 @@ use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    FileRequest, HeadRequest, RecoveryRequest, Refusal, Reply, Request, Response, Role, ServerId,
-    StagingStep, Standing, WireVersion,
+    FileRequest, HeadRequest, MembershipState, RecoveryRequest, Refusal, Reply, Request, Response,
+    Role, ServerId, StagingStep, WireVersion,
 };
 use truckee_store::LogPosition;
 use truckee_transport::{Caller, Handler, Outcome};
@@ -261,7 +261,7 @@ impl Server {
                     .map_err(convert_store_error)?;
                 Ok(share.answer_inspection(caller))
             }
-            _ if share.get_standing() == Standing::Released => {
+            _ if share.get_membership_state() == MembershipState::Released => {
                 Err(Refusal::Moved(share.get_control().placement.clone()))
             }
             FileRequest::Promise { epoch, ballot } => share.promise_ballot(epoch, &ballot),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    DurablePosition, MAX_LISTED_FORKS, Refusal, Reply, Role, ServerId, SignedPosition, Standing,
-    SyncState, SyncStatus,
+    DurablePosition, MAX_LISTED_FORKS, MembershipState, Refusal, Reply, Role, ServerId,
+    SignedPosition, SyncState, SyncStatus,
 };
 use truckee_transport::Caller;
 
@@ -57,17 +57,17 @@ impl Server {
 }
 
 impl LockedShare<'_> {
-    /// Returns the standing to show to clients and managers, which must not count a share as a voter
+    /// Returns the membership state to show to clients and managers, which must not count a share as a voter
     /// while it is known to be unable to vote.
-    pub(super) fn get_effective_standing(&self) -> Standing {
+    pub(super) fn get_effective_membership_state(&self) -> MembershipState {
         let (server, file_id) = (self.server, self.hosted.get_file_id());
         let state = server.rollback_detector.get_recorded_state(self.get_control().synced_boot_id);
         let is_blocked = state > SyncState::Restarted
             || server.blocked_files.is_waiting(&file_id)
             || self.check_fork().is_err();
-        match self.get_standing() {
-            Standing::Voting if is_blocked => Standing::Joining,
-            standing => standing,
+        match self.get_membership_state() {
+            MembershipState::Voting if is_blocked => MembershipState::Joining,
+            membership_state => membership_state,
         }
     }
 
@@ -79,7 +79,7 @@ impl LockedShare<'_> {
             self.start_repair();
         }
         if caller.role != Role::Server {
-            report.standing = self.get_effective_standing();
+            report.membership_state = self.get_effective_membership_state();
             return self.answer_durably(Reply::Share(report));
         }
         let caller_position = self.server.witness_table.get_position(&ServerId(caller.key));

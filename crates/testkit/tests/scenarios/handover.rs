@@ -7,8 +7,8 @@ use tokio::time::sleep;
 use truckee_client::{Edit, File, StreamPosition};
 use truckee_format::ShareIndex;
 use truckee_protocol::{
-    FileRequest, Member, Placement, PlacementCertificate, Refusal, Request, ServerState,
-    SignedPlacement, Standing,
+    FileRequest, Member, MembershipState, Placement, PlacementCertificate, Refusal, Request,
+    ServerState, SignedPlacement,
 };
 use truckee_testkit::{SimulatedGrid, run_simulation};
 use truckee_transport::Lane;
@@ -75,8 +75,8 @@ impl Fixture {
         write_random_bytes(&self.grid, &self.file, &mut self.model, 0, FILE_BYTES).await;
     }
 
-    async fn get_standing(&self, server: usize) -> Standing {
-        self.manager.inspect_share(&self.grid, server).await.standing
+    async fn get_membership_state(&self, server: usize) -> MembershipState {
+        self.manager.inspect_share(&self.grid, server).await.membership_state
     }
 }
 
@@ -114,7 +114,7 @@ fn former_member_keeps_an_accepted_version_until_its_successor_has_it() {
         drop_requests(grid, holders, |request| matches!(request, FileRequest::ReadRange { .. }));
         drop_requests(grid, &[former], |_| true);
         fixture.install_placement(&[&holders[1..], &fixture.targets].concat()).await;
-        assert_eq!(fixture.get_standing(fixture.targets[0]).await, Standing::Voting);
+        assert_eq!(fixture.get_membership_state(fixture.targets[0]).await, MembershipState::Voting);
 
         drop_requests(grid, &[former], |request| {
             !matches!(request, FileRequest::InstallPlacement { .. } | FileRequest::Inspect)
@@ -122,12 +122,12 @@ fn former_member_keeps_an_accepted_version_until_its_successor_has_it() {
         let acceptor = fixture.manager.inspect_share(grid, former).await.acceptor;
         assert_eq!((acceptor.applied_version.0, acceptor.accepted.is_some()), (1, true));
         fixture.install_placement(&[former]).await;
-        assert_eq!(fixture.get_standing(former).await, Standing::Retired);
+        assert_eq!(fixture.get_membership_state(former).await, MembershipState::Retired);
 
         holders.iter().for_each(|server| grid.set_interceptor(*server, None));
         assert_shares_sound(&reopen_file(grid, &fixture.file).await).await;
         sleep(6 * SETTLING_TIME).await;
-        assert_eq!(fixture.get_standing(former).await, Standing::Released);
+        assert_eq!(fixture.get_membership_state(former).await, MembershipState::Released);
     });
 }
 
@@ -146,12 +146,12 @@ fn former_member_becomes_a_target_only_once_a_write_quorum_has_its_version() {
         let response =
             pool.send(grid.get_server_id(former), Lane::Interactive, request, None).await;
         assert_eq!(response, Ok(Err(Refusal::Syncing)));
-        assert_eq!(fixture.get_standing(former).await, Standing::Retired);
+        assert_eq!(fixture.get_membership_state(former).await, MembershipState::Retired);
 
         grid.start_server(holders[1]);
         sleep(SETTLING_TIME).await;
         let report = fixture.manager.prepare_target(grid, former, &fixture.next, share_index).await;
-        assert_eq!(report.standing, Standing::Target);
+        assert_eq!(report.membership_state, MembershipState::Target);
     });
 }
 
@@ -164,7 +164,7 @@ fn late_member_joins_after_a_release_and_three_losses() {
         let (former, late_member) = (fixture.holders[0], fixture.holders[1]);
         fixture.grid.kill_server(late_member);
         fixture.install_placement(&fixture.targets).await;
-        assert_eq!(fixture.get_standing(former).await, Standing::Released);
+        assert_eq!(fixture.get_membership_state(former).await, MembershipState::Released);
         fixture.overwrite_file().await;
 
         let (grid, lost_servers) = (&fixture.grid, &fixture.holders[7..]);
@@ -174,7 +174,7 @@ fn late_member_joins_after_a_release_and_three_losses() {
         });
         grid.start_server(late_member);
         sleep(SETTLING_TIME).await;
-        assert_eq!(fixture.get_standing(late_member).await, Standing::Voting);
+        assert_eq!(fixture.get_membership_state(late_member).await, MembershipState::Voting);
         let file = reopen_file(grid, &fixture.file).await;
         write_random_bytes(grid, &file, &mut fixture.model, 0, KIB).await;
         assert_contents(&file, &fixture.model).await;

@@ -6,8 +6,8 @@ use truckee_format::{ShareIndex, SignedBallot, VersionByte};
 
 use crate::votes::implement_extended_encoding;
 use crate::{
-    Epoch, FastVotes, Incarnation, PlacementRegister, ServerId, SignedPlacement, SignedTombstone,
-    Standing,
+    Epoch, FastVotes, Incarnation, MembershipState, PlacementRegister, ServerId, SignedPlacement,
+    SignedTombstone,
 };
 
 /// The store keeps this record for the server and does not interpret it.
@@ -69,15 +69,15 @@ impl Control {
     }
 
     /// Returns the relation of the share `index` on `server` to the installed placement.
-    pub fn get_standing(&self, server: ServerId, index: ShareIndex) -> Standing {
+    pub fn get_membership_state(&self, server: ServerId, index: ShareIndex) -> MembershipState {
         let member = self.placement.get_member(index);
         let is_member = member.server == server && member.incarnation == self.incarnation;
         match self.voted_epoch {
-            _ if self.is_released => Standing::Released,
-            Some(epoch) if is_member && epoch == self.placement.epoch => Standing::Voting,
-            _ if is_member => Standing::Joining,
-            Some(_) => Standing::Retired,
-            None => Standing::Target,
+            _ if self.is_released => MembershipState::Released,
+            Some(epoch) if is_member && epoch == self.placement.epoch => MembershipState::Voting,
+            _ if is_member => MembershipState::Joining,
+            Some(_) => MembershipState::Retired,
+            None => MembershipState::Target,
         }
     }
 

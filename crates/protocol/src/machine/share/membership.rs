@@ -6,8 +6,8 @@ use truckee_format::SignedProposal;
 
 use super::{ShareHost, ShareMachine};
 use crate::{
-    AcceptorReport, Epoch, FastVotes, PlacementRegister, Refusal, SignedManagerBallot,
-    SignedPlacement, SignedPlacementProposal, Standing, get_root_version,
+    AcceptorReport, Epoch, FastVotes, MembershipState, PlacementRegister, Refusal,
+    SignedManagerBallot, SignedPlacement, SignedPlacementProposal, get_root_version,
 };
 
 impl<H: ShareHost> ShareMachine<'_, H> {
@@ -34,7 +34,10 @@ impl<H: ShareHost> ShareMachine<'_, H> {
                     .cloned();
             }
         })?;
-        if matches!(self.host.get_standing(), Standing::Joining | Standing::Retired) {
+        if matches!(
+            self.host.get_membership_state(),
+            MembershipState::Joining | MembershipState::Retired
+        ) {
             self.host.request_repair(false);
         }
         Ok(())
@@ -117,7 +120,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
     /// Lets the share vote once its handover into `epoch` is complete, unless it has moved on since.
     pub fn finish_handover(&mut self, epoch: Epoch) -> Result<(), H::Error> {
         if self.host.get_control().placement.epoch != epoch
-            || self.host.get_standing() != Standing::Joining
+            || self.host.get_membership_state() != MembershipState::Joining
         {
             return Ok(());
         }

@@ -16,7 +16,7 @@ pub use memory::MemoryShare;
 use truckee_format::{Ballot, ShareIndex, SignedProposal, SignedRoot};
 
 use crate::{
-    Acceptor, AcceptorReport, Epoch, FastVotes, Refusal, ServerId, ShareReport, Standing,
+    Acceptor, AcceptorReport, Epoch, FastVotes, MembershipState, Refusal, ServerId, ShareReport,
     get_root_version,
 };
 
@@ -63,9 +63,9 @@ pub trait ShareHost: Sized {
     }
 
     /// Returns the share's relation to its placement.
-    fn get_standing(&self) -> Standing {
+    fn get_membership_state(&self) -> MembershipState {
         let (server, index) = self.get_identity();
-        self.get_control().get_standing(server, index)
+        self.get_control().get_membership_state(server, index)
     }
 
     /// Returns whether the share knows a root beyond its data.
@@ -111,7 +111,7 @@ pub trait ShareHost: Sized {
             previous_placement: control.previous_placement.clone(),
             share_index: self.get_identity().1,
             incarnation: control.incarnation,
-            standing: self.get_standing(),
+            membership_state: self.get_membership_state(),
             voted_epoch: control.voted_epoch,
             acceptor: self.build_acceptor_report(),
             register: control.register.clone(),
@@ -133,11 +133,11 @@ impl<H: ShareHost> ShareMachine<'_, H> {
             return Err(Refusal::Moved(placement.clone()));
         }
         let has_missed_move = epoch > placement.epoch;
-        match self.host.get_standing() {
+        match self.host.get_membership_state() {
             _ if has_missed_move => {}
-            Standing::Voting if self.host.is_synced() => return Ok(()),
-            Standing::Voting | Standing::Joining => {}
-            Standing::Target | Standing::Retired | Standing::Released => {
+            MembershipState::Voting if self.host.is_synced() => return Ok(()),
+            MembershipState::Voting | MembershipState::Joining => {}
+            MembershipState::Target | MembershipState::Retired | MembershipState::Released => {
                 return Err(Refusal::NoSuchShare);
             }
         }
