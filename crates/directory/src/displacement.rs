@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use truckee_client::{FileId, Version};
+use truckee_client::{ContentId, FileId, FileStatus, Version};
 
 use crate::entry::{Sealer, StoredEntry};
 use crate::intent::check_plan;
@@ -27,23 +27,36 @@ pub enum Precondition {
     ///
     /// Of the change and a racing [`crate::Directories::commit_edit`], only one succeeds.
     Version(FileId, Version),
+    /// Like [`Self::Version`], for any version with these bytes, whatever its attributes.
+    Contents(FileId, ContentId),
 }
 
 impl Precondition {
-    /// Checks all but the version.
+    /// Checks all but the file's status.
     pub(crate) fn check_entry(self, name: &[u8], stored: Option<&StoredEntry>) -> Result<()> {
         let file_id = stored.map(|stored| stored.file_id);
         match self {
             Self::Absent if file_id.is_some() => Err(Error::AlreadyExists(name.to_vec())),
-            Self::File(expected) | Self::Version(expected, _) if file_id != Some(expected) => {
+            Self::File(expected) | Self::Version(expected, _) | Self::Contents(expected, _)
+                if file_id != Some(expected) =>
+            {
                 Err(Error::EntryChanged(name.to_vec()))
             }
             _ => Ok(()),
         }
     }
 
-    fn get_version(self) -> Option<Version> {
-        if let Self::Version(_, version) = self { Some(version) } else { None }
+    /// Returns whether the precondition depends on the file's status.
+    fn needs_status(self) -> bool {
+        matches!(self, Self::Version(..) | Self::Contents(..))
+    }
+
+    fn accepts_status(self, status: &FileStatus) -> bool {
+        match self {
+            Self::Version(_, version) => status.version == version,
+            Self::Contents(_, content_id) => status.content_id == content_id,
+            _ => true,
+        }
     }
 }
 
@@ -87,8 +100,7 @@ impl Displacement {
 
     /// Looks up the entry, unless the plan cannot depend on it.
     pub(crate) async fn find_target(&self) -> Result<Option<Entry>> {
-        let is_unlink =
-            self.purpose == Purpose::RemoveFile && self.precondition.get_version().is_none();
+        let is_unlink = self.purpose == Purpose::RemoveFile && !self.precondition.needs_status();
         if is_unlink || self.precondition == Precondition::Absent {
             return Ok(None);
         }
@@ -115,7 +127,7 @@ impl Displacement {
     fn needs_participant(&self, stored: &StoredEntry) -> bool {
         let is_replaced_file =
             stored.kind == FileKind::File && matches!(self.purpose, Purpose::Replace(_));
-        self.precondition.get_version().is_some()
+        self.precondition.needs_status()
             || (stored.is_owner && (stored.kind == FileKind::Directory || is_replaced_file))
     }
 
@@ -132,8 +144,7 @@ impl Displacement {
             if self.needs_participant(&target.stored) {
                 self.participant = Some(target.stored.clone());
                 match Box::pin(self.add_participant(&mut transaction, target)).await {
-                    Err(error)
-                        if error.is_deleted() && self.precondition.get_version().is_none() => {}
+                    Err(error) if error.is_deleted() && !self.precondition.needs_status() => {}
                     result => result?,
                 }
             }
@@ -145,12 +156,19 @@ impl Displacement {
     }
 
     async fn add_participant(&self, transaction: &mut Transaction, target: &Entry) -> Result<()> {
-        let (name, expected_version) = (self.name.clone(), self.precondition.get_version());
-        let file = self.directory.open_file(target).await?;
-        if let Some(expected) = expected_version
-            && file.get_status().await?.version != expected
-        {
-            return Err(Error::EntryChanged(name));
+        let (name, mut expected_version) = (self.name.clone(), None);
+        let mut file = self.directory.open_file(target).await?;
+        if self.precondition.needs_status() {
+            let status = file.get_status().await?;
+            if !self.precondition.accepts_status(&status) {
+                return Err(Error::EntryChanged(name));
+            }
+            match self.precondition {
+                Precondition::Contents(..) if target.kind != FileKind::Directory => {
+                    file = file.to_content_exclusive(&status);
+                }
+                _ => expected_version = Some(status.version),
+            }
         }
         // The file of a link keeps its owner, so no write to it can be lost.
         if target.is_link() {

@@ -113,10 +113,11 @@ impl Volume {
         let owner = match is_directory {
             true => directory.remove_directory(name).await?,
             false => match directory.remove_file(name, Precondition::Any).await {
-                Err(Error::IsDirectory(_))
-                    if is_directory_link(&directory.get_entry(name).await?) =>
-                {
-                    directory.remove_directory(name).await?
+                Err(Error::IsDirectory(_)) => {
+                    let link = Some(directory.get_entry(name).await?)
+                        .filter(is_directory_link)
+                        .ok_or(Errno::EISDIR)?;
+                    directory.remove_directory_if(name, Precondition::File(link.file_id)).await?
                 }
                 result => result?,
             },

@@ -38,7 +38,7 @@ async fn compare_with_base(
         return Ok(None);
     }
     let status = parent.get_directory()?.open_file(entry).await?.get_status().await?;
-    Ok((status.content_id == content_id).then_some(Precondition::Version(file_id, status.version)))
+    Ok((status.content_id == content_id).then_some(Precondition::Contents(file_id, content_id)))
 }
 
 impl Volume {
@@ -90,6 +90,15 @@ impl Rename<'_> {
             tokio::try_join!(biased; directory.get_entry(name), destination.find_entry(new_name))?;
         // Otherwise a crash could leave the new name with an incomplete file.
         volume.flush_file(source.file_id).await?;
+        if target.as_ref().is_some_and(|target| target.file_id == source.file_id) {
+            // Nothing changes, unless the two lookups have straddled another client's rename.
+            let precondition = if self.may_replace {
+                Precondition::File(source.file_id)
+            } else {
+                Precondition::Absent
+            };
+            return self.commit_rename(precondition).await;
+        }
         self.check_backup(&source).await?;
         let session =
             target.as_ref().and_then(|target| volume.write_back.find_session(target.file_id));
@@ -99,7 +108,6 @@ impl Rename<'_> {
     /// Returns `false` if `target` is out of date.
     async fn replace_target(&self, source: &Entry, target: Option<&Entry>) -> Result<bool> {
         let Self { volume, parent, name, new_parent, new_name, .. } = *self;
-        let (directory, destination) = (parent.get_directory()?, new_parent.get_directory()?);
         let (base_versions, location) =
             (&volume.write_back.base_versions, new_parent.locate_child(new_name));
         let path = volume.build_base_path(&location);
@@ -116,16 +124,23 @@ impl Rename<'_> {
                 })?
             }
         };
-        match directory.rename_entry(name, destination, new_name, precondition).await {
-            Err(Error::EntryChanged(_) | Error::AlreadyExists(_)) if self.may_replace => {
-                return Ok(false);
-            }
-            result => result?,
+        if !self.commit_rename(precondition).await? {
+            return Ok(false);
         }
-        if target.is_none_or(|target| target.file_id != source.file_id) {
-            self.record_rename(source, target, save_base);
-        }
+        self.record_rename(source, target, save_base);
         Ok(true)
+    }
+
+    /// Returns `false` if `precondition` fails for a rename that may replace its target.
+    async fn commit_rename(&self, precondition: Precondition) -> Result<bool> {
+        let (directory, destination) =
+            (self.parent.get_directory()?, self.new_parent.get_directory()?);
+        match Box::pin(directory.rename_entry(self.name, destination, self.new_name, precondition))
+            .await
+        {
+            Err(Error::EntryChanged(_) | Error::AlreadyExists(_)) if self.may_replace => Ok(false),
+            result => Ok(result.map(|()| true)?),
+        }
     }
 
     /// Checks a rename such as `f` to `f~` or `f.blend` to `f.blend1`, with which a program that
@@ -162,12 +177,14 @@ impl Rename<'_> {
         }
         let Some(node) = volume.find_entry_node(self.parent, source) else { return };
         if let Some(contents) = node.get_newest_contents() {
-            let old_entry = self.parent.locate_child(self.name).entry;
+            let old_location = self.parent.locate_child(self.name);
+            let old_path = volume.build_base_path(&old_location);
             let mut table = volume.write_back.base_versions.lock_table();
+            table.forget_savers(source.file_id, &old_path);
             if let Some(target) = target.filter(|_| save_base.is_some()) {
                 table.inherit_writers(source.file_id, target.file_id);
             }
-            table.record_removal(&old_entry, contents);
+            table.record_removal(&old_location.entry, contents);
             table.record_insertion(&location.entry, contents, save_base);
         }
         node.state.lock().location = location;

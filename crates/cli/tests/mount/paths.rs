@@ -104,7 +104,12 @@ fn rmdir_that_races_creations_loses_no_file() {
                 fs::remove_dir(directory)
             });
             // The second mount takes the name as soon as it is free.
-            while !removal.is_finished() && second.get_path(name).exists() {}
+            let is_listed = || {
+                fs::read_dir(second.get_path(""))
+                    .unwrap()
+                    .any(|entry| entry.unwrap().file_name() == **name)
+            };
+            while !removal.is_finished() && is_listed() {}
             let recreation = fs::create_dir_all(second.get_path(name))
                 .and_then(|()| create_file(&second, "second"));
             (removal.join().unwrap(), [("first", creation.join().unwrap()), ("second", recreation)])

@@ -213,6 +213,35 @@ fn local_appends_during_a_save_by_rename_are_no_conflict() {
     }
 }
 
+#[test]
+fn save_by_rename_succeeds_while_another_client_changes_attributes() {
+    let (grid, root) = start_grid();
+    let [local, remote] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let path = local.get_path("f");
+    fs::write(&path, "0").unwrap();
+    for index in 0..10 {
+        assert_eq!(fs::read_to_string(&path).unwrap(), index.to_string());
+        std::thread::scope(|scope| {
+            let save = scope.spawn(|| save_by_rename(&path, &(index + 1).to_string()).unwrap());
+            while !save.is_finished() {
+                fs::set_permissions(remote.get_path("f"), Permissions::from_mode(0o600)).unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn moving_a_saved_file_back_is_no_repetition_of_its_save() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    for save in ["sed -i s/base/edited/ f", "read x < f; echo edited > f"] {
+        let (outcome, contents) =
+            run_around_remote_change(&mounts, "sh", &format!("{save}; mv f old"), "mv old f");
+        outcome.expect_text();
+        assert_eq!(contents, "edited");
+    }
+}
+
 /// Runs `first_part` and `second_part` in one `shell` on `local`. Between them, `remote` appends to
 /// the file `f` and an unrelated process reads it. Returns the outcome and the final contents.
 fn run_around_remote_change(

@@ -175,6 +175,15 @@ impl BaseTable {
         }
     }
 
+    /// Forgets the writers of `file_id` that have a base at `path`, which the file is leaving. Their
+    /// save is complete, so moving the file back does not repeat it.
+    pub(crate) fn forget_savers(&mut self, file_id: FileId, path: &BasePath) {
+        if let Some(mut writers) = self.writers.remove(&file_id) {
+            writers.retain(|writer| self.find_base(writer, path, None).is_none());
+            self.writers.insert(file_id, writers);
+        }
+    }
+
     /// Records that this mount has created or renamed `directory_id`.
     pub(crate) fn record_placement(&mut self, directory_id: FileId) {
         self.placement_count += 1;
