@@ -22,8 +22,12 @@ subtrees. A test rewrites a 60 GB sparse file with 2,990 ranges as one version.
 The kernel splits a `write` and marks no request as the last. With a 1 MiB limit, `dd bs=1M` looks exactly like one endless call,
 and holding it back would send every copy through the local disk. The limit is therefore 255 pages and 1 byte: that fits the
 kernel's 256 pages at any alignment, so all requests but the last have exactly this size, and almost no call is a multiple of it.
-A 1 MiB write costs a second request. For the rare multiple, an ordinary write ends at the next call or after 5 s. An `O_SYNC`
-write cannot wait, so the mount reads the call's length from `/proc/PID/syscall`, and prefers durability if it may not.
+A 1 MiB write costs a second request.
+
+That missed `writev`, whose requests end after 256 buffers of any size: the independent check tore 8 of 12 appended records. So the mount also
+reads the call's length from `/proc/PID/syscall`, and the buffer lengths from `/proc/PID/mem`. It does so for each append and `O_SYNC` write,
+and otherwise only when a descriptor's request length changes. Where ptrace rules forbid that, the odd limit still covers `write`, and
+an `O_SYNC` write commits each request, because durability matters more.
 
 ## The first `close`
 

@@ -36,19 +36,23 @@ A lease orders writers, but says nothing of what a writer read before it got the
   carries no descriptor in FUSE, so the mount cannot know who has seen the size.
 - *Conflict after any change since the open* is 0.1's rule, and makes waiting for a lease pointless.
 
-The mount keeps 0.1's rule, reports it at the `write`, and moves the base at a lock, a reread, or a wait by a descriptor
+The mount keeps 0.1's rule, reports it at the `write`, and moves the base at a lock, a read after a refusal, or a wait by a descriptor
 that can have relied only on an unchanged size. A session remembers the first version after the last foreign change, so the
 mount's own commits need not update each descriptor.
 
 ## Appends
 
-A lease for appends would let one long-lived logger lock out all others. Committing each append in its call is exact, but costs
-two synced rounds for each line. Only probing for leases before the first one leaves a window in which a rename or a full disk
-fails the commit at `close`, which `echo` ignores. So a descriptor's append is committed in its call, which moves the commit of
-`echo >>` without adding one, and those within the next second are buffered.
+A lease for appends would let one long-lived logger lock out all others, so each append is committed in its call. That moves the
+commit of `echo >>` without adding one, but costs a program that logs through one descriptor a commit for each write.
+
+I first buffered the appends that followed within a second of a committed one. The independent check saved the file by rename from
+another mount in that second, and the buffered line was refused only at `close`. Buffering under a briefly held lease would be safe, but a
+killed logger would then block all others for 12 s. Appends are buffered only under a lease that the mount holds anyway.
 
 ## What failed
 
+- **Moving a descriptor's base at a read that covers its earlier reads** lost 34 of 48 members when Python's `zipfile` appended on two
+  mounts. It finds the end first, and its buffered read of 1 MiB covers everything.
 - **Verifying a lapsed lease before each write** stalled a writer for 30 s in an outage and then failed it; the existing outage
   test caught it. A paused holder gets a definite answer from the servers, so only that case refuses the write. Without an
   answer the write is buffered, and the condition on its commit protects other clients.

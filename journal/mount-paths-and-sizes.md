@@ -36,8 +36,8 @@ discard every reply that would have updated it.
 Without invalidations, a reply is dropped only because another was applied. Then two consecutive requests suffice: whatever
 displaces the second was sent after the first began. An open with uncached attributes makes exactly two, `LOOKUP` and
 `GETATTR`. To keep one round trip, the mount answers the second from the first, which weakens the argument, because that
-answer can be older than its request. So an open also sends `FUSE_NOTIFY_STORE` with no bytes at the newest size, which
-raises `i_size` unconditionally and locks no page. Only a lookup that finds a smaller size still invalidates.
+answer can be older than its request. So the first read into the page cache [corrects the size](mount-read-versions.md).
+A `FUSE_NOTIFY_STORE` with no bytes at each open was tried first, and does not raise `i_size`. Only a lookup that finds a smaller size still invalidates.
 
 A single `SEEK_END` on an old descriptor can still lose its reply to another thread's older one. Raising `i_size` there too
 would expose the zero-filled end of a cached page, which at an open the kernel drops anyway.

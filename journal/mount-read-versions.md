@@ -37,3 +37,18 @@ kernel sends a dirty page through an arbitrary mapped descriptor, so the mount r
 
 A cached page is reused with no request. Without a `stat`, `open` or lock, `sendfile` through an old descriptor stays at its version.
 Polling would bound that, at the price of mixing versions in a slow download.
+
+## The size of the pages
+
+A commit between a copier's `fstat` and its first page gave one version's bytes with another's size. The stress run has 1 to 6 threads
+that call `shutil.copyfile` while another mount rewrites the file with changing sizes, without a pause.
+
+| Design | Cut short | Padded with zeros | Copies |
+|---|---|---|---|
+| An empty `FUSE_NOTIFY_STORE` raises the size; a short read lowers it | 56 | 1 | 3,033 |
+| The store carries the file's last byte | 0 | 2 | 1,323 |
+| Also, a first readahead that may have to lower the size fails, and the kernel repeats it | 0 | 3 | 9,151 |
+
+The empty store was a misreading: `fuse_write_update_attr` raises the size only if a byte was written. The kernel ignores a short
+read if the attributes changed while it was in flight. Once the version is fixed, the mount delays such changes, which is why the
+repeated read succeeds. It cannot see a read that is still in the kernel's queue, and no notification lowers a size, so a narrow race remains.

@@ -19,27 +19,21 @@ use crate::volume::Volume;
 
 /// `st_blksize`, by which programs size their buffers. Each read request costs a round trip.
 const PREFERRED_IO_BYTES: u32 = 1 << 20;
+const RECENT_SIZE_COUNT: usize = 16;
 
 /// A file's size and attributes, as programs on this mount see them.
-#[derive(Clone, Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Snapshot {
     /// It is `None` if the snapshot includes buffered changes.
     pub(crate) version: Option<Version>,
     pub(crate) size: u64,
     pub(crate) attributes: Attributes,
-    /// The version under any buffered changes. It is `None` for a deleted file.
-    pub(crate) status: Option<FileStatus>,
 }
 
 impl From<&FileStatus> for Snapshot {
     fn from(status: &FileStatus) -> Self {
         let attributes = Attributes::from_metadata(&status.metadata);
-        Self {
-            version: Some(status.version),
-            size: status.size,
-            attributes,
-            status: Some(status.clone()),
-        }
+        Self { version: Some(status.version), size: status.size, attributes }
     }
 }
 
@@ -75,10 +69,10 @@ impl Volume {
     }
 
     pub(crate) fn build_file_attr(&self, node: &Node, snapshot: Snapshot) -> FileAttr {
-        let (Snapshot { size, attributes, status, .. }, mut state) = (snapshot, node.state.lock());
-        let statuses = [state.status.take(), status].into_iter().flatten();
-        (state.attributes, state.status) =
-            (attributes, statuses.max_by_key(|status| status.version));
+        let (Snapshot { size, attributes, .. }, mut state) = (snapshot, node.state.lock());
+        state.attributes = attributes;
+        state.recent_sizes.truncate(RECENT_SIZE_COUNT - 1);
+        state.recent_sizes.push_front(size);
         let file_attr = FileAttr {
             ino: node.number,
             size,
@@ -137,10 +131,7 @@ impl Volume {
         };
         if let Some(session) = self.write_back.find_session(node.get_file_id()) {
             session.refresh_caller_pages(caller).await;
-            if session.keep_stale_pages(number, handle.is_some()) {
-                // The kernel then passes the reply on to the caller without adopting its size.
-                self.kernel.invalidate_attributes(number).map_err(Errno::from)?;
-            }
+            session.prepare_size_reply(number, file_attr.size, handle.is_some()).await?;
         }
         Ok(file_attr)
     }
@@ -186,7 +177,7 @@ impl Volume {
                 Some(open_file.session.clone())
             }
             (Some(size), None, _) => Some(self.truncate_file(&node, caller, size, change).await?),
-            (None, _, Some(session)) => match session.find_writer(caller)? {
+            (None, _, Some(session)) => match session.find_writer(caller).await? {
                 Some(handle) => {
                     session.buffer_attributes(handle, change).map(|()| Some(session))?
                 }

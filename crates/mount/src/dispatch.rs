@@ -23,6 +23,7 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use truckee_directory::{FileKind, MAX_NAME_BYTES};
 
+use crate::calls::MAX_WRITE_BYTES;
 use crate::errno::{Failure, Result};
 use crate::kernel::ThreadId;
 use crate::kernel_cache::{Ttls, add_attribute_ttl};
@@ -31,7 +32,6 @@ use crate::listing::ListedEntry;
 use crate::lock_table::{LockKind, LockRequest};
 use crate::namespace::Creation;
 use crate::open_file::has_flag;
-use crate::session::MAX_WRITE_BYTES;
 use crate::volume::Volume;
 
 const MAX_BACKGROUND_REQUESTS: u16 = 64;
@@ -381,7 +381,7 @@ impl Filesystem for Dispatcher {
         self.run_request(async move |volume| {
             // The kernel names an owner in every read but those that fill its page cache.
             let result = match owner {
-                Some(_) => volume.read_file(handle, offset, length).await,
+                Some(_) => volume.read_file(handle, offset, length, caller).await,
                 None => Box::pin(volume.read_pages(handle, offset, length, caller)).await,
             };
             send_data(reply, result);

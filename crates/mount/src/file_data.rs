@@ -5,31 +5,55 @@ use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, Whence, WriteFlags};
 use rustix::fs::OFlags;
 
 use crate::attributes::check_file_size;
+use crate::calls::{Continuation, MAX_WRITE_BYTES};
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::open_file::{OpenFile, has_flag};
 use crate::prefetch::Source;
+use crate::read_run::ReadExtent;
 use crate::session::{FlushScope, WriteRequest};
 use crate::volume::Volume;
 
 impl Volume {
     /// Reads up to `length` bytes at `offset`, for a `read` call.
-    pub async fn read_file(&self, handle: FileHandle, offset: u64, length: u32) -> Result<Bytes> {
+    pub async fn read_file(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        length: u32,
+        caller: ThreadId,
+    ) -> Result<Bytes> {
         let open_file = self.open_files.get_handle(handle)?;
-        let OpenFile { session, reader, runs, base, .. } = &*open_file;
+        let OpenFile { session, reader, runs, read_calls, base, .. } = &*open_file;
         let bytes = offset..offset.saturating_add(length.into());
-        let change_count = session.begin_read(handle)?;
+        session.check_reader(handle)?;
+        let find_extent = || {
+            let continuation =
+                read_calls.classify_request(&*self.kernel, caller, bytes.clone(), false);
+            if continuation != Continuation::None || length as usize >= MAX_WRITE_BYTES {
+                ReadExtent::MoreRequests
+            } else if open_file
+                .node
+                .state
+                .lock()
+                .recent_sizes
+                .iter()
+                .any(|size| size + 1 == bytes.end)
+            {
+                // Python and Go ask for one byte past the size, and then read on until the end.
+                ReadExtent::WholeFile
+            } else {
+                ReadExtent::OnlyRequest
+            }
+        };
         let (view, data) = match reader.is_pinned() {
             true => reader.read_range(bytes.clone()).await?,
-            false => {
-                let read_latest = Box::pin(session.read_range(reader, bytes.clone()));
-                runs.read_range(reader, bytes.clone(), change_count, read_latest).await?
-            }
+            false => runs.read_range(session, reader, (caller, bytes.clone()), find_extent).await?,
         };
         if self.options.pins_open_files && open_file.can_write {
             session.check_base(handle)?;
         }
-        session.finish_read(handle, view.get_status(), &bytes)?;
+        session.finish_read(handle, view.get_status())?;
         base.record_read(offset, view.get_status().content_id);
         Ok(data)
     }
@@ -44,11 +68,26 @@ impl Volume {
     ) -> Result<Bytes> {
         let open_file = self.open_files.get_handle(handle)?;
         if self.options.pins_open_files && !open_file.can_write {
-            return self.read_file(handle, offset, length).await;
+            return self.read_file(handle, offset, length, caller).await;
         }
         let bytes = offset..offset.saturating_add(length.into());
-        let (content_id, data) =
-            open_file.session.read_pages((handle, caller), &open_file.reader, bytes).await?;
+        let sizes = open_file.node.state.lock().recent_sizes.clone();
+        let min_size = sizes.iter().copied().min().unwrap_or(0);
+        let is_first_readahead = !open_file.session.has_pages(open_file.node.number)
+            && (offset == 0 || u64::from(length) > procfs::page_size());
+        let (content_id, data) = open_file
+            .session
+            .read_pages((handle, caller), &open_file.reader, bytes, min_size)
+            .await?;
+        // The kernel may have a larger size, and ignore this short read because of a reply to another
+        // thread. It repeats a failed readahead silently, and such replies then wait.
+        if is_first_readahead
+            && data.len() < length as usize
+            && sizes.iter().any(|size| *size > offset + data.len() as u64)
+        {
+            open_file.session.forget_page_read(handle)?;
+            return Err(Errno::EAGAIN.into());
+        }
         open_file.base.record_read(offset, content_id);
         Ok(data)
     }
@@ -62,17 +101,24 @@ impl Volume {
         (flags, write_flags): (OpenFlags, WriteFlags),
         caller: ThreadId,
     ) -> Result<()> {
-        let OpenFile { session, base, .. } = &*self.open_files.get_handle(handle)?;
+        let OpenFile { session, runs, write_calls, base, .. } =
+            &*self.open_files.get_handle(handle)?;
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             return session.write_pages(handle, offset, data).await;
         }
+        runs.end_runs();
+        let (is_append, is_synchronous) =
+            (has_flag(flags, OFlags::APPEND), has_flag(flags, OFlags::SYNC));
+        let (bytes, is_durable) =
+            (offset..offset.saturating_add(data.len() as u64), is_append || is_synchronous);
         let request = WriteRequest {
             handle,
             caller,
             offset,
             data,
-            is_append: has_flag(flags, OFlags::APPEND),
-            is_synchronous: has_flag(flags, OFlags::SYNC),
+            continuation: write_calls.classify_request(&*self.kernel, caller, bytes, is_durable),
+            is_append,
+            is_synchronous,
             drops_privileges: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
         };
         if !request.is_append && base.begin_write(offset) {

@@ -40,8 +40,14 @@ pub trait Kernel: Send + Sync {
     /// in the reply to each request that is in flight. It does not block.
     fn invalidate_attributes(&self, number: INodeNo) -> io::Result<()>;
 
-    /// Raises the kernel's size of inode `number` to `size`, if it is smaller. It does not block.
-    fn extend_size(&self, number: INodeNo, size: u64) -> io::Result<()>;
+    /// Raises the kernel's size of inode `number` to `size`, if it is smaller, by caching the file's
+    /// `last_byte`. It then waits for any read of that byte's page.
+    fn extend_size(
+        &self,
+        number: INodeNo,
+        size: u64,
+        last_byte: u8,
+    ) -> BoxFuture<'static, io::Result<()>>;
 
     /// Writes back and drops the cached pages of inode `number`, and drops its attributes. It
     /// completes only after the reads and writes of those pages have been answered.
@@ -57,7 +63,7 @@ pub trait Kernel: Send + Sync {
     /// Returns whether the process of `thread_id` is known to have inode `number` open for writing.
     fn has_writable_descriptor(&self, thread_id: ThreadId, number: INodeNo) -> bool;
 
-    /// Returns the byte count of the `write` or `pwrite` call in which `thread_id` waits, if the
+    /// Returns the byte count of the read or write call in which `thread_id` waits, if the
     /// mount may inspect that thread.
-    fn get_write_length(&self, thread_id: ThreadId) -> Option<u64>;
+    fn get_call_length(&self, thread_id: ThreadId) -> Option<u64>;
 }

@@ -79,29 +79,15 @@ impl Volume {
             return Ok(());
         }
         let lookup = RecentLookup { sequence_number, reply_time: Instant::now(), file_attr };
-        // A reused result with the larger size may still be in flight to a descheduled thread, and
-        // `publish_size` cannot shrink the kernel's size.
+        // A reused result with the larger size may still be in flight to a descheduled thread.
         if state
             .recent_lookup
             .replace(lookup)
             .is_some_and(|old| old.file_attr.size > file_attr.size)
+            && !(self.write_back.find_session(node.get_file_id()))
+                .is_some_and(|session| session.has_pages(node.number))
         {
             self.kernel.invalidate_attributes(node.number).map_err(Errno::from)?;
-        }
-        Ok(())
-    }
-
-    /// Raises the kernel's size of `node` to that of the newest known version, whichever replies
-    /// the kernel has discarded. It updates the size for this mount's own changes itself.
-    pub(crate) fn publish_size(&self, node: &Node) -> Result<()> {
-        // A concurrent truncation takes this lock before it replies, so its size is applied last.
-        let state = node.state.lock();
-        let session = self.write_back.find_session(node.get_file_id());
-        if state.pin.strong_count() == 0
-            && let Some(view) = node.file.get_newest_view()
-            && session.is_none_or(|session| session.shows_version(node.number, view.get_status()))
-        {
-            self.kernel.extend_size(node.number, view.get_status().size).map_err(Errno::from)?;
         }
         Ok(())
     }

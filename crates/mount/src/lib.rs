@@ -7,6 +7,7 @@
 mod attribute_change;
 mod attributes;
 mod base_versions;
+mod calls;
 mod changes;
 mod directory_link;
 mod dispatch;
@@ -39,6 +40,7 @@ use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use tokio::task::{JoinHandle, spawn_blocking};
 use truckee_directory::Directory;
 
+pub use crate::calls::MAX_WRITE_BYTES;
 use crate::dispatch::Dispatcher;
 pub use crate::errno::Failure;
 pub use crate::kernel::{Kernel, Process, ProcessId, ThreadId};
@@ -47,7 +49,6 @@ use crate::linux::LinuxKernel;
 pub use crate::listing::ListedEntry;
 pub use crate::lock_table::{LockKind, LockRequest};
 pub use crate::namespace::Creation;
-pub use crate::session::MAX_WRITE_BYTES;
 pub use crate::unsaved::{BaseComparison, ExtentSource, UnsavedChanges};
 pub use crate::volume::Volume;
 

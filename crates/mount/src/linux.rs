@@ -1,5 +1,6 @@
 //! The [`Kernel`] of a real mount.
 
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -17,8 +18,18 @@ use crate::kernel::{Kernel, Process, ProcessId, ThreadId};
 const STANDARD_INPUT: u32 = 0;
 const STANDARD_OUTPUT: u32 = 1;
 /// A thread may still be running just after it has sent its request, and then shows no system call.
-const SYSCALL_POLL_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_SYSCALL_POLL_COUNT: usize = 100;
+const SYSCALL_POLL_INTERVAL: Duration = Duration::from_micros(20);
+const MAX_SYSCALL_POLL_COUNT: usize = 10_000;
+const VECTORED_SYSCALLS: [libc::c_long; 6] = [
+    libc::SYS_readv,
+    libc::SYS_preadv,
+    libc::SYS_preadv2,
+    libc::SYS_writev,
+    libc::SYS_pwritev,
+    libc::SYS_pwritev2,
+];
+/// Linux shortens a longer read or write to this.
+const MAX_CALL_BYTES: u64 = 0x7fff_f000;
 
 pub(crate) struct LinuxKernel {
     pub(crate) mount_point: PathBuf,
@@ -32,9 +43,15 @@ impl Kernel for LinuxKernel {
         self.notifier.wait().inval_inode(number, -1, 0)
     }
 
-    fn extend_size(&self, number: INodeNo, size: u64) -> io::Result<()> {
-        // Storing no bytes locks no page.
-        self.notifier.wait().store(number, size, &[])
+    fn extend_size(
+        &self,
+        number: INodeNo,
+        size: u64,
+        last_byte: u8,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        let notifier = self.notifier.wait().clone();
+        async move { spawn_blocking(move || notifier.store(number, size - 1, &[last_byte])).await? }
+            .boxed()
     }
 
     fn invalidate_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>> {
@@ -73,20 +90,37 @@ impl Kernel for LinuxKernel {
         entries.into_iter().flatten().flatten().any(|entry| is_match(entry) == Some(true))
     }
 
-    fn get_write_length(&self, thread_id: ThreadId) -> Option<u64> {
+    fn get_call_length(&self, thread_id: ThreadId) -> Option<u64> {
         let thread = procfs::process::Process::new(thread_id.0.try_into().ok()?).ok()?;
         for _ in 0..MAX_SYSCALL_POLL_COUNT {
             if let Syscall::Blocked { syscall_number, argument_registers, .. } =
                 thread.syscall().ok()?
             {
-                let is_write =
-                    [libc::SYS_write, libc::SYS_pwrite64].contains(&(syscall_number as _));
-                return is_write.then_some(argument_registers[2]);
+                let [_, address, count, ..] = argument_registers;
+                let length = match syscall_number as libc::c_long {
+                    libc::SYS_read | libc::SYS_pread64 | libc::SYS_write | libc::SYS_pwrite64 => {
+                        count
+                    }
+                    number if VECTORED_SYSCALLS.contains(&number) => {
+                        sum_buffer_lengths(thread_id, address, count)?
+                    }
+                    _ => return None,
+                };
+                return Some(length.min(MAX_CALL_BYTES));
             }
             std::thread::sleep(SYSCALL_POLL_INTERVAL);
         }
         None
     }
+}
+
+/// Returns the total length of the `count` `iovec`s at `address` in the memory of `thread_id`.
+fn sum_buffer_lengths(thread_id: ThreadId, address: u64, count: u64) -> Option<u64> {
+    let mut bytes = vec![0; count.min(libc::UIO_MAXIOV as u64) as usize * size_of::<libc::iovec>()];
+    let memory = fs::File::open(format!("/proc/{}/mem", thread_id.0)).ok()?;
+    memory.read_exact_at(&mut bytes, address).ok()?;
+    let lengths = bytes.as_chunks().0.iter().skip(1).step_by(2);
+    Some(lengths.map(|word| usize::from_ne_bytes(*word) as u64).fold(0, u64::saturating_add))
 }
 
 pub(crate) fn is_sync_command(thread_id: ThreadId) -> bool {

@@ -33,7 +33,7 @@ impl Volume {
                 .get_pin()
                 .is_some_and(|pin| Some(pin.get_status().version) != snapshot.version)
                 || (self.write_back.find_session(node.get_file_id()))
-                    .is_some_and(|session| session.detach_stale_inode(node.number)))
+                    .is_some_and(|session| session.detach_stale_inode(node.number, snapshot.size)))
         {
             nodes.detach_node(&node);
         }

@@ -1,13 +1,13 @@
 //! The inodes that the kernel knows.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::{Arc, Weak};
 
 use fuser::{Errno, FileAttr, FileType, INodeNo};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use truckee_client::{File, FileId, FileStatus, PinnedReader};
+use truckee_client::{File, FileId, PinnedReader};
 use truckee_directory::{Attributes, Directory, Entry, FileKind, escape_name};
 
 use crate::base_versions::Contents;
@@ -70,8 +70,8 @@ pub(crate) struct NodeState {
     pub(crate) location: Location,
     /// The attributes that the kernel was last told.
     pub(crate) attributes: Attributes,
-    /// The newest version on which such attributes were based.
-    pub(crate) status: Option<FileStatus>,
+    /// The last sizes that the kernel was told, any of which it may have.
+    pub(crate) recent_sizes: VecDeque<u64>,
     pub(crate) lookup_time: Instant,
     pub(crate) recent_lookup: Option<RecentLookup>,
     pub(crate) listed_page: Option<ListedPage>,
@@ -248,7 +248,7 @@ impl NodeTable {
         let state = Mutex::new(NodeState {
             location,
             attributes: Attributes::default(),
-            status: None,
+            recent_sizes: VecDeque::new(),
             lookup_time: Instant::now(),
             recent_lookup: None,
             listed_page: None,

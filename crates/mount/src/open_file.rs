@@ -6,11 +6,12 @@ use bytes::Bytes;
 use fuser::{Errno, FileAttr, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
 use rustix::fs::OFlags;
 use tokio_util::sync::CancellationToken;
-use truckee_client::{FileId, FileStatus, PinnedReader};
+use truckee_client::{FileId, PinnedReader};
 use truckee_directory::{FileHold, FileKind};
 
 use crate::attribute_change::AttributeChange;
 use crate::base_versions::BaseTracker;
+use crate::calls::CallTracker;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::lock_table::LockRequest;
@@ -26,6 +27,8 @@ pub(crate) struct OpenFile {
     pub(crate) session: Arc<Session>,
     pub(crate) reader: Prefetcher,
     pub(crate) runs: RunTracker,
+    pub(crate) read_calls: CallTracker,
+    pub(crate) write_calls: CallTracker,
     pub(crate) base: BaseTracker,
     pub(crate) can_write: bool,
     _hold: FileHold,
@@ -57,15 +60,6 @@ impl Volume {
         writers.map(|open_file| open_file.node.number).collect()
     }
 
-    /// Returns the status that the lookup or the permission check of this call has fetched.
-    async fn get_reported_status(&self, node: &Node) -> Result<FileStatus> {
-        let status = node.state.lock().status.clone();
-        match status {
-            Some(status) => Ok(status),
-            None => Ok(node.file.get_status().await?),
-        }
-    }
-
     /// Adds a descriptor to the session of `node`.
     pub(crate) async fn join_session(
         &self,
@@ -77,7 +71,11 @@ impl Volume {
         if can_write && !node.is_writable() {
             return Err(Errno::EACCES.into());
         }
-        let status = self.get_reported_status(node).await?;
+        // The lookup or the permission check of this call has run a freshness round.
+        let status = match node.file.get_newest_view() {
+            Some(view) => view.get_status().clone(),
+            None => node.file.get_status().await?,
+        };
         let process = can_write.then(|| self.write_back.kernel.find_pid(caller)).flatten();
         let descriptor = Descriptor::new(node.number, process, access, &status);
         let handle = self.open_files.allocate_handle();
@@ -104,6 +102,8 @@ impl Volume {
             session,
             reader: Prefetcher::new(source, self.prefetch_budget.clone()),
             runs: RunTracker::default(),
+            read_calls: CallTracker::default(),
+            write_calls: CallTracker::default(),
             base,
             can_write,
         });
@@ -158,18 +158,17 @@ impl Volume {
         }
         session.refresh_pages(node.number).await;
         if !has_flag(flags, OFlags::TRUNC) {
-            return self.publish_size(node);
+            return Ok(());
         }
         // An empty file needs no lease, so a lock file can be opened while another client locks it.
-        if self.get_reported_status(node).await?.size == 0 && session.get_size() == 0 {
+        let is_empty = node.file.get_newest_view().is_some_and(|view| view.get_status().size == 0);
+        if is_empty && session.get_size() == 0 {
             base.check_rewrite(session.get_base().content_id)?;
             return session.buffer_attributes(handle, AttributeChange::from_write(false));
         }
         session.prepare_change(handle, true).await?;
         base.check_rewrite(session.get_base().content_id)?;
         session.change_extents((handle, caller), true, |changes| changes.set_size(0)).await?;
-        // This orders the truncation after any `publish_size` that has missed it.
-        drop(node.state.lock());
         Ok(())
     }
 
@@ -209,8 +208,8 @@ impl Volume {
         let open_file = self.open_files.get_handle(handle)?;
         open_file.session.set_lock(handle, request, waits, &interrupt).await?;
         // The holder must see what the previous one has written.
-        open_file.runs.end_run();
-        self.publish_size(&open_file.node)
+        open_file.runs.end_runs();
+        Ok(())
     }
 
     /// Returns a lock that conflicts with `request`, on this mount or on another client.

@@ -1,8 +1,8 @@
 //! Keeps the requests of one large read at one version.
 //!
-//! The kernel splits a large `read` into requests of the maximum size, and `cat` and `cp` issue such
-//! requests themselves. A request that continues a maximal one belongs to the same *run*. It gets
-//! the latest version only if that version has the bytes that the run has already returned.
+//! The kernel splits a large read into requests, and `cat` and `cp` issue requests of the maximum
+//! size themselves. A request that continues such a one belongs to the same *run*. It gets the latest
+//! version only if that version has the bytes that the run has already returned.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,8 +11,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use truckee_client::{Result, VersionView};
 
+use crate::calls::MAX_THREAD_COUNT;
+use crate::kernel::ThreadId;
 use crate::prefetch::Prefetcher;
-use crate::session::MAX_WRITE_BYTES;
+use crate::session::Session;
 
 /// How a run learns whether a newer version has the bytes that it returned.
 #[derive(Clone)]
@@ -30,34 +32,29 @@ struct Run {
     view: VersionView,
     evidence: Evidence,
     returned: Range<u64>,
-    /// Whether the last request was maximal, or reached the end of the file.
-    can_continue: bool,
+    thread: ThreadId,
+    reads_whole_file: bool,
     /// Whether a newer version has changed the returned bytes.
     is_superseded: bool,
-    /// The mount's own changes to the file, each of which ends the run.
-    change_count: u64,
 }
 
-/// The state of the file's session when a request begins.
-pub(crate) struct ReadContext {
-    /// The changes that processes on this mount have made to the data.
-    pub(crate) change_count: u64,
-    pub(crate) has_lease: bool,
+/// What the caller of a request is known to be reading.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReadExtent {
+    OnlyRequest,
+    MoreRequests,
+    /// The whole file, if the run began at offset 0.
+    WholeFile,
 }
 
-/// The newest run of one descriptor.
+/// The unfinished runs of one descriptor, at most one for each thread, the oldest first.
 #[derive(Default)]
-pub(crate) struct RunTracker(Mutex<Option<Run>>);
-
-fn has_same_contents(first: &VersionView, second: &VersionView) -> bool {
-    first.get_status().content_id == second.get_status().content_id
-}
+pub(crate) struct RunTracker(Mutex<Vec<Run>>);
 
 impl Run {
     async fn can_advance(&self, newer: &VersionView) -> Result<bool> {
         let Range { start, end } = self.returned;
         match &self.evidence {
-            _ if has_same_contents(&self.view, newer) => Ok(true),
             Evidence::Pinned(_) | Evidence::Leased => {
                 self.view.has_same_range(newer, start..end).await
             }
@@ -77,29 +74,29 @@ impl Run {
 }
 
 impl RunTracker {
-    pub(crate) fn end_run(&self) {
-        *self.0.lock() = None;
+    pub(crate) fn end_runs(&self) {
+        self.0.lock().clear();
     }
 
-    /// Reads `bytes`. `read_latest` returns them from the latest version, and also returns whether
-    /// they include buffered changes.
+    /// Reads `bytes` for `thread`. `find_extent` is called once the data has arrived.
     pub(crate) async fn read_range(
         &self,
+        session: &Session,
         reader: &Prefetcher,
-        bytes: Range<u64>,
-        ReadContext { change_count, has_lease }: ReadContext,
-        read_latest: impl Future<Output = Result<(VersionView, Bytes, bool)>>,
+        (thread, bytes): (ThreadId, Range<u64>),
+        find_extent: impl FnOnce() -> ReadExtent,
     ) -> Result<(VersionView, Bytes)> {
-        let previous = self.0.lock().clone();
-        let mut run = previous.clone().filter(|run| {
-            run.can_continue && run.returned.end == bytes.start && run.change_count == change_count
-        });
+        let read_latest = Box::pin(session.read_range(reader, bytes.clone()));
+        let is_continued = |run: &&Run| (run.thread, run.returned.end) == (thread, bytes.start);
+        let mut run = self.0.lock().iter().find(is_continued).cloned();
         let (view, data, is_buffered) = match &mut run {
             None => read_latest.await?,
             Some(run) => 'continuation: {
                 if !run.is_superseded {
                     let latest = read_latest.await?;
-                    if run.can_advance(&latest.0).await? {
+                    if session.is_current(run.view.get_status())
+                        || run.can_advance(&latest.0).await?
+                    {
                         break 'continuation latest;
                     }
                     run.is_superseded = true;
@@ -107,30 +104,39 @@ impl RunTracker {
                 (run.view.clone(), run.read_own_version(bytes.clone()).await?, false)
             }
         };
-        // 256 pages of a buffer with any alignment hold at least this many bytes.
-        let can_continue = bytes.end - bytes.start >= MAX_WRITE_BYTES as u64;
-        if data.is_empty() || is_buffered || !(can_continue || run.is_some()) {
-            self.end_run();
+        let (extent, end) = (find_extent(), bytes.start + data.len() as u64);
+        let runs = &mut *self.0.lock();
+        let previous = runs.extract_if(.., |other| other.thread == thread).next();
+        let start = run.as_ref().map_or(bytes.start, |run| run.returned.start);
+        let reads_whole_file = (extent == ReadExtent::WholeFile && start == 0)
+            || run.as_ref().is_some_and(|run| run.reads_whole_file);
+        // After a short reply, a program confirms the end of the file with one more request.
+        let can_continue = extent == ReadExtent::MoreRequests
+            || reads_whole_file
+            || (run.is_some() && end < bytes.end);
+        if data.is_empty() || is_buffered || !can_continue {
             return Ok((view, data));
         }
-        let end = bytes.start + data.len() as u64;
-        let evidence = match previous {
+        let evidence = match run.clone().or(previous) {
             Some(Run { view: pinned, evidence: evidence @ Evidence::Pinned(_), .. })
                 if pinned.get_status().version == view.get_status().version =>
             {
                 evidence
             }
             _ if run.is_none() && end < bytes.end => Evidence::Digest(blake3::hash(&data)),
-            _ if has_lease => Evidence::Leased,
+            _ if session.has_lease() => Evidence::Leased,
             _ => Evidence::Pinned(reader.pin_view(&view)),
         };
-        *self.0.lock() = Some(Run {
+        if runs.len() == MAX_THREAD_COUNT {
+            runs.remove(0);
+        }
+        runs.push(Run {
             view: view.clone(),
             evidence,
-            returned: run.as_ref().map_or(bytes.start, |run| run.returned.start)..end,
-            can_continue: can_continue || end < bytes.end,
+            returned: start..end,
+            thread,
+            reads_whole_file,
             is_superseded: run.is_some_and(|run| run.is_superseded),
-            change_count,
         });
         Ok((view, data))
     }

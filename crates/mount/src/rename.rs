@@ -60,6 +60,7 @@ impl Volume {
             new_parent: &*self.get_node(new_parent)?,
             new_name,
             may_replace: flags.is_empty(),
+            thread_id: caller,
             caller: Caller::from_thread(&*self.kernel, caller).await,
         };
         for _ in 0..MAX_ATTEMPT_COUNT {
@@ -78,6 +79,7 @@ struct Rename<'a> {
     new_parent: &'a Node,
     new_name: &'a [u8],
     may_replace: bool,
+    thread_id: ThreadId,
     caller: Caller,
 }
 
@@ -100,6 +102,10 @@ impl Rename<'_> {
             return self.commit_rename(precondition).await;
         }
         self.check_backup(&source).await?;
+        if target.is_some() {
+            let path = new_parent.locate_child(new_name).path;
+            Box::pin(volume.write_back.check_lost_locks(self.thread_id, &path)).await?;
+        }
         let session =
             target.as_ref().and_then(|target| volume.write_back.find_session(target.file_id));
         run_without_commits(session, Box::pin(self.replace_target(&source, target.as_ref()))).await

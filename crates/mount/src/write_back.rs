@@ -20,7 +20,7 @@ use truckee_directory::Directories;
 
 use crate::base_versions::BaseVersions;
 use crate::errno::Result;
-use crate::kernel::Kernel;
+use crate::kernel::{Kernel, ThreadId};
 use crate::lock_waits::LockWaits;
 use crate::recovery::create_directories;
 use crate::session::{FlushScope, Session};
@@ -99,6 +99,27 @@ impl WriteBack {
 
     fn list_sessions(&self) -> Vec<Arc<Session>> {
         self.sessions.lock().values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Fails with `ESTALE` if `caller` or one of its ancestors has a lost lock on any file, which may
+    /// have protected `path`.
+    pub(crate) async fn check_lost_locks(&self, mut caller: ThreadId, path: &str) -> Result<()> {
+        let sessions = self.list_sessions();
+        let locked = sessions.iter().filter(|session| session.has_locks());
+        let holders = join_all(locked.map(|session| session.list_lost_holders())).await.concat();
+        while !holders.is_empty()
+            && let Some(process) = self.kernel.find_process(caller).await
+        {
+            if holders.contains(&process.id.pid) {
+                tracing::error!("cannot change {path}: process {} has lost a lock", process.id.pid);
+                return Err(Errno::ESTALE.into());
+            }
+            if process.parent_pid == 0 {
+                break;
+            }
+            caller = ThreadId(process.parent_pid);
+        }
+        Ok(())
     }
 
     /// Fails if the mount has stopped. Otherwise it spawns `task`, for which the shutdown waits.

@@ -42,6 +42,7 @@ fn indeterminate_commit_is_resolved_without_a_conflict() {
     let (grid, root) = start_grid();
     let mount = Mount::start(&grid, &root, &["--timeout", "3s"]);
     let file = File::create_new(mount.get_path("file")).unwrap();
+    file.lock().unwrap();
     // Paused servers keep their connections, so the proposal is sent and gets too few replies.
     let servers = grid.list_servers();
     grid.signal_servers(&servers[..7], Signal::STOP);
@@ -61,6 +62,7 @@ fn sigterm_during_an_outage_keeps_the_data_and_fails() {
     let (grid, root) = start_grid();
     let mut mount = Mount::start(&grid, &root, &["--timeout", "3s"]);
     let file = File::create_new(mount.get_path("file")).unwrap();
+    file.lock().unwrap();
     grid.stop_servers();
     file.write_all_at(b"unsaved", 0).unwrap();
     assert_eq!(mount.stop_process(Signal::TERM), Some(1));

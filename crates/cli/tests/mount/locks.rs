@@ -156,16 +156,21 @@ fn paused_holder_loses_its_lock_and_overwrites_nothing() {
     let [paused, other] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
     fs::write(paused.get_path("file"), "old").unwrap();
     let [stale, current] = [&paused, &other].map(|mount| open_read_write(&mount.get_path("file")));
+    fs::write(paused.get_path("other"), "old").unwrap();
     stale.lock().unwrap();
     paused.signal_process(Signal::STOP);
     let result = current.lock();
     paused.signal_process(Signal::CONT);
     result.unwrap();
 
+    assert_errno(stale.set_modified(std::time::UNIX_EPOCH), Errno::STALE);
     assert_errno(stale.write_all_at(b"bad", 0), Errno::STALE);
     current.write_all_at(b"new", 0).unwrap();
     current.unlock().unwrap();
     assert_errno(fs::write(paused.get_path("file"), "bad"), Errno::STALE);
+    assert_errno(fs::write(paused.get_path("other"), "bad"), Errno::STALE);
+    fs::write(paused.get_path("copy"), "kept").unwrap();
+    assert_errno(fs::rename(paused.get_path("copy"), paused.get_path("other")), Errno::STALE);
     assert_errno(read_range(&stale, 0, 3), Errno::STALE);
     assert_errno(stale.unlock(), Errno::STALE);
     stale.lock().unwrap();

@@ -1,7 +1,7 @@
 //! Two clients that write one file in place, without locks.
 
 use std::fs::{self, File, FileTimes, Permissions};
-use std::io::Write;
+use std::io::{IoSlice, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -19,6 +19,8 @@ fn write_on_a_stale_base_fails_until_the_file_is_read_again() {
     let file = open_read_write(&loser.get_path("scene"));
     fs::write(winner.get_path("scene"), "the winner's version").unwrap();
 
+    // The program may still rely on the size at its open, as one that appends to an archive does.
+    assert_eq!(read_range(&file, 0, 100).unwrap(), b"the winner's version");
     assert_errno(file.write_all_at(b"lost", 2), Errno::STALE);
     assert_errno(file.sync_all(), Errno::STALE);
     assert_errno(file.set_len(1), Errno::STALE);
@@ -82,8 +84,7 @@ fn writer_whose_lease_is_broken_is_told_and_keeps_its_data() {
 fn appends_from_two_mounts_arrive_once_and_whole() {
     let (grid, root) = start_grid();
     let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
-    // Each `echo` of the first loop opens the file. The second loop's appends are buffered, and
-    // `dd` writes a line that the kernel splits into three requests.
+    // Each `echo` of the first loop opens the file. The kernel splits the line of `dd` into requests.
     let shells = [0, 1].map(|index| {
         let script = format!(
             "for n in $(seq 1 30); do echo {index}-$n >> log; done
@@ -120,4 +121,42 @@ fn attribute_changes_during_a_save_apply_together_with_it() {
     assert_eq!(fs::read(&path).unwrap(), b"first second");
     assert_eq!(metadata.mode() & 0o777, 0o600);
     assert_eq!([metadata.accessed().unwrap(), metadata.modified().unwrap()], [time; 2]);
+}
+
+#[test]
+fn append_to_a_replaced_file_fails_in_its_call() {
+    let (grid, root) = start_grid();
+    let [appender, saver] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let mut file =
+        File::options().create(true).append(true).open(appender.get_path("log")).unwrap();
+    file.write_all(b"one ").unwrap();
+    file.write_all(b"two").unwrap();
+    fs::write(saver.get_path("log.tmp"), fs::read(saver.get_path("log")).unwrap()).unwrap();
+    fs::rename(saver.get_path("log.tmp"), saver.get_path("log")).unwrap();
+    assert_errno(file.write_all(b" three"), Errno::STALE);
+    assert_eq!(fs::read(appender.get_path("log")).unwrap(), b"one two");
+}
+
+#[test]
+fn vectored_appends_stay_whole() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    // Only a mount that may inspect its caller can join the requests for over 256 buffers.
+    let buffer_count = if rustix::process::geteuid().is_root() { 600 } else { 100 };
+    std::thread::scope(|scope| {
+        for (value, mount) in (1..).zip(&mounts) {
+            let mut file =
+                File::options().create(true).append(true).open(mount.get_path("log")).unwrap();
+            scope.spawn(move || {
+                let buffer = [value; 100];
+                let buffers = vec![IoSlice::new(&buffer); buffer_count];
+                (0..10).for_each(|_| {
+                    assert_eq!(file.write_vectored(&buffers).unwrap(), 100 * buffer_count)
+                });
+            });
+        }
+    });
+    let log = fs::read(mounts[0].get_path("log")).unwrap();
+    let is_whole = |record: &&[u8]| record.iter().all(|byte| *byte == record[0]);
+    assert_eq!(log.chunks(100 * buffer_count).filter(is_whole).count(), 20);
 }

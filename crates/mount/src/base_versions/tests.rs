@@ -22,7 +22,7 @@ impl Kernel for ProcessTable {
         false
     }
 
-    fn get_write_length(&self, _: ThreadId) -> Option<u64> {
+    fn get_call_length(&self, _: ThreadId) -> Option<u64> {
         None
     }
 
@@ -30,8 +30,8 @@ impl Kernel for ProcessTable {
         unreachable!("base versions use no inode")
     }
 
-    fn extend_size(&self, _: INodeNo, _: u64) -> io::Result<()> {
-        unreachable!("base versions use no inode")
+    fn extend_size(&self, _: INodeNo, _: u64, _: u8) -> BoxFuture<'static, io::Result<()>> {
+        Box::pin(async { Ok(()) })
     }
 
     fn invalidate_pages(&self, _: INodeNo) -> BoxFuture<'static, io::Result<()>> {

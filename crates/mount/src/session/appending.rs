@@ -1,13 +1,11 @@
-//! Begins an `O_APPEND` write, which takes no lease and goes to the end of the newest version.
+//! Serves an `O_APPEND` write, which takes no lease and goes to the end of the newest version.
 //!
-//! A descriptor's append is committed within its call, so that it waits for another client's lease
-//! and reports a refusal. Only the appends that follow within [`BUFFERING_INTERVAL`] are buffered.
+//! Without a lease, another client may lock or replace the file at any time. So the append is
+//! committed within its call, which can then wait or report the refusal.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use fuser::Errno;
-use tokio::time::Instant;
 use truckee_client::Error;
 
 use super::batch::{Batch, BatchKind};
@@ -15,8 +13,6 @@ use super::committer::Attempt;
 use super::leasing::LeasePoller;
 use super::{FlushScope, Session, WriteRequest};
 use crate::errno::Result;
-
-const BUFFERING_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Session {
     /// Serves the first request of an append. Returns `false` if it remains to be buffered. The
@@ -26,24 +22,29 @@ impl Session {
         {
             let mut state = self.state.lock();
             state.check_writer(request.handle)?;
-            let append_time = state.get_descriptor(request.handle)?.append_time;
-            let is_recent = append_time.is_some_and(|time| time.elapsed() < BUFFERING_INTERVAL);
-            if state.exclusive_lease.is_some() || (is_recent && !request.is_synchronous) {
+            if state.exclusive_lease.is_some() {
                 return Ok(false);
             }
         }
-        let is_served = match self.flush_changes(FlushScope::Ready).await {
-            // In an outage the append joins the earlier ones.
-            Err(failure) if failure.0 == Errno::EIO => false,
-            Err(failure) => return Err(failure),
-            Ok(()) if request.is_maximal() => {
-                self.wait_for_other_leases().await?;
-                false
-            }
-            Ok(()) => self.commit_append(request).await?,
-        };
-        self.state.lock().get_descriptor(request.handle)?.append_time = Some(Instant::now());
-        Ok(is_served)
+        match self.flush_changes(FlushScope::Ready).await {
+            // In an outage a synchronous append joins the earlier ones, for the next `fsync`.
+            Err(failure) if failure.0 == Errno::EIO && request.is_synchronous => Ok(false),
+            Err(failure) => Err(failure),
+            Ok(()) if request.may_continue() => self.wait_for_other_leases().await.map(|()| false),
+            Ok(()) => self.commit_append(request).await,
+        }
+    }
+
+    /// Commits an append whose requests were buffered, unless the mount has the exclusive lease.
+    pub(super) async fn finish_append(&self) -> Result<()> {
+        if self.state.lock().exclusive_lease.is_some() {
+            return Ok(());
+        }
+        match self.flush_changes(FlushScope::Ready).await {
+            // The append stays buffered, so its caller must not repeat it.
+            Err(failure) if [Errno::EIO, Errno::EBUSY].contains(&failure.0) => Ok(()),
+            result => result,
+        }
     }
 
     async fn wait_for_other_leases(&self) -> Result<()> {
@@ -68,11 +69,10 @@ impl Session {
         loop {
             let mut committer = self.committer.lock().await;
             let (mut batch, mut attempt) = {
-                let mut state = self.state.lock();
+                let state = self.state.lock();
                 if !state.queue.is_empty() {
                     return Ok(false);
                 }
-                state.change_count += 1;
                 let mut batch = Batch::new(state.base.size);
                 request.extend_batch(&mut batch, BatchKind::Append)?;
                 let attempt = Attempt::new(&state, &batch);

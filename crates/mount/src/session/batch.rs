@@ -41,14 +41,15 @@ pub(super) struct Rewrite {
     pub(super) last_thread: ThreadId,
 }
 
-/// A `write` call whose last request had the maximum size, so that more may follow.
+/// A `write` call of which more requests may follow.
 #[derive(Clone, Copy)]
 pub(super) struct PartialWrite {
     pub(super) handle: FileHandle,
     pub(super) thread: ThreadId,
     /// The kernel's offset of the next request.
     pub(super) next_offset: u64,
-    pub(super) byte_count: u64,
+    /// Whether the call is known to be longer.
+    pub(super) is_certain: bool,
     pub(super) reply_time: Instant,
 }
 

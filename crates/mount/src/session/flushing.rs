@@ -8,7 +8,7 @@ use fuser::{Errno, FileHandle};
 use tokio::time::{Instant, sleep};
 
 use super::Session;
-use super::batch::Batch;
+use super::batch::{Batch, PartialWrite};
 use super::leasing::LeasePoller;
 use super::state::State;
 use crate::errno::Result;
@@ -49,7 +49,7 @@ impl Session {
                     let partial_write = batch.partial_write;
                     partial_write.is_some_and(|write| {
                         write.reply_time.elapsed() > PARTIAL_WRITE_TIMEOUT
-                            && !self.has_more_requests(write.thread, write.byte_count)
+                            && !self.is_in_call(&write)
                     })
                 });
                 // After a failure the data stays in memory, and the next write reports it.
@@ -66,12 +66,14 @@ impl Session {
         }
     }
 
+    fn is_in_call(&self, write: &PartialWrite) -> bool {
+        write.is_certain && self.write_back.kernel.get_call_length(write.thread).is_some()
+    }
+
     /// An unfinished rewrite is not committed, because that would destroy the old contents.
     async fn commit_at_shutdown(&self) {
         self.complete_batch(|batch| {
-            batch
-                .partial_write
-                .is_some_and(|write| !self.has_more_requests(write.thread, write.byte_count))
+            batch.partial_write.is_some_and(|write| !self.is_in_call(&write))
         });
         let result = self.flush_changes(FlushScope::Ready).await;
         let committer = &mut *self.committer.lock().await;

@@ -11,6 +11,7 @@ use super::Session;
 use super::committer::Committer;
 use super::state::{Revision, State};
 use crate::errno::{Failure, Result};
+use crate::kernel::ThreadId;
 
 /// How long a write waits for another client's lease before it fails with `EBUSY`.
 pub(super) const WRITE_LEASE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -95,7 +96,11 @@ impl Session {
     /// Like [`Self::verify_leases`], but an outage is no failure: the write is then buffered, and its
     /// commit tells.
     pub(super) async fn verify_leases_for_write(&self) {
-        if !self.state.lock().is_in_outage && self.verify_leases().await.is_err() {
+        let is_retrying = {
+            let state = self.state.lock();
+            state.is_in_outage && !state.queue.is_empty()
+        };
+        if !is_retrying && self.verify_leases().await.is_err() {
             self.state.lock().is_in_outage = true;
         }
     }
@@ -159,22 +164,25 @@ impl Session {
         self.verify_leases_for_write().await;
         let (mut lease, mut is_queued) = (None, false);
         loop {
-            let (file, old_size) = {
+            let (file, path, overwriter) = {
                 let state = &mut *self.state.lock();
                 state.check_writer(handle)?;
                 if let Some(lease) = state.exclusive_lease.clone().or(lease.take()) {
                     return Self::claim_lease(state, handle, lease, replaces_contents, is_queued);
                 }
-                (state.file.clone(), state.base.size)
+                let process = state.get_descriptor(handle)?.process.filter(|_| state.base.size > 0);
+                (state.file.clone(), state.path.clone(), process)
             };
+            if let Some(pid) = overwriter {
+                Box::pin(self.write_back.check_lost_locks(ThreadId(pid), &path)).await?;
+            }
             let (start_time, mode) = (Instant::now(), LeaseMode::Exclusive);
             let acquire = async {
                 let lease = match self.acquire_lease(mode, Some(start_time)).await {
                     Err(Error::Leased { .. }) => {
                         let deadline = start_time + WRITE_LEASE_TIMEOUT;
-                        let lease = self.acquire_lease(mode, Some(deadline)).await?;
-                        is_queued = lease.get_status().size == old_size;
-                        lease
+                        is_queued = true;
+                        self.acquire_lease(mode, Some(deadline)).await?
                     }
                     result => result?,
                 };
@@ -185,8 +193,8 @@ impl Session {
         }
     }
 
-    /// `is_queued` says that the write has waited for another client, which kept the size. A
-    /// descriptor that has neither read nor written then cannot depend on what that client changed.
+    /// `is_queued` says that the write has waited for another client. If that client has kept the
+    /// size, a descriptor that has neither read nor written cannot depend on what it changed.
     fn claim_lease(
         state: &mut State,
         handle: FileHandle,
@@ -198,14 +206,15 @@ impl Session {
         let is_current = state.is_current(base);
         let is_locked = state.locks.needs_lease(LeaseMode::Exclusive);
         let descriptor = state.get_descriptor(handle)?;
-        if !(is_current || replaces_contents || (is_queued && descriptor.read_span.is_none())) {
+        let is_independent = is_queued && !descriptor.is_used && base.size == current.size;
+        if !(is_current || replaces_contents || is_independent) {
             descriptor.is_refused = true;
             let conflict = Error::Conflict { base: base.version, current: current.version };
             tracing::error!("cannot write {}: {conflict}", state.path);
             return Err(Errno::ESTALE.into());
         }
         descriptor.base = current;
-        descriptor.read_span.get_or_insert(0..0);
+        descriptor.is_used = true;
         descriptor.holds_lease |= !is_locked;
         state.exclusive_lease = Some(lease);
         Ok(())

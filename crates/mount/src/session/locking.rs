@@ -17,7 +17,7 @@ use crate::lock_table::{HeldLock, LockKind, LockRequest, LockTable, MAX_LOCK_COU
 
 /// How long a request that must not block waits for a holder that may already have closed its
 /// descriptor. The kernel reports the last close only after `close` has returned.
-const RELEASE_DELAY: Duration = Duration::from_millis(100);
+pub(super) const RELEASE_DELAY: Duration = Duration::from_millis(100);
 
 /// What keeps a lock from being granted.
 enum Obstacle {
@@ -196,6 +196,19 @@ impl Session {
         let result = self.remove_locks(|locks| locks.remove_range(&request)).await;
         self.state.lock().get_descriptor(handle)?.close_time = Some(Instant::now());
         result
+    }
+
+    /// Returns the processes whose locks on the file are lost.
+    pub(crate) async fn list_lost_holders(&self) -> Vec<u32> {
+        self.verify_leases_for_write().await;
+        let state = self.state.lock();
+        let locks = state.locks.list_locks().iter().filter(|_| state.are_locks_lost);
+        let find_opener = |held: &HeldLock| state.descriptors.get(&held.handle)?.process;
+        locks.flat_map(|held| [Some(held.lock.pid), find_opener(held)]).flatten().collect()
+    }
+
+    pub(crate) fn has_locks(&self) -> bool {
+        !self.state.lock().locks.list_locks().is_empty()
     }
 
     /// Returns a lock that conflicts with `request`. Another client's lease covers the whole file.

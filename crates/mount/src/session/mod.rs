@@ -31,7 +31,6 @@ use self::committer::Committer;
 pub(crate) use self::flushing::FlushScope;
 pub(crate) use self::state::Descriptor;
 use self::state::State;
-pub use self::writing::MAX_WRITE_BYTES;
 pub(crate) use self::writing::WriteRequest;
 use crate::nodes::Node;
 use crate::write_back::WriteBack;
@@ -48,6 +47,8 @@ pub(crate) struct Session {
     /// Signals that a batch has become ready or has left the queue.
     queue_advanced: Notify,
     locks_changed: Notify,
+    /// Each page read that may reach the end of the file holds a clone.
+    short_reads: Arc<()>,
 }
 
 impl Session {
@@ -68,6 +69,7 @@ impl Session {
             commit_due: Notify::new(),
             queue_advanced: Notify::new(),
             locks_changed: Notify::new(),
+            short_reads: Arc::default(),
         });
         let committer = session.committer.try_lock();
         let mut state = session.state.lock();

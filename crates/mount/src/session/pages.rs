@@ -3,20 +3,34 @@
 //! Mappings use those pages, and so do `sendfile`, `splice` and `copy_file_range` in most kernels.
 //! The first page fixes the version. After another client's change, an inode that has only readers
 //! keeps that version, and later lookups get a new inode. Any other inode drops its pages.
+//!
+//! The kernel's size of the inode must match that version. The mount can raise it. The kernel lowers
+//! it at a short read, but only if the attributes were not invalidated while that read was in flight.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, INodeNo};
+use tokio::time::{Instant, sleep, timeout};
 use truckee_client::{ContentId, FileStatus, VersionView};
 
 use super::Session;
+use super::locking::RELEASE_DELAY;
 use super::state::{Descriptor, Revision, State};
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::prefetch::{Prefetcher, Source};
+
+/// How often the first page is read while its version is replaced before the read returns.
+const MAX_FIRST_READ_COUNT: usize = 4;
+/// How long an invalidation of the attributes waits for short reads.
+const MAX_SHORT_READ_WAIT: Duration = Duration::from_secs(5);
+const SHORT_READ_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The kernel raises the size at once, but may then wait for the very read that is being served.
+const EXTENSION_TIMEOUT: Duration = Duration::from_millis(50);
 
 pub(super) struct CachedPages {
     revision: Revision,
@@ -108,18 +122,22 @@ impl State {
 
 impl Session {
     /// Reads `bytes` into the page cache of the inode of `handle`, and returns them with the
-    /// contents that they come from.
+    /// contents that they come from. The kernel's size is at least `min_size`.
     pub(crate) async fn read_pages(
         self: &Arc<Self>,
         (handle, caller): (FileHandle, ThreadId),
         reader: &Prefetcher,
         bytes: Range<u64>,
+        min_size: u64,
     ) -> Result<(ContentId, Bytes)> {
-        let (inode, is_remapped) = {
+        let (inode, is_remapped, _short_read) = {
             let mut state = self.state.lock();
             let inode = state.get_descriptor(handle)?.inode;
             let is_repeated = state.record_page_read(handle, caller, bytes.start)?;
-            (inode, is_repeated && state.list_descriptors(inode).count() == 1)
+            let may_be_short =
+                state.pages.get(&inode).is_none_or(|pages| bytes.end > pages.revision.size);
+            let is_remapped = is_repeated && state.list_descriptors(inode).count() == 1;
+            (inode, is_remapped, may_be_short.then(|| self.short_reads.clone()))
         };
         let find_old_version = |state: &State| {
             let pages = state.pages.get(&inode)?;
@@ -128,7 +146,9 @@ impl Session {
             let reader = pages.pinned_reader.clone().filter(|_| !needs_latest)?;
             state.has_stale_pages(inode).then_some((pages.revision.content_id, reader))
         };
+        let mut attempt_count = 0;
         loop {
+            attempt_count += 1;
             let old_version = {
                 let state = &mut *self.state.lock();
                 Self::record_mappings(state, inode, handle);
@@ -138,30 +158,49 @@ impl Session {
                 return Ok((content_id, reader.read_range(bytes).await?.1));
             }
             let (view, data, _) = self.read_range(reader, bytes.clone()).await?;
-            let (state, status) = (&mut *self.state.lock(), view.get_status());
-            match state.pages.get(&inode).map(|pages| pages.revision) {
-                None => self.start_pages(state, (inode, handle), reader, &view)?,
-                Some(cached) if cached.content_id == status.content_id => {}
-                Some(_) if !state.has_stale_pages(inode) && state.is_current(status.into()) => {}
-                Some(cached) if cached.version > status.version => continue,
-                Some(_) if find_old_version(state).is_some() => continue,
-                Some(_) => {
-                    self.drop_pages_in_background(state, inode);
-                    self.start_pages(state, (inode, handle), reader, &view)?;
+            let status = view.get_status();
+            let needs_extension = {
+                let state = &mut *self.state.lock();
+                let cached = state.pages.get(&inode).map(|pages| pages.revision);
+                let is_current = state.is_current(status.into());
+                match cached {
+                    // The kernel may already have the size of a newer version.
+                    None if !is_current && attempt_count < MAX_FIRST_READ_COUNT => continue,
+                    None => {}
+                    Some(cached)
+                        if cached.content_id == status.content_id
+                            || (is_current && !state.has_stale_pages(inode)) =>
+                    {
+                        return Ok((status.content_id, data));
+                    }
+                    Some(cached) if cached.version > status.version => continue,
+                    Some(_) if find_old_version(state).is_some() => continue,
+                    Some(_) => self.drop_pages_in_background(state, inode),
                 }
+                Self::start_pages(state, (inode, handle), reader, &view);
+                min_size < status.size && !state.is_changing() && state.can_keep_pages(inode)
+            };
+            if needs_extension {
+                self.extend_kernel_size(inode, &view).await?;
             }
             return Ok((status.content_id, data));
         }
     }
 
+    async fn extend_kernel_size(&self, inode: INodeNo, view: &VersionView) -> Result<()> {
+        let size = view.get_status().size;
+        let extension =
+            self.write_back.kernel.extend_size(inode, size, view.read(size - 1, 1).await?[0]);
+        Ok(timeout(EXTENSION_TIMEOUT, extension).await.unwrap_or(Ok(())).map_err(Errno::from)?)
+    }
+
     /// Records that the first cached page of `inode` comes from `view`.
     fn start_pages(
-        &self,
         state: &mut State,
         (inode, handle): (INodeNo, FileHandle),
         reader: &Prefetcher,
         view: &VersionView,
-    ) -> Result<()> {
+    ) {
         let status = view.get_status();
         // This mount may have committed since the read.
         let is_current = state.is_current(status.into());
@@ -170,21 +209,6 @@ impl Session {
         let pinned_reader = needs_pin.then(|| reader.pin_view(view));
         state.pages.insert(inode, CachedPages { revision, pinned_reader });
         Self::record_mappings(state, inode, handle);
-        if needs_pin {
-            // The kernel may have, or be about to get, the size of another version.
-            let kernel = &self.write_back.kernel;
-            kernel.invalidate_attributes(inode).map_err(Errno::from)?;
-            kernel.extend_size(inode, status.size).map_err(Errno::from)?;
-        }
-        Ok(())
-    }
-
-    /// Returns whether the kernel's size of `inode` should be that of `status`.
-    pub(crate) fn shows_version(&self, inode: INodeNo, status: &FileStatus) -> bool {
-        let state = self.state.lock();
-        let pages = state.pages.get(&inode);
-        state.queue.is_empty()
-            && pages.is_none_or(|pages| pages.revision.content_id == status.content_id)
     }
 
     /// The kernel does not say which descriptors are mapped, so each that can be counts.
@@ -241,39 +265,67 @@ impl Session {
         }
     }
 
-    /// Serves a lookup that has found `inode`. Returns whether it must get a new inode instead.
-    pub(crate) fn detach_stale_inode(self: &Arc<Self>, inode: INodeNo) -> bool {
-        let keeps_pages = self.keep_stale_pages(inode, false);
+    /// Serves a lookup that has found `inode` with `size`. Returns whether it must get a new inode.
+    pub(crate) fn detach_stale_inode(self: &Arc<Self>, inode: INodeNo, size: u64) -> bool {
+        let keeps_pages = self.keep_other_version(inode, size, false);
         self.state.lock().detached_inodes.extend(keeps_pages.then_some(inode));
         keeps_pages
+    }
+
+    /// Prepares a reply with the `size` of `inode`, for an `lseek` if `is_seek`. If threads still read
+    /// pages of another version, the kernel passes the reply on without adopting it.
+    pub(crate) async fn prepare_size_reply(
+        self: &Arc<Self>,
+        inode: INodeNo,
+        size: u64,
+        is_seek: bool,
+    ) -> Result<()> {
+        if self.keep_other_version(inode, size, is_seek) {
+            let deadline = Instant::now() + MAX_SHORT_READ_WAIT;
+            while Arc::strong_count(&self.short_reads) > 1 && Instant::now() < deadline {
+                sleep(SHORT_READ_POLL_INTERVAL).await;
+            }
+            self.write_back.kernel.invalidate_attributes(inode).map_err(Errno::from)?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the repetition of a failed first read from counting as a new mapping.
+    pub(crate) fn forget_page_read(&self, handle: FileHandle) -> Result<()> {
+        self.state.lock().get_descriptor(handle)?.first_page_read = None;
+        Ok(())
+    }
+
+    pub(crate) fn has_pages(&self, inode: INodeNo) -> bool {
+        self.state.lock().pages.contains_key(&inode)
     }
 
     /// Drops the stale pages that `caller` has been reading, through any inode of the file. It has
     /// asked for the attributes, so it is not in the middle of a copy.
     pub(crate) async fn refresh_caller_pages(&self, caller: ThreadId) {
-        let (inodes, size) = {
-            let state = &mut *self.state.lock();
-            let inodes = state.remove_pages(|state, descriptor| {
-                descriptor.first_page_read.is_some_and(|(thread, _)| thread == caller)
-                    && state.has_stale_pages(descriptor.inode)
-                    && state.can_keep_pages(descriptor.inode)
-            });
-            (inodes, state.get_size())
-        };
-        for inode in inodes {
-            self.invalidate_inodes([inode]).await;
-            if let Err(error) = self.write_back.kernel.extend_size(inode, size) {
-                tracing::debug!("cannot extend inode {inode}: {error}");
-            }
-        }
+        let inodes = self.state.lock().remove_pages(|state, descriptor| {
+            // The caller's previous copy may not have been released yet.
+            let is_closing =
+                descriptor.close_time.is_some_and(|time| time.elapsed() < RELEASE_DELAY);
+            descriptor.first_page_read.is_some_and(|(thread, _)| thread == caller)
+                && !(is_closing && state.list_descriptors(descriptor.inode).count() > 1)
+                && state.has_stale_pages(descriptor.inode)
+                && state.can_keep_pages(descriptor.inode)
+        });
+        self.invalidate_inodes(inodes).await;
     }
 
-    /// Serves a request for the attributes of `inode`, which is from an `lseek` if `is_seek`. Returns
-    /// whether the kernel must keep the old size, because other threads still read the old pages.
-    pub(crate) fn keep_stale_pages(self: &Arc<Self>, inode: INodeNo, is_seek: bool) -> bool {
+    /// Returns whether `inode` keeps the pages of a version other than the newest, or than one with
+    /// `size`. It drops stale pages that it cannot keep.
+    fn keep_other_version(self: &Arc<Self>, inode: INodeNo, size: u64, is_seek: bool) -> bool {
         let state = &mut *self.state.lock();
         if !state.has_stale_pages(inode) {
-            return false;
+            let has_other_size =
+                state.pages.get(&inode).is_some_and(|pages| pages.revision.size != size);
+            return has_other_size
+                && !is_seek
+                && !state.is_changing()
+                && state.can_keep_pages(inode);
         }
         let keeps_pages = state.can_keep_pages(inode) && !is_seek;
         if !keeps_pages {

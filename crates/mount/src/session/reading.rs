@@ -13,7 +13,6 @@ use super::state::State;
 use crate::attributes::Snapshot;
 use crate::errno;
 use crate::prefetch::Prefetcher;
-use crate::read_run::ReadContext;
 
 impl State {
     /// Returns a function that adds the buffered changes to a snapshot of the base's contents.
@@ -96,24 +95,28 @@ impl Session {
     }
 
     /// Fails if `handle` has a lock whose lease is lost.
-    pub(crate) fn begin_read(&self, handle: FileHandle) -> errno::Result<ReadContext> {
+    pub(crate) fn check_reader(&self, handle: FileHandle) -> errno::Result<()> {
         let state = self.state.lock();
         if state.are_locks_lost && state.locks.list_locks().iter().any(|held| held.handle == handle)
         {
             return Err(Errno::ESTALE.into());
         }
-        Ok(ReadContext { change_count: state.change_count, has_lease: state.has_lease() })
+        Ok(())
     }
 
-    /// Records that `handle` has read `bytes` of the version with `status`.
-    pub(crate) fn finish_read(
-        &self,
-        handle: FileHandle,
-        status: &FileStatus,
-        bytes: &Range<u64>,
-    ) -> errno::Result<()> {
-        self.begin_read(handle)?;
-        self.state.lock().get_descriptor(handle)?.record_read(status, bytes);
+    pub(crate) fn has_lease(&self) -> bool {
+        self.state.lock().has_lease()
+    }
+
+    /// Returns whether no other client is known to have changed the bytes since `status`.
+    pub(crate) fn is_current(&self, status: &FileStatus) -> bool {
+        self.state.lock().is_current(status.into())
+    }
+
+    /// Records that `handle` has read from the version with `status`.
+    pub(crate) fn finish_read(&self, handle: FileHandle, status: &FileStatus) -> errno::Result<()> {
+        self.check_reader(handle)?;
+        self.state.lock().get_descriptor(handle)?.record_read(status);
         Ok(())
     }
 

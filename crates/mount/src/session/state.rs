@@ -1,7 +1,6 @@
 //! The state of a session, and the rule for which descriptors may write.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -20,12 +19,13 @@ use crate::lock_table::LockTable;
 #[derive(Clone, Copy)]
 pub(super) struct Revision {
     pub(super) version: Version,
+    pub(super) size: u64,
     pub(super) content_id: ContentId,
 }
 
 impl From<&FileStatus> for Revision {
     fn from(status: &FileStatus) -> Self {
-        Self { version: status.version, content_id: status.content_id }
+        Self { version: status.version, size: status.size, content_id: status.content_id }
     }
 }
 
@@ -45,8 +45,8 @@ pub(crate) struct Descriptor {
     pub(super) can_write: bool,
     /// The contents on which its writes are based.
     pub(super) base: Revision,
-    /// The smallest range that covers its reads of `base`. It is `None` before any read or write.
-    pub(super) read_span: Option<Range<u64>>,
+    /// Whether it has read or written.
+    pub(super) is_used: bool,
     /// Whether a write was refused because `base` is stale. A read or a lock clears that.
     pub(super) is_refused: bool,
     /// Why writes that it had buffered were dropped. That is final.
@@ -56,8 +56,6 @@ pub(crate) struct Descriptor {
     pub(super) has_locked: bool,
     /// When a process last closed it. The kernel reports the last close only some time afterwards.
     pub(super) close_time: Option<Instant>,
-    /// When one of its appends last waited for the grid.
-    pub(super) append_time: Option<Instant>,
     /// The oldest contents that a mapping of it may have shown.
     pub(super) mapped_base: Option<Revision>,
     /// The thread and the offset of its first read into the page cache.
@@ -77,38 +75,27 @@ impl Descriptor {
             can_read: access != OpenAccMode::O_WRONLY,
             can_write: access != OpenAccMode::O_RDONLY,
             base: status.into(),
-            read_span: None,
+            is_used: false,
             is_refused: false,
             failure: None,
             holds_lease: false,
             has_locked: false,
             close_time: None,
-            append_time: None,
             mapped_base: None,
             first_page_read: None,
         }
     }
 
     pub(super) fn reset_base(&mut self, base: Revision) {
-        (self.base, self.read_span, self.is_refused) = (base, None, false);
+        (self.base, self.is_refused) = (base, false);
     }
 
-    /// A read moves the base only if the descriptor has kept nothing else from the old one, or was
-    /// told that it is stale.
-    pub(super) fn record_read(&mut self, status: &FileStatus, requested: &Range<u64>) {
-        let returned = requested.start.min(status.size)..requested.end.min(status.size);
-        match &mut self.read_span {
-            Some(span)
-                if !self.is_refused
-                    && span.start < span.end
-                    && (span.start < requested.start || span.end > requested.end) =>
-            {
-                *span = span.start.min(returned.start)..span.end.max(returned.end);
-            }
-            _ => {
-                (self.base, self.read_span, self.is_refused) =
-                    (status.into(), Some(returned), false)
-            }
+    /// A read moves the base only after a refusal. Until then, the program may rely on a size or on
+    /// bytes of the old one.
+    pub(super) fn record_read(&mut self, status: &FileStatus) {
+        self.is_used = true;
+        if self.is_refused {
+            self.reset_base(status.into());
         }
     }
 
@@ -129,8 +116,6 @@ pub(super) struct State {
     /// From this version up to `base`, only this mount has changed the contents.
     pub(super) lineage_start: Revision,
     pub(super) queue: BatchQueue,
-    /// The changes that processes on this mount have made to the data.
-    pub(super) change_count: u64,
     pub(super) has_background_task: bool,
     /// Whether too few servers have answered since the queue was last empty or advanced.
     pub(super) is_in_outage: bool,
@@ -154,7 +139,6 @@ impl State {
             lineage_start: (&base).into(),
             base,
             queue: BatchQueue::default(),
-            change_count: 0,
             has_background_task: false,
             is_in_outage: false,
             descriptors: BTreeMap::new(),

@@ -15,14 +15,11 @@ use super::state::State;
 use super::{FlushScope, Session};
 use crate::attribute_change::AttributeChange;
 use crate::attributes::check_file_size;
+use crate::calls::{Continuation, MAX_WRITE_BYTES};
 use crate::changes::ChangeSet;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 
-/// The size of every request of a `write` call but its last. It fits the kernel's 256 pages at any
-/// alignment of the caller's buffer. Programs hardly ever write a multiple of it, so a shorter
-/// request marks the end of nearly every call.
-pub const MAX_WRITE_BYTES: usize = 255 * 4096 + 1;
 /// The separate ranges of a rewrite, past which its writes fail with `ENOSPC`.
 const MAX_REWRITE_EXTENT_COUNT: usize = 1 << 20;
 
@@ -33,14 +30,15 @@ pub(crate) struct WriteRequest {
     /// For an append, it comes from a size that may be stale.
     pub(crate) offset: u64,
     pub(crate) data: Bytes,
+    pub(crate) continuation: Continuation,
     pub(crate) is_append: bool,
     pub(crate) is_synchronous: bool,
     pub(crate) drops_privileges: bool,
 }
 
 impl WriteRequest {
-    pub(super) fn is_maximal(&self) -> bool {
-        self.data.len() == MAX_WRITE_BYTES
+    pub(super) fn may_continue(&self) -> bool {
+        self.continuation != Continuation::None
     }
 
     /// Adds the data to `batch`, and makes the batch at least of `kind`.
@@ -88,8 +86,7 @@ impl Session {
     }
 
     /// Completes a change of the data.
-    pub(super) fn record_change(&self, state: &mut State) {
-        state.change_count += 1;
+    pub(super) fn record_change(&self, state: &State) {
         self.queue_advanced.notify_waiters();
         if state.queue.is_commit_due() {
             self.commit_due.notify_one();
@@ -169,52 +166,40 @@ impl Session {
         Err(Errno::ENOSPC.into())
     }
 
-    /// Returns the bytes that the call of `request` has written before it, and ends any other call.
-    fn continue_call(&self, request: &WriteRequest) -> u64 {
+    /// Returns whether `request` continues the partial write, which it otherwise ends.
+    fn continue_call(&self, request: &WriteRequest) -> bool {
         let queue = &mut self.state.lock().queue;
-        match queue.find_incomplete().and_then(|batch| batch.partial_write) {
-            Some(write)
-                if (write.handle, write.thread, write.next_offset)
-                    == (request.handle, request.caller, request.offset) =>
-            {
-                write.byte_count
-            }
-            _ => {
-                queue.end_partial_write();
-                0
-            }
+        let partial_write = queue.find_incomplete().and_then(|batch| batch.partial_write);
+        let is_continued = partial_write.is_some_and(|write| {
+            (write.handle, write.thread, write.next_offset)
+                == (request.handle, request.caller, request.offset)
+        });
+        if !is_continued {
+            queue.end_partial_write();
         }
+        is_continued
     }
 
     pub(crate) async fn write_data(self: &Arc<Self>, request: WriteRequest) -> Result<()> {
         let writer = self.writer.lock().await;
-        let earlier_bytes = self.continue_call(&request);
-        if request.is_append && earlier_bytes == 0 && self.begin_append(&request).await? {
-            return Ok(());
-        }
-        let byte_count = earlier_bytes + request.data.len() as u64;
-        while !self.buffer_request(&request, byte_count).await? {}
-        // A synchronous write must be durable at its last request, even if that one is maximal.
-        if !request.is_synchronous
-            || (request.is_maximal() && self.has_more_requests(request.caller, byte_count))
+        if !self.continue_call(&request) && request.is_append && self.begin_append(&request).await?
         {
             return Ok(());
         }
+        while !self.buffer_request(&request).await? {}
         drop(writer);
-        self.sync_descriptor(request.handle).await
-    }
-
-    /// Returns whether `thread` is known to be in a `write` call of more than `byte_count` bytes.
-    pub(super) fn has_more_requests(&self, thread: ThreadId, byte_count: u64) -> bool {
-        self.write_back.kernel.get_write_length(thread).is_some_and(|length| length > byte_count)
+        match request.continuation {
+            // A synchronous write must be durable at any request that may be its last.
+            Continuation::None | Continuation::Possible if request.is_synchronous => {
+                self.sync_descriptor(request.handle).await
+            }
+            Continuation::None if request.is_append => self.finish_append().await,
+            _ => Ok(()),
+        }
     }
 
     /// Returns `false` if the lease ended while the request waited for room.
-    async fn buffer_request(
-        self: &Arc<Self>,
-        request: &WriteRequest,
-        byte_count: u64,
-    ) -> Result<bool> {
+    async fn buffer_request(self: &Arc<Self>, request: &WriteRequest) -> Result<bool> {
         let needs_lease =
             !request.is_append || self.find_changes_to_spill(&mut self.state.lock()).is_some();
         match needs_lease {
@@ -230,22 +215,22 @@ impl Session {
             None if needs_lease => return Ok(false),
             None => BatchKind::Append,
         };
-        self.change_batch(state, request.is_maximal(), |batch| {
+        self.change_batch(state, request.may_continue(), |batch| {
             request.extend_batch(batch, kind)?;
             batch.add_memory(Some(memory));
             self.record_rewriter(batch, request.caller);
-            if request.is_maximal() {
+            if request.may_continue() {
                 batch.partial_write = Some(PartialWrite {
                     handle: request.handle,
                     thread: request.caller,
                     next_offset: request.offset + request.data.len() as u64,
-                    byte_count,
+                    is_certain: request.continuation == Continuation::Certain,
                     reply_time: Instant::now(),
                 });
             }
             Ok(())
         })?;
-        if !request.is_maximal() {
+        if !request.may_continue() {
             state.queue.end_partial_write();
         }
         self.record_change(state);
@@ -291,13 +276,14 @@ impl Session {
             self.record_rewriter(batch, caller);
             Ok(())
         })?;
-        self.record_change(&mut state);
+        self.record_change(&state);
         Ok(())
     }
 
     /// Returns a descriptor through which the process of `caller` can write. It fails if all of them
     /// have failed, because the kernel does not say which descriptor an `fchmod` has used.
-    pub(crate) fn find_writer(&self, caller: ThreadId) -> Result<Option<FileHandle>> {
+    pub(crate) async fn find_writer(&self, caller: ThreadId) -> Result<Option<FileHandle>> {
+        self.verify_leases_for_write().await;
         let (process, kernel) = (self.write_back.kernel.find_pid(caller), &self.write_back.kernel);
         let state = self.state.lock();
         let writers = state.descriptors.iter().filter(|(_, descriptor)| {
@@ -319,7 +305,7 @@ impl Session {
         change: AttributeChange,
     ) -> Result<()> {
         let state = &mut *self.state.lock();
-        state.get_descriptor(handle)?.check_health()?;
+        state.check_writer(handle)?;
         self.change_batch(state, false, |batch| {
             batch.attributes.merge_change(change);
             batch.writers.insert(handle);

@@ -27,8 +27,8 @@ impl Kernel for EmptyKernel {
         Ok(())
     }
 
-    fn extend_size(&self, _: INodeNo, _: u64) -> io::Result<()> {
-        Ok(())
+    fn extend_size(&self, _: INodeNo, _: u64, _: u8) -> BoxFuture<'static, io::Result<()>> {
+        Box::pin(async { Ok(()) })
     }
 
     fn invalidate_pages(&self, _: INodeNo) -> BoxFuture<'static, io::Result<()>> {
@@ -47,7 +47,7 @@ impl Kernel for EmptyKernel {
         false
     }
 
-    fn get_write_length(&self, _: ThreadId) -> Option<u64> {
+    fn get_call_length(&self, _: ThreadId) -> Option<u64> {
         None
     }
 }
@@ -135,7 +135,7 @@ impl<'a> Descriptor<'a> {
     }
 
     pub async fn read_bytes(&self, offset: u64, length: u32) -> Bytes {
-        self.volume.read_file(self.handle, offset, length).await.unwrap()
+        self.volume.read_file(self.handle, offset, length, CALLER).await.unwrap()
     }
 
     pub async fn sync_file(&self) -> Result<(), Errno> {

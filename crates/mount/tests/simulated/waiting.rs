@@ -50,13 +50,13 @@ fn append_whose_outcome_is_unknown_is_applied_once() {
         let append_in_outage = async {
             first.write_bytes(0, "a").await.unwrap();
             assert_eq!(first.sync_file().await, Err(Errno::EIO));
-            first.write_bytes(0, "b").await.unwrap();
+            assert_eq!(first.write_bytes(0, "b").await, Err(Errno::EIO));
         };
         join!(fixture.inject_outage(Duration::from_secs(60)), append_in_outage);
         second.write_bytes(0, "c").await.unwrap();
         first.sync_file().await.unwrap();
         let log = second.read_bytes(0, 10).await;
-        assert!(["abc", "acb", "cab"].iter().any(|expected| log == *expected), "{log:?}");
+        assert!(["ac", "ca"].iter().any(|expected| log == *expected), "{log:?}");
     });
 }
 

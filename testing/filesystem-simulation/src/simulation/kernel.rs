@@ -23,8 +23,8 @@ impl Kernel for SimulatedKernel {
         Ok(())
     }
 
-    fn extend_size(&self, _: INodeNo, _: u64) -> io::Result<()> {
-        Ok(())
+    fn extend_size(&self, _: INodeNo, _: u64, _: u8) -> BoxFuture<'static, io::Result<()>> {
+        ready(Ok(())).boxed()
     }
 
     fn invalidate_pages(&self, _: INodeNo) -> BoxFuture<'static, io::Result<()>> {
@@ -50,7 +50,7 @@ impl Kernel for SimulatedKernel {
         false
     }
 
-    fn get_write_length(&self, _: ThreadId) -> Option<u64> {
+    fn get_call_length(&self, _: ThreadId) -> Option<u64> {
         None
     }
 }

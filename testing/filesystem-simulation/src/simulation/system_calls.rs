@@ -217,7 +217,7 @@ impl FileSystem for SystemCalls {
     }
 
     async fn read_file(&self, file: &OpenFile, length: u32) -> Result<Vec<u8>> {
-        let result = self.get_volume().read_file(file.handle, 0, length);
+        let result = self.get_volume().read_file(file.handle, 0, length, self.caller);
         Ok(Box::pin(result).await.map_err(convert_failure)?.into())
     }
 
