@@ -20,6 +20,22 @@ impl Directory {
     /// Moves an entry out of this directory's trash, to `name`, which must be free.
     pub async fn restore_entry(&self, id: TrashId, name: &[u8]) -> Result<Entry> {
         validate_name(name)?;
+        let entry = self.get_restorable_entry(id, name).await?.entry;
+        let target = self.find_entry(name).await?;
+        Precondition::Absent.check_entry(name, target.as_ref().map(|target| &target.stored))?;
+        self.check_active().await?;
+        self.activate_descendants(&entry).await;
+        let result = self.commit_restoration(id, name).await;
+        // Either pass only copies the state that the top directory has now.
+        match &result {
+            Ok(_) => self.propagate_state(&entry, DirectoryState::Active).await,
+            Err(error) if error.is_indeterminate() || error.is_unavailable() => {}
+            Err(_) => self.propagate_state(&entry, DirectoryState::Removed).await,
+        }
+        result
+    }
+
+    async fn commit_restoration(&self, id: TrashId, name: &[u8]) -> Result<Entry> {
         let (sealer, mut backoff) = (self.get_sealer()?, Backoff::new(self.get_entropy()));
         loop {
             let entry = self.get_restorable_entry(id, name).await?.entry;
@@ -39,10 +55,11 @@ impl Directory {
                 tree.put_entry(&new_name, &stored)?;
                 tree.record_arrival(&stored, arrival_id)
             });
-            if transaction.commit().await? == Attempt::Committed {
-                let entry = self.build_found_entry(name, entry.stored)?;
-                self.propagate_state(&entry, DirectoryState::Active).await;
-                return Ok(entry);
+            match transaction.commit().await {
+                Ok(Attempt::Committed) => return self.build_found_entry(name, entry.stored),
+                // The next attempt finds that a purge has claimed the entry.
+                Err(error) if error.is_deleted() => {}
+                result => _ = result?,
             }
             backoff.wait_for_retry().await?;
         }

@@ -33,6 +33,21 @@ impl Directory {
     /// Gives `state` to all below the directory of `entry`, which has just been removed or restored.
     /// That change is complete whether or not this succeeds.
     pub(crate) async fn propagate_state(&self, entry: &Entry, state: DirectoryState) {
+        self.set_descendant_states(entry, state, Some(state)).await
+    }
+
+    /// Activates all below the directory of `entry`, which is about to be restored. A crash after the
+    /// restore then leaves no visible directory closed.
+    pub(crate) async fn activate_descendants(&self, entry: &Entry) {
+        self.set_descendant_states(entry, DirectoryState::Active, None).await
+    }
+
+    async fn set_descendant_states(
+        &self,
+        entry: &Entry,
+        state: DirectoryState,
+        parent_state: Option<DirectoryState>,
+    ) {
         let propagate = async {
             let mut visited = BTreeSet::from([entry.file_id]);
             let mut pending = vec![self.open_directory(entry).await?];
@@ -41,7 +56,8 @@ impl Directory {
                 entries.retain(|entry| {
                     entry.kind == FileKind::Directory && visited.insert(entry.file_id)
                 });
-                let steps = stream::iter(entries).map(|entry| parent.set_child_state(entry, state));
+                let steps = stream::iter(entries)
+                    .map(|entry| parent.set_child_state(entry, state, parent_state));
                 let children: Vec<_> = steps.buffered(MAX_CONCURRENT_FILES).try_collect().await?;
                 pending.extend(children.into_iter().flatten());
             }
@@ -57,12 +73,19 @@ impl Directory {
     }
 
     /// Gives `state` to the subdirectory of `entry` and returns it, provided that this directory has
-    /// that state and still owns it.
-    async fn set_child_state(&self, entry: Entry, state: DirectoryState) -> Result<Option<Self>> {
+    /// `parent_state`, if one is given, and still owns it.
+    async fn set_child_state(
+        &self,
+        entry: Entry,
+        state: DirectoryState,
+        parent_state: Option<DirectoryState>,
+    ) -> Result<Option<Self>> {
         let child = self.open_directory(&entry).await?;
         let key = KeySpace::Name.build_key(&entry.name);
         let is_applicable = move |tree: &Tree| -> TreeResult<bool> {
-            Ok(tree.get_state()? == state
+            let current = tree.get_state()?;
+            Ok(parent_state
+                .map_or(current != DirectoryState::Purging, |expected| current == expected)
                 && tree.get_entry(&entry.name)?.as_ref() == Some(&entry.stored))
         };
         let mut backoff = Backoff::new(self.get_entropy());
@@ -100,7 +123,9 @@ impl Directory {
             if parent.read_tree(|tree| tree.get_state()).await? != DirectoryState::Active {
                 parent.reactivate_directory().await?;
             }
-            let result = parent.set_child_state(entry, DirectoryState::Active).await;
+            let result = parent
+                .set_child_state(entry, DirectoryState::Active, Some(DirectoryState::Active))
+                .await;
             result.map_err(Error::into_definite)?.map(drop).ok_or(Error::Removed)
         })
     }

@@ -99,7 +99,7 @@ fn a_replaced_file_takes_writes_only_from_its_replacer_until_it_is_restored() {
         let lease = original.acquire_lease(LeaseMode::Exclusive).await.unwrap();
         let result = root.rename_entry(b"temporary", &root, b"scene", Any).await;
         assert_error!(result, Error::Client(ClientError::Leased { .. }));
-        drop(lease);
+        lease.release().await;
 
         let _hold = root.get_directories().hold_file(get_file_id(&original));
         root.rename_entry(b"temporary", &root, b"scene", Any).await.unwrap();

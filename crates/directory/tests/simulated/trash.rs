@@ -182,8 +182,37 @@ fn a_deletion_or_purge_that_a_lease_refuses_changes_nothing() {
         let id = root.list_trash().await.unwrap()[0].id;
         assert_error!(root.purge_entry(id).await, Error::Client(ClientError::Leased { .. }));
         root.restore_entry(id, b"scene").await.unwrap();
-        drop(lease);
+        lease.release().await;
         root.delete_entry(&entry).await.unwrap();
         assert!(is_deleted(&file).await && root.list_trash().await.unwrap().is_empty());
+    });
+}
+
+#[test]
+fn a_restore_that_crashes_at_any_point_leaves_no_visible_directory_closed() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        for write_count in (0..).step_by(17) {
+            let parent = create_directory(&fixture.root, &write_count.to_string()).await;
+            let inner = create_directory(&create_directory(&parent, "tree").await, "inner").await;
+            parent.remove_tree(b"tree", Any).await.unwrap();
+            let id = parent.list_trash().await.unwrap()[0].id;
+            let (client, root) =
+                fixture.open_capability(parent.get_capability(), LONG_RETENTION).await;
+            let restore = async move { root.restore_entry(id, b"tree").await };
+            let has_finished =
+                crate::faults::run_until_crash(&fixture, &client, write_count, restore).await;
+            let is_restored = parent.find_entry(b"tree").await.unwrap().is_some();
+            let second_root =
+                parent.get_directories().open_root(inner.get_capability()).await.unwrap();
+            assert!(
+                !is_restored || second_root.check_active().await.is_ok(),
+                "after {write_count} writes"
+            );
+            if has_finished {
+                assert!(is_restored);
+                break;
+            }
+        }
     });
 }
