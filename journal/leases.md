@@ -48,6 +48,10 @@ Skipping the explicit renewal while proposals flow was tempting. An acceptance d
 lease, so after a rolling restart under a busy writer no server would have it. Renewals are always sent. For 3,000 artists
 with three open files each that is 75 requests a second on each of 600 servers, against about 1,100 for the load itself.
 
+Proposals at first extended their writer's lease as well. The file system simulation showed the flaw: an acquisition timed
+out in a partition after the servers had granted it, its release was lost, and the client's later appends kept that
+abandoned lease alive without limit.
+
 ## Racing writers
 
 With 200 `write --retry` processes on one file, 0.1.0 failed many of them as "unavailable", naming healthy servers. The

@@ -11,6 +11,7 @@ use truckee_format::{
     Version,
 };
 use truckee_protocol::get_max_range_segments;
+use truckee_protocol::machine::reader::ReadGoal;
 use truckee_quorum::{TreeSource, TreeWalk, VerifiedRange, VersionPin};
 use truckee_transport::Lane;
 
@@ -78,19 +79,29 @@ impl File {
     /// A read of up to 1 MiB normally takes one round trip.
     pub async fn read(&self, offset: u64, length: u64) -> Result<ReadResult> {
         let timer = self.shared.observer.start_timer();
-        let result = self.read_latest_range(offset, length).await;
+        let result = self.read_latest_range(offset, length, ReadGoal::Version).await;
         let (root, data) = timer.record_result(Operation::Read, result)?;
         Ok(ReadResult { version: root.version, size: root.size, data })
+    }
+
+    /// Like [`File::read`], but returns only the bytes and the size. It does not wait for another
+    /// client's edit in progress unless that changes the range or the size.
+    pub async fn read_bytes(&self, offset: u64, length: u64) -> Result<(Bytes, u64)> {
+        let timer = self.shared.observer.start_timer();
+        let result = self.read_latest_range(offset, length, ReadGoal::Bytes).await;
+        let (root, data) = timer.record_result(Operation::Read, result)?;
+        Ok((data, root.size))
     }
 
     async fn read_latest_range(
         &self,
         offset: u64,
         length: u64,
+        goal: ReadGoal,
     ) -> Result<(Arc<SignedRoot>, Bytes)> {
         self.get_read_key()?;
         if length <= MAX_UNPINNED_BYTES {
-            match self.read_unpinned(offset, length).await {
+            match self.read_unpinned(offset, length, goal).await {
                 Ok(result) => return Ok(result),
                 // A writer may have replaced the version before all of it was read.
                 Err((Error::Unavailable(_), Some(version)))
@@ -110,15 +121,17 @@ impl File {
         &self,
         offset: u64,
         length: u64,
+        goal: ReadGoal,
     ) -> Result<(Arc<SignedRoot>, Bytes), (Error, Option<Version>)> {
         let (remote, encoding) = (&self.shared.remote, self.get_encoding());
         let requested = clip_range(offset, length, MAX_FILE_BYTES);
         let segments = encoding.locate_bytes(requested.start, requested.end);
         let first_chunk = segments.split_into_chunks(get_max_range_segments(&encoding)).next();
-        let latest = remote
-            .read_latest(first_chunk, self.get_deadline())
-            .await
-            .map_err(|error| (error.into(), None))?;
+        let latest = match goal == ReadGoal::Bytes && first_chunk == Some(segments) {
+            true => Box::pin(remote.read_latest_bytes(first_chunk, self.get_deadline())).await,
+            false => remote.read_latest(first_chunk, self.get_deadline()).await,
+        };
+        let latest = latest.map_err(|error| (error.into(), None))?;
         let root = require_version(latest.root).map_err(|error| (error, None))?;
         let read_data = async {
             let mut bytes = clip_range(offset, length, root.size);
@@ -149,7 +162,7 @@ impl File {
     pub async fn read_with_view(&self, offset: u64, length: u64) -> Result<(VersionView, Bytes)> {
         Error::check_limit("the read's byte count", length, MAX_UNPINNED_BYTES)?;
         let timer = self.shared.observer.start_timer();
-        let result = self.read_latest_range(offset, length).await;
+        let result = self.read_latest_range(offset, length, ReadGoal::Version).await;
         let (root, data) = timer.record_result(Operation::Read, result)?;
         Ok((self.build_view(root)?, data))
     }

@@ -178,10 +178,10 @@ impl Export {
     }
 
     async fn read_range(&self, range: Range<u64>) -> Result<Bytes, Failure> {
-        let read = || self.file.read(range.start, range.end - range.start);
-        let result = self.retry_operation(read).await?;
-        check_file_size(&range, result.size)?;
-        Ok(result.data)
+        let read = || self.file.read_bytes(range.start, range.end - range.start);
+        let (data, size) = self.retry_operation(read).await?;
+        check_file_size(&range, size)?;
+        Ok(data)
     }
 
     async fn list_extents(

@@ -152,7 +152,8 @@ impl LeaseTable {
         grants.filter(|grant| grant.is_active(now)).map(|grant| grant.claim.clone()).collect()
     }
 
-    /// Checks a promise or proposal by `client_id`, which also renews its exclusive lease.
+    /// Checks a promise or proposal by `client_id`. It renews nothing, since the client may have
+    /// given up a lease whose release was lost.
     pub fn admit_writer(
         &mut self,
         file_id: FileId,
@@ -162,13 +163,7 @@ impl LeaseTable {
         if client_id == ClientId::LEASE_EXEMPT {
             return Ok(());
         }
-        self.admit_client(file_id, client_id, LeaseMode::Exclusive, now)?;
-        for grant in self.files.get_mut(&file_id).into_iter().flatten() {
-            if grant.claim.client_id == client_id && grant.claim.mode == LeaseMode::Exclusive {
-                grant.expiry = now + LEASE_LIFETIME;
-            }
-        }
-        Ok(())
+        self.admit_client(file_id, client_id, LeaseMode::Exclusive, now)
     }
 
     /// Fails if an active lease excludes `mode`. Otherwise revokes the expired ones that would.

@@ -39,6 +39,8 @@ pub struct RangeCollector {
     encoding: Encoding,
     range: SegmentRange,
     tree_root: Hash,
+    /// Other trees that are known to have the same segments in the range.
+    equivalent_trees: Vec<Hash>,
     /// The range's segment hashes, once some answer has proved them.
     leaves: Option<Vec<Hash>>,
     unchecked: Vec<(ShareIndex, RangeData)>,
@@ -55,6 +57,7 @@ impl RangeCollector {
             encoding,
             range,
             tree_root,
+            equivalent_trees: Vec::new(),
             leaves: None,
             unchecked: Vec::new(),
             sources: Vec::new(),
@@ -62,6 +65,10 @@ impl RangeCollector {
             complete_shares: ShareSet::default(),
             corrupt_shares: ShareSet::default(),
         }
+    }
+
+    pub(crate) fn set_equivalent_trees(&mut self, tree_roots: Vec<Hash>) {
+        self.equivalent_trees = tree_roots;
     }
 
     /// Returns the range.
@@ -95,7 +102,8 @@ impl RangeCollector {
     /// Verifies several answers. For a short range that is faster than one at a time.
     pub fn add_answers(&mut self, answers: impl IntoIterator<Item = (ShareIndex, RangeData)>) {
         for (index, data) in answers {
-            if self.leaves.is_none() && data.proves_leaves(self.range, &self.tree_root) {
+            let mut trees = [&self.tree_root].into_iter().chain(&self.equivalent_trees);
+            if self.leaves.is_none() && trees.any(|tree| data.proves_leaves(self.range, tree)) {
                 self.leaves = Some(data.leaves.clone());
             }
             self.unchecked.push((index, data));

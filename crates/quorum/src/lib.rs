@@ -9,14 +9,17 @@ mod fetch;
 mod fork;
 mod latest;
 mod lookup;
+mod own_writes;
 mod pin;
 mod ranking;
 mod rebuild;
 mod remote_file;
 mod round;
 mod shared_round;
+mod survey;
 mod unavailable;
 mod walk;
+mod write_back;
 
 pub use collector::{RangeCollector, VerifiedRange, VerifiedRun};
 pub use fetch::{FetchError, TreeSource, apply_changes};

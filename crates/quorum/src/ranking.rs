@@ -21,14 +21,14 @@ const ROUNDS_PER_HEDGE: u32 = 5;
 /// The hedges that may follow each other after a quiet period.
 const MAX_HEDGE_BURST: u32 = 16;
 
-/// What a handle has learned of its shares' conduct.
-pub(crate) struct Conduct {
+/// Which shares a handle asks last, and how often it has hedged.
+pub(crate) struct SharePenalties {
     penalized_until: Vec<Option<Instant>>,
     /// Each hedge adds [`ROUNDS_PER_HEDGE`], and each freshness round subtracts 1.
     hedge_debt: u32,
 }
 
-impl Conduct {
+impl SharePenalties {
     pub(crate) fn new(share_count: usize) -> Self {
         Self { penalized_until: vec![None; share_count], hedge_debt: 0 }
     }
@@ -75,7 +75,7 @@ impl RemoteFile {
     /// overloaded and hedges only add to that, so it is much longer.
     pub(crate) fn begin_hedged_round(&self, ranking: &Ranking) -> Duration {
         let delay = MIN_HEDGE_DELAY.max(ranking.get_hedge_delay() / 2);
-        let hedge_debt = &mut self.0.state.lock().conduct.hedge_debt;
+        let hedge_debt = &mut self.0.state.lock().penalties.hedge_debt;
         *hedge_debt = hedge_debt.saturating_sub(1);
         if *hedge_debt < MAX_HEDGE_BURST * ROUNDS_PER_HEDGE {
             return delay;
@@ -86,12 +86,12 @@ impl RemoteFile {
 
     /// Charges one hedge to the budget of [`Self::begin_hedged_round`].
     pub(crate) fn record_hedge(&self) {
-        let hedge_debt = &mut self.0.state.lock().conduct.hedge_debt;
+        let hedge_debt = &mut self.0.state.lock().penalties.hedge_debt;
         *hedge_debt = (*hedge_debt + ROUNDS_PER_HEDGE).min(2 * MAX_HEDGE_BURST * ROUNDS_PER_HEDGE);
     }
 
     pub(crate) fn penalize_share(&self, index: ShareIndex, duration: Duration) {
-        let until = &mut self.0.state.lock().conduct.penalized_until[index.as_usize()];
+        let until = &mut self.0.state.lock().penalties.penalized_until[index.as_usize()];
         *until = (*until).max(Some(Instant::now() + duration));
     }
 
@@ -117,7 +117,7 @@ impl RemoteFile {
         let state = self.0.state.lock();
         shares.sort_by_key(|(index, latency)| {
             let penalty =
-                state.conduct.penalized_until[index.as_usize()].filter(|until| *until > now);
+                state.penalties.penalized_until[index.as_usize()].filter(|until| *until > now);
             (
                 latency.is_none(),
                 latency.filter(|latency| *latency > hedge_delay),

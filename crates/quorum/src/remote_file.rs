@@ -1,4 +1,4 @@
-//! What one process knows of a file: its placement, its highest root and its servers' conduct.
+//! What one process knows of a file: its placement, its highest root and its shares' penalties.
 
 use std::sync::{Arc, OnceLock};
 
@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use truckee_format::{
-    Encoding, Entropy, FileId, SegmentCodec, SignedBallot, SignedRoot, SigningKey, Version,
+    Encoding, Entropy, FileId, SegmentCodec, SignedBallot, SignedProposal, SignedRoot, Version,
 };
 use truckee_protocol::{
     AcceptorReport, FileRequest, Fork, Placement, Request, ShareSet, SignedPlacement,
@@ -15,7 +15,8 @@ use truckee_protocol::{
 use truckee_transport::{Lane, Pool};
 
 use crate::congestion::CongestionGate;
-use crate::ranking::Conduct;
+use crate::own_writes::OwnWrites;
+use crate::ranking::SharePenalties;
 use crate::shared_round::SharedRounds;
 
 /// A handle to the servers of one file. Clones share what they learn.
@@ -31,35 +32,29 @@ pub(crate) struct Shared {
     /// The share that this handle prefers, so that readers spread over all N.
     pub(crate) first_share: usize,
     pub(crate) state: Mutex<State>,
-    /// Signals that `confirmed_version` has risen.
+    /// Signals that `readable_root` or `confirmed_version` has risen.
     pub(crate) confirmation: Notify,
-    /// Lets one task at a time write a root back.
-    pub(crate) write_back_lock: tokio::sync::Mutex<()>,
     pub(crate) rounds: SharedRounds,
     pub(crate) congestion_gate: CongestionGate,
     pub(crate) fork: OnceLock<Fork>,
 }
 
 pub(crate) struct State {
-    placement: Arc<SignedPlacement>,
+    pub(crate) placement: Arc<SignedPlacement>,
     pub(crate) highest_root: Option<Arc<SignedRoot>>,
     /// The highest root that a read may return without writing it back.
     pub(crate) readable_root: Option<Arc<SignedRoot>>,
     /// The highest version whose root is known to be on a write quorum.
     pub(crate) confirmed_version: Version,
-    pub(crate) conduct: Conduct,
-    pub(crate) own_commit: Option<OwnCommit>,
+    pub(crate) penalties: SharePenalties,
+    pub(crate) own_writes: OwnWrites,
+    /// The last proposal whose signature was checked. Most shares report the same one.
+    verified_proposal: Option<Arc<SignedProposal>>,
+    /// When a read last saw another client's fast proposal.
+    pub(crate) last_foreign_proposal_time: Option<Instant>,
     pub(crate) last_lookup: Option<Instant>,
     /// When a read quorum last returned its roots in full.
     pub(crate) last_root_comparison: Option<Instant>,
-}
-
-/// The highest version that this process has signed, and is therefore committing.
-pub(crate) struct OwnCommit {
-    pub(crate) version: Version,
-    pub(crate) time: Instant,
-    /// A commit that proves the file's key spares each server a signature check.
-    pub(crate) key: Arc<SigningKey>,
 }
 
 impl RemoteFile {
@@ -78,13 +73,14 @@ impl RemoteFile {
                 highest_root: None,
                 readable_root: None,
                 confirmed_version: Version(0),
-                conduct: Conduct::new(encoding.total_shares()),
-                own_commit: None,
+                penalties: SharePenalties::new(encoding.total_shares()),
+                own_writes: OwnWrites::default(),
+                verified_proposal: None,
+                last_foreign_proposal_time: None,
                 last_lookup: None,
                 last_root_comparison: None,
             }),
             confirmation: Notify::new(),
-            write_back_lock: tokio::sync::Mutex::new(()),
             rounds: SharedRounds::default(),
             congestion_gate: CongestionGate::default(),
             fork: OnceLock::new(),
@@ -132,7 +128,7 @@ impl RemoteFile {
         let mut state = self.0.state.lock();
         if placement.epoch > state.placement.epoch {
             state.placement = placement.clone();
-            state.conduct = Conduct::new(placement.members.len());
+            state.penalties = SharePenalties::new(placement.members.len());
         }
         true
     }
@@ -154,13 +150,6 @@ impl RemoteFile {
         if root.supersedes_root(state.highest_root.as_deref()) {
             state.highest_root = Some(root.clone());
         }
-    }
-
-    /// Remembers a root that this process has just signed and is about to commit.
-    pub fn remember_own_root(&self, root: &Arc<SignedRoot>, key: &Arc<SigningKey>) {
-        self.remember_root(root);
-        self.0.state.lock().own_commit =
-            Some(OwnCommit { version: root.version, time: Instant::now(), key: key.clone() });
     }
 
     /// Returns whether the file's key signed `root`, and remembers it if so. Once a fork is known,
@@ -188,6 +177,22 @@ impl RemoteFile {
         ballot.is_signed_by(&self.0.file_id.0)
     }
 
+    fn authenticate_proposal(&self, proposal: &Arc<SignedProposal>) -> bool {
+        let is_known = {
+            let state = self.0.state.lock();
+            state
+                .verified_proposal
+                .iter()
+                .chain(&state.own_writes.proposal)
+                .any(|it| it == proposal)
+        };
+        let is_valid = is_known || is_valid_proposal(&self.0.file_id, proposal);
+        if is_valid && !is_known {
+            self.0.state.lock().verified_proposal = Some(proposal.clone());
+        }
+        is_valid
+    }
+
     /// Returns whether the file's key signed every record in `report`.
     ///
     /// `known_ballot` is one that needs no check.
@@ -202,7 +207,7 @@ impl RemoteFile {
             .as_ref()
             .is_none_or(|ballot| Some(ballot) == known_ballot || self.is_valid_ballot(ballot))
             && report.latest_root.as_ref().is_none_or(|root| self.authenticate_root(root))
-            && report.accepted.as_ref().is_none_or(|held| is_valid_proposal(file_id, held))
+            && report.accepted.as_ref().is_none_or(|held| self.authenticate_proposal(held))
             && self.0.pool.get_roster().has_valid_fast_votes(file_id, report)
     }
 

@@ -330,7 +330,7 @@ impl Proposer {
             }
         };
         let root = Arc::new(key.sign_root(body.build_root(remote.get_encoding(), tree_root)));
-        remote.remember_own_root(&root, &key);
+        remote.remember_own_root(&root, &key, Vec::new());
         (session.head, session.may_hide_proposal) = (Some(root.clone()), false);
         Ok(root)
     }

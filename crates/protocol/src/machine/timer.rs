@@ -15,6 +15,13 @@ pub enum Timer {
     /// A writer's wait for a request that carries its root, before it sends the root alone.
     PublishRoot,
 
+    /// A reader's wait for a pending proposal's root before it asks all shares.
+    PendingProposal,
+    /// A reader's pause before it asks a share for that root again.
+    RootPoll,
+    /// A reader's wait for silent shares before it accepts a reduced write-back quorum.
+    ReducedWriteBack,
+
     /// The longest that a share delays a read that awaits a root.
     RootWait,
     /// The longest that a share with a pending proposal delays a reader that sees only roots.
@@ -44,6 +51,10 @@ impl Timer {
 
             Self::Confirm => hedge_delay,
             Self::PublishRoot => Duration::from_millis(2),
+
+            Self::PendingProposal => 2 * hedge_delay,
+            Self::RootPoll => Duration::from_millis(5),
+            Self::ReducedWriteBack => Duration::from_secs(1),
 
             Self::RootWait => Duration::from_millis(500),
             Self::RootOnlyRead => Duration::from_secs(5),

@@ -25,6 +25,7 @@ pub(super) struct Forgery {
 fn get_range_data(reply: &mut Reply) -> Option<&mut RangeData> {
     match reply {
         Reply::Range(data) | Reply::Latest { data: Some(data), .. } => Some(data),
+        Reply::Head(head) => head.data.as_mut(),
         _ => None,
     }
 }
@@ -32,6 +33,7 @@ fn get_range_data(reply: &mut Reply) -> Option<&mut RangeData> {
 fn get_report(reply: &mut Reply) -> Option<&mut AcceptorReport> {
     match reply {
         Reply::Promised { report, .. } => Some(report),
+        Reply::Head(head) => Some(&mut head.report),
         Reply::Share(report) | Reply::PeerShare { report, .. } => Some(&mut report.acceptor),
         _ => None,
     }
@@ -41,6 +43,7 @@ fn get_requested_range(request: &mut FileRequest) -> Option<&mut SegmentRange> {
     match request {
         FileRequest::ReadRange { range, .. }
         | FileRequest::ReadLatest { range: Some(range), .. } => Some(range),
+        FileRequest::ReadHead(request) => request.range.as_mut(),
         _ => None,
     }
 }
@@ -51,6 +54,9 @@ fn replace_root(response: &mut Response, replacement: Option<Arc<SignedRoot>>) {
     match (response, replacement) {
         (Ok(Reply::Latest { version, root, .. }), replacement) => {
             (*version, *root) = (replacement_version, replacement);
+        }
+        (Ok(Reply::Head(head)), replacement) => {
+            (head.version, head.report.latest_root) = (replacement_version, replacement);
         }
         (Ok(Reply::Roots(roots)), replacement) => {
             roots.splice(..roots.len().min(1), replacement);
@@ -117,6 +123,11 @@ impl Forgery {
         let Ok(reply) = response else { return };
         match reply {
             Reply::Latest { root: Some(root), .. } => push_distinct(&mut records.roots, root),
+            Reply::Head(head) => head
+                .report
+                .latest_root
+                .iter()
+                .for_each(|root| push_distinct(&mut records.roots, root)),
             Reply::Placement(placement) => records.placement = Some(placement.clone()),
             _ => {}
         }

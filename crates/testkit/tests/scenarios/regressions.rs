@@ -178,10 +178,10 @@ fn read_moves_to_a_root_that_only_a_refusal_has_shown() {
         sleep(Duration::from_secs(120)).await;
 
         behind.iter().for_each(|server| grid.set_interceptor(*server, None));
-        drop_requests(&grid, ahead, |request| matches!(request, FileRequest::ReadLatest { .. }));
+        drop_requests(&grid, ahead, |request| matches!(request, FileRequest::ReadHead(_)));
         let withhold_data = |handler: &dyn Handler, caller: &Caller, mut request: Request| {
             match &mut request {
-                Request::File(_, FileRequest::ReadLatest { range, .. }) => *range = None,
+                Request::File(_, FileRequest::ReadHead(request)) => request.range = None,
                 Request::File(_, FileRequest::ReadRange { .. }) => return drop_request(),
                 _ => {}
             }
