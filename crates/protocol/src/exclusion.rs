@@ -143,27 +143,6 @@ impl<'a> Evidence<'a> {
             .map(|(_, held)| held)
     }
 
-    /// Returns the fast proposal for which the reports show F acceptances or W confirmations under one
-    /// writer's ballot in this epoch. A read may return it without a write-back.
-    pub fn find_decided(self) -> Option<&'a Arc<SignedProposal>> {
-        let is_decided = |(rank, held): &RankedProposal| {
-            let acceptors = self.select_shares(|report| {
-                report.fast_votes.acceptance == Some((self.epoch, *rank))
-                    && report.holds_body(&held.body)
-            });
-            let confirmers = self.select_shares(|report| {
-                let mut subjects = report.fast_votes.confirmation.iter().map(|it| it.get_subject());
-                subjects.any(|subject| (subject.epoch, subject.rank) == (self.epoch, *rank))
-            });
-            self.quorums.is_fast_quorum(&self.encoding, acceptors)
-                || self.quorums.is_write_quorum(acceptors.intersection(confirmers))
-        };
-        self.list_held_proposals()
-            .filter(|(rank, held)| rank.origin.is_none() && held.body.is_fast())
-            .find(is_decided)
-            .map(|(_, held)| held)
-    }
-
     /// Returns the highest confirmation and recovery proposal of `body`, to adopt together with it.
     pub fn collect_votes(self, body: &ProposalBody) -> FastVotes {
         let holders = self.reports.values().filter(|report| report.holds_body(body));

@@ -1,6 +1,7 @@
 //! Tests of the protocol's pure rules, and of the test vectors in `docs/format.md`.
 
 mod acceptor;
+mod fast_proposals;
 mod fixtures;
 mod layout;
 mod placement;

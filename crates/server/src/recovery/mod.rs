@@ -15,7 +15,7 @@ use truckee_format::{FileId, Version};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::recovery::RecoveryOutcome;
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{MembershipState, get_root_version};
+use truckee_protocol::{MembershipState, RecoveryBallot, get_root_version};
 
 use crate::Server;
 use crate::hosted_share::{HostedShare, LockedShare};
@@ -38,8 +38,9 @@ pub(crate) struct WatchList {
 pub(crate) struct RecoveryState {
     is_watched: bool,
     is_running: bool,
-    /// When the share last accepted or confirmed a writer's fast proposal. A promise does not count,
-    /// so a writer that reaches only a minority cannot delay a recovery.
+    /// When the share last promised a writer's ballot.
+    pub(crate) last_promise_time: Option<Instant>,
+    /// When the share last accepted or confirmed a writer's fast proposal.
     last_writer_time: Option<Instant>,
     /// The start of the wait for the next attempt.
     wait_start_time: Option<Instant>,
@@ -55,15 +56,19 @@ pub(crate) struct RecoveryState {
     pub(crate) excluding_attempt: u64,
 }
 
-impl RecoveryState {
-    /// Returns whether the share may vote in a recovery without preempting a live writer.
-    pub(crate) fn is_writer_silent(&self) -> bool {
-        let silence = Timer::WriterSilence.get_duration(Duration::ZERO, 0);
-        self.last_writer_time.is_none_or(|time| time.elapsed() >= silence)
-    }
-}
-
 impl LockedShare<'_> {
+    /// Returns whether the share may promise `ballot` without preempting a live writer.
+    pub(crate) fn is_writer_silent(&self, ballot: &RecoveryBallot) -> bool {
+        let (state, silence) =
+            (&self.state.recovery, Timer::WriterSilence.get_duration(Duration::ZERO, 0));
+        // A promise counts only if its ballot has a proposal, so a writer that reaches only a minority
+        // cannot postpone a recovery.
+        let promise_time = state
+            .last_promise_time
+            .filter(|_| ballot.origin.ballot.content == ballot.promised.content);
+        state.last_writer_time.max(promise_time).is_none_or(|time| time.elapsed() >= silence)
+    }
+
     fn watch_share(&mut self) {
         if !std::mem::replace(&mut self.state.recovery.is_watched, true) {
             let list = &self.server.watch_list;

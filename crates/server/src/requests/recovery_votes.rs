@@ -29,7 +29,7 @@ impl LockedShare<'_> {
             .ok_or(Refusal::Forbidden)?;
         self.receive_root(caller, request.parent.as_ref())?;
         self.get_machine().check_recovery(request)?;
-        if request.step == RecoveryStep::Promise && !self.state.recovery.is_writer_silent() {
+        if request.step == RecoveryStep::Promise && !self.is_writer_silent(&request.ballot) {
             return Err(Refusal::Invalid("the proposal's writer is not silent".into()));
         }
         let (roster, file_id) = (self.server.pool.get_roster(), self.hosted.get_file_id());

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tokio::time::Instant;
 use truckee_format::{
     Payload, Signed, SignedBallot, SignedProposal, StagingId, View, list_siblings,
 };
@@ -19,6 +20,7 @@ use crate::hosted_share::LockedShare;
 impl LockedShare<'_> {
     pub(super) fn promise_ballot(&mut self, epoch: Epoch, ballot: &SignedBallot) -> Answered {
         let report = self.get_machine().promise_ballot(epoch, ballot)?;
+        self.state.recovery.last_promise_time = Some(Instant::now());
         Ok(self.answer_durably(Reply::Promised { report, has_space: self.server.has_space() }))
     }
 

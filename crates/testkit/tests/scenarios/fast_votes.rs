@@ -43,30 +43,19 @@ fn confirmation_needs_an_acceptance_under_the_highest_promised_ballot() {
 }
 
 #[test]
-fn heads_show_exclusion_and_both_kinds_of_decision() {
+fn six_heads_with_one_holder_exclude_a_proposal_until_it_is_confirmed() {
     run_simulation(async {
         let writer = RawWriter::start().await;
         let edit = writer.build_edit(1);
-        let evaluate_reports = async |indexes| {
+        let is_pending = async |indexes| {
             let reports = writer.collect_reports(indexes).await;
-            let evidence = Evidence::new(&writer.placement, &reports, Version(2));
-            (evidence.find_pending().is_some(), evidence.find_decided().is_some())
+            Evidence::new(&writer.placement, &reports, Version(2)).find_pending().is_some()
         };
         writer.propose_edit(0..5, &edit, 10).await;
-        assert_eq!(evaluate_reports(4..10).await, (false, false));
-        assert_eq!(evaluate_reports(3..9).await, (true, false));
-        writer.propose_edit(5..7, &edit, 10).await;
-        assert_eq!(evaluate_reports(0..10).await, (true, false));
-        for index in 0..7 {
-            assert_eq!(evaluate_reports(0..10).await, (true, false));
-            writer.send_confirmation(index, &edit, 10).await.unwrap();
-        }
-        assert_eq!(evaluate_reports(0..7).await, (true, true));
-        // Acceptances under different ballots do not add up.
-        writer.propose_edit(3..10, &edit, 11).await;
-        assert_eq!(evaluate_reports(0..10).await, (true, false));
-        writer.propose_edit(2..3, &edit, 11).await;
-        assert_eq!(evaluate_reports(0..10).await, (true, true));
+        assert!(is_pending(3..9).await);
+        assert!(!is_pending(4..10).await);
+        writer.send_confirmation(4, &edit, 10).await.unwrap();
+        assert!(is_pending(4..10).await);
     });
 }
 
@@ -249,5 +238,20 @@ fn all_servers_together_cannot_certify_data_that_no_writer_signed() {
         let rival_root = writer.sign_root(&writer.build_edit(2), &tree_proof);
         let response = commit_root(Arc::unwrap_or_clone(rival_root)).await;
         assert!(matches!(response, Err(Refusal::Forked(_))), "{response:?}");
+    });
+}
+
+#[test]
+fn liar_that_overtakes_a_proposal_cannot_preempt_its_writer() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let edit = writer.build_edit(1);
+        writer.send_promise(1, 10).await.unwrap();
+        let request = FileRequest::Recover(writer.build_recovery(&edit, 10, 10));
+        assert!(writer.send_as_member(1, request).await.is_err());
+        writer.propose_edit(1..2, &edit, 10).await;
+        // A later ballot without a proposal does not postpone the recovery.
+        writer.send_promise(2, 11).await.unwrap();
+        writer.collect_votes(2..3, &writer.build_recovery(&edit, 11, 10)).await;
     });
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::time::sleep;
+use truckee_client::Error;
 use truckee_format::{SignedProposal, SignedRoot, Version};
 use truckee_protocol::{
     Evidence, FileRequest, RecoveryRequest, RecoveryStep, Reply, Request, Response, Role,
@@ -13,9 +14,7 @@ use truckee_testkit::{PowerLoss, run_simulation};
 use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::raw_writer::RawWriter;
-use crate::support::{
-    assert_contents, assert_shares_sound, drop_request, drop_requests, reopen_file,
-};
+use crate::support::{assert_shares_sound, drop_request, reopen_file};
 
 /// Kills the servers of shares 0 and 1, and makes that of share 2 silent.
 fn fail_two_racks_and_one_server(writer: &RawWriter) {
@@ -198,62 +197,25 @@ fn coordinator_that_stops_after_any_step_blocks_nothing() {
 }
 
 #[test]
-fn rolled_back_share_regains_its_confirmation_but_not_its_acceptance() {
+fn shares_without_the_staging_fetch_a_large_proposal() {
     run_simulation(async {
         let writer = RawWriter::start().await;
-        let (edit, server) = (writer.build_edit(1), writer.holders[6]);
-        drop_requests(&writer.grid, &writer.holders, |request| {
-            matches!(request, FileRequest::Recover(_))
-        });
-        let snapshot = writer.grid.get_disk(server).take_snapshot();
-        writer.propose_edit(0..7, &edit, 10).await;
-        for index in 0..7 {
-            writer.send_confirmation(index, &edit, 10).await.unwrap();
-        }
-        writer.grid.kill_server(server);
-        writer.grid.get_disk(server).restore_snapshot(&snapshot);
-        writer.grid.start_server(server);
-        sleep(Duration::from_secs(10)).await;
-        let report = writer.read_head(6, None).await.report;
-        assert!(report.holds_body(&edit.body) && report.fast_votes.confirmation.is_some());
-        assert_eq!(report.fast_votes.acceptance, None);
-    });
-}
-
-#[test]
-fn share_that_was_down_catches_up_to_a_certified_head() {
-    run_simulation(async {
-        let writer = RawWriter::start().await;
-        let edit = writer.build_edit(1);
-        writer.holders[8..].iter().for_each(|server| writer.grid.kill_server(*server));
+        let mut edit = writer.build_long_edit(1, 8 << 20);
+        writer.stage_edit(0..8, &mut edit).await;
         writer.propose_edit(0..8, &edit, 10).await;
-        assert!(request_root(&writer, 0).await.unwrap().is_certified());
-        writer.grid.start_stopped_servers();
-        let file = reopen_file(&writer.grid, &writer.file).await;
-        assert_shares_sound(&file).await;
-        assert_contents(&file, &edit.contents).await;
+        fail_two_racks_and_one_server(&writer);
+        assert_contents(&reopen_file(&writer.grid, &writer.file).await, &edit.contents).await;
     });
 }
 
 #[test]
-fn salvage_returns_an_acknowledged_version_with_or_without_a_certified_root() {
-    for is_certified in [false, true] {
-        run_simulation(async {
-            let writer = RawWriter::start().await;
-            let edit = writer.build_edit(1);
-            writer.propose_edit(0..8, &edit, 10).await;
-            sleep(Duration::from_secs(if is_certified { 3 } else { 0 })).await;
-            writer.holders[3..].iter().for_each(|server| writer.grid.kill_server(*server));
-            let salvaged = writer
-                .grid
-                .create_client()
-                .salvage_file(writer.file.get_capability())
-                .await
-                .unwrap();
-            let chunk =
-                futures::StreamExt::next(&mut salvaged.stream_contents()).await.unwrap().unwrap();
-            assert_eq!(salvaged.get_version(), Version(2));
-            assert!(chunk.data == edit.contents);
-        });
-    }
+fn acknowledged_deletion_gets_a_root() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let mut edit = writer.build_edit(1);
+        edit.body.deleted = true;
+        writer.propose_edit(0..8, &edit, 10).await;
+        assert!(matches!(writer.file.read(0, 1).await, Err(Error::Deleted)));
+        assert!(request_root(&writer, 9).await.unwrap().deleted);
+    });
 }

@@ -15,6 +15,7 @@ mod leases;
 mod liars;
 mod old_disks;
 mod overload;
+mod pending_versions;
 mod power_loss;
 mod racing_writers;
 mod raw_writer;

@@ -8,13 +8,14 @@ use std::time::Duration;
 use tokio::time::sleep;
 use truckee_client::File;
 use truckee_format::{
-    Ballot, Entropy, Payload, Proposal, ProposalBody, RecordRun, SegmentCodec, ShareIndex,
-    SignedBallot, SignedProposal, SignedRoot, SigningKey, Version, WriteId, compute_changes,
+    Ballot, Capability, Entropy, Payload, Proposal, ProposalBody, RecordRun, SegmentCodec,
+    ShareIndex, SignedBallot, SignedProposal, SignedRoot, SigningKey, StagingId, Version, WriteId,
+    compute_changes,
 };
 use truckee_protocol::{
     AcceptorReport, Epoch, FileRequest, HeadReply, HeadRequest, Rank, RecoveryBallot,
-    RecoveryRequest, RecoveryStep, Reply, Request, Response, SignedPlacement, TreeProof,
-    VoteCertificate, VoteSubject,
+    RecoveryRequest, RecoveryStep, Reply, Request, Response, SignedPlacement, StagingStep,
+    TreeProof, VoteCertificate, VoteSubject,
 };
 use truckee_testkit::SimulatedGrid;
 use truckee_transport::Lane;
@@ -24,7 +25,7 @@ use crate::support::{
     wait_until_current,
 };
 
-/// A fast proposal for version 2 that replaces the first segment.
+/// A fast proposal for version 2 that replaces the first segments.
 pub struct FastEdit {
     pub body: ProposalBody,
     payloads: Vec<Payload>,
@@ -32,32 +33,43 @@ pub struct FastEdit {
     pub contents: Vec<u8>,
 }
 
-/// A file at version 1 on ten racks. Methods take share indexes.
+/// A file at version 1 on ten of 16 racks. Methods take share indexes.
 pub struct RawWriter {
     pub grid: SimulatedGrid,
     pub file: File,
+    /// The file that raw requests address.
+    pub capability: Capability,
     /// The server of each share.
     pub holders: Vec<usize>,
     pub placement: Arc<SignedPlacement>,
     pub parent: Arc<SignedRoot>,
     pub old_contents: Vec<u8>,
-    manager: RawManager,
+    pub manager: RawManager,
 }
 
 impl RawWriter {
     pub async fn start() -> Self {
-        let grid = start_grid(10, 0);
+        let grid = start_grid(16, 0);
         let (file, old_contents) = create_filled_file(&grid, 12 * KIB).await;
         wait_until_current(&file).await;
         sleep(Duration::from_secs(5)).await;
         let (holders, manager) = (grid.list_holders(&file), RawManager::create(&grid, &file));
         let report = manager.inspect_share(&grid, holders[0]).await;
         let (placement, parent) = (report.placement, report.acceptor.latest_root.unwrap());
-        Self { grid, file, holders, placement, parent, old_contents, manager }
+        Self {
+            capability: file.get_capability().clone(),
+            grid,
+            file,
+            holders,
+            placement,
+            parent,
+            old_contents,
+            manager,
+        }
     }
 
     pub fn get_signing_key(&self) -> &Arc<SigningKey> {
-        self.file.get_capability().get_write_key().unwrap().get_signing_key()
+        self.capability.get_write_key().unwrap().get_signing_key()
     }
 
     pub fn sign_ballot(&self, counter: u64) -> SignedBallot {
@@ -65,18 +77,26 @@ impl RawWriter {
     }
 
     pub fn build_edit(&self, byte: u8) -> FastEdit {
-        let mut contents = self.old_contents.clone();
-        contents[..4096].fill(byte);
-        let read_key = self.file.get_capability().get_read_key().unwrap();
+        self.build_long_edit(byte, 4096)
+    }
+
+    pub fn build_long_edit(&self, byte: u8, length: usize) -> FastEdit {
+        let mut contents = vec![byte; length];
+        contents.extend(self.old_contents.iter().skip(length));
+        let read_key = self.capability.get_read_key().unwrap();
         let codec = SegmentCodec::new(self.placement.encoding);
-        let encoded =
-            codec.encode_segments(read_key, &Entropy::from_seed([byte; 32]), 0, &contents[..4096]);
+        let encoded = codec.encode_segments(
+            read_key,
+            &Entropy::from_seed([byte; 32]),
+            0,
+            &contents[..length],
+        );
         let body = ProposalBody {
-            file_id: self.parent.file_id,
+            file_id: self.capability.get_file_id(),
             version: Version(2),
             parent: self.parent.compute_digest(),
             write_id: WriteId::new(byte.into(), true),
-            size: self.parent.size,
+            size: contents.len() as u64,
             deleted: false,
             metadata: self.parent.metadata.clone(),
             changes: compute_changes(0, &encoded.leaves),
@@ -105,7 +125,7 @@ impl RawWriter {
     pub async fn send_request(&self, index: usize, request: FileRequest) -> Response {
         let (server, request) = (
             self.grid.get_server_id(self.holders[index]),
-            Request::File(self.parent.file_id, request),
+            Request::File(self.capability.get_file_id(), request),
         );
         let pool = self.manager.client.get_pool();
         pool.send(server, Lane::Interactive, request, Some(self.get_signing_key())).await.unwrap()
@@ -115,10 +135,26 @@ impl RawWriter {
     pub async fn send_as_member(&self, index: usize, request: FileRequest) -> Response {
         let (server, request) = (
             self.grid.get_server_id(self.holders[index]),
-            Request::File(self.parent.file_id, request),
+            Request::File(self.capability.get_file_id(), request),
         );
         let pool = self.grid.get_server_pool(self.holders[0]).unwrap();
         pool.send(server, Lane::Interactive, request, None).await.unwrap()
+    }
+
+    /// Moves the records of `edit` into a staging on each share in `indexes`.
+    pub async fn stage_edit(&self, indexes: Range<usize>, edit: &mut FastEdit) {
+        let staging_id = StagingId(1);
+        for index in indexes {
+            let run = edit.payloads[index].runs.remove(0);
+            let chunks = run.records.chunks(256 * self.placement.encoding.record_bytes());
+            let appends = (0..).step_by(256).zip(chunks).map(|(first_segment, records)| {
+                StagingStep::Append(RecordRun { first_segment, records: records.to_vec().into() })
+            });
+            for step in [StagingStep::Begin].into_iter().chain(appends).chain([StagingStep::Seal]) {
+                self.send_request(index, FileRequest::Stage { staging_id, step }).await.unwrap();
+            }
+            edit.payloads[index].staging = Some(staging_id);
+        }
     }
 
     pub async fn send_promise(&self, index: usize, counter: u64) -> Response {
@@ -132,7 +168,7 @@ impl RawWriter {
     pub async fn send_proposal(&self, index: usize, edit: &FastEdit, counter: u64) -> Response {
         let request = FileRequest::Propose {
             epoch: Epoch(0),
-            parent: Some(self.parent.clone()),
+            parent: (edit.body.version > Version(1)).then(|| self.parent.clone()),
             proposal: self.sign_proposal(edit, counter),
             payload: edit.payloads[index].clone(),
             include_proof: true,
@@ -168,7 +204,8 @@ impl RawWriter {
     }
 
     pub async fn read_head(&self, index: usize, awaited_version: Option<Version>) -> HeadReply {
-        let request = HeadRequest { awaited_version, ..HeadRequest::default() };
+        let request =
+            HeadRequest { epoch: self.placement.epoch, awaited_version, ..HeadRequest::default() };
         match self.send_request(index, FileRequest::ReadHead(request)).await {
             Ok(Reply::Head(head)) => *head,
             other => panic!("expected a head from share {index}, got {other:?}"),

@@ -1,0 +1,199 @@
+//! The thresholds of fast proposals, their exclusion, and what version-1 peers see of them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use truckee_format::{
+    Blob, Encoding, Payload, RootProof, ShareIndex, SignedProposal, SignedRoot, Version, WriteId,
+    encode_to_vec,
+};
+use truckee_protocol::machine::share::{Control, MemoryShare, ShareHost};
+use truckee_protocol::{
+    AcceptorReport, Confirmation, Epoch, Evidence, FastVotes, FileRequest, HeadRequest,
+    PlacementCertificate, Quorums, Rank, Refusal, Reply, Request, SyncState, VoteSubject,
+    WireVersion, downgrade_request, downgrade_response,
+};
+
+use crate::fixtures::{
+    build_body, build_default_placement, create_file_key, get_file_id, sign_proposal, sign_root,
+};
+
+fn sign_fast_proposal(counter: u64, random_bits: u128) -> Arc<SignedProposal> {
+    sign_proposal(counter, build_body(None, WriteId::new(random_bits, true).0))
+}
+
+fn sign_confirmation(proposal: &SignedProposal) -> Confirmation {
+    let subject = VoteSubject::new(Epoch(0), Rank::from(&proposal.ballot), &proposal.body);
+    Confirmation::Writer(Arc::new(create_file_key().sign_record(subject)))
+}
+
+fn create_share() -> MemoryShare {
+    let certificate = PlacementCertificate { placement: build_default_placement(), manager: None };
+    MemoryShare::new(&Arc::new(create_file_key().sign_record(certificate)), ShareIndex(0))
+}
+
+fn create_holder(proposal: &Arc<SignedProposal>) -> MemoryShare {
+    let mut share = create_share();
+    share.get_machine().accept_proposal(Epoch(0), proposal, &()).unwrap();
+    share
+}
+
+/// Returns whether a takeover finds a candidate, and whether a reader finds a pending proposal.
+fn evaluate_shares(epoch: Epoch, shares: &[&MemoryShare], non_holder_count: usize) -> (bool, bool) {
+    let reports = shares.iter().map(|share| share.build_acceptor_report());
+    let reports = reports.chain(vec![AcceptorReport::default(); non_holder_count]);
+    let reports: BTreeMap<_, _> = (0..).map(ShareIndex).zip(reports).collect();
+    let mut placement = build_default_placement();
+    placement.epoch = epoch;
+    let evidence = Evidence::new(&placement, &reports, Version(1));
+    (evidence.find_candidate(|_| Default::default()).is_some(), evidence.find_pending().is_some())
+}
+
+#[test]
+fn fast_thresholds_are_safe_and_decisive_for_every_encoding_and_layout() {
+    let mut placement_count = 0;
+    for (total, needed, liars) in (2..=32).flat_map(|total| {
+        (1..total).flat_map(move |needed| (0..5).map(move |liars| (total, needed, liars)))
+    }) {
+        let Ok(encoding) = borsh::from_slice::<Encoding>(&[needed, total, liars, 0, 16, 0, 0])
+        else {
+            continue;
+        };
+        for rack_count in 3..=total {
+            let racks: Vec<_> = (0..total).map(|index| (index % rack_count).to_string()).collect();
+            let Ok(quorums) = Quorums::compute(&encoding, racks.iter().map(String::as_str)) else {
+                continue;
+            };
+            let [total, needed, liars, write] =
+                [total, needed, liars, quorums.write].map(usize::from);
+            let (fast, threshold) = (
+                quorums.get_fast_quorum(&encoding),
+                quorums.get_exclusion_threshold(&encoding, true),
+            );
+            assert!((write..=total).contains(&fast));
+            assert!(
+                fast + threshold > total + liars,
+                "non-holders must include an honest acceptor"
+            );
+            assert!(
+                write + 1 >= threshold + needed,
+                "W honest reports must exclude or supply k holders"
+            );
+            if encoding == Encoding::THREE_OF_TEN {
+                assert_eq!(quorums.supports_fast_proposals(&encoding), rack_count == 10);
+                assert!(rack_count < 10 || (fast, threshold) == (8, 5));
+            }
+            placement_count += 1;
+        }
+    }
+    assert!(placement_count > 1000, "only {placement_count} placements are valid");
+}
+
+#[test]
+fn five_non_holders_exclude_only_an_unconfirmed_fast_proposal() {
+    let proposal = sign_fast_proposal(1, 1);
+    let mut holder = create_holder(&proposal);
+    assert_eq!(evaluate_shares(Epoch(0), &[&holder, &holder], 4), (true, true));
+    assert_eq!(evaluate_shares(Epoch(0), &[&holder, &holder], 5), (false, false));
+    holder.get_machine().confirm_proposal(&sign_confirmation(&proposal)).unwrap();
+    assert_eq!(evaluate_shares(Epoch(0), &[&holder], 5), (true, true));
+    assert_eq!(evaluate_shares(Epoch(1), &[&holder], 5), (false, false));
+
+    let classic_holder = create_holder(&sign_proposal(1, build_body(None, 1)));
+    assert_eq!(evaluate_shares(Epoch(0), &[&classic_holder], 5), (true, false));
+    assert_eq!(evaluate_shares(Epoch(0), &[&classic_holder], 6), (false, false));
+}
+
+#[test]
+fn higher_rival_excludes_only_the_ballots_below_it() {
+    let [low, rival, high] = [(1, 1), (2, 2), (3, 1)]
+        .map(|(counter, body)| create_holder(&sign_fast_proposal(counter, body)));
+    assert_eq!(
+        evaluate_shares(Epoch(0), &[&low, &low, &low, &low, &rival, &high], 0),
+        (false, false)
+    );
+    assert_eq!(
+        evaluate_shares(Epoch(0), &[&low, &low, &low, &rival, &high, &high], 0),
+        (true, true)
+    );
+}
+
+#[test]
+fn adopted_proposal_is_held_but_cannot_be_confirmed() {
+    let (mut share, proposal) = (create_share(), sign_fast_proposal(1, 1));
+    share.get_machine().adopt_proposal(&proposal, &FastVotes::default(), &()).unwrap();
+    assert_eq!(evaluate_shares(Epoch(0), &[&share, &share], 4), (true, true));
+    assert_eq!(share.build_acceptor_report().fast_votes.acceptance, None);
+    assert_eq!(
+        share.get_machine().confirm_proposal(&sign_confirmation(&proposal)),
+        Err(Refusal::Behind)
+    );
+}
+
+#[test]
+fn extension_precedes_the_released_bytes_of_a_control_record() {
+    let mut control = create_holder(&sign_fast_proposal(1, 1)).control;
+    let extended_bytes = encode_to_vec(&control);
+    assert_eq!(borsh::from_slice::<Control>(&extended_bytes).unwrap(), control);
+    control.fast_votes = FastVotes::default();
+    let released_bytes = encode_to_vec(&control);
+    assert_eq!((extended_bytes[0], released_bytes[0]), (0x80, 1));
+    assert!(extended_bytes.ends_with(&released_bytes));
+    assert!(
+        borsh::from_slice::<Control>(&[&[0x80, 0, 0, 0, 0], &released_bytes[..]].concat()).is_err()
+    );
+}
+
+#[test]
+fn version_1_server_receives_no_fast_proposal_and_no_certified_root() {
+    let (epoch, proposal) = (Epoch(0), sign_fast_proposal(1, 1));
+    let root = sign_root(&proposal.body);
+    let certified_root = Arc::new(SignedRoot {
+        content: root.content.clone(),
+        proof: RootProof::Certificate(Blob::default()),
+    });
+    for (request, expected) in [
+        (
+            FileRequest::Propose {
+                epoch,
+                parent: None,
+                proposal,
+                payload: Payload::default(),
+                include_proof: false,
+            },
+            None,
+        ),
+        (FileRequest::Commit { epoch, root: certified_root }, None),
+        (
+            FileRequest::PublishRoot { epoch, root: root.clone(), siblings: Vec::new() },
+            Some(FileRequest::Commit { epoch, root }),
+        ),
+        (
+            FileRequest::ReadHead(HeadRequest::default()),
+            Some(FileRequest::ReadLatest { epoch, known_version: Version(0), range: None }),
+        ),
+    ] {
+        let actual = downgrade_request(Request::File(get_file_id(), request), WireVersion::V1);
+        assert_eq!(actual, expected.map(|request| Request::File(get_file_id(), request)));
+    }
+}
+
+#[test]
+fn version_1_peer_gets_no_report_while_a_fast_proposal_is_handed_over() {
+    let mut share = create_holder(&sign_fast_proposal(1, 1));
+    let inspect_share = |share: &MemoryShare| {
+        let reply = Reply::PeerShare {
+            report: Box::new(share.build_report()),
+            sync_state: SyncState::Synced,
+            caller_position: None,
+        };
+        downgrade_response(Ok(reply), WireVersion::V1)
+    };
+    assert!(
+        matches!(inspect_share(&share), Ok(Reply::Share(report)) if report.acceptor.fast_votes.is_empty())
+    );
+    let mut next_placement = share.control.placement.clone();
+    Arc::make_mut(&mut next_placement).content.placement.epoch = Epoch(1);
+    share.get_machine().install_placement(&next_placement, None).unwrap();
+    assert_eq!(inspect_share(&share), Err(Refusal::Syncing));
+}

@@ -1,0 +1,174 @@
+//! Restarts, catch-up, moves, sweeps and salvage keep a version that has no writer-signed root.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use tokio::time::sleep;
+use truckee_format::{Capability, Hash, ShareIndex, Version, WriteKey};
+use truckee_protocol::{
+    Epoch, FileRequest, Member, Placement, PlacementCertificate, RootCertificate,
+};
+use truckee_testkit::{GridOptions, run_simulation};
+
+use crate::raw_writer::RawWriter;
+use crate::support::{assert_contents, assert_shares_sound, drop_requests, reopen_file};
+
+fn block_recoveries(writer: &RawWriter) {
+    drop_requests(&writer.grid, &writer.grid.list_servers(), |request| {
+        matches!(request, FileRequest::Recover(_))
+    });
+}
+
+async fn allow_recoveries(writer: &RawWriter) {
+    writer
+        .grid
+        .list_servers()
+        .into_iter()
+        .for_each(|server| writer.grid.set_interceptor(server, None));
+    sleep(Duration::from_secs(60)).await;
+}
+
+/// Moves shares 0 to 5 to the six other servers.
+async fn move_shares(writer: &mut RawWriter) {
+    let (grid, manager, previous) = (&writer.grid, &writer.manager, &writer.placement);
+    let (roster, mut members) = (grid.get_roster(), previous.members.clone());
+    let targets: Vec<_> =
+        grid.list_servers().into_iter().filter(|server| !writer.holders.contains(server)).collect();
+    for (index, target) in targets.into_iter().enumerate() {
+        let report = manager.prepare_target(grid, target, previous, ShareIndex(index as u8)).await;
+        (members[index], writer.holders[index]) =
+            (Member::new(&roster.servers[target], report.incarnation), target);
+    }
+    sleep(Duration::from_secs(5)).await;
+    let placement =
+        Placement::new(previous.file_id, Epoch(1), previous.encoding, roster.serial, members)
+            .unwrap();
+    let certificate =
+        PlacementCertificate { placement, manager: Some(manager.client.credential.clone()) };
+    let placement = Arc::new(manager.client.key.sign_record(certificate));
+    let request = FileRequest::InstallPlacement {
+        placement: placement.clone(),
+        previous: Some(previous.clone()),
+    };
+    for server in grid.list_servers() {
+        manager.request_report(grid, server, request.clone()).await;
+    }
+    writer.placement = placement;
+    sleep(Duration::from_secs(10)).await;
+}
+
+#[test]
+fn acknowledged_version_survives_a_move_before_or_after_its_recovery() {
+    for certifying_epoch in [Epoch(0), Epoch(1)] {
+        run_simulation(async {
+            let mut writer = RawWriter::start().await;
+            let (edit, former_holders) = (writer.build_edit(1), writer.holders[..6].to_vec());
+            if certifying_epoch == Epoch(1) {
+                block_recoveries(&writer);
+            }
+            writer.propose_edit(0..8, &edit, 10).await;
+            move_shares(&mut writer).await;
+            former_holders.into_iter().for_each(|server| writer.grid.kill_server(server));
+            for report in writer.collect_reports(0..10).await.into_values() {
+                assert_eq!(report.holds_body(&edit.body), certifying_epoch == Epoch(1));
+                assert!(report.fast_votes.acceptance.is_none_or(|(epoch, _)| epoch == Epoch(0)));
+            }
+            allow_recoveries(&writer).await;
+            let root = writer.read_head(0, None).await.report.latest_root.unwrap();
+            assert_eq!(
+                RootCertificate::from_root(&root).unwrap().confirmations.subject.epoch,
+                certifying_epoch
+            );
+            writer.assert_readable_and_writable(&edit.contents).await;
+
+            writer.grid.update_roster(|roster| {
+                roster.revoked_keys.push(writer.manager.client.credential.key)
+            });
+            let roster = writer.grid.create_client().get_pool().get_roster();
+            assert!(roster.is_valid_root(&root.file_id, &root));
+            assert_eq!(roster.has_revoked_certifier(&root), certifying_epoch == Epoch(1));
+        });
+    }
+}
+
+#[test]
+fn acknowledged_first_version_without_a_root_is_not_an_abandoned_creation() {
+    run_simulation(async {
+        let mut writer = RawWriter::start().await;
+        writer.capability = Capability::Write(WriteKey::from_secret([7; 32]));
+        let mut certificate = writer.placement.content.clone();
+        certificate.placement.file_id = writer.capability.get_file_id();
+        let placement = Arc::new(writer.get_signing_key().sign_record(certificate));
+        for index in 0..10 {
+            writer.send_request(index, FileRequest::Create(placement.clone())).await.unwrap();
+        }
+        let mut edit = writer.build_edit(1);
+        (edit.body.version, edit.body.parent) = (Version(1), Hash::HOLE);
+        block_recoveries(&writer);
+        writer.propose_edit(0..8, &edit, 0).await;
+        sleep(GridOptions::default().server.abandonment_timeout * 3 / 2).await;
+        allow_recoveries(&writer).await;
+        for report in writer.collect_reports(0..10).await.into_values() {
+            assert_eq!(report.applied_version, Version(1));
+        }
+    });
+}
+
+#[test]
+fn rolled_back_share_regains_its_confirmation_but_not_its_acceptance() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let (edit, server) = (writer.build_edit(1), writer.holders[6]);
+        block_recoveries(&writer);
+        let snapshot = writer.grid.get_disk(server).take_snapshot();
+        writer.propose_edit(0..7, &edit, 10).await;
+        for index in 0..7 {
+            writer.send_confirmation(index, &edit, 10).await.unwrap();
+        }
+        writer.grid.kill_server(server);
+        writer.grid.get_disk(server).restore_snapshot(&snapshot);
+        writer.grid.start_server(server);
+        sleep(Duration::from_secs(10)).await;
+        let report = writer.read_head(6, None).await.report;
+        assert!(report.holds_body(&edit.body) && report.fast_votes.confirmation.is_some());
+        assert_eq!(report.fast_votes.acceptance, None);
+    });
+}
+
+#[test]
+fn share_that_was_down_catches_up_to_a_certified_head() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let edit = writer.build_edit(1);
+        writer.holders[8..].iter().for_each(|server| writer.grid.kill_server(*server));
+        writer.propose_edit(0..8, &edit, 10).await;
+        sleep(Duration::from_secs(3)).await;
+        writer.grid.start_stopped_servers();
+        let file = reopen_file(&writer.grid, &writer.file).await;
+        assert_shares_sound(&file).await;
+        assert_contents(&file, &edit.contents).await;
+    });
+}
+
+#[test]
+fn salvage_returns_an_acknowledged_version_with_or_without_a_certified_root() {
+    for is_certified in [false, true] {
+        run_simulation(async {
+            let writer = RawWriter::start().await;
+            let edit = writer.build_edit(1);
+            writer.propose_edit(0..8, &edit, 10).await;
+            sleep(Duration::from_secs(if is_certified { 3 } else { 0 })).await;
+            writer.holders[3..].iter().for_each(|server| writer.grid.kill_server(*server));
+            let salvaged = writer
+                .grid
+                .create_client()
+                .salvage_file(writer.file.get_capability())
+                .await
+                .unwrap();
+            let chunk = salvaged.stream_contents().next().await.unwrap().unwrap();
+            assert_eq!(salvaged.get_version(), Version(2));
+            assert!(chunk.data == edit.contents);
+        });
+    }
+}
