@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{ShareIndex, SignedProposal};
 
-use crate::{AcceptorReport, Placement, ShareSet, get_root_version};
+use crate::{AcceptorReport, FastVotes, Placement, ShareSet, get_root_version};
 
 /// What a server knows about the age of one share. The variants ascend in suspicion.
 #[derive(
@@ -64,6 +64,7 @@ pub struct SyncRound<'a> {
     /// The members that have not answered, and that the roster does not mark lost.
     silent_shares: ShareSet,
     reports: BTreeMap<ShareIndex, (SyncState, Option<Arc<SignedProposal>>)>,
+    fast_votes: BTreeMap<ShareIndex, FastVotes>,
     rejected_candidates: Vec<Arc<SignedProposal>>,
 }
 
@@ -89,6 +90,7 @@ impl<'a> SyncRound<'a> {
             own_share: ShareSet::default(),
             silent_shares: live,
             reports: BTreeMap::new(),
+            fast_votes: BTreeMap::new(),
             rejected_candidates: Vec::new(),
         }
     }
@@ -110,6 +112,18 @@ impl<'a> SyncRound<'a> {
     ) {
         self.silent_shares.remove(index);
         self.reports.insert(index, (state, accepted));
+    }
+
+    /// Adds the member's further votes on the proposal in its report.
+    pub fn add_fast_votes(&mut self, index: ShareIndex, votes: FastVotes) {
+        self.fast_votes.insert(index, votes);
+    }
+
+    /// Returns the highest confirmation and recovery ballot of the body of `proposal`. The share may
+    /// have lost those too, so it adopts them with the proposal.
+    pub fn collect_votes(&self, proposal: &SignedProposal) -> FastVotes {
+        let holders = self.select_holders(|held| held.body == proposal.body);
+        FastVotes::merge_votes(holders.iter().filter_map(|index| self.fast_votes.get(&index)))
     }
 
     /// Records that `shares` have answered without votes to report, so waiting for them is useless.
@@ -178,7 +192,8 @@ impl<'a> SyncRound<'a> {
             return SyncStep::Wait;
         }
         let (quorums, restarted) = (self.placement.quorums, self.select_restarted_shares());
-        let uncovered = self.select_holders(|held| !own.covers_proposal(held));
+        let uncovered =
+            self.select_holders(|held| !own.covers_votes(held, &self.collect_votes(held)));
         if self.has_synced_quorum(uncovered) {
             return SyncStep::Vote;
         }
@@ -205,7 +220,7 @@ impl<'a> SyncRound<'a> {
     fn find_candidate(&self, own: &AcceptorReport) -> Option<(Arc<SignedProposal>, ShareSet)> {
         let proposals = self.reports.values().filter_map(|(_, held)| held.as_ref());
         proposals
-            .filter(|held| !own.covers_proposal(held))
+            .filter(|held| !own.covers_votes(held, &self.collect_votes(held)))
             .filter(|held| !self.is_rejected(held))
             .map(|held| (held.clone(), self.select_holders(|other| other.body == held.body)))
             .filter(|(_, holders)| {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    AcceptorReport, FastVotes, ShareReport, SignedPlacement, SyncRound, SyncState, SyncStep,
+    AcceptorReport, ShareReport, SignedPlacement, SyncRound, SyncState, SyncStep,
 };
 
 use super::peers::PeerReports;
@@ -81,18 +81,17 @@ impl Repair<'_> {
         for (index, report) in &peers.reports {
             if Some(*index) != own_index && report.has_voted_in(placement, *index) {
                 round.add_report(*index, peers.get_state(*index), report.acceptor.accepted.clone());
+                round.add_fast_votes(*index, report.acceptor.fast_votes.clone());
             }
         }
         round
     }
 
     /// Adopts the peers' confirmations of the held proposal, which an old disk may have lost.
-    fn adopt_lost_votes(&self, peers: &PeerReports) -> RepairResult {
+    fn adopt_lost_votes(&self, round: &SyncRound) -> RepairResult {
         let mut share = self.hosted.lock(self.server);
         let Some(held) = share.get_pending_proposal().cloned() else { return Ok(()) };
-        let reports = peers.reports.iter().map(|(_, report)| &report.acceptor);
-        let holders = reports.filter(|report| report.holds_body(&held.body));
-        let votes = FastVotes::merge_votes(holders.map(|report| &report.fast_votes));
+        let votes = round.collect_votes(&held);
         Ok(share.get_machine().adopt_proposal(&held, &votes, &Default::default())?)
     }
 
@@ -103,13 +102,19 @@ impl Repair<'_> {
         peers: &PeerReports,
     ) -> RepairResult {
         let mut round = self.build_sync_round(placement, peers);
+        self.adopt_lost_votes(&round)?;
         loop {
             match round.decide_step(&self.build_own_report()) {
                 SyncStep::Wait => return Err(RepairError::TooFewPeers),
-                SyncStep::Vote => return self.adopt_lost_votes(peers),
+                SyncStep::Vote => return Ok(()),
                 SyncStep::Adopt { candidate, holders } => {
                     if let Err(error) = self
-                        .adopt_candidate(placement, &candidate, &FastVotes::default(), holders)
+                        .adopt_candidate(
+                            placement,
+                            &candidate,
+                            &round.collect_votes(&candidate),
+                            holders,
+                        )
                         .await
                     {
                         tracing::debug!(file_id = %placement.file_id, %error, "cannot adopt a proposal");

@@ -14,7 +14,7 @@ use truckee_testkit::{PowerLoss, run_simulation};
 use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::raw_writer::RawWriter;
-use crate::support::{assert_shares_sound, drop_request, reopen_file};
+use crate::support::{assert_contents, assert_shares_sound, drop_request, reopen_file};
 
 /// Kills the servers of shares 0 and 1, and makes that of share 2 silent.
 fn fail_two_racks_and_one_server(writer: &RawWriter) {

@@ -7,7 +7,8 @@ use futures::StreamExt;
 use tokio::time::sleep;
 use truckee_format::{Capability, Hash, ShareIndex, Version, WriteKey};
 use truckee_protocol::{
-    Epoch, FileRequest, Member, Placement, PlacementCertificate, RootCertificate,
+    Epoch, FileRequest, Member, Placement, PlacementCertificate, RecoveryRequest, RecoveryStep,
+    RootCertificate,
 };
 use truckee_testkit::{GridOptions, run_simulation};
 
@@ -133,6 +134,29 @@ fn rolled_back_share_regains_its_confirmation_but_not_its_acceptance() {
         let report = writer.read_head(6, None).await.report;
         assert!(report.holds_body(&edit.body) && report.fast_votes.confirmation.is_some());
         assert_eq!(report.fast_votes.acceptance, None);
+    });
+}
+
+#[test]
+fn rolled_back_share_regains_a_recovery_proposal_above_its_own_higher_writer_ballot() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let (edit, server) = (writer.build_edit(1), writer.holders[9]);
+        writer.propose_edit(0..5, &edit, 10).await;
+        writer.propose_edit(9..10, &writer.build_edit(2), 11).await;
+        let snapshot = writer.grid.get_disk(server).take_snapshot();
+        sleep(Duration::from_millis(600)).await;
+        let request = writer.build_recovery(&edit, 11, 10);
+        let step = RecoveryStep::Accept(writer.collect_votes(0..7, &request).await);
+        writer.collect_votes(3..10, &RecoveryRequest { step, ..request.clone() }).await;
+        block_recoveries(&writer);
+        writer.grid.kill_server(server);
+        writer.grid.get_disk(server).restore_snapshot(&snapshot);
+        writer.grid.start_server(server);
+        sleep(Duration::from_secs(10)).await;
+        let report = writer.read_head(9, None).await.report;
+        assert!(report.holds_body(&edit.body));
+        assert_eq!(report.get_held_rank(), Some(request.ballot.get_rank()));
     });
 }
 
