@@ -16,8 +16,6 @@ pub struct HeadRequest {
     pub known_version: Version,
     /// The segments to return from the applied version.
     pub range: Option<SegmentRange>,
-    /// A root to record first.
-    pub root: Option<Arc<SignedRoot>>,
     /// Delays the reply until the share has a root of this version or above, or until
     /// [`crate::machine::Timer::RootWait`] expires. The share recovers that version if its writer
     /// stays silent.

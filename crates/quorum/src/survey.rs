@@ -133,13 +133,7 @@ impl RemoteFile {
                     ReaderAction::Ask { index, needs_data, awaited_version, delay } => {
                         let range = range.filter(|_| needs_data);
                         self.publish_root_to(ShareSet::from_iter([index]));
-                        let request = HeadRequest {
-                            epoch,
-                            known_version,
-                            range,
-                            root: None,
-                            awaited_version,
-                        };
+                        let request = HeadRequest { epoch, known_version, range, awaited_version };
                         let request = FileRequest::ReadHead(request);
                         match delay.map(|delay| delay.get_duration(hedge_delay, 0)) {
                             Some(delay) => round.schedule_request(index, request, delay),

@@ -285,10 +285,7 @@ impl Server {
                 share.receive_root(caller, Some(&root)).map(|()| Reply::Done.into())
             }
             FileRequest::Confirm(subject) => share.confirm_proposal(subject),
-            FileRequest::ReadHead(request) => {
-                share.receive_root(caller, request.root.as_ref())?;
-                share.answer_head_request(request)
-            }
+            FileRequest::ReadHead(request) => share.answer_head_request(request),
             FileRequest::Recover(request) => {
                 share.authenticate_recovery(caller, &request)?;
                 Ok(share.delay_request(DelayedRequest::Recovery(request)))
