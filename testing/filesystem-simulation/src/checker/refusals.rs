@@ -83,9 +83,10 @@ impl Model {
                 let replacer = self.objects[&descriptor.object].replacer;
                 let depends_on_contents =
                     matches!(change, Change::Write(..) | Change::Truncate(_) | Change::Rewrite(_));
-                replacer.is_some_and(|client| client != operation.client)
+                replacer.is_some()
                     || depends_on_contents && descriptor.may_conflict
             }
+            Call::Restore(object, _) => self.objects.contains_key(&object) && self.is_purged(object),
             Call::Rename(_, target, Replacement::Base(base)) => {
                 let base = self.descriptors[&base];
                 base.may_conflict

@@ -84,6 +84,13 @@ impl SystemCalls {
         }
     }
 
+    /// Looks up an entry and keeps its inode, as Linux does before it removes or renames the entry.
+    async fn hold_entry(&self, (parent, name): (&Arc<InodeReference>, Name)) -> Option<Arc<InodeReference>> {
+        let name = name.to_bytes();
+        let (attributes, _) = Box::pin(self.get_volume().look_up_entry(parent.number, &name)).await.ok()?;
+        Some(self.build_reference(attributes.ino, Some(parent)))
+    }
+
     fn build_creation(&self, parent: &InodeReference, name: Name, id: Id) -> Creation {
         let owner = Owner { uid: 1, gid: encode_object_id(id), supplementary_gid: None };
         Creation {
@@ -164,6 +171,7 @@ impl FileSystem for SystemCalls {
 
     async fn remove_entry(&self, parent: &Self::Path, name: Name, kind: Kind) -> Result<()> {
         let _guard = self.superblock.lock_inode(parent.number).await;
+        let _inode = self.hold_entry((parent, name)).await;
         let (volume, bytes, is_directory) =
             (self.get_volume(), name.to_bytes(), kind == Kind::Directory);
         retry_stale(|| volume.remove_entry(parent.number, &bytes, is_directory)).await?;
@@ -182,6 +190,7 @@ impl FileSystem for SystemCalls {
         if parent != new_parent {
             guards.push(self.superblock.lock_inode(parent.max(new_parent)).await);
         }
+        let _inodes = [self.hold_entry(source).await, self.hold_entry(target).await];
         let flags = if may_replace { RenameFlags::empty() } else { RenameFlags::RENAME_NOREPLACE };
         let (volume, name, new_name) =
             (self.get_volume(), source.1.to_bytes(), target.1.to_bytes());
