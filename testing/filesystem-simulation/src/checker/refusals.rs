@@ -83,10 +83,11 @@ impl Model {
                 let replacer = self.objects[&descriptor.object].replacer;
                 let depends_on_contents =
                     matches!(change, Change::Write(..) | Change::Truncate(_) | Change::Rewrite(_));
-                replacer.is_some()
-                    || depends_on_contents && descriptor.may_conflict
+                replacer.is_some() || depends_on_contents && descriptor.may_conflict
             }
-            Call::Restore(object, _) => self.objects.contains_key(&object) && self.is_purged(object),
+            Call::Restore(object, _) => {
+                self.objects.contains_key(&object) && self.is_purged(object)
+            }
             Call::Rename(_, target, Replacement::Base(base)) => {
                 let base = self.descriptors[&base];
                 base.may_conflict

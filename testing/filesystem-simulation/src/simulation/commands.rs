@@ -105,7 +105,12 @@ impl CommandClient {
 
     async fn purge_entry(&self, parent: &OpenDirectory, object: Id, id: TrashId) -> Result<()> {
         let request = |_| async {
-            parent.1.purge_entry(id).await?.then_some(()).ok_or(Error::NotFound(Vec::new()))
+            match parent.1.purge_entry(id).await {
+                // In the model a purge takes effect when it begins, and frees its files at any later time.
+                Ok(true) | Err(Error::Incomplete(_)) => Ok(()),
+                Ok(false) => Err(Error::NotFound(Vec::new())),
+                Err(error) => Err(error),
+            }
         };
         self.record_change(Call::Purge(object, parent.0), request).await
     }

@@ -85,9 +85,13 @@ impl SystemCalls {
     }
 
     /// Looks up an entry and keeps its inode, as Linux does before it removes or renames the entry.
-    async fn hold_entry(&self, (parent, name): (&Arc<InodeReference>, Name)) -> Option<Arc<InodeReference>> {
+    async fn hold_entry(
+        &self,
+        (parent, name): (&Arc<InodeReference>, Name),
+    ) -> Option<Arc<InodeReference>> {
         let name = name.to_bytes();
-        let (attributes, _) = Box::pin(self.get_volume().look_up_entry(parent.number, &name)).await.ok()?;
+        let (attributes, _) =
+            Box::pin(self.get_volume().look_up_entry(parent.number, &name)).await.ok()?;
         Some(self.build_reference(attributes.ino, Some(parent)))
     }
 
