@@ -112,8 +112,8 @@ fn list_mixes() -> Vec<Mix> {
 }
 
 #[test]
-fn concurrent_mounts_are_linearizable_and_refuse_nothing_without_a_cause() {
-    let mut scenario = Scenario::start(Conditions::Concurrent);
+fn concurrent_mounts_are_linearizable_and_drop_no_accepted_write() {
+    let mut scenario = Scenario::start(Conditions::SharedProcess);
     for mix in list_mixes() {
         scenario.run_round(mix, |_| {});
         scenario.read_trees();

@@ -44,6 +44,7 @@ impl FileSystem for SystemCalls {
     type File = File;
 
     const HAS_ATOMIC_RENAME_LOOKUPS: bool = false;
+    const IS_SHARED_PROCESS: bool = true;
 
     fn open_root(&self) -> Self::Path {
         self.root.clone()

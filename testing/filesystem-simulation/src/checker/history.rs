@@ -229,6 +229,9 @@ pub enum Conditions {
     Sequential,
     /// Other clients, so [`Refusal::Busy`] needs none.
     Concurrent,
+    /// Also other threads of its process. Their earlier reads may cause [`Refusal::Stale`] for a
+    /// rename or an overwrite, so that needs no cause either.
+    SharedProcess,
     /// Faults, so only the refusals that describe a directory's entries need one.
     Faulty,
 }

@@ -77,13 +77,16 @@ impl Model {
     /// Returns whether another client's change explains `ESTALE`. A change of mode never does, and
     /// appends and changes under a lock conflict only with the file's replacement.
     fn has_conflict(&self, operation: &Operation) -> bool {
+        let has_unknown_base = operation.conditions == Conditions::SharedProcess;
         match operation.call {
+            Call::Rename(..) if has_unknown_base => true,
             Call::Update(file, ref change) => {
                 let descriptor = self.descriptors[&file];
                 let replacer = self.objects[&descriptor.object].replacer;
                 let depends_on_contents =
                     matches!(change, Change::Write(..) | Change::Truncate(_) | Change::Rewrite(_));
-                replacer.is_some() || depends_on_contents && descriptor.may_conflict
+                replacer.is_some()
+                    || depends_on_contents && (descriptor.may_conflict || has_unknown_base)
             }
             Call::Restore(object, _) => {
                 self.objects.contains_key(&object) && self.is_purged(object)

@@ -112,6 +112,7 @@ impl FileSystem for SystemCalls {
     type File = OpenFile;
 
     const HAS_ATOMIC_RENAME_LOOKUPS: bool = true;
+    const IS_SHARED_PROCESS: bool = false;
 
     fn open_root(&self) -> Self::Path {
         self.build_reference(INodeNo::ROOT, None)

@@ -18,6 +18,8 @@ pub(super) const READ_BYTES: u32 = 512 << 10;
 pub struct Client {
     pub(super) id: ClientId,
     pub(super) recorder: Recorder,
+    /// In a shared process a save holds it exclusively, so that no other thread renews its base.
+    pub(super) base_lock: tokio::sync::RwLock<()>,
     root: Id,
     files: Mutex<BTreeMap<u64, Arc<LocalFile>>>,
 }
@@ -26,7 +28,13 @@ impl Client {
     /// Describes a new mount of `root`, which is one of [`crate::checker::ROOTS`].
     pub fn new(recorder: &Recorder, root: Id) -> Arc<Self> {
         let (id, recorder) = (recorder.allocate_number(), recorder.clone());
-        Arc::new(Self { id, recorder, root, files: Mutex::default() })
+        Arc::new(Self {
+            id,
+            recorder,
+            base_lock: Default::default(),
+            root,
+            files: Mutex::default(),
+        })
     }
 
     /// Returns the client's identifier in the history.

@@ -33,6 +33,9 @@ pub trait FileSystem {
     /// makes the same rename in between, Linux finds one inode twice, and returns 0 by itself.
     const HAS_ATOMIC_RENAME_LOOKUPS: bool;
 
+    /// Whether all programs are threads of one process, which has one base version for each name.
+    const IS_SHARED_PROCESS: bool;
+
     /// Opens the mount point.
     fn open_root(&self) -> Self::Path;
     /// `openat` with `O_PATH`.

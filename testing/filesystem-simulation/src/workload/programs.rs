@@ -164,10 +164,12 @@ impl<F: FileSystem> Process<F> {
             }
             _ => Mix::choose_name(Kind::File, &mut self.random),
         };
-        let recorder = self.client.recorder.clone();
+        let client = self.client.clone();
+        let recorder = &client.recorder;
         let change = match program {
             Program::List => return self.list_names(&parent).await.map(drop),
             Program::Read | Program::Stat => {
+                let _guard = client.base_lock.read().await;
                 let file = self.look_up_entry(&parent, name).await?;
                 let build_call = if let Program::Read = program { Call::Read } else { Call::Stat };
                 return self.observe_file(&file, build_call(file.id)).await.map(drop);
@@ -190,6 +192,8 @@ impl<F: FileSystem> Process<F> {
                 return self.increment_counter(&counter).await;
             }
             Program::Save => {
+                let _guard =
+                    if F::IS_SHARED_PROCESS { Some(client.base_lock.write().await) } else { None };
                 let base = self.look_up_entry(&parent, name).await?;
                 if !self.observe_file(&base, Call::ReadBase(base.id)).await? {
                     return Ok(());
