@@ -63,7 +63,7 @@ pub enum LeaseMode {
 }
 
 /// One client's lease on one file.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct LeaseClaim {
     /// The holder.
     pub client_id: ClientId,

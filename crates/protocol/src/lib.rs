@@ -12,6 +12,7 @@ mod fork;
 mod health;
 mod layout;
 mod lease;
+mod lease_refusals;
 mod lease_table;
 pub mod machine;
 mod messages;
@@ -44,6 +45,7 @@ pub use lease::{
     ClientId, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseClaim, LeaseMode, LeaseRequest,
     MAX_HOST_NAME_BYTES,
 };
+pub use lease_refusals::LeaseRefusals;
 pub use lease_table::{LeaseTable, MAX_FILE_LEASES};
 pub use messages::*;
 pub use placement::{

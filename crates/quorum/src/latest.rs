@@ -69,6 +69,13 @@ impl RemoteFile {
         Box::pin(self.run_freshness_round(range, ReadGoal::Bytes, deadline)).await
     }
 
+    /// Learns the placement and the roots of a read quorum. It writes nothing back and waits for no
+    /// pending proposal, so [`RemoteFile::get_highest_root`] is then only a lower bound.
+    pub async fn refresh_highest_root(&self, deadline: Instant) -> Result<(), Unavailable> {
+        while self.survey_shares(None, ReadGoal::Roots, deadline).await?.is_none() {}
+        self.check_fork()
+    }
+
     async fn run_freshness_round(
         &self,
         range: Option<SegmentRange>,

@@ -90,6 +90,12 @@ impl Round {
         self
     }
 
+    /// Addresses the members of `placement`, even if the file has moved since.
+    pub fn with_placement(mut self, placement: Arc<SignedPlacement>) -> Self {
+        self.placement = placement;
+        self
+    }
+
     /// Sends each request once, to the members of `placement`, and never reports [`Event::Moved`].
     pub fn with_single_attempt(mut self, placement: &Arc<SignedPlacement>) -> Self {
         self.placement = placement.clone();

@@ -1,17 +1,13 @@
 //! Who holds a lease: this client's own name, and the other holders that servers report.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use truckee_format::{Encoding, Entropy, ShareIndex};
-use truckee_protocol::{
-    ClientId, LEASE_LIFETIME, LeaseClaim, LeaseMode, MAX_HOST_NAME_BYTES, Refusal, ShareSet,
-};
-use truckee_quorum::Failure;
+use truckee_format::Entropy;
+use truckee_protocol::{ClientId, LEASE_LIFETIME, LeaseClaim, LeaseMode, MAX_HOST_NAME_BYTES};
 use truckee_transport::Pool;
 
 use crate::{Error, Result};
@@ -105,62 +101,8 @@ impl ClientIdentity {
             (truncate_host_name(&claim.host), claim.client_id == self.get_client_id());
         LeaseHolder { credential, host, mode: claim.mode, is_own }
     }
-}
 
-/// What the shares of one round have said about leases. Up to f of them may lie.
-#[derive(Clone, Default)]
-pub(crate) struct LeaseRefusals {
-    rivals: BTreeMap<ShareIndex, Arc<LeaseClaim>>,
-    revoking_shares: ShareSet,
-    has_grant: bool,
-}
-
-impl LeaseRefusals {
-    /// Records `failure` if a lease caused it, and returns whether one did.
-    pub(crate) fn record_failure(&mut self, index: ShareIndex, failure: &Failure) -> bool {
-        match failure {
-            Failure::Refused(Refusal::Leased(claim)) => {
-                drop(self.rivals.insert(index, claim.clone()))
-            }
-            Failure::Refused(Refusal::LeaseRevoked) => self.revoking_shares.insert(index),
-            _ => return false,
-        }
-        true
-    }
-
-    /// Records that the share `index` has carried out the request.
-    pub(crate) fn record_grant(&mut self, index: ShareIndex) {
-        self.rivals.remove(&index);
-        self.revoking_shares.remove(index);
-        self.has_grant = true;
-    }
-
-    pub(super) fn has_grant(&self) -> bool {
-        self.has_grant
-    }
-
-    pub(crate) fn get_refusing_shares(&self) -> ShareSet {
-        self.revoking_shares.union(self.rivals.keys().copied().collect())
-    }
-
-    /// Returns whether an honest share is among those that refuse.
-    pub(crate) fn is_credible(&self, encoding: &Encoding) -> bool {
-        self.get_refusing_shares().count_shares() > encoding.tolerated_liars()
-    }
-
-    pub(crate) fn is_revoked(&self, encoding: &Encoding) -> bool {
-        self.revoking_shares.count_shares() > encoding.tolerated_liars()
-    }
-
-    /// Returns the error that names the holder whom most shares report, if any is credible.
-    pub(crate) fn build_error(
-        &self,
-        encoding: &Encoding,
-        identity: &ClientIdentity,
-    ) -> Option<Error> {
-        let count_reports = |claim| self.rivals.values().filter(|other| *other == claim).count();
-        let claim = self.rivals.values().max_by_key(|claim| count_reports(*claim))?;
-        self.is_credible(encoding)
-            .then(|| Error::Leased { holder: identity.describe_holder(claim) })
+    pub(crate) fn build_lease_error(&self, claim: &LeaseClaim) -> Error {
+        Error::Leased { holder: self.describe_holder(claim) }
     }
 }

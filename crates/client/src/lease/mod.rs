@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
 use truckee_format::SignedRoot;
-use truckee_protocol::{LeaseClaim, LeaseMode, LeaseRequest};
+use truckee_protocol::{LeaseClaim, LeaseMode, LeaseRefusals, LeaseRequest};
 
+pub(crate) use self::holder::ClientIdentity;
 pub use self::holder::LeaseHolder;
-pub(crate) use self::holder::{ClientIdentity, LeaseRefusals};
 use self::tenure::TenureGuard;
 pub(crate) use self::tenure::TenureSlot;
 use crate::file::require_version;

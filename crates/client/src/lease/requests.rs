@@ -63,7 +63,9 @@ async fn collect_replies(
                 }
                 // A server of release 0.1.0 has no leases, so it has none that conflicts.
                 Event::Failed(index, failure) if is_unsupported(&failure) => answered.insert(index),
-                Event::Failed(index, failure) if refusals.record_failure(index, &failure) => {
+                Event::Failed(index, Failure::Refused(refusal))
+                    if refusals.record_refusal(index, &refusal) =>
+                {
                     round.schedule_request(index, message.clone(), RIVAL_POLL_INTERVAL);
                 }
                 Event::Failed(..) => {}
@@ -75,9 +77,8 @@ async fn collect_replies(
             return Ok(replies);
         }
         let cause = round.build_error("asking for the file's leases", needed_count, answered);
-        return Err(refusals
-            .build_error(&placement.encoding, &shared.identity)
-            .unwrap_or(cause.into()));
+        let holder = refusals.find_holder(&placement.encoding);
+        return Err(holder.map_or(cause.into(), |claim| shared.identity.build_lease_error(claim)));
     }
 }
 

@@ -94,6 +94,8 @@ impl Tenure {
         }
         let (client_id, generation) = (self.shared.identity.retain_client_id(), self.generation);
         let keeps_shared = mode.is_some();
+        // The next holder would otherwise have to finish the last write.
+        self.shared.remote.publish_root();
         self.send_request(&LeaseRequest::Release { client_id, generation, keeps_shared }, None)
     }
 

@@ -1,37 +1,26 @@
 //! Takes one batch of edits through planning, coding and the decision of its version.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-use truckee_format::{MAX_CHANGE_COUNT, SegmentRange, SignedRoot, compute_changes};
-use truckee_protocol::{ClientId, MAX_INLINE_BYTES, get_max_range_segments, get_root_version};
-use truckee_quorum::{TreeSource, Unavailable};
-use truckee_transport::Lane;
+use truckee_format::{MAX_CHANGE_COUNT, SignedRoot, Version};
+use truckee_protocol::machine::writer::{AdmissionError, LeasePolicy, Write};
+use truckee_protocol::{ClientId, get_root_version};
+use truckee_quorum::Unavailable;
 
-use super::Lineage;
-use super::plan::{Layout, Plan};
-use super::proposer::{Candidate, Proposer, Session, find_root};
-use super::takeover::LeasePolicy;
-use super::upload::Upload;
-use crate::read::decode_range;
-use crate::{Edit, Error, PendingWrite, Result};
-
-/// The old segments that are read at once for edits that replace only a part of them.
-const MAX_CONCURRENT_READS: usize = 128;
-
-/// An edit's version has a root, which may not be on a write quorum yet.
-pub(super) struct Decision {
-    pub(super) root: Arc<SignedRoot>,
-    pub(super) size: u64,
-}
+use super::driver::Driver;
+use super::encoder::{EncodedPlan, encode_plan};
+use super::host::WriteContext;
+use super::plan::Plan;
+use super::upload::Records;
+use super::{Lineage, find_root};
+use crate::{ContentId, Edit, Error, PendingWrite, Result, WriteReceipt};
 
 pub(super) struct QueuedEdit {
     pub(super) edit: Edit,
     pub(super) lineage: Option<Lineage>,
-    pub(super) sender: oneshot::Sender<Result<Decision>>,
+    pub(super) sender: oneshot::Sender<Result<WriteReceipt>>,
     pub(super) arrival_time: Instant,
 }
 
@@ -42,44 +31,70 @@ impl QueuedEdit {
     }
 }
 
+/// Edits that have won the version of `root`.
+pub(super) struct DecidedBatch {
+    pub(super) root: Arc<SignedRoot>,
+    /// Each edit's caller, and the file's size after that edit.
+    callers: Vec<(oneshot::Sender<Result<WriteReceipt>>, u64)>,
+}
+
+impl DecidedBatch {
+    /// Tells each caller the `result` of committing the version.
+    pub(super) fn send_outcomes(self, result: Result<(), &Unavailable>) {
+        let (version, content_id) = (self.root.version, ContentId::from_root(&self.root));
+        let pending = PendingWrite::new(self.root.file_id, version, self.root.write_id);
+        for (sender, size) in self.callers {
+            let _ = sender.send(match result {
+                Ok(()) => Ok(WriteReceipt { version, size, content_id }),
+                Err(cause) => Err(Error::Indeterminate { pending, cause: cause.clone() }),
+            });
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct BatchResult {
-    /// A root that this writer has signed and not yet sent.
-    pub(super) uncommitted_root: Option<Arc<SignedRoot>>,
-    /// Edits that have no outcome yet and go back to the head of the queue.
-    pub(super) unfinished_edits: Vec<QueuedEdit>,
-    /// Whether those edits have too many changes for one proposal.
-    pub(super) is_too_large: bool,
+    /// Edits that together have too many changes for one proposal. They go back to the queue.
+    pub(super) oversized_edits: Vec<QueuedEdit>,
     /// Why the batch failed, if too few servers answered.
     pub(super) outage: Option<Unavailable>,
 }
 
+/// What a batch knows of the session's head.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum HeadState {
+    /// It is older than the batch. Losing on it only shows that the writer was out of date.
+    Assumed,
+    /// It is older than the batch, and the batch would fail on it. A takeover must check it.
+    Suspect,
+    /// It was learned after the batch began.
+    Fresh,
+}
+
+/// A write and its data.
+struct Candidate {
+    write: Arc<Write>,
+    records: Records,
+    /// The file's size after each edit.
+    sizes: Vec<u64>,
+}
+
 pub(super) struct Batch<'a> {
-    proposer: &'a mut Proposer,
+    driver: &'a mut Driver,
+    context: Arc<WriteContext>,
     edits: Vec<QueuedEdit>,
     result: BatchResult,
-    /// Whether the session's head was learned after the batch began.
-    ///
-    /// Losing on an older head only shows that the writer was out of date, so it is no conflict.
-    is_head_fresh: bool,
+    head_state: HeadState,
 }
 
 impl<'a> Batch<'a> {
-    pub(super) fn new(
-        proposer: &'a mut Proposer,
-        edits: Vec<QueuedEdit>,
-        uncommitted_root: Option<Arc<SignedRoot>>,
-    ) -> Self {
-        Self {
-            proposer,
-            edits,
-            result: BatchResult { uncommitted_root, ..BatchResult::default() },
-            is_head_fresh: false,
-        }
+    pub(super) fn new(driver: &'a mut Driver, edits: Vec<QueuedEdit>) -> Self {
+        driver.contention = Default::default();
+        let (context, result) = (driver.host.context.clone(), BatchResult::default());
+        Self { driver, context, edits, result, head_state: HeadState::Assumed }
     }
 
     pub(super) async fn run(mut self) -> BatchResult {
-        self.proposer.contention = Default::default();
         while !self.edits.is_empty() {
             if let Err(error) = self.attempt_version().await {
                 if let Error::Unavailable(cause) | Error::Indeterminate { cause, .. } = &error {
@@ -91,146 +106,126 @@ impl<'a> Batch<'a> {
         self.result
     }
 
-    /// Sends the previous root by itself, because this batch's proposal will not leave at once.
-    fn commit_previous_root(&mut self) {
-        if let Some(root) = self.result.uncommitted_root.take() {
-            let (remote, deadline) =
-                (self.proposer.remote.clone(), Instant::now() + self.proposer.timeout);
-            tokio::spawn(async move { remote.commit_root(&root, None, deadline).await });
-        }
-    }
-
-    async fn get_session(&mut self) -> Result<Session> {
-        let remote = &self.proposer.remote;
+    /// Returns the head of the session, after replacing a session that is known to be useless.
+    async fn prepare_head(&mut self) -> Result<Option<Arc<SignedRoot>>> {
+        let (WriteContext { remote, identity, .. }, machine) =
+            (&*self.context, &self.driver.machine);
         let (placement, ignores_leases) =
             (remote.get_placement(), self.edits[0].edit.is_lease_exempt());
-        // A writer that knows that it lacks a quorum asks for promises, which commit it to nothing.
-        let session = self.proposer.session.take().filter(|session| {
-            get_root_version(session.head.as_ref()) >= remote.get_highest_version()
-                && self.proposer.highest_counter == session.ballot.counter
-                && (ignores_leases
-                    || ClientId::from_ballot(&session.ballot)
-                        == self.proposer.identity.get_client_id())
-                && (self.is_head_fresh
-                    || placement.quorums.is_write_quorum(remote.get_reachable_shares(&placement)))
-        });
-        if let Some(session) = session {
-            return Ok(session);
+        let may_skip_takeover = match self.head_state {
+            // A writer that knows that it lacks a quorum asks for promises, which commit it to nothing.
+            HeadState::Assumed => {
+                placement.quorums.is_write_quorum(remote.get_reachable_shares(&placement))
+            }
+            HeadState::Suspect => false,
+            HeadState::Fresh => true,
+        };
+        if let Some(session) = machine.get_session()
+            && may_skip_takeover
+            && !machine.is_preempted()
+            && session.get_open_version() > remote.get_highest_version()
+            && (ignores_leases
+                || ClientId::from_ballot(&session.ballot) == identity.get_client_id())
+        {
+            return Ok(session.head.clone());
         }
-        self.commit_previous_root();
-        self.is_head_fresh = true;
-        let mut deadline = Instant::now() + self.proposer.timeout;
+        self.head_state = HeadState::Fresh;
         let policy = if ignores_leases { LeasePolicy::Override } else { LeasePolicy::Respect };
-        Box::pin(self.proposer.take_over(None, &policy, &mut deadline)).await
+        Box::pin(self.driver.prepare_session(policy)).await
     }
 
-    /// Reports `error`, which `root` proves, once no later reader can see an older version.
-    async fn refuse_after_confirming(
-        &mut self,
-        root: Option<&Arc<SignedRoot>>,
-        error: Error,
-    ) -> Result<()> {
-        self.commit_previous_root();
-        if let Some(root) = root {
-            Box::pin(self.proposer.remote.wait_until_confirmed(
-                root,
-                None,
-                Instant::now() + self.proposer.timeout,
-            ))
-            .await?;
+    /// Returns the base version that the edits require, if that is not `head`.
+    async fn find_unmet_base(&mut self, head: Option<&Arc<SignedRoot>>) -> Result<Option<Version>> {
+        let (first, current) = (&self.edits[0], get_root_version(head));
+        let lineage = first.lineage.as_ref();
+        if let Some(lineage) = lineage
+            && let Some(version) = lineage.find_unchecked_version(current)
+        {
+            let root = Box::pin(find_root(&self.context.remote, version, self.context.timeout));
+            lineage.follow_head(Some(&self.driver.run_alongside(root).await?));
         }
-        Err(error)
+        let bases = [first.edit.base_version, lineage.map(|lineage| lineage.follow_head(head))];
+        Ok(bases.into_iter().flatten().find(|base| *base != current))
     }
 
     /// Tries to make the edits the next version. The edits that remain afterwards try again.
     async fn attempt_version(&mut self) -> Result<()> {
-        let session = self.get_session().await?;
-        // The ballot has signed nothing for the next version yet, so a failure here keeps it.
-        self.proposer.session = Some(session.clone());
-        let head = session.head.as_ref();
-        let current = get_root_version(head);
-        if head.is_some_and(|root| root.deleted) {
-            return self.refuse_after_confirming(head, Error::Deleted).await;
-        }
-        let (first, lineage) = (&self.edits[0], self.edits[0].lineage.clone());
-        if let Some(lineage) = &lineage
-            && let Some(version) = lineage.find_unchecked_version(current)
-        {
-            let root = Box::pin(find_root(&self.proposer.remote, version, self.proposer.timeout));
-            lineage.follow_head(Some(&root.await?));
-        }
-        let bases =
-            [first.edit.base_version, lineage.as_ref().map(|lineage| lineage.follow_head(head))];
-        if let Some(base) = bases.into_iter().flatten().find(|base| *base != current) {
-            if base > current && !self.is_head_fresh {
-                self.proposer.session = None;
-                return Ok(());
+        let head = self.prepare_head().await?;
+        let (head, current) = (head.as_ref(), get_root_version(head.as_ref()));
+        let refusal = if head.is_some_and(|root| root.deleted) {
+            Error::Deleted
+        } else if let Some(base) = self.find_unmet_base(head).await? {
+            if base > current {
+                self.suspect_head();
             }
-            return self.refuse_after_confirming(head, Error::Conflict { base, current }).await;
-        }
-
-        let Some((plan, sizes, metadata)) = self.plan_edits(head) else {
-            self.proposer.session = None;
-            return Ok(());
+            Error::Conflict { base, current }
+        } else {
+            return match self.build_candidate(head).await {
+                Ok(Some(candidate)) => self.propose_candidate(candidate).await,
+                // The head was replaced while its old bytes were being read.
+                Err(Error::Unavailable(_))
+                    if self.context.remote.get_highest_version() > current =>
+                {
+                    Ok(())
+                }
+                result => result.map(drop),
+            };
         };
-        let candidate = match self.build_candidate(&session, &plan, metadata).await {
-            Ok(Some(candidate)) => candidate,
-            Ok(None) => return Ok(()),
-            // The head was replaced while its old bytes were being read.
-            Err(Error::Unavailable(_)) if self.proposer.remote.get_highest_version() > current => {
-                return Ok(());
-            }
-            Err(error) => return Err(error),
-        };
-        self.proposer.session = None;
-        if let Err(error) = self.proposer.check_admission(&session, &candidate) {
-            return if self.is_head_fresh { Err(error) } else { Ok(()) };
-        }
-
-        let pending = PendingWrite::new(
-            candidate.body.file_id,
-            candidate.body.version,
-            candidate.body.write_id,
-        );
-        self.result.uncommitted_root = None;
-        let decision = self.proposer.decide_version(session, &candidate, lineage.as_ref()).await;
-        let root = decision.map_err(|cause| Error::Indeterminate { pending, cause })?;
-        if let Some(lineage) = &lineage {
-            lineage.follow_head(Some(&root));
-        }
-        self.result.uncommitted_root = Some(root.clone());
-        if root.write_id == pending.write_id {
-            for (queued, size) in self.edits.drain(..).zip(sizes) {
-                let _ = queued.sender.send(Ok(Decision { root: root.clone(), size }));
-            }
+        if self.head_state == HeadState::Suspect {
             return Ok(());
         }
-        Box::pin(self.handle_loss(&root, &candidate, pending)).await
+        Box::pin(self.driver.wait_until_committed(head)).await?;
+        Err(refusal)
     }
 
-    /// Fails the edits that may not be applied again, now that `root` has taken their version.
-    async fn handle_loss(
-        &mut self,
-        root: &Arc<SignedRoot>,
-        candidate: &Candidate,
-        pending: PendingWrite,
-    ) -> Result<()> {
-        self.result.uncommitted_root = None;
-        let mut deadline = Instant::now() + self.proposer.timeout;
-        self.proposer
-            .remote
-            .commit_root(root, None, deadline)
-            .await
-            .map_err(|cause| Error::Indeterminate { pending, cause })?;
-        if let Some(session) = &self.proposer.session {
-            self.proposer.check_admission(session, candidate)?;
+    /// Makes the next attempt take a new ballot unless the head is fresh, and returns whether it will.
+    fn suspect_head(&mut self) -> bool {
+        if self.head_state == HeadState::Assumed {
+            self.head_state = HeadState::Suspect;
         }
-        let conflict = Error::Conflict {
-            base: truckee_format::Version(root.version.0 - 1),
-            current: root.version,
+        self.head_state == HeadState::Suspect
+    }
+
+    /// Fails if the session, if any, does not admit `write`.
+    fn check_admission(&self, write: &Write) -> Result<()> {
+        let Some(session) = self.driver.machine.get_session() else { return Ok(()) };
+        session.check_admission(&self.context.remote.get_placement(), write).map_err(|error| {
+            match error {
+                AdmissionError::Leased(claim) => self.context.identity.build_lease_error(&claim),
+                AdmissionError::DiskFull { full_count } => Error::DiskFull { full_count },
+            }
+        })
+    }
+
+    async fn propose_candidate(&mut self, candidate: Candidate) -> Result<()> {
+        let Candidate { write, records, sizes } = candidate;
+        if let Err(error) = self.check_admission(&write) {
+            return if self.suspect_head() { Ok(()) } else { Err(error) };
+        }
+        let (body, lineage) = (&write.body, self.edits[0].lineage.clone());
+        let pending = PendingWrite::new(body.file_id, body.version, body.write_id);
+        let to_indeterminate = |cause| Error::Indeterminate { pending, cause };
+        let decision = self.driver.decide_version(write.clone(), records, lineage).await;
+        let root = decision.map_err(to_indeterminate)?;
+        if root.write_id != pending.write_id {
+            let commit = Box::pin(self.driver.wait_until_committed(Some(&root)));
+            commit.await.map_err(to_indeterminate)?;
+            return Box::pin(self.handle_loss(root.version, &write)).await;
+        }
+        let callers = self.edits.drain(..).map(|queued| queued.sender).zip(sizes).collect();
+        self.driver.acknowledge_batch(DecidedBatch { root, callers });
+        Ok(())
+    }
+
+    /// Fails the edits that may not be applied again, now that another body has won `version`.
+    async fn handle_loss(&mut self, version: Version, write: &Write) -> Result<()> {
+        self.check_admission(write)?;
+        let conflict = Error::Conflict { base: Version(version.0 - 1), current: version };
+        let was_head_fresh = self.head_state == HeadState::Fresh;
+        self.head_state = match self.driver.machine.get_session() {
+            Some(_) => HeadState::Fresh,
+            None => HeadState::Assumed,
         };
-        let was_head_fresh =
-            std::mem::replace(&mut self.is_head_fresh, self.proposer.session.is_some());
         // A conditional or exclusive edit that stays meets its condition on the next attempt.
         let is_final = |queued: &mut QueuedEdit| {
             queued.edit.base_version.is_some()
@@ -238,8 +233,7 @@ impl<'a> Batch<'a> {
         };
         self.edits.extract_if(.., is_final).for_each(|queued| queued.send_error(conflict.clone()));
         if was_head_fresh && !self.edits.is_empty() {
-            self.proposer.check_contention()?;
-            self.proposer.back_off(&mut deadline).await;
+            self.driver.back_off().await?;
         }
         Ok(())
     }
@@ -251,9 +245,9 @@ impl<'a> Batch<'a> {
         head: Option<&Arc<SignedRoot>>,
     ) -> Option<(Plan, Vec<u64>, Option<Vec<u8>>)> {
         let mut plan =
-            Plan::new(self.proposer.remote.get_encoding(), head.map_or(0, |root| root.size));
+            Plan::new(self.context.remote.get_encoding(), head.map_or(0, |root| root.size));
         let mut sizes = Vec::with_capacity(self.edits.len());
-        let (key, mut metadata) = (self.proposer.key.get_read_key(), None);
+        let (key, mut metadata) = (self.context.key.get_read_key(), None);
         let mut remaining = std::mem::take(&mut self.edits).into_iter();
         while let Some(queued) = remaining.next() {
             let update_metadata = |size| {
@@ -272,9 +266,10 @@ impl<'a> Batch<'a> {
                     sizes.push(size);
                     self.edits.push(queued);
                 }
-                Err(error) if self.is_head_fresh => queued.send_error(error),
+                Err(error) if self.head_state == HeadState::Fresh => queued.send_error(error),
                 Err(_) => {
                     self.edits.extend([queued].into_iter().chain(remaining));
+                    self.head_state = HeadState::Suspect;
                     return None;
                 }
             }
@@ -282,20 +277,16 @@ impl<'a> Batch<'a> {
         Some((plan, sizes, metadata))
     }
 
-    /// Encrypts and codes `plan`. Returns `None` if no edit is left in the batch.
+    /// Plans, encrypts and codes the edits. Returns `None` if there is nothing to propose on `head`.
     async fn build_candidate(
         &mut self,
-        session: &Session,
-        plan: &Plan,
-        metadata: Option<Vec<u8>>,
+        head: Option<&Arc<SignedRoot>>,
     ) -> Result<Option<Candidate>> {
-        let Layout { data_runs, partial_segments, ready_changes: mut changes } =
-            plan.compute_layout();
-        let change_count = changes.len()
-            + data_runs.iter().map(|run| run.list_covering_nodes().len()).sum::<usize>();
+        let Some((plan, sizes, metadata)) = self.plan_edits(head) else { return Ok(None) };
+        let layout = plan.compute_layout();
+        let change_count = layout.count_changes();
         if self.edits.is_empty() || (change_count > MAX_CHANGE_COUNT && self.edits.len() > 1) {
-            self.result.is_too_large = !self.edits.is_empty();
-            self.result.unfinished_edits = std::mem::take(&mut self.edits);
+            self.result.oversized_edits = std::mem::take(&mut self.edits);
             return Ok(None);
         }
         Error::check_limit(
@@ -303,55 +294,16 @@ impl<'a> Batch<'a> {
             change_count as u64,
             MAX_CHANGE_COUNT as u64,
         )?;
-        let encoding = self.proposer.remote.get_encoding();
-        let record_count: u64 = data_runs.iter().map(SegmentRange::count_segments).sum();
-        if !partial_segments.is_empty()
-            || record_count as usize * encoding.record_bytes() > MAX_INLINE_BYTES
-        {
-            self.commit_previous_root();
-        }
-        let Proposer { remote, key, timeout, .. } = &*self.proposer;
-        let mut old_segments = BTreeMap::new();
-        if !partial_segments.is_empty() {
-            let source = &TreeSource::from_root(session.head.as_ref(), Lane::Interactive, *timeout);
-            let read_segment = |segment: u64| async move {
-                let range = SegmentRange::new(segment, segment + 1);
-                let runs = remote.fetch_range(source, range).await?;
-                Ok::<_, Error>((
-                    segment,
-                    decode_range(remote.get_codec(), key.get_read_key(), range, &runs)?,
-                ))
-            };
-            old_segments = stream::iter(partial_segments)
-                .map(read_segment)
-                .buffered(MAX_CONCURRENT_READS)
-                .try_collect()
-                .await?;
-        }
-        let mut upload = Upload::new(remote, key, *timeout, self.edits[0].edit.staged.clone());
-        for run in data_runs {
-            let mut leaves = Vec::with_capacity(run.count_segments() as usize);
-            for chunk in run.split_into_chunks(get_max_range_segments(&encoding)) {
-                let plaintext = plan.build_plaintext(chunk, &old_segments);
-                let encoded = remote.get_codec().encode_segments(
-                    key.get_read_key(),
-                    remote.get_entropy(),
-                    chunk.start,
-                    &plaintext,
-                );
-                leaves.extend(&encoded.leaves);
-                upload.add_segments(chunk.start, encoded).await?;
-            }
-            changes.extend(compute_changes(run.start, &leaves));
-        }
-        changes.sort_by_key(|change| change.node.get_segments().start);
-        let mut body = self.proposer.build_empty_body(session.head.as_ref());
-        (body.size, body.changes, body.deleted) =
-            (plan.get_size(), changes, self.edits[0].edit.deletes_file);
+        let first = &self.edits[0].edit;
+        let encoding = encode_plan(&self.context, head, &plan, layout, first.staged.clone());
+        let EncodedPlan { changes, records } = self.driver.run_alongside(encoding).await?;
+        let mut body = self.context.build_empty_body(head);
+        (body.size, body.changes, body.deleted) = (plan.get_size(), changes, first.deletes_file);
         if let Some(metadata) = &metadata {
-            body.metadata = self.proposer.encrypt_metadata(metadata);
+            body.metadata = self.context.encrypt_metadata(metadata);
         }
-        let ignores_leases = self.edits[0].edit.is_lease_exempt();
-        Ok(Some(Candidate { body, records: upload.finish().await?, ignores_leases }))
+        let (needs_space, ignores_leases) = (records.needs_space(), first.is_lease_exempt());
+        let write = Arc::new(Write { body, needs_space, ignores_leases });
+        Ok(Some(Candidate { write, records, sizes }))
     }
 }

@@ -1,16 +1,18 @@
-//! The write protocol.
+//! Drives the writer machine of `truckee_protocol`, which makes every protocol decision.
 //!
-//! `queue` groups edits, and `batch` gives each group its outcome: `plan` turns edits into
-//! segments, `upload` and `stager` deliver their records, and `proposer` decides the version, after
-//! `takeover` has won a ballot and settled what earlier writers left. `acquisition` takes the
-//! exclusive lease with that ballot, and `contention` spaces the attempts of rival writers.
+//! `queue` groups edits, and `batch` gives each group its outcome. `plan` turns edits into segments,
+//! `encoder` codes them, and `upload` and `stager` deliver their records. `driver` runs the machine:
+//! `host` signs for it, `exchange` sends its requests, `takeover` fetches what earlier writers left,
+//! and `contention` spaces the attempts of rival writers.
 
-mod acquisition;
 mod batch;
 mod contention;
+mod driver;
+mod encoder;
+mod exchange;
+mod host;
 mod lineage;
 mod plan;
-mod proposer;
 mod queue;
 mod stager;
 mod takeover;
@@ -18,6 +20,6 @@ mod upload;
 
 pub(crate) use contention::generate_delay;
 pub(crate) use lineage::Lineage;
-pub(crate) use proposer::find_root;
 pub(crate) use queue::Writer;
 pub(crate) use stager::{StagedBlocks, Stager};
+pub(crate) use takeover::find_root;

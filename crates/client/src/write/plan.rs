@@ -36,6 +36,14 @@ pub(super) struct Layout {
     pub(super) ready_changes: Vec<Change>,
 }
 
+impl Layout {
+    /// Returns the number of changes in the proposal.
+    pub(super) fn count_changes(&self) -> usize {
+        let node_counts = self.data_runs.iter().map(|run| run.list_covering_nodes().len());
+        self.ready_changes.len() + node_counts.sum::<usize>()
+    }
+}
+
 fn extend_runs(runs: &mut Vec<SegmentRange>, range: SegmentRange) {
     match runs.last_mut() {
         _ if range.is_empty() => {}

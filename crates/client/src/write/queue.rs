@@ -1,25 +1,25 @@
 //! Queues one file's edits, commits them in batches, and reports each outcome.
 //!
 //! One proposal is in flight at a time. Edits that arrive meanwhile form the next, whose message
-//! also commits the previous root. A task drives the queue only while it has edits.
+//! also carries the previous root. A task drives the queue only while it has edits or an unsent root.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 use truckee_format::{SignedRoot, WriteKey};
-use truckee_protocol::LeaseClaim;
-use truckee_quorum::RemoteFile;
+use truckee_protocol::machine::writer::WriterMachine;
+use truckee_protocol::{LeaseClaim, LeaseRefusals};
 
 use super::Lineage;
-use super::acquisition::{Acquisition, QueuedAcquisition};
-use super::batch::{Batch, Decision, QueuedEdit};
-use super::proposer::{Proposer, Session};
+use super::batch::{Batch, QueuedEdit};
+use super::driver::Driver;
+use super::host::{Host, WriteContext};
 use crate::client::SharedFile;
-use crate::{ContentId, Edit, Error, PendingWrite, Result, WriteReceipt};
+use crate::{Edit, Error, Result, WriteReceipt};
 
 const MAX_QUEUED_EDITS: usize = 16384;
 const MAX_QUEUED_BYTES: usize = 256 << 20;
@@ -27,10 +27,19 @@ const MAX_BATCH_EDITS: usize = 256;
 /// Edits are merged up to this much data, which still travels inline with the default encoding.
 const MAX_BATCH_BYTES: usize = 4 << 20;
 
+/// The latest root at the grant, and what the shares said about other leases.
+pub(crate) type Acquisition = (Result<Option<Arc<SignedRoot>>>, LeaseRefusals);
+
 pub(crate) struct Writer {
-    remote: RemoteFile,
     timeout: Duration,
     queue: Mutex<Queue>,
+    /// Wakes a task that only waits to deliver its last root.
+    arrival: Notify,
+}
+
+struct QueuedAcquisition {
+    claim: Arc<LeaseClaim>,
+    sender: oneshot::Sender<Acquisition>,
 }
 
 struct Queue {
@@ -39,10 +48,14 @@ struct Queue {
     /// It goes before the edits. A file's acquisitions run one at a time.
     acquisition: Option<QueuedAcquisition>,
     /// It is here while no task drives the queue.
-    idle_proposer: Option<Box<Proposer>>,
+    idle_driver: Option<Box<Driver>>,
 }
 
 impl Queue {
+    fn is_empty(&self) -> bool {
+        self.edits.is_empty() && self.acquisition.is_none()
+    }
+
     fn pop_edit_if(&mut self, predicate: impl FnOnce(&QueuedEdit) -> bool) -> Option<QueuedEdit> {
         let queued = self.edits.pop_front_if(|queued| predicate(queued))?;
         self.byte_count -= queued.edit.count_data_bytes();
@@ -87,28 +100,24 @@ async fn receive_outcome<T>(receiver: oneshot::Receiver<T>) -> T {
 
 impl Writer {
     pub(crate) fn new(shared: &SharedFile, key: WriteKey) -> Arc<Self> {
-        Self::from_proposer(Proposer::new(shared, key))
+        Self::from_machine(WriterMachine::default(), Host::new(WriteContext::new(shared, key)))
     }
 
-    /// Builds the writer of a file whose key was just generated.
-    ///
-    /// It needs no promise: only the creator uses counter 0, so no lower ballot can exist.
+    /// Builds the writer of a file whose key was just generated. It needs no promise.
     pub(crate) fn for_new_file(shared: &SharedFile, key: WriteKey) -> Arc<Self> {
-        let mut proposer = Proposer::new(shared, key);
-        proposer.session =
-            Some(Session::new(proposer.sign_ballot(shared.identity.get_client_id(), 0), None));
-        Self::from_proposer(proposer)
+        let mut host = Host::new(WriteContext::new(shared, key));
+        Self::from_machine(WriterMachine::for_new_file(&mut host), host)
     }
 
-    fn from_proposer(proposer: Proposer) -> Arc<Self> {
-        let (remote, timeout) = (proposer.remote.clone(), proposer.timeout);
+    fn from_machine(machine: WriterMachine, host: Host) -> Arc<Self> {
+        let timeout = host.context.timeout;
         let queue = Queue {
             edits: VecDeque::new(),
             byte_count: 0,
             acquisition: None,
-            idle_proposer: Some(Box::new(proposer)),
+            idle_driver: Some(Box::new(Driver::new(machine, host))),
         };
-        Arc::new(Self { remote, timeout, queue: Mutex::new(queue) })
+        Arc::new(Self { timeout, queue: Mutex::new(queue), arrival: Notify::new() })
     }
 
     /// Acquires the exclusive lease `claim` together with a ballot.
@@ -124,8 +133,9 @@ impl Writer {
     }
 
     fn start_driver(self: &Arc<Self>, queue: &mut Queue) {
-        if let Some(proposer) = queue.idle_proposer.take() {
-            tokio::spawn(self.clone().drive_queue(proposer));
+        match queue.idle_driver.take() {
+            Some(driver) => drop(tokio::spawn(self.clone().drive_queue(driver))),
+            None => self.arrival.notify_one(),
         }
     }
 
@@ -150,35 +160,37 @@ impl Writer {
             });
             self.start_driver(&mut queue);
         }
-        let Decision { root, size } = receive_outcome(receiver).await?;
-        let pending = PendingWrite::new(root.file_id, root.version, root.write_id);
-        let confirmation =
-            self.remote.wait_until_confirmed(&root, None, Instant::now() + self.timeout).await;
-        confirmation.map_err(|cause| Error::Indeterminate { pending, cause })?;
-        Ok(WriteReceipt { version: root.version, size, content_id: ContentId::from_root(&root) })
+        receive_outcome(receiver).await
     }
 
-    async fn drive_queue(self: Arc<Self>, mut proposer: Box<Proposer>) {
-        let mut uncommitted_root: Option<Arc<SignedRoot>> = None;
+    async fn wait_for_work(&self) {
+        while self.queue.lock().is_empty() {
+            self.arrival.notified().await;
+        }
+    }
+
+    async fn drive_queue(self: Arc<Self>, mut driver: Box<Driver>) {
         let mut max_count = MAX_BATCH_EDITS;
         loop {
+            driver.deliver_root_until(self.wait_for_work()).await;
             let (acquisition, edits) = {
                 let mut queue = self.queue.lock();
-                if queue.edits.is_empty() && queue.acquisition.is_none() {
-                    queue.idle_proposer = Some(proposer);
-                    break;
+                if queue.is_empty() {
+                    queue.idle_driver = Some(driver);
+                    return;
                 }
                 (queue.acquisition.take(), queue.take_batch(max_count))
             };
             if let Some(QueuedAcquisition { claim, sender }) = acquisition {
-                let _ = sender.send(Box::pin(proposer.acquire_lease(claim)).await);
+                let result = Box::pin(driver.acquire_lease(claim)).await;
+                let _ = sender.send((result, driver.machine.get_lease_refusals().clone()));
             }
             let edit_count = edits.len();
-            let result = Batch::new(&mut proposer, edits, uncommitted_root.take()).run().await;
-            uncommitted_root = result.uncommitted_root;
-            max_count = if result.is_too_large { edit_count / 2 } else { MAX_BATCH_EDITS };
+            let result = Batch::new(&mut driver, edits).run().await;
+            max_count =
+                if result.oversized_edits.is_empty() { MAX_BATCH_EDITS } else { edit_count / 2 };
             let mut queue = self.queue.lock();
-            queue.restore_edits(result.unfinished_edits);
+            queue.restore_edits(result.oversized_edits);
             // Edits that waited out an outage behind this batch do not wait for a second one.
             if let Some(cause) = result.outage {
                 while let Some(queued) =
@@ -187,10 +199,6 @@ impl Writer {
                     queued.send_error(cause.clone().into());
                 }
             }
-        }
-        if let Some(root) = uncommitted_root {
-            // The edits' own tasks wait for the result, and report a failure.
-            let _ = self.remote.commit_root(&root, None, Instant::now() + self.timeout).await;
         }
     }
 }

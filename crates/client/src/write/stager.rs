@@ -100,7 +100,10 @@ impl Stager {
         let deadline = Instant::now() + timeout;
         loop {
             // A vote finds the current placement, and waits out servers that are restarting.
-            if remote.read_latest(None, deadline).await?.root.is_some_and(|root| root.deleted) {
+            remote.refresh_highest_root(deadline).await?;
+            if remote.get_highest_root().is_some_and(|root| root.deleted)
+                && remote.read_latest(None, deadline).await?.root.is_some_and(|root| root.deleted)
+            {
                 return Err(Error::Deleted);
             }
             let placement = remote.get_placement();

@@ -10,5 +10,6 @@ pub mod reader;
 pub mod recovery;
 pub mod share;
 mod timer;
+pub mod writer;
 
 pub use timer::Timer;

@@ -14,6 +14,20 @@ pub enum Timer {
     Confirm,
     /// A writer's wait for a request that carries its root, before it sends the root alone.
     PublishRoot,
+    /// A writer's wait for the next proposal to commit a classic root, before it writes the root back.
+    Commit,
+    /// A writer's wait for an acceptance with a tree proof, once its proposal is decided.
+    Proof,
+    /// The interval at which a writer asks a share again that lags or reports a lease.
+    PromisePoll,
+    /// A writer's wait for another client's lease. A mount releases its lease just after `close`.
+    LeaseRelease,
+    /// The time for the holders of an unfinished proposal to accept it again, before it is fetched.
+    Reacceptance,
+    /// The time that a writer's round continues after a refusal that may be a lie.
+    UnprovenRefusal,
+    /// The upper limit of the random pause of a writer that has lost to a rival.
+    Backoff,
 
     /// A reader's wait for a pending proposal's root before it asks all shares.
     PendingProposal,
@@ -51,6 +65,13 @@ impl Timer {
 
             Self::Confirm => hedge_delay,
             Self::PublishRoot => Duration::from_millis(2),
+            Self::Commit => 2 * hedge_delay,
+            Self::Proof => hedge_delay / 3,
+            Self::PromisePoll => Duration::from_millis(20),
+            Self::LeaseRelease => Duration::from_millis(500),
+            Self::Reacceptance => Duration::from_secs(1),
+            Self::UnprovenRefusal => back_off(2000, 32_000),
+            Self::Backoff => hedge_delay * (2 << attempt.min(11)),
 
             Self::PendingProposal => 2 * hedge_delay,
             Self::RootPoll => Duration::from_millis(5),

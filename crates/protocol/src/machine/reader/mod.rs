@@ -23,6 +23,8 @@ pub enum ReadGoal {
     Bytes,
     /// Only k shares' blocks of the range. Another round supplies the freshness.
     Blocks,
+    /// Only the roots of R shares. The result may be stale, so no read may return it.
+    Roots,
 }
 
 /// The inputs of one round. The caller takes them after its read has begun.
@@ -259,6 +261,7 @@ impl Reader {
             && known_root.as_ref().is_some_and(|root| root.write_id.is_fast());
         match self.plan.goal {
             ReadGoal::Blocks => 0,
+            ReadGoal::Roots => placement.quorums.read.into(),
             _ if expects_fast_root || self.plan.is_active_writer => placement.quorums.read.into(),
             _ => placement.quorums.read.max(placement.quorums.write).into(),
         }
@@ -267,7 +270,8 @@ impl Reader {
     /// Returns the proposal that the caller must not miss, if the answers cannot exclude it.
     fn find_blocking_proposal(&self) -> Option<Arc<SignedProposal>> {
         let version = get_root_version(self.head.as_ref()).get_next();
-        if self.plan.goal == ReadGoal::Blocks || self.pending_version.is_some_and(|it| it < version)
+        if matches!(self.plan.goal, ReadGoal::Blocks | ReadGoal::Roots)
+            || self.pending_version.is_some_and(|it| it < version)
         {
             return None;
         }

@@ -1,0 +1,269 @@
+//! Turns replies, timers and finished jobs into events, and carries out the resulting actions.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::time::{Instant, sleep_until};
+use truckee_format::SignedRoot;
+use truckee_protocol::TreeProof;
+use truckee_protocol::machine::Timer;
+use truckee_protocol::machine::writer::{Action, Event, Job, RecordSource};
+use truckee_quorum::{Event as RoundEvent, Failure, TreeSource, Unavailable};
+use truckee_transport::Lane;
+
+use super::{Driver, OperationState};
+use crate::write::exchange::{Exchange, SentProposal};
+use crate::write::takeover::{JobError, fetch_records, find_root};
+use crate::write::upload::Records;
+
+pub(super) enum JobOutput {
+    BackoffEnded,
+    /// The records of an unfinished proposal, and how long their fetch took.
+    Records(Records, Duration),
+    Proof(TreeProof),
+    Root(Arc<SignedRoot>),
+    PlacementRefreshed,
+}
+
+/// Awaits `future`, or never completes if there is none.
+async fn wait_for_optional<T>(future: Option<impl Future<Output = T>>) -> T {
+    match future {
+        Some(future) => future.await,
+        None => pending().await,
+    }
+}
+
+fn get_exchange(exchange: &mut Option<Box<Exchange>>) -> &mut Exchange {
+    exchange.as_mut().expect("the machine has started a round")
+}
+
+impl OperationState {
+    /// Keeps `cause`, unless it is of a round that ended before any reply and an earlier one says more.
+    fn record_cause(&mut self, cause: Unavailable) {
+        let has_reply = cause.usable_count > 0
+            || cause.failures.iter().any(|(_, failure)| !matches!(failure, Failure::Silent));
+        if has_reply || self.cause.is_none() {
+            self.cause = Some(cause);
+        }
+    }
+}
+
+impl Driver {
+    /// Waits for one input and applies it. Cancelling the wait loses nothing.
+    pub(super) async fn process_input(&mut self) {
+        let OperationState { exchange, timers, job, .. } = &mut self.operation;
+        let root_time = self.root_timer.map(|(time, _)| time);
+        let wake_time = timers.iter().map(|(time, _)| *time).chain(root_time).min();
+        let round = exchange.as_mut().filter(|_| job.is_none()).map(|it| &mut it.round);
+        let root_timer = root_time.filter(|_| round.is_none()).map(sleep_until);
+        tokio::select! {
+            biased;
+            (root, result) = wait_for_optional(self.write_back.as_mut()) => {
+                self.finish_write_back(&root, result)
+            }
+            event = wait_for_optional(round.map(|round| round.receive_event(wake_time))) => {
+                self.handle_round_event(event)
+            }
+            result = wait_for_optional(job.as_mut()) => self.finish_job(result),
+            () = wait_for_optional(root_timer) => self.expire_timer(self.root_timer),
+        }
+    }
+
+    fn expire_timer(&mut self, expired: Option<(Instant, Timer)>) {
+        let (_, timer) = expired.expect("only a running timer expires");
+        self.root_timer.take_if(|(_, other)| *other == timer);
+        self.operation.timers.retain(|(_, other)| *other != timer);
+        self.apply_event(Event::Timer(timer));
+    }
+
+    fn handle_round_event(&mut self, event: RoundEvent) {
+        let OperationState { exchange, timers, job, deadline, .. } = &mut self.operation;
+        let (exchange, deadline) = (get_exchange(exchange), *deadline);
+        let event = match event {
+            RoundEvent::Reply(index, reply) => {
+                exchange.authenticate_reply(index, reply, &mut self.host)
+            }
+            RoundEvent::Failed(index, failure) => exchange.authenticate_failure(index, failure),
+            RoundEvent::Timer => {
+                let earliest = timers.iter().copied().chain(self.root_timer).min();
+                return self.expire_timer(earliest);
+            }
+            RoundEvent::Moved => Event::RoundEnded,
+            RoundEvent::Ended if Instant::now() >= deadline => Event::Abort,
+            // All members that know of a move may be gone.
+            RoundEvent::Ended => {
+                let remote = self.host.context.remote.clone();
+                *job = Some(Box::pin(async move {
+                    remote.refresh_placement_until(deadline).await;
+                    Ok(JobOutput::PlacementRefreshed)
+                }));
+                return;
+            }
+        };
+        self.apply_event(event);
+    }
+
+    fn finish_write_back(&mut self, root: &Arc<SignedRoot>, result: Result<(), Unavailable>) {
+        self.write_back = None;
+        self.machine.finish_write_back(root, result.is_ok(), &mut self.actions);
+        self.run_actions();
+        if let Err(cause) = result {
+            if let Some(batch) = self.decided_batch.take() {
+                batch.send_outcomes(Err(&cause));
+            }
+            self.operation.cause = Some(cause);
+        }
+    }
+
+    pub(super) fn apply_event(&mut self, event: Event) {
+        let mut next_event = Some(event);
+        while let Some(event) = next_event {
+            self.machine.handle_event(event, &mut self.host, &mut self.actions);
+            self.run_actions();
+            next_event = self.operation.ready_events.pop_front();
+        }
+    }
+
+    fn run_actions(&mut self) {
+        let mut actions = std::mem::take(&mut self.actions);
+        actions.drain(..).for_each(|action| self.run_action(action));
+        self.actions = actions;
+    }
+
+    fn run_action(&mut self, action: Action) {
+        let (context, operation) = (&self.host.context, &mut self.operation);
+        let exchange = &mut operation.exchange;
+        match action {
+            Action::StartRound(placement) => {
+                *exchange = Some(Box::new(Exchange::new(context, placement, operation.deadline)));
+                operation.timers.clear();
+            }
+            Action::Send(shares, request) => get_exchange(exchange).send_request(shares, request),
+            Action::SendProposal { parent, proposal, records, is_new_body } => {
+                context.remote.remember_own_proposal(&proposal, is_new_body);
+                let records = match records {
+                    RecordSource::Own => &operation.own_records,
+                    RecordSource::Fetched => &operation.fetched_records,
+                    RecordSource::Omitted => &Records::default(),
+                };
+                let sent = SentProposal { parent, proposal };
+                let slow_shares = get_exchange(exchange).send_proposal(sent, records);
+                operation.ready_events.extend(slow_shares.iter().map(Event::Delayed));
+                self.root_timer.take_if(|(_, timer)| *timer == Timer::PublishRoot);
+            }
+            Action::ForwardRoot(shares, root) => get_exchange(exchange).forward_root(shares, root),
+            Action::RejectReply(index) => {
+                get_exchange(exchange).round.record_failure(index, Failure::InvalidReply)
+            }
+            Action::AbandonRound { step, needed_count, usable_shares } => {
+                let round = &get_exchange(exchange).round;
+                let cause = round.build_error(step, needed_count, usable_shares);
+                operation.record_cause(cause);
+            }
+            Action::StartJob(job) => self.start_job(job),
+            Action::SetTimer(timer, attempt) => self.set_timer(timer, attempt),
+            Action::PublishRoot(_) => context.remote.publish_root(),
+            Action::WriteBack(root) => {
+                let (remote, deadline) = (context.remote.clone(), self.compute_deadline());
+                self.write_back = Some(Box::pin(async move {
+                    let result = remote.commit_root(&root, None, deadline).await;
+                    (root, result)
+                }));
+            }
+            Action::MarkCommitted(root) => {
+                context.remote.mark_confirmed(&root);
+                if !self.machine.is_writing_back() {
+                    self.write_back = None;
+                }
+                self.send_receipts();
+            }
+            Action::ProveFreshness(_) => {}
+            Action::Finish(outcome) => operation.outcome = Some(outcome),
+        }
+    }
+
+    fn set_timer(&mut self, timer: Timer, attempt: u32) {
+        let hedge_delay = get_exchange(&mut self.operation.exchange).hedge_delay;
+        // The step that follows the timer needs a part of the timeout too.
+        let duration = timer.get_duration(hedge_delay, attempt).min(self.host.context.timeout / 2);
+        let entry = (Instant::now() + duration, timer);
+        if matches!(timer, Timer::PublishRoot | Timer::Commit) {
+            self.root_timer = Some(entry);
+        } else {
+            self.operation.timers.retain(|(_, other)| *other != timer);
+            self.operation.timers.push(entry);
+        }
+    }
+
+    fn start_job(&mut self, job: Job) {
+        let (context, deadline) = (self.host.context.clone(), self.operation.deadline);
+        self.operation.job = Some(match job {
+            Job::BackOff => match self.contention.check_duration(context.timeout) {
+                Err(error) if !self.machine.has_undecided_write() => {
+                    std::future::ready(Err(error.into())).boxed()
+                }
+                _ => {
+                    let backoff = self.contention.start_backoff(&context, deadline);
+                    backoff.map(|()| Ok(JobOutput::BackoffEnded)).boxed()
+                }
+            },
+            Job::FetchRecords { parent, proposal, holders } => Box::pin(async move {
+                let start_time = Instant::now();
+                let timeout = (deadline - start_time) / 2;
+                let parent = TreeSource::from_root(parent.as_ref(), Lane::Interactive, timeout);
+                let records = fetch_records(&context, &parent, &proposal.body, holders).await?;
+                Ok(JobOutput::Records(records, start_time.elapsed()))
+            }),
+            Job::FetchTreeRoot => {
+                let unproved = get_exchange(&mut self.operation.exchange).unproved.clone();
+                let SentProposal { parent, proposal } = unproved.expect("no proof has arrived");
+                Box::pin(async move {
+                    let parent =
+                        TreeSource::from_root(parent.as_ref(), Lane::Interactive, context.timeout);
+                    let proof = context.remote.fetch_proof(&parent, &proposal.body.changes).await?;
+                    Ok(JobOutput::Proof(proof))
+                })
+            }
+            Job::FetchRoot(version) => Box::pin(async move {
+                Ok(JobOutput::Root(find_root(&context.remote, version, context.timeout).await?))
+            }),
+        });
+    }
+
+    fn finish_job(&mut self, result: Result<JobOutput, JobError>) {
+        let (context, operation) = (&self.host.context, &mut self.operation);
+        operation.job = None;
+        let event = match result {
+            Ok(JobOutput::BackoffEnded) => {
+                if self.contention.observe_progress(&context.remote) {
+                    operation.deadline = Instant::now() + context.timeout;
+                }
+                if Instant::now() < operation.deadline { Event::BackoffEnded } else { Event::Abort }
+            }
+            Ok(JobOutput::Records(records, duration)) => {
+                // Copying a large write is progress, not a stall.
+                operation.deadline += duration;
+                operation.fetched_records = records;
+                Event::RecordsFetched
+            }
+            Ok(JobOutput::Proof(proof)) => {
+                let exchange = get_exchange(&mut operation.exchange);
+                let tree_root = exchange.verify_proof(proof, &mut self.host);
+                Event::TreeRootFetched(tree_root.expect("the fetch has verified the proof"))
+            }
+            Ok(JobOutput::Root(root)) => Event::RootFetched(root),
+            Ok(JobOutput::PlacementRefreshed) => Event::RoundEnded,
+            Err(JobError::Fetch(error)) => {
+                operation.record_cause(error.cause);
+                Event::FetchFailed { denying_shares: error.denying_shares }
+            }
+            Err(JobError::Fatal(error)) => {
+                operation.fatal_error = Some(error);
+                Event::Abort
+            }
+        };
+        self.apply_event(event);
+    }
+}

@@ -1,0 +1,229 @@
+//! The operations of the writer machine as asynchronous calls.
+
+mod event_loop;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use tokio::time::Instant;
+use truckee_format::SignedRoot;
+use truckee_protocol::LeaseClaim;
+use truckee_protocol::machine::Timer;
+use truckee_protocol::machine::writer::{
+    Action, Event, LeasePolicy, Outcome, Write, WriterMachine,
+};
+use truckee_quorum::Unavailable;
+
+use self::event_loop::JobOutput;
+use super::Lineage;
+use super::batch::DecidedBatch;
+use super::contention::Contention;
+use super::exchange::Exchange;
+use super::host::Host;
+use super::takeover::JobError;
+use super::upload::Records;
+use crate::{Error, Result};
+
+/// A running write-back, which yields its root and its result.
+type WriteBack = BoxFuture<'static, (Arc<SignedRoot>, Result<(), Unavailable>)>;
+
+/// Carries out the actions of one file's writer machine. It makes progress only during its calls.
+pub(super) struct Driver {
+    pub(super) machine: WriterMachine,
+    pub(super) host: Host,
+    pub(super) contention: Contention,
+    actions: Vec<Action>,
+    operation: OperationState,
+    /// The timer that delivers the last signed root. It outlasts an operation.
+    root_timer: Option<(Instant, Timer)>,
+    write_back: Option<WriteBack>,
+    /// The edits that have won a version which is not committed yet.
+    decided_batch: Option<DecidedBatch>,
+}
+
+/// The I/O of the running operation.
+struct OperationState {
+    deadline: Instant,
+    exchange: Option<Box<Exchange>>,
+    /// The round's timers. They and its replies wait while a job runs.
+    timers: Vec<(Instant, Timer)>,
+    job: Option<BoxFuture<'static, Result<JobOutput, JobError>>>,
+    /// Events that arose from carrying out actions.
+    ready_events: VecDeque<Event>,
+    own_records: Records,
+    fetched_records: Records,
+    /// Why the last round, fetch or write-back failed.
+    cause: Option<Unavailable>,
+    /// Why the driver aborted the operation, unless it timed out.
+    fatal_error: Option<Error>,
+    outcome: Option<Outcome>,
+}
+
+impl OperationState {
+    fn new(deadline: Instant, own_records: Records) -> Self {
+        Self {
+            deadline,
+            exchange: None,
+            timers: Vec::new(),
+            job: None,
+            ready_events: VecDeque::new(),
+            own_records,
+            fetched_records: Records::default(),
+            cause: None,
+            fatal_error: None,
+            outcome: None,
+        }
+    }
+
+    fn take_cause(&mut self) -> Unavailable {
+        self.cause.take().expect("a failed round or fetch precedes every failure")
+    }
+}
+
+impl Driver {
+    pub(super) fn new(machine: WriterMachine, host: Host) -> Self {
+        Self {
+            machine,
+            host,
+            contention: Contention::default(),
+            actions: Vec::new(),
+            operation: OperationState::new(Instant::now(), Records::default()),
+            root_timer: None,
+            write_back: None,
+            decided_batch: None,
+        }
+    }
+
+    fn compute_deadline(&self) -> Instant {
+        Instant::now() + self.host.context.timeout
+    }
+
+    /// Runs the operation that `event` starts, and returns its outcome and final state.
+    async fn run_operation(&mut self, event: Event, records: Records) -> (Outcome, OperationState) {
+        let deadline = self.compute_deadline();
+        self.operation = OperationState::new(deadline, records);
+        self.apply_event(event);
+        loop {
+            if let Some(outcome) = self.operation.outcome.take() {
+                let idle_state = OperationState::new(deadline, Records::default());
+                return (outcome, std::mem::replace(&mut self.operation, idle_state));
+            }
+            self.process_input().await;
+        }
+    }
+
+    /// Wins a new ballot, and returns the latest root, which may not be committed yet.
+    pub(super) async fn prepare_session(
+        &mut self,
+        policy: LeasePolicy,
+    ) -> Result<Option<Arc<SignedRoot>>> {
+        match self.run_operation(Event::Prepare(policy), Records::default()).await {
+            (Outcome::Prepared(head), _) => Ok(head),
+            (Outcome::Decided(root), _) => Ok(Some(root)),
+            (Outcome::Leased(claim), _) => {
+                Err(self.host.context.identity.build_lease_error(&claim))
+            }
+            // Only an empty version can be undecided here, and the caller does not depend on it.
+            (Outcome::Unavailable | Outcome::Indeterminate, mut state) => {
+                Err(state.fatal_error.take().unwrap_or_else(|| state.take_cause().into()))
+            }
+        }
+    }
+
+    /// Acquires the exclusive lease `claim` together with a ballot, and returns the latest root.
+    pub(super) async fn acquire_lease(
+        &mut self,
+        claim: Arc<LeaseClaim>,
+    ) -> Result<Option<Arc<SignedRoot>>> {
+        self.contention = Contention::default();
+        let head = self.prepare_session(LeasePolicy::Acquire(claim)).await?;
+        self.wait_until_committed(head.as_ref()).await?;
+        Ok(head)
+    }
+
+    /// Proposes `write` under the session, and returns the root of its version, which may be a
+    /// rival's and may not be committed yet. An error leaves the outcome unknown.
+    pub(super) async fn decide_version(
+        &mut self,
+        write: Arc<Write>,
+        records: Records,
+        lineage: Option<Lineage>,
+    ) -> Result<Arc<SignedRoot>, Unavailable> {
+        self.host.lineage = lineage.inspect(|lineage| lineage.record_attempt(write.body.write_id));
+        let (outcome, mut state) = self.run_operation(Event::Propose(write), records).await;
+        let lineage = self.host.lineage.take();
+        let Outcome::Decided(root) = outcome else { return Err(state.take_cause()) };
+        if let Some(lineage) = lineage {
+            lineage.follow_head(Some(&root));
+        }
+        Ok(root)
+    }
+
+    /// Acknowledges `batch` once its version is committed, which the next proposal may do.
+    pub(super) fn acknowledge_batch(&mut self, batch: DecidedBatch) {
+        let previous = self.decided_batch.replace(batch);
+        assert!(previous.is_none(), "a version was decided before its parent was committed");
+        self.send_receipts();
+    }
+
+    fn send_receipts(&mut self) {
+        let version = self.machine.get_committed_version();
+        if let Some(batch) = self.decided_batch.take_if(|batch| batch.root.version <= version) {
+            batch.send_outcomes(Ok(()));
+        }
+    }
+
+    /// Waits until an outcome may be reported from `root`.
+    pub(super) async fn wait_until_committed(
+        &mut self,
+        root: Option<&Arc<SignedRoot>>,
+    ) -> Result<(), Unavailable> {
+        let Some(root) = root else { return Ok(()) };
+        self.apply_event(Event::Commit(root.clone()));
+        while self.machine.get_committed_version() < root.version {
+            if self.write_back.is_none() {
+                return Err(self.operation.take_cause());
+            }
+            self.process_input().await;
+        }
+        Ok(())
+    }
+
+    /// Awaits `future` between operations, and delivers the last root meanwhile.
+    pub(super) async fn run_alongside<T>(&mut self, future: impl Future<Output = T>) -> T {
+        let mut future = std::pin::pin!(future);
+        match self.deliver_root_until(&mut future).await {
+            Some(output) => output,
+            None => future.await,
+        }
+    }
+
+    /// Returns the output of `future`, or `None` if the last root is delivered first.
+    pub(super) async fn deliver_root_until<T>(
+        &mut self,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        let deliver_root = async {
+            self.apply_event(Event::Pause);
+            while self.machine.has_undelivered_root() {
+                self.process_input().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = deliver_root => None,
+        }
+    }
+
+    /// Pauses after a rival has won a version. It fails if rivals have won for too long.
+    pub(super) async fn back_off(&mut self) -> Result<()> {
+        self.contention.check_duration(self.host.context.timeout)?;
+        let deadline = self.compute_deadline();
+        let backoff = self.contention.start_backoff(&self.host.context, deadline);
+        self.run_alongside(backoff).await;
+        self.contention.observe_progress(&self.host.context.remote);
+        Ok(())
+    }
+}

@@ -1,0 +1,142 @@
+//! Sends the requests of one round of the writer machine, and authenticates the replies.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use truckee_format::{Hash, ShareIndex, SignedBallot, SignedProposal, SignedRoot};
+use truckee_protocol::machine::writer::Event;
+use truckee_protocol::{FileRequest, Refusal, Reply, ShareSet, SignedPlacement, TreeProof};
+use truckee_quorum::{Failure, RemoteFile, Round};
+use truckee_transport::Lane;
+
+use super::host::{Host, WriteContext};
+use super::upload::Records;
+
+/// The shares that are asked to send the changed nodes' proof with their acceptance.
+const PROVER_COUNT: usize = 2;
+
+/// A proposal and the root that it follows.
+#[derive(Clone)]
+pub(super) struct SentProposal {
+    pub(super) parent: Option<Arc<SignedRoot>>,
+    pub(super) proposal: Arc<SignedProposal>,
+}
+
+pub(super) struct Exchange {
+    remote: RemoteFile,
+    pub(super) round: Round,
+    pub(super) hedge_delay: Duration,
+    /// The ballot of the round's promise requests. Its copies in the reports need no signature check.
+    ballot: Option<SignedBallot>,
+    /// The round's proposal, while no proof has shown its tree root.
+    pub(super) unproved: Option<SentProposal>,
+}
+
+impl Exchange {
+    pub(super) fn new(
+        context: &WriteContext,
+        placement: Arc<SignedPlacement>,
+        deadline: Instant,
+    ) -> Self {
+        let remote = context.remote.clone();
+        let hedge_delay = remote.estimate_hedge_delay(&placement);
+        let round = Round::new(&remote, Lane::Interactive, deadline)
+            .with_writer_key(context.key.get_signing_key())
+            .with_placement(placement);
+        Self { remote, round, hedge_delay, ballot: None, unproved: None }
+    }
+
+    pub(super) fn send_request(&mut self, shares: ShareSet, request: FileRequest) {
+        self.round.send_to_shares(shares, &request);
+        if let FileRequest::Promise { ballot, .. } | FileRequest::PromiseWithLease { ballot, .. } =
+            request
+        {
+            self.ballot = Some(ballot);
+        }
+    }
+
+    /// Sends `sent` to all shares, and returns those that are known to be slow or unreachable.
+    pub(super) fn send_proposal(&mut self, sent: SentProposal, records: &Records) -> ShareSet {
+        let placement = self.round.get_placement();
+        let needs_proof = !sent.proposal.body.changes.is_empty();
+        // The client's link may be the limit, so the fastest servers get their records first.
+        let ranked_shares = self.remote.list_ranked_shares(&placement);
+        for (position, index) in ranked_shares.iter().enumerate() {
+            let request = FileRequest::Propose {
+                epoch: placement.epoch,
+                parent: sent.parent.clone(),
+                proposal: sent.proposal.clone(),
+                payload: records.build_payload(*index),
+                include_proof: needs_proof && position < PROVER_COUNT,
+            };
+            self.round.send_request(*index, request);
+        }
+        self.unproved = needs_proof.then_some(sent);
+        let is_slow = |index: &ShareIndex| {
+            let server = placement.get_member(*index).server;
+            let latency = self.remote.get_pool().estimate_latency(server);
+            latency.is_none_or(|latency| latency > self.hedge_delay)
+        };
+        ranked_shares.into_iter().rev().take_while(is_slow).collect()
+    }
+
+    pub(super) fn forward_root(&mut self, shares: ShareSet, root: Arc<SignedRoot>) {
+        let placement = self.round.get_placement();
+        let request = FileRequest::Commit { epoch: placement.epoch, root };
+        self.remote.notify_shares(&placement, shares, &request);
+        for index in shares.iter() {
+            self.round.record_failure(index, Failure::Refused(Refusal::Behind));
+        }
+    }
+
+    /// Returns the tree root after the round's proposal, if `proof` is the first valid one.
+    pub(super) fn verify_proof(&mut self, proof: TreeProof, host: &mut Host) -> Option<Hash> {
+        let SentProposal { parent, proposal } = self.unproved.as_ref()?;
+        let parent_tree_root = parent.as_ref().map_or(Hash::HOLE, |parent| parent.tree_root);
+        let tree_root = proof.apply_changes(&parent_tree_root, &proposal.body.changes)?;
+        host.remember_proof(tree_root, &proposal.body.changes, proof);
+        self.unproved = None;
+        Some(tree_root)
+    }
+
+    pub(super) fn authenticate_reply(
+        &mut self,
+        index: ShareIndex,
+        reply: Reply,
+        host: &mut Host,
+    ) -> Event {
+        match (reply, &self.ballot) {
+            (Reply::Promised { report, has_space }, Some(ballot))
+                if self.remote.authenticate_report(&report, Some(ballot)) =>
+            {
+                Event::Promised { index, report: Box::new(report), has_space }
+            }
+            (Reply::Accepted { proof, has_space }, None) => {
+                let tree_root = proof.and_then(|proof| self.verify_proof(proof, host));
+                Event::Accepted { index, tree_root, has_space }
+            }
+            (Reply::Done, None) => Event::Confirmed(index),
+            _ => self.reject_reply(index),
+        }
+    }
+
+    pub(super) fn authenticate_failure(&mut self, index: ShareIndex, failure: Failure) -> Event {
+        let is_authentic = |refusal: &Refusal| match refusal {
+            Refusal::Preempted(ballot) => self.remote.is_valid_ballot(ballot),
+            Refusal::Superseded(root) => self.remote.authenticate_root(root),
+            _ => true,
+        };
+        match failure {
+            Failure::Refused(refusal) if is_authentic(&refusal) => Event::Refused(index, refusal),
+            Failure::Refused(_) => self.reject_reply(index),
+            failure if failure.is_transient() => Event::Delayed(index),
+            _ => Event::Failed(index),
+        }
+    }
+
+    fn reject_reply(&mut self, index: ShareIndex) -> Event {
+        self.round.record_failure(index, Failure::InvalidReply);
+        Event::Failed(index)
+    }
+}

@@ -1,0 +1,139 @@
+//! The key, the randomness and the knowledge of the file that the writer machine uses.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use truckee_format::{
+    Ballot, Change, EncryptedMetadata, Hash, ProposalBody, Root, Signable, Signed, SignedRoot,
+    WriteId, WriteKey, list_siblings,
+};
+use truckee_protocol::machine::writer::WriterHost;
+use truckee_protocol::{
+    ClientId, Placement, ShareSet, SignedPlacement, TreeProof, WireVersion, get_root_version,
+};
+use truckee_quorum::RemoteFile;
+
+use super::Lineage;
+use crate::client::SharedFile;
+use crate::lease::ClientIdentity;
+
+/// Fast proposals halve an edit's round trips. They stay off until readers and handovers heed them.
+const CREATES_FAST_PROPOSALS: bool = false;
+/// A published root is accompanied by its changes' siblings below this tree level.
+const PUBLISHED_SIBLING_LEVELS: u8 = 4;
+
+/// What every step of one file's writer needs.
+pub(super) struct WriteContext {
+    pub(super) remote: RemoteFile,
+    pub(super) key: WriteKey,
+    pub(super) timeout: Duration,
+    pub(super) identity: Arc<ClientIdentity>,
+}
+
+impl WriteContext {
+    pub(super) fn new(shared: &SharedFile, key: WriteKey) -> Arc<Self> {
+        let (remote, identity) = (shared.remote.clone(), shared.identity.clone());
+        Arc::new(Self { remote, key, timeout: shared.timeout, identity })
+    }
+
+    /// Returns a proposal that follows `head` and changes nothing.
+    pub(super) fn build_empty_body(&self, head: Option<&Arc<SignedRoot>>) -> ProposalBody {
+        let random_bits = self.remote.get_entropy().generate_u128();
+        ProposalBody {
+            file_id: self.remote.get_file_id(),
+            version: get_root_version(head).get_next(),
+            parent: head.map_or(Hash::HOLE, |root| root.compute_digest()),
+            write_id: WriteId::new(
+                random_bits,
+                CREATES_FAST_PROPOSALS && self.allows_fast_proposals(),
+            ),
+            size: head.map_or(0, |root| root.size),
+            deleted: false,
+            metadata: head.map_or_else(|| self.encrypt_metadata(&[]), |root| root.metadata.clone()),
+            changes: Vec::new(),
+        }
+    }
+
+    /// A server of release 0.1 accepts no fast proposal, so one such member keeps the file classic.
+    fn allows_fast_proposals(&self) -> bool {
+        let (pool, placement) = (self.remote.get_pool(), self.remote.get_placement());
+        let mut upgraded_shares = ShareSet::default();
+        for index in placement.encoding.list_share_indexes() {
+            match pool.get_wire_version(placement.get_member(index).server) {
+                Some(WireVersion::V1) => return false,
+                Some(_) => upgraded_shares.insert(index),
+                None => {}
+            }
+        }
+        placement.quorums.supports_fast_proposals(&placement.encoding)
+            && placement.quorums.is_write_quorum(upgraded_shares)
+    }
+
+    pub(super) fn encrypt_metadata(&self, metadata: &[u8]) -> EncryptedMetadata {
+        self.key.get_read_key().encrypt_metadata(metadata, self.remote.get_entropy())
+    }
+}
+
+pub(super) struct Host {
+    pub(super) context: Arc<WriteContext>,
+    /// The exclusive handle whose write is being decided. It must recognize an empty version as its own.
+    pub(super) lineage: Option<Lineage>,
+    /// The tree root that was last proved, and the siblings to publish with it.
+    proved_siblings: Option<(Hash, Vec<Hash>)>,
+}
+
+impl Host {
+    pub(super) fn new(context: Arc<WriteContext>) -> Self {
+        Self { context, lineage: None, proved_siblings: None }
+    }
+
+    /// Keeps the part of the verified `proof` that spares servers disk reads when they apply the root.
+    pub(super) fn remember_proof(&mut self, tree_root: Hash, changes: &[Change], proof: TreeProof) {
+        let nodes = list_siblings(changes.iter().map(|change| change.node));
+        let siblings = nodes.iter().zip(proof.siblings);
+        let siblings = siblings.filter(|(node, _)| node.level < PUBLISHED_SIBLING_LEVELS);
+        self.proved_siblings = Some((tree_root, siblings.map(|(_, hash)| hash).collect()));
+    }
+}
+
+impl WriterHost for Host {
+    fn get_placement(&self) -> Arc<SignedPlacement> {
+        self.context.remote.get_placement()
+    }
+
+    fn get_live_shares(&self, placement: &Placement) -> ShareSet {
+        placement.get_live_shares(&self.context.remote.get_pool().get_roster())
+    }
+
+    fn get_highest_root(&self) -> Option<Arc<SignedRoot>> {
+        self.context.remote.get_highest_root()
+    }
+
+    fn generate_ballot(&mut self, counter: u64, is_lease_exempt: bool) -> Ballot {
+        let WriteContext { remote, identity, .. } = &*self.context;
+        let client_id =
+            if is_lease_exempt { ClientId::LEASE_EXEMPT } else { identity.get_client_id() };
+        client_id.build_ballot(counter, remote.get_entropy().generate_u128() as u64)
+    }
+
+    fn generate_empty_body(&mut self, head: Option<&Arc<SignedRoot>>) -> ProposalBody {
+        let body = self.context.build_empty_body(head);
+        if let Some(lineage) = &self.lineage {
+            lineage.record_attempt(body.write_id);
+        }
+        body
+    }
+
+    fn sign_record<T: Signable>(&mut self, content: T) -> Signed<T> {
+        self.context.key.get_signing_key().sign_record(content)
+    }
+
+    fn sign_root(&mut self, root: Root) -> Arc<SignedRoot> {
+        let (remote, key) = (&self.context.remote, self.context.key.get_signing_key());
+        let root = Arc::new(key.sign_root(root));
+        let proved = self.proved_siblings.take().filter(|(hash, _)| *hash == root.tree_root);
+        let siblings = proved.map(|(_, siblings)| siblings).unwrap_or_default();
+        remote.remember_own_root(&root, key, siblings);
+        root
+    }
+}

@@ -1,0 +1,62 @@
+//! What the shares of one round have said about leases.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use truckee_format::{Encoding, ShareIndex};
+
+use crate::{LeaseClaim, Refusal, ShareSet};
+
+/// The lease refusals of one round. Up to f of them may be lies.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct LeaseRefusals {
+    rivals: BTreeMap<ShareIndex, Arc<LeaseClaim>>,
+    revoking_shares: ShareSet,
+    has_grant: bool,
+}
+
+impl LeaseRefusals {
+    /// Records `refusal` if a lease caused it, and returns whether one did.
+    pub fn record_refusal(&mut self, index: ShareIndex, refusal: &Refusal) -> bool {
+        match refusal {
+            Refusal::Leased(claim) => drop(self.rivals.insert(index, claim.clone())),
+            Refusal::LeaseRevoked => self.revoking_shares.insert(index),
+            _ => return false,
+        }
+        true
+    }
+
+    /// Records that the share `index` has carried out the request.
+    pub fn record_grant(&mut self, index: ShareIndex) {
+        self.rivals.remove(&index);
+        self.revoking_shares.remove(index);
+        self.has_grant = true;
+    }
+
+    /// Returns whether any share has carried out the request.
+    pub fn has_grant(&self) -> bool {
+        self.has_grant
+    }
+
+    /// Returns the shares whose last answer was a lease refusal.
+    pub fn get_refusing_shares(&self) -> ShareSet {
+        self.revoking_shares.union(self.rivals.keys().copied().collect())
+    }
+
+    /// Returns whether an honest share is among those that refuse.
+    pub fn is_credible(&self, encoding: &Encoding) -> bool {
+        self.get_refusing_shares().count_shares() > encoding.tolerated_liars()
+    }
+
+    /// Returns whether an honest share says that the caller's lease is revoked.
+    pub fn is_revoked(&self, encoding: &Encoding) -> bool {
+        self.revoking_shares.count_shares() > encoding.tolerated_liars()
+    }
+
+    /// Returns the lease that most shares report, if the refusals are credible.
+    pub fn find_holder(&self, encoding: &Encoding) -> Option<&Arc<LeaseClaim>> {
+        let count_reports = |claim| self.rivals.values().filter(|other| *other == claim).count();
+        let claim = self.rivals.values().max_by_key(|claim| count_reports(*claim));
+        claim.filter(|_| self.is_credible(encoding))
+    }
+}

@@ -1,0 +1,207 @@
+//! What a writer machine and its driver tell each other.
+
+use std::sync::Arc;
+
+use truckee_format::{
+    Ballot, Hash, ProposalBody, Root, ShareIndex, Signable, Signed, SignedProposal, SignedRoot,
+    Version,
+};
+
+use super::Write;
+use crate::machine::Timer;
+use crate::{
+    AcceptorReport, FileRequest, LeaseClaim, Placement, Refusal, ShareSet, SignedPlacement,
+    get_root_version,
+};
+
+/// The file's key, a source of randomness, and what the writer's process knows of the file.
+pub trait WriterHost {
+    /// Returns the highest known placement.
+    fn get_placement(&self) -> Arc<SignedPlacement>;
+    /// Returns the shares of `placement` whose servers the roster does not mark lost.
+    fn get_live_shares(&self, placement: &Placement) -> ShareSet;
+    /// Returns the highest root that the process has authenticated or signed. That includes the roots
+    /// in the current event, and those with which shares answered a fetch.
+    fn get_highest_root(&self) -> Option<Arc<SignedRoot>>;
+    /// Returns a ballot with `counter` that no other writer uses.
+    fn generate_ballot(&mut self, counter: u64, is_lease_exempt: bool) -> Ballot;
+    /// Returns a body with a new write id that follows `head` and changes nothing.
+    fn generate_empty_body(&mut self, head: Option<&Arc<SignedRoot>>) -> ProposalBody;
+    /// Signs a ballot, a proposal or a confirmation with the file's key.
+    fn sign_record<T: Signable>(&mut self, content: T) -> Signed<T>;
+    /// Signs `root` with the file's key, and remembers it for [`Self::get_highest_root`].
+    fn sign_root(&mut self, root: Root) -> Arc<SignedRoot>;
+
+    /// Returns the version of [`Self::get_highest_root`].
+    fn get_highest_version(&self) -> Version {
+        get_root_version(self.get_highest_root().as_ref())
+    }
+}
+
+/// What a takeover does about leases.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub enum LeasePolicy {
+    /// Fails if another client holds one.
+    Respect,
+    /// Continues under an exempt ballot if another client holds one.
+    #[default]
+    Override,
+    /// Acquires this one with the promise, and leaves no earlier proposal that could commit later.
+    Acquire(Arc<LeaseClaim>),
+}
+
+/// An input of the machine. The driver has authenticated every signed record in it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Starts an operation that replaces the session. No operation may be running.
+    Prepare(LeasePolicy),
+    /// Starts an operation that decides the version after the session's head. The session must admit
+    /// the write.
+    Propose(Arc<Write>),
+    /// Ends the operation without a further round, as after its timeout.
+    Abort,
+    /// Asks that the version of this root become committed, so that an outcome may be reported from it.
+    Commit(Arc<SignedRoot>),
+    /// No proposal follows at once, so a root that needs a write-back should not wait for one.
+    Pause,
+    /// A timer has expired.
+    Timer(Timer),
+
+    /// A share has answered a promise request.
+    Promised {
+        /// The share.
+        index: ShareIndex,
+        /// Its state after the promise.
+        report: Box<AcceptorReport>,
+        /// Whether it has room for more data.
+        has_space: bool,
+    },
+    /// A share has accepted the round's proposal.
+    Accepted {
+        /// The share.
+        index: ShareIndex,
+        /// The tree root after the proposal, if the reply proves it.
+        tree_root: Option<Hash>,
+        /// Whether the share has room for more data.
+        has_space: bool,
+    },
+    /// A share has recorded the round's confirmation.
+    Confirmed(ShareIndex),
+    /// A share has refused. The driver repeats the request if [`Refusal::is_transient`].
+    Refused(ShareIndex, Refusal),
+    /// A share is slow or unreachable, and may still answer.
+    Delayed(ShareIndex),
+    /// A share will give no valid answer in this round.
+    Failed(ShareIndex),
+    /// The round can yield no more replies, or the host has a newer placement.
+    RoundEnded,
+
+    /// [`Job::BackOff`] has ended.
+    BackoffEnded,
+    /// [`Job::FetchRecords`] has succeeded.
+    RecordsFetched,
+    /// [`Job::FetchTreeRoot`] has succeeded.
+    TreeRootFetched(Hash),
+    /// [`Job::FetchRoot`] has succeeded.
+    RootFetched(Arc<SignedRoot>),
+    /// A fetch has failed.
+    FetchFailed {
+        /// The shares that returned invalid data or denied having it. Silent ones are not here.
+        denying_shares: ShareSet,
+    },
+}
+
+/// An output of the machine.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Starts a round among the members of this placement. Replies to earlier rounds must be dropped.
+    StartRound(Arc<SignedPlacement>),
+    /// Sends a promise request or a confirmation in the current round.
+    Send(ShareSet, FileRequest),
+    /// Sends a proposal to all shares in the current round.
+    SendProposal {
+        /// The root that it follows.
+        parent: Option<Arc<SignedRoot>>,
+        /// The proposal.
+        proposal: Arc<SignedProposal>,
+        /// Its records.
+        records: RecordSource,
+        /// Whether no earlier ballot can have proposed the body.
+        is_new_body: bool,
+    },
+    /// Sends a root to lagging shares of the current round, and ignores the replies.
+    ForwardRoot(ShareSet, Arc<SignedRoot>),
+    /// The share's last reply contradicts the request.
+    RejectReply(ShareIndex),
+    /// The current round has failed. This describes it for an error message.
+    AbandonRound {
+        /// The step that failed.
+        step: &'static str,
+        /// The number of shares that it needs.
+        needed_count: usize,
+        /// The shares that counted.
+        usable_shares: ShareSet,
+    },
+    /// Starts a job. The machine ignores the round's replies until it has the job's result.
+    StartJob(Job),
+    /// Sets a timer, with the attempt number for [`Timer::get_duration`].
+    SetTimer(Timer, u32),
+    /// Sends the root to every share that no request has carried it to, with no sync and no reply.
+    PublishRoot(Arc<SignedRoot>),
+    /// Makes the root durable on W shares, in place of any earlier write-back and concurrently with
+    /// everything else. The result goes to [`super::WriterMachine::finish_write_back`].
+    WriteBack(Arc<SignedRoot>),
+    /// Every later read returns this version or a newer one. Outcomes up to it may now be reported.
+    MarkCommitted(Arc<SignedRoot>),
+    /// A read that began before the last [`Event::Propose`] may return this root.
+    ProveFreshness(Arc<SignedRoot>),
+    /// The operation has ended.
+    Finish(Outcome),
+}
+
+/// The records that travel with a proposal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RecordSource {
+    /// Those of the operation's write.
+    Own,
+    /// Those of the last [`Job::FetchRecords`].
+    Fetched,
+    /// None, because the body has none or the shares hold them.
+    Omitted,
+}
+
+/// Work that the driver does while the machine waits.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Job {
+    /// Sleeps for a random part of [`Timer::Backoff`], and then asks the shares for their roots.
+    BackOff,
+    /// Rebuilds and verifies all shares' records of an unfinished proposal.
+    FetchRecords {
+        /// The root that it follows.
+        parent: Option<Arc<SignedRoot>>,
+        /// The proposal.
+        proposal: Arc<SignedProposal>,
+        /// The shares that claim to hold it.
+        holders: ShareSet,
+    },
+    /// Computes the tree root after the last sent proposal from verified hashes of its parent.
+    FetchTreeRoot,
+    /// Looks up the root of a decided version in the shares' histories.
+    FetchRoot(Version),
+}
+
+/// The result of an operation. Report nothing from a root in it until its version is committed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Outcome {
+    /// The machine has a session with this head.
+    Prepared(Option<Arc<SignedRoot>>),
+    /// This root holds the proposed version, and its write id names the winner. The machine commits it
+    /// without being asked. A lease acquisition that had to propose an empty version also ends so.
+    Decided(Arc<SignedRoot>),
+    /// Another client holds this lease. No write of this operation was proposed.
+    Leased(Arc<LeaseClaim>),
+    /// Too few shares answered. No write of this operation was proposed.
+    Unavailable,
+    /// The write was proposed, and may or may not win its version.
+    Indeterminate,
+}

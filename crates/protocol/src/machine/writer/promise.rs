@@ -1,0 +1,359 @@
+//! Wins a ballot, and finds the proposal that an earlier writer may have left unfinished.
+
+use std::sync::Arc;
+
+use truckee_format::{ShareIndex, SignedProposal, SignedRoot};
+
+use super::round::Wait;
+use super::{
+    Action, Event, Job, LeasePolicy, Outcome, Phase, Purpose, RecordSource, Session, Transition,
+    Write, WriterHost,
+};
+use crate::machine::Timer;
+use crate::{
+    AcceptorReport, FileRequest, LeaseRefusals, Refusal, ShareSet, SignedPlacement, Takeover,
+    TakeoverStep, get_root_version,
+};
+
+/// The base-2 logarithm of the largest step between the counters of two consecutive ballots.
+const MAX_COUNTER_STEP_EXPONENT: u32 = 16;
+
+/// The promises of one ballot in one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct PromiseRound {
+    placement: Arc<SignedPlacement>,
+    /// The session that results if the round succeeds.
+    session: Session,
+    takeover: Takeover,
+    /// The shares that have neither answered nor failed.
+    awaited_shares: ShareSet,
+    /// The shares to ask again when [`Timer::PromisePoll`] expires.
+    polled_shares: ShareSet,
+    /// The reporters that have been asked again, or are about to be.
+    reasked_shares: ShareSet,
+    /// The lagging shares that have been sent a root.
+    notified_shares: ShareSet,
+    straggler_wait: Wait,
+    lease_wait: Wait,
+    /// Starts when a share claims a higher recovery ballot.
+    recovery_wait: Wait,
+}
+
+/// A promise round that waits for the records of `candidate`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct RecordFetch {
+    round: Box<PromiseRound>,
+    candidate: Arc<SignedProposal>,
+    holders: ShareSet,
+}
+
+impl PromiseRound {
+    /// Returns the reporters that can accept a proposal that follows the head.
+    ///
+    /// If the head needs a write-back, they also have it durably. Otherwise it suffices that they hold
+    /// its body, since a proposal carries its parent.
+    fn get_ready_shares(&self) -> ShareSet {
+        let current_shares = self.takeover.get_current_shares();
+        let Some(head) = self.takeover.get_head().filter(|head| !head.needs_write_back()) else {
+            return current_shares;
+        };
+        let holders = self.takeover.get_evidence().reports.iter().filter(|(_, report)| {
+            report.accepted.as_ref().is_some_and(|held| held.body.write_id == head.write_id)
+        });
+        current_shares.union(holders.map(|(index, _)| *index).collect())
+    }
+}
+
+impl<H: WriterHost> Transition<'_, H> {
+    /// Asks all shares to promise a new ballot.
+    pub(super) fn start_ballot(&mut self) -> Phase {
+        let machine = &mut *self.machine;
+        machine.committer.publish_root(self.actions);
+        machine.committer.start_write_back(self.actions);
+        machine.lease_refusals = LeaseRefusals::default();
+        // Rivals raise the counter during a backoff, so a step of 1 would be preempted forever.
+        let exponent = machine.operation.failed_ballot_count.min(MAX_COUNTER_STEP_EXPONENT);
+        machine.highest_counter = machine.highest_counter.saturating_add(1 << exponent);
+        let rival_lease = machine.operation.rival_lease.clone();
+        let ballot = self.host.generate_ballot(machine.highest_counter, rival_lease.is_some());
+        let placement = self.host.get_placement();
+        let round = Box::new(PromiseRound {
+            session: Session::new(self.host.sign_record(ballot), rival_lease),
+            takeover: Takeover::new(&placement, self.host.get_live_shares(&placement)),
+            awaited_shares: placement.get_all_shares(),
+            polled_shares: ShareSet::default(),
+            reasked_shares: ShareSet::default(),
+            notified_shares: ShareSet::default(),
+            straggler_wait: Wait::Unstarted,
+            lease_wait: Wait::Unstarted,
+            recovery_wait: Wait::Unstarted,
+            placement: placement.clone(),
+        });
+        self.actions.push(Action::StartRound(placement));
+        self.request_promises(&round, round.awaited_shares);
+        Phase::Promising(round)
+    }
+
+    fn request_promises(&mut self, round: &PromiseRound, shares: ShareSet) {
+        if shares.is_empty() {
+            return;
+        }
+        let (epoch, ballot) = (round.placement.epoch, round.session.ballot.clone());
+        let request = match &self.machine.operation.lease_policy {
+            LeasePolicy::Acquire(claim) => {
+                FileRequest::PromiseWithLease { epoch, ballot, claim: claim.clone() }
+            }
+            LeasePolicy::Respect | LeasePolicy::Override => FileRequest::Promise { epoch, ballot },
+        };
+        self.actions.push(Action::Send(shares, request));
+    }
+
+    pub(super) fn handle_promise_event(
+        &mut self,
+        mut round: Box<PromiseRound>,
+        event: Event,
+    ) -> Phase {
+        match event {
+            Event::Promised { index, report, has_space } => {
+                self.record_promise(&mut round, index, *report, has_space)
+            }
+            Event::Refused(_, Refusal::Preempted(rival))
+                if self.record_rival(&round.session.ballot, &rival) =>
+            {
+                return self.abandon_ballot(&round, true);
+            }
+            Event::Refused(index, refusal) => {
+                round.awaited_shares.remove(index);
+                if refusal == Refusal::Recovering {
+                    self.start_wait(&mut round.recovery_wait, Timer::UnprovenRefusal);
+                } else if self.machine.lease_refusals.record_refusal(index, &refusal) {
+                    if self.machine.lease_refusals.is_revoked(&round.placement.encoding) {
+                        return self.abandon_ballot(&round, false);
+                    }
+                    self.poll_shares(&mut round, ShareSet::from_iter([index]));
+                }
+            }
+            Event::Delayed(index) | Event::Failed(index) => round.awaited_shares.remove(index),
+            Event::Timer(Timer::PromisePoll) => {
+                let shares = std::mem::take(&mut round.polled_shares);
+                self.request_promises(&round, shares);
+            }
+            Event::Timer(Timer::Straggler) => round.straggler_wait.record_expiry(),
+            Event::Timer(Timer::LeaseRelease | Timer::Hedge) => round.lease_wait.record_expiry(),
+            Event::Timer(Timer::UnprovenRefusal) if round.recovery_wait == Wait::Running => {
+                return self.abandon_ballot(&round, true);
+            }
+            Event::RoundEnded => {
+                let is_preempted =
+                    round.recovery_wait == Wait::Running || self.has_moved(&round.placement);
+                return self.abandon_ballot(&round, is_preempted);
+            }
+            Event::Abort => return self.abandon_ballot(&round, false),
+            _ => {}
+        }
+        self.advance_takeover(round)
+    }
+
+    fn record_promise(
+        &mut self,
+        round: &mut PromiseRound,
+        index: ShareIndex,
+        report: AcceptorReport,
+        has_space: bool,
+    ) {
+        round.awaited_shares.remove(index);
+        let ballot = &round.session.ballot;
+        if report.promised.as_ref() != Some(ballot)
+            || report.accepted.as_ref().is_some_and(|held| held.ballot.content > ballot.content)
+        {
+            return self.actions.push(Action::RejectReply(index));
+        }
+        round.reasked_shares.remove(index);
+        round.takeover.add_report(index, report);
+        round.session.record_space(index, has_space);
+        round.session.head = round.takeover.get_head().cloned();
+        self.machine.lease_refusals.record_grant(index);
+    }
+
+    fn poll_shares(&mut self, round: &mut PromiseRound, shares: ShareSet) {
+        if round.polled_shares.is_empty() && !shares.is_empty() {
+            self.set_timer(Timer::PromisePoll);
+        }
+        round.polled_shares = round.polled_shares.union(shares);
+    }
+
+    fn abandon_ballot(&mut self, round: &PromiseRound, is_preempted: bool) -> Phase {
+        let (quorums, ready_shares) = (round.placement.quorums, round.get_ready_shares());
+        if quorums.is_write_quorum(ready_shares) {
+            let reporters = round.takeover.get_reporters();
+            let needed_count = reporters.count_shares() + 1;
+            self.abandon_round("settling an earlier write", needed_count, reporters);
+        } else {
+            self.abandon_round("preparing the write", quorums.write.into(), ready_shares);
+        }
+        if is_preempted { self.retry_ballot() } else { self.fail_operation() }
+    }
+
+    /// Takes the step that the reports so far allow.
+    fn advance_takeover(&mut self, mut round: Box<PromiseRound>) -> Phase {
+        let (quorums, reporters) = (round.placement.quorums, round.takeover.get_reporters());
+        if !quorums.is_write_quorum(reporters) {
+            return self.check_leases(round);
+        }
+        let head_version = get_root_version(round.session.head.as_ref());
+        if let Some(root) = self.host.get_highest_root().filter(|root| root.version > head_version)
+        {
+            // Only this process, or a share outside the quorum, has the newest root.
+            return self.update_lagging_shares(round, reporters, root);
+        }
+        let ready_shares = round.get_ready_shares();
+        match round.session.head.clone() {
+            Some(head) if quorums.is_write_quorum(ready_shares) => {
+                self.machine.committer.mark_committed(&head, self.actions)
+            }
+            Some(head) if head.deleted => self.commit_root(&head),
+            // No proposal leaves before a write quorum is able to accept it.
+            Some(head) => {
+                return self.update_lagging_shares(round, reporters.difference(ready_shares), head);
+            }
+            None => {}
+        }
+        if round.session.is_deleted() {
+            return self.continue_with_session(round.session);
+        }
+        match round.takeover.decide_step() {
+            TakeoverStep::Wait => Phase::Promising(round),
+            TakeoverStep::Proceed => {
+                // Otherwise a dead writer's proposal could commit later, and fail the holder's writes.
+                let needs_fence = round.takeover.may_hide_proposal()
+                    && matches!(self.machine.operation.lease_policy, LeasePolicy::Acquire(_));
+                // One more promise may spare a new holder its fencing version.
+                if needs_fence && self.wait_for_stragglers(&mut round) {
+                    return Phase::Promising(round);
+                }
+                let session = self.open_session(*round);
+                if !needs_fence {
+                    return self.continue_with_session(session);
+                }
+                let body = self.host.generate_empty_body(session.head.as_ref());
+                let fence = Write { body, needs_space: false, ignores_leases: true };
+                self.start_write(session, Arc::new(fence))
+            }
+            TakeoverStep::Recover { candidate, holders } => {
+                self.recover_candidate(RecordFetch { round, candidate, holders })
+            }
+        }
+    }
+
+    fn wait_for_stragglers(&mut self, round: &mut PromiseRound) -> bool {
+        !round.awaited_shares.is_empty()
+            && self.start_wait(&mut round.straggler_wait, Timer::Straggler)
+    }
+
+    /// Ends a round that lacks a quorum because of another client's lease.
+    fn check_leases(&mut self, mut round: Box<PromiseRound>) -> Phase {
+        let holder = self.machine.lease_refusals.find_holder(&round.placement.encoding);
+        let Some(claim) = holder.cloned() else { return Phase::Promising(round) };
+        let possible_shares = round.takeover.get_reporters().union(round.awaited_shares);
+        let keeps_waiting = match self.machine.operation.lease_policy {
+            LeasePolicy::Respect => self.start_wait(&mut round.lease_wait, Timer::LeaseRelease),
+            LeasePolicy::Override | LeasePolicy::Acquire(_) => {
+                round.placement.quorums.is_write_quorum(possible_shares)
+                    && self.start_wait(&mut round.lease_wait, Timer::Hedge)
+            }
+        };
+        let operation = &mut self.machine.operation;
+        if keeps_waiting {
+            Phase::Promising(round)
+        } else if operation.lease_policy != LeasePolicy::Override {
+            self.finish_operation(None, Outcome::Leased(claim))
+        } else if operation.rival_lease.replace(claim).is_none() {
+            self.start_ballot()
+        } else {
+            self.abandon_ballot(&round, false)
+        }
+    }
+
+    /// Sends `root` to `shares`, and asks them again: at once the first time, since the root alone may
+    /// bring a share up to date, and then at intervals while it catches up.
+    fn update_lagging_shares(
+        &mut self,
+        mut round: Box<PromiseRound>,
+        shares: ShareSet,
+        root: Arc<SignedRoot>,
+    ) -> Phase {
+        let (shares, notified) = (shares.difference(round.reasked_shares), round.notified_shares);
+        if !shares.is_empty() {
+            self.actions.push(Action::ForwardRoot(shares, root));
+            self.request_promises(&round, shares.difference(notified));
+            self.poll_shares(&mut round, shares.intersection(notified));
+            round.reasked_shares = round.reasked_shares.union(shares);
+            round.notified_shares = notified.union(shares);
+        }
+        Phase::Promising(round)
+    }
+
+    /// Ends a successful round. A certified root is nobody's parent, so the writer signs its content.
+    fn open_session(&mut self, round: PromiseRound) -> Session {
+        let ready_shares = round.get_ready_shares();
+        assert!(round.placement.quorums.is_write_quorum(ready_shares), "fewer than W promises");
+        let mut session = round.session;
+        if let Some(head) = session.head.as_mut().filter(|head| head.is_certified()) {
+            assert!(
+                self.machine.get_committed_version() >= head.version,
+                "the signed form needs no write-back, so the certified root must be committed first"
+            );
+            *head = self.host.sign_root(head.content.clone());
+            self.machine.committer.add_own_root(head, self.actions);
+        }
+        session
+    }
+
+    /// Proposes the body that may be decided, after fetching its records if shares need them.
+    fn recover_candidate(&mut self, mut fetch: RecordFetch) -> Phase {
+        let (operation, body) = (&self.machine.operation, &fetch.candidate.body);
+        if !operation.must_fetch_records {
+            if operation.write.as_ref().is_some_and(|write| write.body == *body) {
+                return self.propose_candidate(fetch, RecordSource::Own);
+            }
+            if fetch.round.placement.quorums.is_write_quorum(fetch.holders) {
+                return self.propose_candidate(fetch, RecordSource::Omitted);
+            }
+        }
+        // More promises may make the fetch unnecessary, or exclude the candidate.
+        if self.wait_for_stragglers(&mut fetch.round) {
+            return Phase::Promising(fetch.round);
+        }
+        self.actions.push(Action::StartJob(Job::FetchRecords {
+            parent: fetch.round.session.head.clone(),
+            proposal: fetch.candidate.clone(),
+            holders: fetch.holders,
+        }));
+        Phase::FetchingRecords(fetch)
+    }
+
+    fn propose_candidate(&mut self, fetch: RecordFetch, records: RecordSource) -> Phase {
+        let session = self.open_session(*fetch.round);
+        self.propose_body(session, fetch.candidate.body.clone(), records, Purpose::Recovery)
+    }
+
+    pub(super) fn handle_fetch_event(&mut self, mut fetch: RecordFetch, event: Event) -> Phase {
+        match event {
+            Event::RecordsFetched => self.propose_candidate(fetch, RecordSource::Fetched),
+            Event::FetchFailed { denying_shares } => {
+                // A holder that has applied the candidate answers with its root. In another epoch
+                // the holders' indexes name other servers.
+                if self.host.get_highest_version() >= fetch.candidate.body.version
+                    || self.has_moved(&fetch.round.placement)
+                    || denying_shares.intersection(fetch.holders).is_empty()
+                {
+                    return self.retry_ballot();
+                }
+                fetch.round.takeover.reject_holders(&fetch.candidate, denying_shares);
+                self.advance_takeover(fetch.round)
+            }
+            Event::Abort => self.fail_operation(),
+            _ => Phase::FetchingRecords(fetch),
+        }
+    }
+}

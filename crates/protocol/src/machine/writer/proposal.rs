@@ -1,0 +1,335 @@
+//! Proposes one body under one ballot, and signs its root once it is decided.
+
+use std::sync::Arc;
+
+use truckee_format::{Hash, Proposal, ProposalBody, ShareIndex, SignedProposal, SignedRoot};
+
+use super::round::Wait;
+use super::{Action, Event, Job, Operation, Phase, RecordSource, Session, Transition, WriterHost};
+use crate::machine::Timer;
+use crate::{FileRequest, Rank, Refusal, ShareSet, SignedPlacement, VoteSubject};
+
+/// Why a body is proposed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Purpose {
+    /// The operation's write leaves for the first time.
+    FirstAttempt,
+    /// A takeover has found the write's version free.
+    Retry,
+    /// A takeover has found that the body may be decided.
+    Recovery,
+}
+
+/// One signed proposal, and its votes in the current epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct ProposalRound {
+    placement: Arc<SignedPlacement>,
+    session: Session,
+    proposal: Arc<SignedProposal>,
+    records: RecordSource,
+    purpose: Purpose,
+    tree_root: Option<Hash>,
+    tally: Tally,
+}
+
+/// The replies of one epoch's members. No quorum mixes epochs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Tally {
+    acceptors: ShareSet,
+    /// The acceptors that have been sent the confirmation.
+    asked_confirmers: ShareSet,
+    confirmers: ShareSet,
+    /// The shares that have not answered, and are not known to be slow.
+    awaited_shares: ShareSet,
+    /// The shares that will cast no further vote.
+    failed_shares: ShareSet,
+    /// The shares whose unproven refusal a new ballot may overcome.
+    objectors: ShareSet,
+    lacks_staging: bool,
+    /// The wait for F acceptances.
+    fast_quorum_wait: Wait,
+    /// The time that the other shares get once an honest share has refused the ballot.
+    preemption_wait: Wait,
+    /// The same while all objectors may be liars.
+    objection_wait: Wait,
+    proof_wait: Wait,
+}
+
+impl ProposalRound {
+    fn is_fast_quorum(&self, shares: ShareSet) -> bool {
+        self.placement.quorums.is_fast_quorum(&self.placement.encoding, shares)
+    }
+
+    fn is_write_quorum(&self, shares: ShareSet) -> bool {
+        self.placement.quorums.is_write_quorum(shares)
+    }
+
+    fn is_decided(&self) -> bool {
+        let Tally { acceptors, confirmers, .. } = self.tally;
+        if self.proposal.body.is_fast() {
+            self.is_fast_quorum(acceptors) || self.is_write_quorum(confirmers)
+        } else {
+            self.is_write_quorum(acceptors)
+        }
+    }
+
+    fn is_quorum_unreachable(&self) -> bool {
+        let voters = self.placement.get_all_shares().difference(self.tally.failed_shares);
+        !self.is_write_quorum(voters) && !self.is_fast_quorum(voters.union(self.tally.acceptors))
+    }
+
+    /// Returns whether W promisers claimed the body, so that it travels without records.
+    fn is_reacceptance(&self) -> bool {
+        (self.purpose, self.records) == (Purpose::Recovery, RecordSource::Omitted)
+    }
+}
+
+impl<H: WriterHost> Transition<'_, H> {
+    pub(super) fn propose_body(
+        &mut self,
+        session: Session,
+        body: ProposalBody,
+        records: RecordSource,
+        purpose: Purpose,
+    ) -> Phase {
+        let head = session.head.as_ref();
+        assert_eq!(body.version, session.get_open_version(), "the body does not follow the head");
+        assert!(
+            head.is_none_or(|head| !head.deleted && !head.is_certified()),
+            "a deletion or a certified root is no parent"
+        );
+        let parent_tree_root = head.map_or(Hash::HOLE, |head| head.tree_root);
+        let tree_root = body.changes.is_empty().then_some(parent_tree_root);
+        let proposal = Proposal { ballot: session.ballot.clone(), body };
+        let proposal = Arc::new(self.host.sign_record(proposal));
+        self.machine.committer.mark_published();
+        let (placement, tally) = (self.host.get_placement(), Tally::default());
+        let round =
+            ProposalRound { placement, session, proposal, records, purpose, tree_root, tally };
+        self.send_proposal(Box::new(round))
+    }
+
+    fn send_proposal(&mut self, mut round: Box<ProposalRound>) -> Phase {
+        round.tally =
+            Tally { awaited_shares: round.placement.get_all_shares(), ..Tally::default() };
+        self.actions.push(Action::StartRound(round.placement.clone()));
+        self.actions.push(Action::SendProposal {
+            parent: round.session.head.clone(),
+            proposal: round.proposal.clone(),
+            records: round.records,
+            is_new_body: round.purpose == Purpose::FirstAttempt,
+        });
+        if round.is_reacceptance() {
+            self.set_timer(Timer::Reacceptance);
+        }
+        Phase::Proposing(round)
+    }
+
+    pub(super) fn handle_proposal_event(
+        &mut self,
+        mut round: Box<ProposalRound>,
+        event: Event,
+    ) -> Phase {
+        let is_decided = round.is_decided();
+        match event {
+            Event::Accepted { index, tree_root, has_space } => {
+                round.tree_root = round.tree_root.or(tree_root);
+                round.session.record_space(index, has_space);
+                self.record_acceptance(&mut round, index);
+            }
+            Event::Confirmed(index) if round.tally.asked_confirmers.contains(index) => {
+                round.tally.confirmers.insert(index)
+            }
+            Event::Confirmed(index) => {
+                self.actions.push(Action::RejectReply(index));
+                return self.handle_proposal_event(round, Event::Failed(index));
+            }
+            Event::Refused(_, Refusal::Superseded(root))
+                if root.version >= round.proposal.body.version && !is_decided =>
+            {
+                return self.handle_foreign_root(*round, root);
+            }
+            Event::Refused(index, refusal) => self.record_refusal(&mut round, index, &refusal),
+            Event::Delayed(index) => round.tally.awaited_shares.remove(index),
+            Event::Failed(index) => {
+                round.tally.awaited_shares.remove(index);
+                round.tally.failed_shares.insert(index);
+            }
+            Event::Timer(Timer::Confirm) => round.tally.fast_quorum_wait.record_expiry(),
+            Event::Timer(Timer::Hedge) => round.tally.preemption_wait.record_expiry(),
+            Event::Timer(Timer::UnprovenRefusal) => round.tally.objection_wait.record_expiry(),
+            Event::Timer(Timer::Proof) => round.tally.proof_wait.record_expiry(),
+            // W acceptors need no records, however long their confirmation takes.
+            Event::Timer(Timer::Reacceptance)
+                if round.is_reacceptance() && !round.is_write_quorum(round.tally.acceptors) =>
+            {
+                return self.abandon_proposal(&round);
+            }
+            Event::RoundEnded | Event::Abort if is_decided => {
+                round.tally.proof_wait = Wait::Expired
+            }
+            Event::RoundEnded if self.has_moved(&round.placement) => {
+                round.placement = self.host.get_placement();
+                return self.send_proposal(round);
+            }
+            Event::RoundEnded => return self.abandon_proposal(&round),
+            Event::Abort => {
+                self.describe_failure(&round);
+                return self.fail_operation();
+            }
+            _ => {}
+        }
+        self.advance_proposal(round)
+    }
+
+    fn record_acceptance(&mut self, round: &mut ProposalRound, index: ShareIndex) {
+        let (quorums, tally) = (round.placement.quorums, &mut round.tally);
+        let previous_acceptors = tally.acceptors;
+        tally.awaited_shares.remove(index);
+        tally.acceptors.insert(index);
+        let Some(parent) = &round.session.head else { return };
+        // An honest acceptor among R has promised no higher ballot, so no rival had decided the version.
+        let proves_freshness = |this: &Self, acceptors| {
+            round.purpose == Purpose::FirstAttempt
+                && quorums.is_read_quorum(acceptors)
+                && this.machine.get_committed_version() >= parent.version
+        };
+        let was_fresh = proves_freshness(self, previous_acceptors);
+        // Each acceptance also made the parent root durable.
+        if quorums.is_write_quorum(tally.acceptors) {
+            self.machine.committer.mark_committed(parent, self.actions);
+        }
+        if !was_fresh && proves_freshness(self, tally.acceptors) {
+            self.actions.push(Action::ProveFreshness(parent.clone()));
+        }
+    }
+
+    fn record_refusal(&mut self, round: &mut ProposalRound, index: ShareIndex, refusal: &Refusal) {
+        let tally = &mut round.tally;
+        tally.awaited_shares.remove(index);
+        if !refusal.is_transient() {
+            tally.failed_shares.insert(index);
+        }
+        let mut is_preempted = false;
+        match refusal {
+            Refusal::Preempted(rival) => {
+                is_preempted = self.record_rival(&round.session.ballot, rival)
+            }
+            Refusal::Leased(_) | Refusal::LeaseRevoked | Refusal::Recovering => {
+                tally.objectors.insert(index)
+            }
+            // The share no longer has its acceptance, so it will never record the confirmation.
+            Refusal::Behind if tally.acceptors.contains(index) => tally.objectors.insert(index),
+            Refusal::StagingUnavailable => tally.lacks_staging = true,
+            _ => {}
+        }
+        // The other shares may still decide the proposal, and liars must not cut a slow round short.
+        let liar_count = round.placement.encoding.tolerated_liars();
+        if is_preempted || tally.objectors.count_shares() > liar_count {
+            self.start_wait(&mut tally.preemption_wait, Timer::Hedge);
+        } else if !tally.objectors.is_empty() {
+            self.start_wait(&mut tally.objection_wait, Timer::UnprovenRefusal);
+        }
+    }
+
+    /// Takes the step that the votes so far allow.
+    fn advance_proposal(&mut self, mut round: Box<ProposalRound>) -> Phase {
+        if round.is_decided() {
+            if let Some(tree_root) = round.tree_root {
+                return self.sign_decided_root(*round, tree_root);
+            }
+            if !round.tally.awaited_shares.is_empty()
+                && self.start_wait(&mut round.tally.proof_wait, Timer::Proof)
+            {
+                return Phase::Proposing(round);
+            }
+            self.actions.push(Action::StartJob(Job::FetchTreeRoot));
+            return Phase::FetchingTreeRoot(round);
+        }
+        let Tally { acceptors, awaited_shares, preemption_wait, objection_wait, .. } = round.tally;
+        if round.is_quorum_unreachable()
+            || [preemption_wait, objection_wait].contains(&Wait::Expired)
+        {
+            return self.abandon_proposal(&round);
+        }
+        if round.is_write_quorum(acceptors) {
+            let awaits_fast_quorum = preemption_wait == Wait::Unstarted
+                && round.is_fast_quorum(acceptors.union(awaited_shares))
+                && self.start_wait(&mut round.tally.fast_quorum_wait, Timer::Confirm);
+            if !awaits_fast_quorum {
+                self.request_confirmations(&mut round);
+            }
+        }
+        Phase::Proposing(round)
+    }
+
+    fn request_confirmations(&mut self, round: &mut ProposalRound) {
+        let (Proposal { ballot, body }, acceptors) =
+            (&round.proposal.content, round.tally.acceptors);
+        assert!(
+            body.is_fast() && round.is_write_quorum(acceptors),
+            "a confirmation needs W acceptances of a fast proposal"
+        );
+        let shares = acceptors.difference(round.tally.asked_confirmers);
+        if !shares.is_empty() {
+            let subject = VoteSubject::new(round.placement.epoch, Rank::from(ballot), body);
+            let request = FileRequest::Confirm(Arc::new(self.host.sign_record(subject)));
+            self.actions.push(Action::Send(shares, request));
+            round.tally.asked_confirmers = acceptors;
+        }
+    }
+
+    pub(super) fn sign_decided_root(&mut self, round: ProposalRound, tree_root: Hash) -> Phase {
+        let body = &round.proposal.body;
+        assert!(round.is_decided(), "the proposal for version {} is not decided", body.version);
+        let root = self.host.sign_root(body.build_root(round.placement.encoding, tree_root));
+        self.machine.committer.add_own_root(&root, self.actions);
+        let mut session = round.session;
+        session.head = Some(root);
+        self.continue_with_session(session)
+    }
+
+    /// Ends a round whose version a share has shown to be decided.
+    fn handle_foreign_root(&mut self, mut round: ProposalRound, root: Arc<SignedRoot>) -> Phase {
+        if !round.is_reacceptance()
+            || root.needs_write_back()
+            || root.proposal_digest != round.proposal.body.compute_digest()
+        {
+            return self.abandon_proposal(&round);
+        }
+        // The body's writer was alive, and has published the root that this round would have signed.
+        self.commit_root(&root);
+        round.session.head = Some(root);
+        self.continue_with_session(round.session)
+    }
+
+    fn describe_failure(&mut self, round: &ProposalRound) {
+        let Tally { acceptors, confirmers, asked_confirmers, .. } = round.tally;
+        let needed_count = round.placement.quorums.write.into();
+        if asked_confirmers.is_empty() {
+            self.abandon_round("proposing the write", needed_count, acceptors);
+        } else {
+            self.abandon_round("confirming the write", needed_count, confirmers);
+        }
+    }
+
+    fn abandon_proposal(&mut self, round: &ProposalRound) -> Phase {
+        self.describe_failure(round);
+        self.retry_proposal(round)
+    }
+
+    /// Continues under a new ballot. A rival may commit this body, so preemption alone is no conflict.
+    pub(super) fn retry_proposal(&mut self, round: &ProposalRound) -> Phase {
+        let operation = &mut self.machine.operation;
+        if round.purpose != Purpose::Recovery {
+            *operation = Operation { write: operation.write.take(), ..Operation::default() };
+            return self.back_off();
+        }
+        let is_preempted = round.tally.preemption_wait != Wait::Unstarted
+            || self.host.get_highest_version() >= round.proposal.body.version;
+        // A holder has lied, or a member that joined after the upload has no staging.
+        operation.must_fetch_records =
+            !is_preempted && (round.is_reacceptance() || round.tally.lacks_staging);
+        self.retry_ballot()
+    }
+}

@@ -1,0 +1,90 @@
+//! A won ballot, and the writes that may be proposed under it.
+
+use std::sync::Arc;
+
+use truckee_format::{ProposalBody, ShareIndex, SignedBallot, SignedRoot, Version};
+
+use crate::{LeaseClaim, Placement, ShareSet, get_root_version};
+
+/// A body that the writer wants to become a version.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Write {
+    /// The body.
+    pub body: ProposalBody,
+    /// Whether accepting it takes space that the servers have not given yet.
+    pub needs_space: bool,
+    /// Whether it may commit while another client holds a lease.
+    pub ignores_leases: bool,
+}
+
+/// Why a write may not be proposed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AdmissionError {
+    /// Another client holds this lease.
+    Leased(Arc<LeaseClaim>),
+    /// Fewer than W shares have room.
+    DiskFull {
+        /// The number of shares without room.
+        full_count: usize,
+    },
+}
+
+/// A ballot that a write quorum has promised, and under which the version after `head` is free.
+///
+/// A proposal consumes the session, and only its decision returns it. So a ballot signs at most one
+/// body for each version.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Session {
+    /// The ballot.
+    pub ballot: SignedBallot,
+    /// The root that the next proposal follows.
+    pub head: Option<Arc<SignedRoot>>,
+    /// The lease from which the ballot is exempt. No data may be proposed under it then.
+    pub(super) rival_lease: Option<Arc<LeaseClaim>>,
+    /// The shares that last said that they have no room.
+    full_shares: ShareSet,
+}
+
+impl Session {
+    pub(super) fn new(ballot: SignedBallot, rival_lease: Option<Arc<LeaseClaim>>) -> Self {
+        Self { ballot, head: None, rival_lease, full_shares: ShareSet::default() }
+    }
+
+    /// Returns the version after the head.
+    pub fn get_open_version(&self) -> Version {
+        get_root_version(self.head.as_ref()).get_next()
+    }
+
+    /// Returns whether the head deletes the file, so that nothing may follow it.
+    pub fn is_deleted(&self) -> bool {
+        self.head.as_ref().is_some_and(|head| head.deleted)
+    }
+
+    pub(super) fn record_space(&mut self, index: ShareIndex, has_space: bool) {
+        if has_space {
+            self.full_shares.remove(index);
+        } else {
+            self.full_shares.insert(index);
+        }
+    }
+
+    /// Fails if a lease excludes `write`, or so many shares are full that it cannot reach a write
+    /// quorum. A truncation may use the servers' reserve.
+    pub fn check_admission(
+        &self,
+        placement: &Placement,
+        write: &Write,
+    ) -> Result<(), AdmissionError> {
+        if let Some(claim) = self.rival_lease.as_ref().filter(|_| !write.ignores_leases) {
+            return Err(AdmissionError::Leased(claim.clone()));
+        }
+        let shares_with_space = placement.get_all_shares().difference(self.full_shares);
+        if write.needs_space
+            && self.head.as_ref().is_none_or(|head| write.body.size >= head.size)
+            && !placement.quorums.is_write_quorum(shares_with_space)
+        {
+            return Err(AdmissionError::DiskFull { full_count: self.full_shares.count_shares() });
+        }
+        Ok(())
+    }
+}
