@@ -291,6 +291,10 @@ impl RecordedFile<'_> {
                     WriteOutcome::Indeterminate { version, resolution: None },
                 )
             }
+            // Over f liars can make two writers win one version, and a client must then report it.
+            Err(Error::Forked { .. }) if world.get_level() == truckee_checker::Level::Integrity => {
+                (Event::WriteUnavailable, WriteOutcome::Refused)
+            }
             Err(error) => bail!("unexpected write error: {error}"),
         };
         world.count_event(event);
