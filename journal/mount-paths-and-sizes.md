@@ -37,7 +37,9 @@ Without invalidations, a reply is dropped only because another was applied. Then
 displaces the second was sent after the first began. An open with uncached attributes makes exactly two, `LOOKUP` and
 `GETATTR`. To keep one round trip, the mount answers the second from the first, which weakens the argument, because that
 answer can be older than its request. So the first read into the page cache [corrects the size](mount-read-versions.md).
-A `FUSE_NOTIFY_STORE` with no bytes at each open was tried first, and does not raise `i_size`. Only a lookup that finds a smaller size still invalidates.
+A `FUSE_NOTIFY_STORE` with no bytes at each open was tried first, and does not raise `i_size`.
+It had seemed to work only because the invalidations went at the same time. An inode of size 0 gets no page read, so a
+lookup that contradicts a reused answer still invalidates. Reuse then stops for a second, in which the argument holds.
 
 A single `SEEK_END` on an old descriptor can still lose its reply to another thread's older one. Raising `i_size` there too
 would expose the zero-filled end of a cached page, which at an open the kernel drops anyway.

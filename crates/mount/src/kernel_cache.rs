@@ -22,6 +22,9 @@ use crate::volume::Volume;
 const DIRECTORY_ATTRIBUTE_TTL: Duration = Duration::from_secs(1);
 /// How long a lookup's result answers the `getattr` that follows it in `stat` and `open`.
 const LOOKUP_REUSE_TIMEOUT: Duration = Duration::from_millis(10);
+/// No result is reused for this long after an invalidation, so that two invalidations do not discard
+/// both replies of one `open`.
+const MIN_INVALIDATION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How long the kernel caches each part of a lookup's reply.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +42,9 @@ pub(crate) struct RecentLookup {
     sequence_number: u64,
     reply_time: Instant,
     file_attr: FileAttr,
+    /// The size in the last reused result, until the size changes.
+    reused_size: Option<u64>,
+    invalidation_time: Option<Instant>,
 }
 
 /// Pairs attributes that come without a lookup with their TTL.
@@ -57,10 +63,16 @@ impl Node {
     /// Returns the attributes of a lookup that has just finished, unless the file is open: `fstat`
     /// has no lookup of its own.
     pub(crate) fn find_recent_attributes(&self) -> Option<FileAttr> {
-        let state = self.state.lock();
-        let lookup = state.recent_lookup?;
-        (state.open_count == 0 && lookup.reply_time.elapsed() < LOOKUP_REUSE_TIMEOUT)
-            .then_some(FileAttr { ino: self.stat_number, ..lookup.file_attr })
+        let state = &mut *self.state.lock();
+        let lookup = state.recent_lookup.as_mut().filter(|lookup| {
+            state.open_count == 0
+                && lookup.reply_time.elapsed() < LOOKUP_REUSE_TIMEOUT
+                && lookup
+                    .invalidation_time
+                    .is_none_or(|time| time.elapsed() > MIN_INVALIDATION_INTERVAL)
+        })?;
+        lookup.reused_size = Some(lookup.file_attr.size);
+        Some(FileAttr { ino: self.stat_number, ..lookup.file_attr })
     }
 }
 
@@ -78,15 +90,23 @@ impl Volume {
         {
             return Ok(());
         }
-        let lookup = RecentLookup { sequence_number, reply_time: Instant::now(), file_attr };
-        // A reused result with the larger size may still be in flight to a descheduled thread.
-        if state
+        let reply_time = Instant::now();
+        let (reused_size, invalidation_time) = state
             .recent_lookup
-            .replace(lookup)
-            .is_some_and(|old| old.file_attr.size > file_attr.size)
+            .map_or((None, None), |old| (old.reused_size, old.invalidation_time));
+        let lookup = state.recent_lookup.insert(RecentLookup {
+            sequence_number,
+            reply_time,
+            file_attr,
+            reused_size,
+            invalidation_time,
+        });
+        // A reused result with the old size may still be in flight to a descheduled thread.
+        if lookup.reused_size.take_if(|size| *size != file_attr.size).is_some()
             && !(self.write_back.find_session(node.get_file_id()))
                 .is_some_and(|session| session.has_pages(node.number))
         {
+            lookup.invalidation_time = Some(reply_time);
             self.kernel.invalidate_attributes(node.number).map_err(Errno::from)?;
         }
         Ok(())
