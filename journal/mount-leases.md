@@ -13,6 +13,7 @@ honoured fails or waits before it reports success.
 |---|---|
 | At every writable `open` | Editors, `touch` and lock files open files that they never write, and would block each other |
 | At the commit | This is 0.1 with a different error: the `write` has already succeeded |
+| At a page read through a writable descriptor | It would protect stores before their write-back, but a load looks the same. Two machines that only read writable mappings would exclude each other, and a refused page read is `SIGBUS` |
 | At the first write, truncation or lock | Chosen |
 
 The lease travels with the promise round, which a new writer needs anyway. A writer that still had its ballot would pay one

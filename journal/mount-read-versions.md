@@ -48,6 +48,7 @@ that call `shutil.copyfile` while another mount rewrites the file with changing 
 | An empty `FUSE_NOTIFY_STORE` raises the size; a short read lowers it | 56 | 1 | 3,033 |
 | The store carries the file's last byte | 0 | 2 | 1,323 |
 | Also, a first readahead that may have to lower the size fails, and the kernel repeats it | 0 | 3 | 9,151 |
+| Also, a read wholly past the end waits for the short read before it | 0 | 0 | 3,657 |
 
 The empty store was a misreading: `fuse_write_update_attr` raises the size only if a byte was written. The kernel ignores a short
 read if the attributes changed while it was in flight. Once the version is fixed, the mount delays such changes, which is why the

@@ -88,6 +88,10 @@ impl Volume {
             open_file.session.forget_page_read(handle)?;
             return Err(Errno::EAGAIN.into());
         }
+        if data.is_empty() {
+            // This reply lowers the size to `offset`, which voids the short read before it.
+            open_file.session.wait_for_short_reads().await;
+        }
         open_file.base.record_read(offset, content_id);
         Ok(data)
     }

@@ -281,13 +281,23 @@ impl Session {
         is_seek: bool,
     ) -> Result<()> {
         if self.keep_other_version(inode, size, is_seek) {
-            let deadline = Instant::now() + MAX_SHORT_READ_WAIT;
-            while Arc::strong_count(&self.short_reads) > 1 && Instant::now() < deadline {
-                sleep(SHORT_READ_POLL_INTERVAL).await;
-            }
+            self.wait_for_short_reads().await;
             self.write_back.kernel.invalidate_attributes(inode).map_err(Errno::from)?;
         }
         Ok(())
+    }
+
+    pub(crate) async fn wait_for_short_reads(&self) {
+        let deadline = Instant::now() + MAX_SHORT_READ_WAIT;
+        // A second idle poll covers a reply that is being sent, and a request that is being read.
+        let mut idle_count = 0;
+        loop {
+            idle_count = if Arc::strong_count(&self.short_reads) > 1 { 0 } else { idle_count + 1 };
+            if idle_count == 2 || Instant::now() >= deadline {
+                return;
+            }
+            sleep(SHORT_READ_POLL_INTERVAL).await;
+        }
     }
 
     /// Keeps the repetition of a failed first read from counting as a new mapping.
