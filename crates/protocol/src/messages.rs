@@ -380,7 +380,7 @@ pub struct ShareSummary {
 }
 
 /// Everything that a peer or a manager may learn of one share.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ShareReport {
     /// The highest placement that the share has installed.
     pub placement: Arc<SignedPlacement>,

@@ -7,7 +7,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use truckee_format::{FileId, NodeId, SignedRoot};
 use truckee_protocol::machine::share::{Control, ShareHost};
-use truckee_protocol::{Refusal, SignedPlacement, SignedTombstone, SyncState};
+use truckee_protocol::{Refusal, ShareSet, SignedPlacement, SignedTombstone};
 use truckee_store::{Share, ShareGuard, StoreError};
 
 use crate::Server;
@@ -106,8 +106,9 @@ impl HostedShare {
 }
 
 impl LockedShare<'_> {
-    pub(crate) fn get_sync_state(&self) -> SyncState {
-        self.server.rollback_detector.get_sync_state(self.state.control.synced_boot_id)
+    /// Returns the members of the installed placement that the roster does not mark lost.
+    pub(crate) fn get_live_shares(&self) -> ShareSet {
+        self.state.control.placement.get_live_shares(&self.server.pool.get_roster())
     }
 
     /// Records an authenticated root, and applies whatever it commits. A forked share records none.
@@ -152,6 +153,20 @@ impl LockedShare<'_> {
         placement: &Arc<SignedPlacement>,
         previous: Option<&Arc<SignedPlacement>>,
     ) -> Result<(), StoreError> {
+        let (placement, previous) = self.select_valid_placements(placement, previous);
+        if previous.is_none() && Arc::ptr_eq(&placement, &self.state.control.placement) {
+            return Ok(());
+        }
+        self.get_machine().install_placement(&placement, previous.as_ref())
+    }
+
+    /// Returns `placement` if it is valid and new, and otherwise the installed one. Also returns
+    /// `previous` if it is the result's valid predecessor, and the share lacks that.
+    pub(crate) fn select_valid_placements(
+        &self,
+        placement: &Arc<SignedPlacement>,
+        previous: Option<&Arc<SignedPlacement>>,
+    ) -> (Arc<SignedPlacement>, Option<Arc<SignedPlacement>>) {
         let (roster, control) = (self.server.pool.get_roster(), &self.state.control);
         let is_valid = |candidate: &SignedPlacement| {
             candidate.encoding == control.placement.encoding
@@ -172,10 +187,7 @@ impl LockedShare<'_> {
         let previous = previous.filter(|previous| {
             lacks_previous && previous.epoch.get_next() == installed.epoch && is_valid(previous)
         });
-        if previous.is_none() && Arc::ptr_eq(&installed, &control.placement) {
-            return Ok(());
-        }
-        self.get_machine().install_placement(&installed, previous)
+        (installed, previous.cloned())
     }
 
     /// Schedules the replacement of damaged subtrees.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use truckee_format::{Ballot, Payload, ShareIndex, SignedProposal, SignedRoot, encode_to_vec};
 use truckee_protocol::machine::share::{Control, ShareHost};
-use truckee_protocol::{Acceptor, Refusal, ServerId};
+use truckee_protocol::{Acceptor, Refusal, ServerId, SyncState};
 use truckee_store::{Share, StoreError};
 
 use crate::hosted_share::LockedShare;
@@ -39,8 +39,12 @@ impl ShareHost for LockedShare<'_> {
         }
     }
 
-    fn is_synced(&self) -> bool {
-        self.state.control.synced_boot_id == self.server.rollback_detector.get_boot_id()
+    fn get_boot_id(&self) -> u128 {
+        self.server.rollback_detector.get_boot_id()
+    }
+
+    fn get_sync_state(&self) -> SyncState {
+        self.server.rollback_detector.get_sync_state(self.state.control.synced_boot_id)
     }
 
     fn check_fork(&self) -> Result<(), Refusal> {
@@ -84,6 +88,10 @@ impl ShareHost for LockedShare<'_> {
         self.store.record_root(root.clone())?;
         self.hosted.head_change.notify_waiters();
         Ok(())
+    }
+
+    fn adopt_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), StoreError> {
+        self.record_root(root)
     }
 
     fn request_repair(&mut self, needs_resync: bool) {

@@ -8,6 +8,7 @@
 
 pub mod reader;
 pub mod recovery;
+pub mod repair;
 pub mod share;
 mod timer;
 pub mod writer;

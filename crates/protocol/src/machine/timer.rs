@@ -52,6 +52,11 @@ pub enum Timer {
     RecoveryStraggler,
     /// The timeout of one round of a recovery.
     RecoveryRound,
+
+    /// The timeout of a share's request to its peers in a handover, a sync or a release.
+    PeerRound,
+    /// The time from such a request after which a quorum of answers ends a sync's or a release's wait.
+    PeerStraggler,
 }
 
 impl Timer {
@@ -85,6 +90,9 @@ impl Timer {
             Self::RecoveryStagger => Duration::from_millis(100),
             Self::RecoveryStraggler => back_off(50, 1600),
             Self::RecoveryRound => back_off(2000, 16_000),
+
+            Self::PeerRound => Duration::from_secs(2),
+            Self::PeerStraggler => Duration::from_millis(500),
         }
     }
 }

@@ -1,15 +1,13 @@
 //! Background work that brings each share to the state that its placement requires.
 
 mod catch_up;
-mod handover;
+mod driver;
 mod pacer;
-mod peers;
 mod proposal_fetch;
 mod redundancy;
 mod scrub;
 mod sink;
 mod sweep;
-mod sync;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +19,9 @@ pub(crate) use scrub::run_scrubber;
 pub(crate) use sweep::run_sweeps;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
+use truckee_protocol::machine::repair::{
+    HandoverMachine, ReleaseMachine, RepairOutcome, SyncMachine,
+};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{Fork, MembershipState, get_root_version};
 use truckee_quorum::{FetchError, RemoteFile};
@@ -76,6 +77,13 @@ enum RepairError {
 }
 
 type RepairResult<T = ()> = Result<T, RepairError>;
+
+fn check_outcome(outcome: RepairOutcome) -> RepairResult {
+    match outcome {
+        RepairOutcome::Done | RepairOutcome::Moved => Ok(()),
+        RepairOutcome::TooFewPeers => Err(RepairError::TooFewPeers),
+    }
+}
 
 /// The repair of one share.
 struct Repair<'a> {
@@ -177,9 +185,42 @@ impl Repair<'_> {
         }
     }
 
+    async fn sync_with_peers(&self) -> RepairResult {
+        self.hosted.lock(self.server).state.needs_resync = false;
+        let attempt = self.run_machine(|share, actions| {
+            SyncMachine::start(share, share.get_live_shares(), actions)
+        });
+        let (_, outcome) = attempt.await?;
+        if outcome == RepairOutcome::Moved {
+            self.hosted.lock(self.server).state.needs_resync = true;
+        } else {
+            let is_waiting = outcome == RepairOutcome::TooFewPeers;
+            self.server.blocked_files.set_waiting(self.hosted.get_file_id(), is_waiting);
+        }
+        check_outcome(outcome)
+    }
+
+    async fn join_placement(&self) -> RepairResult {
+        let roster = self.server.pool.get_roster();
+        let attempt = self.run_machine(|share, actions| {
+            HandoverMachine::start(share, |placement| placement.get_live_shares(&roster), actions)
+        });
+        let (_, outcome) = attempt.await?;
+        let epoch = self.hosted.lock(self.server).get_control().placement.epoch;
+        tracing::debug!(file_id = %self.hosted.get_file_id(), epoch = epoch.0, ?outcome, "a handover ended");
+        check_outcome(outcome)
+    }
+
+    async fn release_if_replaced(&self) -> RepairResult {
+        let attempt = self.run_machine(|share, actions| {
+            ReleaseMachine::start(share, share.get_live_shares(), actions)
+        });
+        check_outcome(attempt.await?.1)
+    }
+
     /// Catches up, unless the peers' history shows that the applied version is on another branch.
     async fn catch_up_on_own_branch(&self) -> RepairResult {
-        let own = self.build_own_report();
+        let own = self.hosted.lock(self.server).build_acceptor_report();
         let next_version = own.applied_version.get_next();
         // A latest root of `next_version` was compared on arrival. Peers keep only recent roots.
         if own.applied_version.0 > 0

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use truckee_format::{Payload, ProposalBody, SignedProposal};
+use truckee_protocol::machine::repair::RepairEvent;
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{Refusal, ShareSet};
+use truckee_protocol::{FastVotes, Refusal, ShareSet, SignedPlacement};
 use truckee_quorum::{RemoteFile, TreeSource, TreeWalk};
 use truckee_store::StagingBase;
 use truckee_transport::Lane;
@@ -15,8 +16,58 @@ use crate::Server;
 use crate::hosted_share::HostedShare;
 
 impl Repair<'_> {
+    /// Makes the share a holder of `proposal`, and returns the event that reports the result.
+    pub(super) async fn adopt_proposal(
+        &self,
+        source: &Arc<SignedPlacement>,
+        proposal: &Arc<SignedProposal>,
+        votes: &FastVotes,
+        holders: ShareSet,
+    ) -> RepairEvent {
+        self.try_adopt_proposal(source, proposal, votes, holders).await.unwrap_or_else(|error| {
+            tracing::debug!(file_id = %source.file_id, %error, "cannot adopt a proposal");
+            RepairEvent::AdoptionFailed { denying_shares: ShareSet::default() }
+        })
+    }
+
+    async fn try_adopt_proposal(
+        &self,
+        source: &Arc<SignedPlacement>,
+        proposal: &Arc<SignedProposal>,
+        votes: &FastVotes,
+        holders: ShareSet,
+    ) -> RepairResult<RepairEvent> {
+        let (server, hosted) = (self.server, self.hosted);
+        let build_report = || hosted.lock(server).build_acceptor_report();
+        let is_covered = || build_report().covers_votes(proposal, votes);
+        while !is_covered() && hosted.lock(server).is_behind() {
+            self.catch_up_on_own_branch().await?;
+        }
+        if is_covered() {
+            return Ok(RepairEvent::Completed);
+        }
+        let mut sink = Sink::new(self, StagingBase::Empty).await;
+        if !build_report().holds_body(&proposal.body) {
+            let remote =
+                RemoteFile::new(server.pool.clone(), server.entropy.clone(), source.clone());
+            match self.copy_proposal(&remote, &proposal.body, holders, &mut sink).await {
+                _ if is_covered() => return Ok(RepairEvent::Completed),
+                // In another epoch the same indexes name other servers, whose denials prove nothing.
+                Err(RepairError::Fetch(error)) if remote.get_placement().epoch == source.epoch => {
+                    return Ok(RepairEvent::AdoptionFailed {
+                        denying_shares: error.denying_shares,
+                    });
+                }
+                result => result?,
+            }
+        }
+        let payload = Payload { staging: sink.staging_id, runs: sink.runs.clone() };
+        hosted.lock(server).get_machine().adopt_proposal(proposal, votes, &payload)?;
+        Ok(RepairEvent::Completed)
+    }
+
     /// Adds the blocks of `body` to `sink`. The share's applied root must be the body's parent.
-    pub(super) async fn copy_proposal(
+    async fn copy_proposal(
         &self,
         remote: &RemoteFile,
         body: &ProposalBody,

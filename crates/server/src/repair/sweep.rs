@@ -8,6 +8,7 @@ use futures::stream::{self, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use truckee_format::{FileId, Version};
+use truckee_protocol::machine::repair::{InspectionMachine, RepairOutcome};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{Evidence, MembershipState, ShareSet};
 use truckee_quorum::RemoteFile;
@@ -176,14 +177,18 @@ impl Sweep<'_> {
             remote: RemoteFile::new(server.pool.clone(), server.entropy.clone(), placement.clone()),
         };
         // This adopts any root or newer placement that a peer has.
-        let peers = repair.inspect_peers(&placement).await?;
+        let attempt = repair.run_machine(|share, actions| {
+            InspectionMachine::start(share, share.get_live_shares(), actions)
+        });
+        let (inspection, RepairOutcome::Done) = attempt.await? else { return Ok(false) };
+        let peers = inspection.get_round();
         if has_root(hosted) {
             return Ok(server.is_share_redundant(placement).await);
         }
         // A fast first version may be acknowledged although no share has its root.
         let own_report =
             (hosted.store_share.get_share_index(), hosted.lock(server).build_acceptor_report());
-        let reports = peers.reports.iter().map(|(index, report)| (*index, report.acceptor.clone()));
+        let reports = peers.list_reports().map(|(index, report)| (index, report.acceptor.clone()));
         let reports = reports.chain([own_report]).collect();
         let evidence = Evidence::new(&placement, &reports, Version(1));
         if evidence.find_pending().is_some_and(|pending| {
@@ -194,7 +199,7 @@ impl Sweep<'_> {
         }
         let live_shares = placement.get_live_shares(&server.pool.get_roster());
         let own_share: ShareSet = placement.find_share_index(&server.id).into_iter().collect();
-        let answered = peers.select_shares(|_, _| true).union(peers.absent_shares);
+        let answered = peers.get_answered_shares();
         // A silent peer may have the root that commits this share's proposal.
         Ok(live_shares.difference(answered.union(own_share)).is_empty()
             || (placement.quorums.is_sync_quorum(answered)

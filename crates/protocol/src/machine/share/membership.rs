@@ -6,7 +6,7 @@ use truckee_format::SignedProposal;
 
 use super::{ShareHost, ShareMachine};
 use crate::{
-    AcceptorReport, Epoch, FastVotes, MembershipState, PlacementRegister, Refusal,
+    AcceptorReport, Epoch, FastVotes, MembershipState, PlacementRegister, Refusal, ShareReport,
     SignedManagerBallot, SignedPlacement, SignedPlacementProposal, get_root_version,
 };
 
@@ -71,9 +71,19 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         Ok(register)
     }
 
-    /// Raises the register to a peer's votes in the installed epoch.
-    pub fn adopt_register(&mut self, register: &PlacementRegister) -> Result<(), H::Error> {
-        self.update_control(|control| control.register.adopt_votes(register))
+    /// Raises the placement, the register, the root and the promised ballots to those of a peer.
+    pub fn adopt_report(&mut self, report: &ShareReport) -> Result<(), H::Error> {
+        self.install_placement(&report.placement, report.previous_placement.as_ref())?;
+        let (epoch, mut register) =
+            (self.host.get_control().placement.epoch, report.register.clone());
+        register.promised.take_if(|ballot| ballot.epoch != epoch);
+        // A synced share has lost no acceptance.
+        register
+            .accepted
+            .take_if(|proposal| proposal.ballot.epoch != epoch || self.host.is_synced());
+        self.update_control(|control| control.register.adopt_votes(&register))?;
+        report.acceptor.latest_root.iter().try_for_each(|root| self.host.adopt_root(root))?;
+        self.adopt_promises(&report.acceptor)
     }
 
     /// Raises the promised writer and recovery ballots to a peer's. Record the peer's root first.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use truckee_format::{Ballot, DataEffect, RootEffect, ShareIndex, SignedProposal, SignedRoot};
 
 use super::{Control, ShareHost};
-use crate::{Acceptor, Epoch, Refusal, ServerId, SignedPlacement, get_root_version};
+use crate::{Acceptor, Epoch, Refusal, ServerId, SignedPlacement, SyncState, get_root_version};
 
 /// A share's whole state as a value. To model a crash or a rollback, restore an earlier clone and
 /// change `boot_id`.
@@ -17,6 +17,8 @@ pub struct MemoryShare {
     pub index: ShareIndex,
     /// The server's current boot.
     pub boot_id: u128,
+    /// The sync state that the share has until it syncs in this boot.
+    pub boot_state: SyncState,
     /// The control record.
     pub control: Control,
     /// The proposal for the version after `applied_root`.
@@ -38,6 +40,7 @@ impl MemoryShare {
             server: member.server,
             index,
             boot_id: 0,
+            boot_state: SyncState::Restarted,
             control,
             accepted,
             latest_root,
@@ -67,8 +70,12 @@ impl ShareHost for MemoryShare {
         }
     }
 
-    fn is_synced(&self) -> bool {
-        self.control.synced_boot_id == self.boot_id
+    fn get_boot_id(&self) -> u128 {
+        self.boot_id
+    }
+
+    fn get_sync_state(&self) -> SyncState {
+        if self.is_synced() { SyncState::Synced } else { self.boot_state }
     }
 
     fn check_fork(&self) -> Result<(), Refusal> {

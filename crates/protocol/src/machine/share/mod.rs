@@ -17,13 +17,13 @@ use truckee_format::{Ballot, ShareIndex, SignedProposal, SignedRoot};
 
 use crate::{
     Acceptor, AcceptorReport, Epoch, FastVotes, MembershipState, Refusal, ServerId, ShareReport,
-    get_root_version,
+    SyncState, get_root_version,
 };
 
 /// The storage and the environment of one share.
 pub trait ShareHost: Sized {
-    /// The share's blocks of one proposal.
-    type Payload;
+    /// The share's blocks of one proposal. The default has none.
+    type Payload: Default;
     /// A failure to log.
     type Error;
 
@@ -33,8 +33,10 @@ pub trait ShareHost: Sized {
     fn get_control(&self) -> &Control;
     /// Returns the promised ballot, the accepted proposal and the roots, as last logged.
     fn get_acceptor(&self) -> Acceptor<'_>;
-    /// Returns whether the share has compared itself with its peers since its server started.
-    fn is_synced(&self) -> bool;
+    /// Returns the number that changes when the server starts or detects a rollback.
+    fn get_boot_id(&self) -> u128;
+    /// Returns what the server knows about the age of the share.
+    fn get_sync_state(&self) -> SyncState;
     /// Fails if the file is known to have two histories.
     fn check_fork(&self) -> Result<(), Refusal>;
     /// Fails if another client's lease excludes the writer of `ballot`.
@@ -60,6 +62,16 @@ pub trait ShareHost: Sized {
     /// Returns the machine that changes this share.
     fn get_machine(&mut self) -> ShareMachine<'_, Self> {
         ShareMachine { host: self }
+    }
+
+    /// Records a peer's root. A host overrides this to do what it does for every new root.
+    fn adopt_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), Self::Error> {
+        self.get_machine().record_root(root)
+    }
+
+    /// Returns whether the share has compared itself with its peers since its server started.
+    fn is_synced(&self) -> bool {
+        self.get_control().synced_boot_id == self.get_boot_id()
     }
 
     /// Returns the share's relation to its placement.

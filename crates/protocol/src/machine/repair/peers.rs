@@ -1,0 +1,138 @@
+//! One request to the other members of a placement, and their answers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use truckee_format::ShareIndex;
+
+use super::{RepairAction, RepairEvent};
+use crate::machine::Timer;
+use crate::machine::share::ShareHost;
+use crate::{FileRequest, Placement, ShareReport, ShareSet, SignedPlacement, SyncRound, SyncState};
+
+/// What the other members of one placement have answered so far.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct PeerRound {
+    pub(super) placement: Arc<SignedPlacement>,
+    /// The members that the roster does not mark lost.
+    pub(super) live_shares: ShareSet,
+    awaited_shares: ShareSet,
+    reports: BTreeMap<ShareIndex, (ShareReport, SyncState)>,
+    absent_shares: ShareSet,
+}
+
+impl PeerRound {
+    pub(super) fn new(placement: Arc<SignedPlacement>, live_shares: ShareSet) -> Self {
+        let (awaited_shares, reports, absent_shares) = Default::default();
+        Self { placement, live_shares, awaited_shares, reports, absent_shares }
+    }
+
+    /// Returns the index that the placement assigns to the server of `host`.
+    pub(super) fn find_own_index(&self, host: &impl ShareHost) -> Option<ShareIndex> {
+        self.placement.find_share_index(&host.get_identity().0)
+    }
+
+    pub(super) fn ask_peers(
+        &mut self,
+        host: &impl ShareHost,
+        request: FileRequest,
+        actions: &mut Vec<RepairAction>,
+    ) {
+        let own_share = self.find_own_index(host).into_iter().collect();
+        self.awaited_shares = self.placement.get_all_shares().difference(own_share);
+        actions.push(RepairAction::AskPeers {
+            placement: self.placement.clone(),
+            shares: self.awaited_shares,
+            request: Box::new(request),
+        });
+        actions.push(RepairAction::SetTimer(Timer::PeerRound));
+    }
+
+    /// Records an answer or the round's timeout. The share adopts each report before it counts.
+    pub(super) fn record_event<H: ShareHost>(
+        &mut self,
+        host: &mut H,
+        event: RepairEvent,
+    ) -> Result<(), H::Error> {
+        match event {
+            RepairEvent::Report(index, report, state) if self.awaited_shares.contains(index) => {
+                host.get_machine().adopt_report(&report)?;
+                self.reports.insert(index, (*report, state));
+                self.awaited_shares.remove(index);
+            }
+            RepairEvent::Absent(index) if self.awaited_shares.contains(index) => {
+                self.absent_shares.insert(index);
+                self.awaited_shares.remove(index);
+            }
+            RepairEvent::Failed(index) => self.awaited_shares.remove(index),
+            RepairEvent::Timeout(Timer::PeerRound) => self.close_round(),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Ignores all later answers.
+    pub(super) fn close_round(&mut self) {
+        self.awaited_shares = ShareSet::default();
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        self.awaited_shares.is_empty()
+    }
+
+    /// Iterates over the peers' reports.
+    pub fn list_reports(&self) -> impl Iterator<Item = (ShareIndex, &ShareReport)> {
+        self.reports.iter().map(|(index, (report, _))| (*index, report))
+    }
+
+    /// Returns the peers that have sent a report or have no share.
+    pub fn get_answered_shares(&self) -> ShareSet {
+        self.select_shares(|_| true).union(self.absent_shares)
+    }
+
+    pub(super) fn select_shares(&self, predicate: impl Fn(&ShareReport) -> bool) -> ShareSet {
+        let reports = self.list_reports().filter(|(_, report)| predicate(report));
+        reports.map(|(index, _)| index).collect()
+    }
+
+    /// Returns the peers that have voted in the placement, except those that were rolled back.
+    pub(super) fn select_voters(&self) -> ShareSet {
+        let voters = self.reports.iter().filter(|(index, (report, state))| {
+            report.has_voted_in(&self.placement, **index) && *state != SyncState::RolledBack
+        });
+        voters.map(|(index, _)| *index).collect()
+    }
+
+    /// Returns whether the share or a reporter may be on an old disk.
+    pub(super) fn has_unsynced_share(&self, host: &impl ShareHost) -> bool {
+        !host.is_synced() || self.reports.values().any(|(_, state)| *state != SyncState::Synced)
+    }
+
+    /// Feeds the share's own state and the answers to the sync rule, in which only voters count.
+    pub(super) fn build_sync_round(&self, host: &impl ShareHost) -> SyncRound<'_> {
+        self.build_sync_round_with(host, ShareReport::has_voted_in)
+    }
+
+    /// Like [`Self::build_sync_round`], where the members that `is_counted` rejects abstain.
+    pub(super) fn build_sync_round_with(
+        &self,
+        host: &impl ShareHost,
+        is_counted: fn(&ShareReport, &Placement, ShareIndex) -> bool,
+    ) -> SyncRound<'_> {
+        let mut round = SyncRound::new(&self.placement, self.live_shares, host.get_sync_state());
+        let own_index = self.find_own_index(host);
+        round.add_abstainers(self.get_answered_shares().union(own_index.into_iter().collect()));
+        if let Some(index) = own_index
+            && is_counted(&host.build_report(), &self.placement, index)
+        {
+            round.add_own_share(index);
+        }
+        for (index, (report, state)) in &self.reports {
+            if is_counted(report, &self.placement, *index) {
+                round.add_report(*index, *state, report.acceptor.accepted.clone());
+                round.add_fast_votes(*index, report.acceptor.fast_votes.clone());
+            }
+        }
+        round
+    }
+}

@@ -1,0 +1,128 @@
+//! The sync of a share. After a restart its disk may be old, so no vote precedes this.
+
+use std::sync::Arc;
+
+use truckee_format::SignedProposal;
+
+use super::{
+    InspectionMachine, PeerRound, RepairAction, RepairEvent, RepairMachine, RepairOutcome,
+};
+use crate::machine::share::ShareHost;
+use crate::{ShareSet, SyncStep};
+
+/// Adopts the proposals that [`crate::SyncRound`] demands, one at a time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct SyncAdoption {
+    /// The share now covers each of these, or could not fetch it.
+    attempted_proposals: Vec<Arc<SignedProposal>>,
+}
+
+impl SyncAdoption {
+    /// Starts the next adoption and returns `None`, or returns the rule's verdict on `peers`.
+    pub(super) fn adopt_next_proposal<H: ShareHost>(
+        &mut self,
+        host: &mut H,
+        peers: &PeerRound,
+        actions: &mut Vec<RepairAction>,
+    ) -> Result<Option<RepairOutcome>, H::Error> {
+        let mut round = peers.build_sync_round(host);
+        self.attempted_proposals.iter().for_each(|it| round.reject_candidate(it.clone()));
+        // An old disk may hold the proposal and have lost its confirmation.
+        if let Some(held) = host.get_pending_proposal().cloned() {
+            let votes = round.collect_votes(&held);
+            host.get_machine().adopt_proposal(&held, &votes, &H::Payload::default())?;
+        }
+        Ok(match round.decide_step(&host.build_acceptor_report()) {
+            SyncStep::Wait => Some(RepairOutcome::TooFewPeers),
+            SyncStep::Vote => Some(RepairOutcome::Done),
+            SyncStep::Adopt { candidate: proposal, holders } => {
+                self.attempted_proposals.push(proposal.clone());
+                let (source, votes) = (peers.placement.clone(), round.collect_votes(&proposal));
+                let votes = Box::new(votes);
+                actions.push(RepairAction::AdoptProposal { source, proposal, votes, holders });
+                None
+            }
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    Inspecting,
+    /// A second inspection collects only roots. The rule applies to these answers to the first.
+    CollectingRoots(PeerRound),
+    Adopting(PeerRound, SyncAdoption),
+}
+
+/// One attempt to sync. A share that is synced already only adopts what its peers report.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SyncMachine {
+    /// A rollback that is detected during the attempt changes the host's, and so voids the answers.
+    boot_id: u128,
+    inspection: InspectionMachine,
+    phase: Phase,
+}
+
+impl SyncMachine {
+    /// Starts an attempt. `live_shares` has the members that the roster does not mark lost.
+    pub fn start(
+        host: &impl ShareHost,
+        live_shares: ShareSet,
+        actions: &mut Vec<RepairAction>,
+    ) -> Self {
+        let inspection = InspectionMachine::start(host, live_shares, actions);
+        Self { boot_id: host.get_boot_id(), inspection, phase: Phase::Inspecting }
+    }
+
+    fn advance_sync<H: ShareHost>(
+        &mut self,
+        host: &mut H,
+        event: RepairEvent,
+        actions: &mut Vec<RepairAction>,
+    ) -> Result<Option<RepairOutcome>, H::Error> {
+        if let Phase::Adopting(peers, adoption) = &mut self.phase {
+            return match event {
+                _ if self.inspection.has_moved(host) => Ok(Some(RepairOutcome::Moved)),
+                RepairEvent::Completed | RepairEvent::AdoptionFailed { .. } => {
+                    adoption.adopt_next_proposal(host, peers, actions)
+                }
+                _ => Ok(None),
+            };
+        }
+        let outcome = self.inspection.advance_inspection(host, event, actions)?;
+        if outcome != Some(RepairOutcome::Done) || host.is_synced() {
+            return Ok(outcome);
+        }
+        let peers = if let Phase::CollectingRoots(peers) = &self.phase {
+            peers
+        } else {
+            let round = self.inspection.get_round().build_sync_round(host);
+            let step = round.decide_step(&host.build_acceptor_report());
+            if round.has_quorum() && step != SyncStep::Vote {
+                // A live writer's proposals have roots by now, which saves fetching them.
+                let peers = self.inspection.restart_inspection(host, actions);
+                self.phase = Phase::CollectingRoots(peers);
+                return Ok(None);
+            }
+            self.inspection.get_round()
+        };
+        self.phase = Phase::Adopting(peers.clone(), SyncAdoption::default());
+        self.advance_sync(host, RepairEvent::Completed, actions)
+    }
+}
+
+impl RepairMachine for SyncMachine {
+    fn handle_event<H: ShareHost>(
+        &mut self,
+        host: &mut H,
+        event: RepairEvent,
+        actions: &mut Vec<RepairAction>,
+    ) -> Result<(), H::Error> {
+        let outcome = self.advance_sync(host, event, actions)?;
+        if outcome == Some(RepairOutcome::Done) {
+            host.get_machine().finish_sync(self.boot_id)?;
+        }
+        actions.extend(outcome.map(RepairAction::Finish));
+        Ok(())
+    }
+}
