@@ -56,6 +56,9 @@ Both would have dropped an acknowledged version. The restart rule restored a los
 lost confirmation, although 3 honest non-holders, 2 liars and that share then exclude a decided
 proposal. Reading the code found all three.
 
+We also assumed that certified roots would be rare. In the first run against a 0.1 client, a command that
+exited before publishing its root left one, and the old client was refused. A client must flush its root.
+
 ## The machine's shape
 
 The share machine borrows its state through a trait instead of owning it. The store must apply roots
