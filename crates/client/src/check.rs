@@ -129,6 +129,7 @@ impl File {
 
     async fn inspect_shares(&self, version: Version) -> Result<Vec<ShareState>> {
         let remote = &self.shared.remote;
+        remote.publish_root();
         'placement: loop {
             let mut round =
                 Round::new(remote, Lane::Interactive, Instant::now() + INSPECTION_TIMEOUT);

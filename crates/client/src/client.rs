@@ -118,6 +118,11 @@ impl Client {
         Ok(File::new(shared, capability.clone()))
     }
 
+    /// Queues the roots that still wait for a request to carry them.
+    pub(crate) fn publish_roots(&self) {
+        self.0.files.lock().entries.values().for_each(|shared| shared.remote.publish_root());
+    }
+
     pub(crate) fn register_file(&self, remote: RemoteFile) -> Arc<SharedFile> {
         let mut cache = self.0.files.lock();
         if cache.entries.len() >= cache.eviction_threshold {

@@ -17,6 +17,7 @@
 //! file.commit(edit).await?;
 //!
 //! assert_eq!(file.read(4096, 10).await?.data, "first take");
+//! client.flush_requests().await;
 //! # Ok(())
 //! # }
 //! ```
@@ -37,6 +38,7 @@ mod create;
 mod edit;
 mod error;
 mod file;
+mod flush;
 mod lease;
 mod observer;
 mod read;

@@ -12,7 +12,7 @@ use crate::local::LocalGrid;
 use crate::options::GlobalOptions;
 use crate::output::{print_line, print_message};
 use crate::runtime::{Threading, run_future};
-use crate::session::{flush_stragglers, load_client};
+use crate::session::load_client;
 use crate::signals::cancel_on_signal;
 use crate::units::format_size;
 
@@ -103,7 +103,7 @@ impl ModelledFile {
 
     /// Returns the bytes exchanged with all servers so far, including the stragglers' replies.
     async fn measure_traffic(&self) -> u64 {
-        flush_stragglers(self.client.get_pool()).await;
+        self.client.flush_requests().await;
         let traffic = self.client.get_pool().get_traffic();
         traffic.bytes_sent + traffic.bytes_received
     }

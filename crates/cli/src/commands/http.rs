@@ -18,7 +18,7 @@ use crate::metrics::MetricsOptions;
 use crate::options::GlobalOptions;
 use crate::output::print_message;
 use crate::runtime::{Threading, run_future};
-use crate::session::{connect_client, flush_stragglers};
+use crate::session::connect_client;
 use crate::signals::listen_for_shutdown;
 use crate::units::parse_timeout;
 
@@ -130,7 +130,7 @@ impl Arguments {
             ));
             let gateway = Gateway::new(self.trash.build_directories(&client), settings);
             gateway.serve_connections(listeners, shutdown).await;
-            flush_stragglers(client.get_pool()).await;
+            client.flush_requests().await;
             Ok(())
         })
     }

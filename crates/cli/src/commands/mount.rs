@@ -9,7 +9,7 @@ use crate::directories::TrashOptions;
 use crate::metrics::MetricsOptions;
 use crate::options::GlobalOptions;
 use crate::runtime::{Threading, run_future};
-use crate::session::{connect_client, flush_stragglers};
+use crate::session::connect_client;
 use crate::signals::listen_for_shutdown;
 use crate::target::Target;
 
@@ -61,7 +61,7 @@ impl Arguments {
                 tokio::spawn(root.get_root().run_trash_collector());
             }
             let result = mount.serve_until(shutdown).await;
-            flush_stragglers(client.get_pool()).await;
+            client.flush_requests().await;
             Ok(result?)
         })
     }

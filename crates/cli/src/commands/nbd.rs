@@ -13,7 +13,7 @@ use crate::metrics::MetricsOptions;
 use crate::options::GlobalOptions;
 use crate::output::print_message;
 use crate::runtime::{Threading, run_future};
-use crate::session::{connect_client, flush_stragglers, open_target};
+use crate::session::{connect_client, open_target};
 use crate::signals::listen_for_shutdown;
 use crate::target::Target;
 use crate::units::{format_size, parse_timeout};
@@ -91,7 +91,7 @@ impl Arguments {
             let (uri, size) = (listener.get_uri()?, format_size(info.size));
             print_message(format_args!("listening on {uri} ({size}, {access})"));
             listener.serve_export(export, async { _ = shutdown.await }).await;
-            flush_stragglers(client.get_pool()).await;
+            client.flush_requests().await;
             Ok(())
         })
     }

@@ -17,8 +17,6 @@ use super::Lineage;
 use crate::client::SharedFile;
 use crate::lease::ClientIdentity;
 
-/// Fast proposals halve an edit's round trips. They stay off until readers and handovers heed them.
-const CREATES_FAST_PROPOSALS: bool = false;
 /// A published root is accompanied by its changes' siblings below this tree level.
 const PUBLISHED_SIBLING_LEVELS: u8 = 4;
 
@@ -43,10 +41,7 @@ impl WriteContext {
             file_id: self.remote.get_file_id(),
             version: get_root_version(head).get_next(),
             parent: head.map_or(Hash::HOLE, |root| root.compute_digest()),
-            write_id: WriteId::new(
-                random_bits,
-                CREATES_FAST_PROPOSALS && self.allows_fast_proposals(),
-            ),
+            write_id: WriteId::new(random_bits, self.allows_fast_proposals()),
             size: head.map_or(0, |root| root.size),
             deleted: false,
             metadata: head.map_or_else(|| self.encrypt_metadata(&[]), |root| root.metadata.clone()),

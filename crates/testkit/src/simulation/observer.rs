@@ -100,7 +100,9 @@ impl Observer {
 
     fn observe_root(&self, root: &Arc<SignedRoot>) {
         let mut observations = self.observations.lock();
-        if observations.roots.entry((root.file_id, root.version)).or_insert(root.clone()) != root {
+        if observations.roots.entry((root.file_id, root.version)).or_insert(root.clone()).content
+            != root.content
+        {
             observations.forked_version = Some(root.version);
         }
     }
@@ -131,7 +133,8 @@ impl Observer {
                     self.count_event(Event::StagedProposal);
                 }
             }
-            FileRequest::Commit { root, .. } => {
+            FileRequest::Confirm(_) => self.fire_triggers(caller, Phase::Commit),
+            FileRequest::Commit { root, .. } | FileRequest::PublishRoot { root, .. } => {
                 self.fire_triggers(caller, Phase::Commit);
                 self.observe_root(root);
             }

@@ -348,7 +348,9 @@ impl RecordedFile<'_> {
             ),
             Err(Error::Deleted) => (Event::FileDeleted, ReadOutcome::Deleted),
             Err(Error::Unavailable(_)) => (Event::ReadUnavailable, ReadOutcome::Failed),
-            Err(Error::NoVersion) if world.get_level() == truckee_checker::Level::Integrity => {
+            Err(Error::NoVersion | Error::Forked { .. })
+                if world.get_level() == truckee_checker::Level::Integrity =>
+            {
                 (Event::ReadUnavailable, ReadOutcome::Failed)
             }
             Err(error) => bail!("unexpected read error: {error}"),

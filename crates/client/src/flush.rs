@@ -1,0 +1,40 @@
+//! Delivers what a client still has to send before its process exits.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use crate::Client;
+
+/// A straggler has this long, plus [`STRAGGLER_ROUND_TRIPS`] median round trips, to answer.
+const BASE_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(150);
+/// Enough for TCP, TLS, admission and one request.
+const STRAGGLER_ROUND_TRIPS: u32 = 4;
+const MAX_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Client {
+    /// Gives requests that no operation waited for up to a second to reach their servers: the root of
+    /// each file's last write, staging discards and unpins. Call it before the process exits.
+    ///
+    /// An acknowledged write is durable without it. But if its root is never sent, the servers must
+    /// recover it, which delays the file's next read by up to about a second.
+    pub async fn flush_requests(&self) {
+        self.publish_roots();
+        let (pool, roster) = (self.get_pool(), self.get_pool().get_roster());
+        // The estimate is zero for a server that was never contacted, and `None` for one that is down.
+        let mut latencies: Vec<_> = (roster.servers.iter())
+            .filter_map(|entry| Some((pool.estimate_latency(entry.id)?, entry.id)))
+            .filter(|(latency, _)| !latency.is_zero())
+            .collect();
+        latencies.sort();
+        let Some(&(median, _)) = latencies.get(latencies.len() / 2) else { return };
+        let limit =
+            MAX_STRAGGLER_TIMEOUT.min(BASE_STRAGGLER_TIMEOUT + STRAGGLER_ROUND_TRIPS * median);
+        // A connection keeps its order, so the answer to a probe shows that earlier requests arrived.
+        // The time for which a server has already been silent counts against its limit.
+        let probe_server =
+            |(latency, server)| timeout(limit.saturating_sub(latency), pool.probe(server));
+        join_all(latencies.into_iter().map(probe_server)).await;
+    }
+}
