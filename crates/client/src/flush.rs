@@ -6,12 +6,22 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use crate::Client;
+use crate::client::SharedFile;
 
 /// A straggler has this long, plus [`STRAGGLER_ROUND_TRIPS`] median round trips, to answer.
 const BASE_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(150);
 /// Enough for TCP, TLS, admission and one request.
 const STRAGGLER_ROUND_TRIPS: u32 = 4;
 const MAX_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Drop for SharedFile {
+    /// Queues the last root, so that a program that returns from `main` normally still sends it.
+    fn drop(&mut self) {
+        if tokio::runtime::Handle::try_current().is_ok() {
+            self.remote.publish_root();
+        }
+    }
+}
 
 impl Client {
     /// Gives requests that no operation waited for up to a second to reach their servers: the root of

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::atomic::Ordering;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
@@ -36,7 +36,7 @@ pub(super) async fn run_connection(mut guard: LaneGuard) {
     if let Err(error) = result {
         tracing::debug!(server = ?connection.guard.peer.id, %error, "connection closed");
         connection.guard.close_with_error(&error);
-        for call in connection.written_calls.into_values() {
+        for call in std::mem::take(&mut connection.written_calls).into_values() {
             call.complete_with(Err(error.clone()));
         }
     }
@@ -106,6 +106,15 @@ struct Connection {
     is_idle: bool,
     received_bytes_at_tick: u64,
     reported_traffic: Traffic,
+}
+
+impl Drop for Connection {
+    /// When the runtime shuts down, writes as many queued requests as the stream takes at once.
+    fn drop(&mut self) {
+        if self.guard.is_open && !std::thread::panicking() {
+            let _ = self.write_requests(&mut Context::from_waker(Waker::noop()));
+        }
+    }
 }
 
 impl Connection {

@@ -221,7 +221,7 @@ fn begin_connecting(lane_state: &mut LaneState, now: Instant) -> bool {
 pub(super) struct LaneGuard {
     pub(super) peer: Arc<Peer>,
     pub(super) lane: Lane,
-    is_open: bool,
+    pub(super) is_open: bool,
 }
 
 impl LaneGuard {
