@@ -1,0 +1,89 @@
+//! Creates the shares of one placement.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use truckee_format::WriteKey;
+use truckee_protocol::{FileRequest, Placement, PlacementCertificate, Refusal, ServerId, ShareSet};
+use truckee_quorum::{Event, Failure, RemoteFile, Round, Unavailable};
+use truckee_transport::{CallError, Lane};
+
+use crate::Client;
+use crate::server_status::PROBE_TIMEOUT;
+
+/// The result of one attempt.
+pub(super) struct Attempt {
+    pub(super) remote: RemoteFile,
+    pub(super) key: WriteKey,
+    pub(super) created_shares: ShareSet,
+    /// Whether the connection to a usable server was lost.
+    pub(super) has_lost_connection: bool,
+    /// Whether a server that seemed usable has no share, so that another attempt may get more.
+    pub(super) may_improve: bool,
+    /// Why fewer than W shares were created, if so.
+    pub(super) failure: Option<Unavailable>,
+}
+
+impl Client {
+    /// Asks each member of `placement` once to create its share, and remembers those that fail.
+    /// `usable_servers` have reported free space at some time during this creation.
+    pub(super) async fn create_shares(
+        &self,
+        key: WriteKey,
+        placement: Placement,
+        usable_servers: &BTreeSet<ServerId>,
+        deadline: Instant,
+    ) -> Attempt {
+        let (signing_key, quorums) = (key.get_signing_key(), placement.quorums);
+        let placement =
+            Arc::new(signing_key.sign_record(PlacementCertificate { placement, manager: None }));
+        let remote =
+            RemoteFile::new(self.0.pool.clone(), self.0.entropy.clone(), placement.clone());
+        let round_deadline = deadline.max(Instant::now() + PROBE_TIMEOUT / 2);
+        // No request is sent again: a second copy could recreate a share that was wiped.
+        let mut round = Round::new(&remote, Lane::Interactive, round_deadline)
+            .with_writer_key(signing_key)
+            .with_single_attempt(&placement);
+        round.send_to_shares(placement.get_all_shares(), &FileRequest::Create(placement.clone()));
+        let (mut created_shares, mut has_lost_connection) = (ShareSet::default(), false);
+        loop {
+            match round.receive_event(None).await {
+                Event::Reply(index, _) => {
+                    created_shares.insert(index);
+                    if created_shares.count_shares() == usize::from(quorums.write) {
+                        round.set_deadline(Instant::now() + PROBE_TIMEOUT);
+                    }
+                }
+                Event::Failed(index, failure) => {
+                    let server = placement.get_member(index).server;
+                    match failure {
+                        Failure::Call(CallError::ConnectionLost) => {
+                            has_lost_connection |= usable_servers.contains(&server)
+                        }
+                        Failure::Refused(Refusal::DiskFull) => self.remember_full_disk(server),
+                        _ => {}
+                    }
+                    // A silent server must not use up the time of the next attempt.
+                    let possible_shares = created_shares.union(round.get_outstanding_shares());
+                    if has_lost_connection || !quorums.is_write_quorum(possible_shares) {
+                        round.set_deadline(deadline.min(Instant::now() + PROBE_TIMEOUT));
+                    }
+                }
+                Event::Ended => break,
+                Event::Moved | Event::Timer => {}
+            }
+        }
+        let mut may_improve = has_lost_connection;
+        for index in placement.get_all_shares().difference(created_shares).iter() {
+            let server = placement.get_member(index).server;
+            may_improve |= self.has_room(&server);
+            if !self.is_full(&server) {
+                self.remember_status(server, None);
+            }
+        }
+        let failure = (!quorums.is_write_quorum(created_shares))
+            .then(|| round.build_error("creating the file", quorums.write.into(), created_shares));
+        Attempt { remote, key, created_shares, has_lost_connection, may_improve, failure }
+    }
+}

@@ -1,0 +1,93 @@
+//! Creates files. `placement` chooses the servers, `attempt` creates their shares under one key, and
+//! `policy` decides whether to try another key.
+
+mod attempt;
+mod placement;
+mod policy;
+
+use std::collections::BTreeSet;
+
+use tokio::time::{Instant, sleep};
+use truckee_format::{Capability, Encoding, MAX_FILE_BYTES, WriteKey};
+use truckee_protocol::RackLayout;
+
+use self::attempt::Attempt;
+use self::policy::{NextStep, RetryPolicy};
+use crate::write::Writer;
+use crate::{Client, Edit, Error, File, Operation, Result};
+
+impl Client {
+    /// Returns the encoding of a file that is created now with `requested`. It differs from
+    /// `requested` only if that is adaptive, as [`Encoding::default`] is.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Placement`] if no share counts survive two racks and f liars on the active servers.
+    pub fn resolve_encoding(&self, requested: Encoding) -> Result<Encoding> {
+        Ok(RackLayout::from_roster(&self.0.pool.get_roster()).resolve_encoding(requested)?)
+    }
+
+    /// Creates a file of `size` zero bytes, which take no space, as version 1.
+    ///
+    /// With [`Encoding::default`], every acknowledged write survives any two racks and two liars.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Placement`] if the grid has too few servers or racks for `encoding`,
+    /// [`Error::DiskFull`] if too few have room, and [`Error::Unavailable`] if too few answer.
+    pub async fn create_file(&self, encoding: Encoding, size: u64) -> Result<File> {
+        Error::check_limit("the file size", size, MAX_FILE_BYTES)?;
+        let file = self.allocate_file(encoding).await?;
+        match file.commit(Edit::new().set_size(size)).await {
+            // The caller never learns the capability, so the outcome does not matter.
+            Err(Error::Indeterminate { cause, .. }) => Err(Error::Unavailable(cause)),
+            result => result.map(|_| file),
+        }
+    }
+
+    /// Places a file that has no version yet. Its first write becomes version 1, and servers
+    /// discard it if none follows.
+    pub async fn allocate_file(&self, encoding: Encoding) -> Result<File> {
+        self.allocate_file_with_keys(encoding, || WriteKey::generate(&self.0.entropy)).await
+    }
+
+    /// Like [`Client::allocate_file`], but calls `generate_key` for each placement that it tries.
+    /// Each key must be new. The file gets any one of them.
+    pub async fn allocate_file_with_keys(
+        &self,
+        encoding: Encoding,
+        generate_key: impl FnMut() -> WriteKey,
+    ) -> Result<File> {
+        let timer = self.0.observer.start_timer();
+        timer.record_result(Operation::Create, self.place_file(encoding, generate_key).await)
+    }
+
+    async fn place_file(
+        &self,
+        requested: Encoding,
+        mut generate_key: impl FnMut() -> WriteKey,
+    ) -> Result<File> {
+        let deadline = Instant::now() + self.0.options.timeout;
+        let (mut policy, mut usable_servers) = (RetryPolicy::new(deadline), BTreeSet::new());
+        let Attempt { remote, key, .. } = loop {
+            // A key signs one epoch-0 placement, so each attempt has a new key.
+            let key = generate_key();
+            let placement = self.choose_placement(key.get_file_id(), requested, deadline).await?;
+            let servers = placement.members.iter().map(|member| member.server);
+            usable_servers.extend(servers.filter(|server| self.has_room(server)));
+            let attempt = self.create_shares(key, placement, &usable_servers, deadline).await;
+            match policy.evaluate_attempt(attempt)? {
+                NextStep::Finish(attempt) => break *attempt,
+                NextStep::Retry => {}
+                NextStep::RetryAfter(delay) => sleep(delay).await,
+                NextStep::ProbeAgainAfter(delay) => {
+                    sleep(delay).await;
+                    self.0.server_statuses.lock().clear();
+                }
+            }
+        };
+        let shared = self.register_file(remote);
+        shared.writer.get_or_init(|| Writer::for_new_file(&shared, key.clone()));
+        Ok(File::new(shared, Capability::Write(key)))
+    }
+}

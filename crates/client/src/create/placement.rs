@@ -1,0 +1,94 @@
+//! Chooses a new file's servers.
+
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
+use tokio::time::Instant;
+use truckee_format::{Encoding, FileId};
+use truckee_protocol::{
+    Epoch, Incarnation, Member, Placement, PlacementError, RackLayout, ServerEntry, ServerState,
+    VerifiedRoster, rank_servers, select_servers,
+};
+
+use crate::{Client, Result};
+
+/// The servers that are asked for a newer roster before a creation fails for lack of servers.
+const ROSTER_PROBE_COUNT: usize = 10;
+
+fn build_placement(
+    roster: &VerifiedRoster,
+    file_id: FileId,
+    encoding: Encoding,
+    servers: &[&ServerEntry],
+) -> Result<Placement, PlacementError> {
+    let members = servers.iter().map(|entry| Member::new(entry, Incarnation::CREATED)).collect();
+    Placement::new(file_id, Epoch(0), encoding, roster.serial, members)
+}
+
+/// Builds a placement that survives as many liars as `requested` can on the whole roster, with the
+/// fewest of the `unusable` servers. Their shares stay missing until a manager rebuilds them.
+///
+/// Putting those shares in the racks that are up would let two racks hold more of a write quorum.
+fn plan_placement(
+    roster: &VerifiedRoster,
+    file_id: FileId,
+    requested: Encoding,
+    usable: &[&ServerEntry],
+    unusable: &[&ServerEntry],
+) -> Result<Placement, PlacementError> {
+    let layout = RackLayout::from_roster(roster);
+    let encoding = layout.resolve_encoding(requested)?;
+    let liar_count = layout.compute_quorums(&encoding)?.count_survived_liars(&encoding);
+    let total = encoding.total_shares();
+    let preferred = select_servers(usable, &[], total);
+    let complete_placement = |kept: &[&ServerEntry]| {
+        let is_free = |entry: &&ServerEntry| kept.iter().all(|other| other.id != entry.id);
+        let others: Vec<_> = usable.iter().chain(unusable).copied().filter(is_free).collect();
+        let racks: Vec<_> = kept.iter().map(|entry| entry.rack.as_str()).collect();
+        let added = select_servers(&others, &racks, total - kept.len());
+        build_placement(roster, file_id, encoding, &[kept, &added].concat())
+    };
+    let placement = (0..=preferred.len())
+        .rev()
+        .filter_map(|kept_count| complete_placement(&preferred[..kept_count]).ok())
+        .find(|placement| placement.quorums.count_survived_liars(&encoding) >= liar_count)
+        .expect("with no server kept, the spread is the layout's most even one");
+    let usable_shares = usable.iter().filter_map(|entry| placement.find_share_index(&entry.id));
+    if requested.is_adaptive() || placement.quorums.is_write_quorum(usable_shares.collect()) {
+        return Ok(placement);
+    }
+    // Explicit share counts promise only two racks, which every valid placement survives.
+    Ok(build_placement(roster, file_id, encoding, &preferred).unwrap_or(placement))
+}
+
+impl Client {
+    /// Picks N servers in rendezvous order, skipping those that are full or down while it can.
+    pub(super) async fn choose_placement(
+        &self,
+        file_id: FileId,
+        requested: Encoding,
+        deadline: Instant,
+    ) -> Result<Placement> {
+        let mut skipped = BTreeSet::new();
+        loop {
+            let roster = self.0.pool.get_roster();
+            let ranked = rank_servers(&roster, &file_id);
+            let active = ranked.iter().filter(|entry| entry.state == ServerState::Active);
+            let (unusable, usable): (Vec<_>, Vec<_>) =
+                active.partition(|entry| skipped.contains(&entry.id));
+            let result = plan_placement(&roster, file_id, requested, &usable, &unusable);
+            let mut probed: Vec<_> = match &result {
+                Ok(placement) => placement.members.iter().map(|member| member.server).collect(),
+                // Any server that answers delivers a newer roster, which may have enough servers.
+                Err(_) => ranked.iter().take(ROSTER_PROBE_COUNT).map(|entry| entry.id).collect(),
+            };
+            probed.retain(|server| !skipped.contains(server));
+            join_all(probed.iter().map(|server| self.probe_server(*server, deadline))).await;
+            let skipped_count = skipped.len();
+            skipped.extend(probed.into_iter().filter(|server| !self.has_room(server)));
+            if skipped.len() == skipped_count && roster.serial == self.0.pool.get_roster().serial {
+                return Ok(result?);
+            }
+        }
+    }
+}
