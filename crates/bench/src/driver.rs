@@ -16,7 +16,7 @@ use crate::content::Tag;
 use crate::history::{History, HistoryEntry};
 use crate::model::WriteOutcome;
 use crate::report::{Report, Statistics};
-use crate::scan::{Subject, retry_transient_errors};
+use crate::scan::{RETRY_TIMEOUT, Subject};
 use crate::workload::{Generator, OperationKind, Role, Workload};
 
 /// The most operations that an open-loop client has in flight. A further one counts as `dropped`.
@@ -189,9 +189,10 @@ impl Driver {
         let outcome = match result {
             Ok(receipt) => WriteOutcome::Acknowledged(receipt.version),
             Err(Error::Indeterminate { pending, .. }) => {
-                match Box::pin(retry_transient_errors(|| self.file.resolve_write(pending))).await {
-                    Ok(true) => WriteOutcome::Resolved(pending.version),
-                    Ok(false) => WriteOutcome::NotApplied,
+                let deadline = tokio::time::Instant::now() + RETRY_TIMEOUT;
+                match Box::pin(self.file.resolve_write_until(pending, deadline)).await {
+                    Ok(Some(_)) => WriteOutcome::Resolved(pending.version),
+                    Ok(None) => WriteOutcome::NotApplied,
                     Err(cause) => {
                         // The write stays open in the model, which then judges no later read.
                         tracing::warn!(file_index = self.subject.file_index, "{cause}");

@@ -14,7 +14,7 @@ use crate::model::{FileModel, decode_read};
 
 const SCAN_CHUNK_BYTES: u64 = 4 << 20;
 /// How long a step outside the measurement is repeated while the grid is unavailable.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// One file and the model that all of its clients share.

@@ -7,11 +7,10 @@ use tokio::time::Instant;
 use truckee_format::{
     Capability, Encoding, Hash, ReadKey, ShareIndex, SignedRoot, Version, WriteKey,
 };
-use truckee_protocol::get_root_version;
 
 use crate::client::SharedFile;
 use crate::write::{Lineage, Writer};
-use crate::{Edit, Error, Operation, PendingWrite, Result, WriteReceipt};
+use crate::{Edit, Error, Operation, Result, WriteReceipt};
 
 /// An open file. Clones are cheap, and any number of tasks may use them at once.
 ///
@@ -21,7 +20,7 @@ use crate::{Edit, Error, Operation, PendingWrite, Result, WriteReceipt};
 pub struct File {
     pub(crate) shared: Arc<SharedFile>,
     capability: Arc<Capability>,
-    lineage: Option<Lineage>,
+    pub(crate) lineage: Option<Lineage>,
 }
 
 /// One version's attributes.
@@ -203,49 +202,6 @@ impl File {
         let timer = self.shared.observer.start_timer();
         let result = self.get_writer()?.commit_edit(edit, self.lineage.clone()).await;
         timer.record_result(Operation::Write, result)
-    }
-
-    /// Returns whether an indeterminate write was applied. The answer is final.
-    ///
-    /// If its version is still open, this decides it, which needs a write capability and may commit
-    /// the write or a version that changes nothing.
-    ///
-    /// # Errors
-    ///
-    /// [`Error::Indeterminate`] again, if too few servers answer or the version is older than the
-    /// servers' history.
-    pub async fn resolve_write(&self, pending: PendingWrite) -> Result<bool> {
-        let remote = &self.shared.remote;
-        pending.check_file(remote.get_file_id())?;
-        let resolve = async {
-            let latest = remote.read_latest(None, self.get_deadline()).await?;
-            if get_root_version(latest.root.as_ref()) < pending.version {
-                let edit = Edit::new().if_version(Version(pending.version.0 - 1));
-                // An exclusive handle must recognize the empty version as its own.
-                match self.get_writer()?.commit_edit(edit, self.lineage.clone()).await {
-                    Ok(_) | Err(Error::Deleted) => {}
-                    Err(Error::Conflict { current, .. }) if current >= pending.version => {}
-                    Err(error) => return Err(error),
-                }
-            }
-            let root = self.get_deciding_root(pending.version).await?;
-            // The answer acknowledges the write, so a reader's reduced quorum is not enough. A later
-            // version proves that a write quorum has this root.
-            if remote.get_highest_version() == root.version {
-                remote.wait_until_confirmed(&root, None, self.get_deadline()).await?;
-            }
-            Ok(root.write_id == pending.write_id)
-        };
-        resolve.await.map_err(|error| match error {
-            Error::Unavailable(cause) | Error::Indeterminate { cause, .. } => {
-                Error::Indeterminate { pending, cause }
-            }
-            error => error,
-        })
-    }
-
-    async fn get_deciding_root(&self, version: Version) -> Result<Arc<SignedRoot>> {
-        Ok(crate::write::find_root(&self.shared.remote, version, self.shared.timeout).await?)
     }
 
     pub(crate) fn get_deadline(&self) -> Instant {

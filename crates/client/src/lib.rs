@@ -42,6 +42,7 @@ mod flush;
 mod lease;
 mod observer;
 mod read;
+mod resolve;
 mod salvage;
 mod server_status;
 mod stream;

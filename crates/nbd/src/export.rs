@@ -236,8 +236,7 @@ impl Export {
                 }
                 Ok(_) => return Ok(Response::Empty),
                 Err(Error::Indeterminate { pending, cause }) => {
-                    let resolve = || self.file.resolve_write(pending);
-                    if Box::pin(retry_until(deadline, resolve)).await? {
+                    if Box::pin(self.file.resolve_write_until(pending, deadline)).await?.is_some() {
                         return Ok(Response::Empty);
                     }
                     Error::Unavailable(cause)
@@ -248,11 +247,18 @@ impl Export {
         }
     }
 
-    fn retry_operation<T, F: Future<Output = Result<T, Error>>>(
+    /// Repeats an idempotent `operation` while it fails transiently.
+    async fn retry_operation<T, F: Future<Output = Result<T, Error>>>(
         &self,
         operation: impl Fn() -> F,
-    ) -> impl Future<Output = Result<T, Error>> {
-        retry_until(Instant::now() + self.outage_timeout, operation)
+    ) -> Result<T, Error> {
+        let deadline = Instant::now() + self.outage_timeout;
+        loop {
+            match operation().await {
+                Ok(value) => return Ok(value),
+                Err(error) => wait_before_retry(error, deadline).await?,
+            }
+        }
     }
 
     fn log_failure(&self, command: Command, request: &Request, failure: &Failure) {
@@ -275,17 +281,4 @@ async fn wait_before_retry(error: Error, deadline: Instant) -> Result<(), Error>
     tracing::debug!(%error, "retrying a request");
     sleep(RETRY_DELAY).await;
     Ok(())
-}
-
-/// Repeats an idempotent `operation` while it fails transiently.
-async fn retry_until<T, F: Future<Output = Result<T, Error>>>(
-    deadline: Instant,
-    operation: impl Fn() -> F,
-) -> Result<T, Error> {
-    loop {
-        match operation().await {
-            Ok(value) => return Ok(value),
-            Err(error) => wait_before_retry(error, deadline).await?,
-        }
-    }
 }

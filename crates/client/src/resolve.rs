@@ -1,0 +1,81 @@
+//! Finds the outcome of an indeterminate write.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use truckee_format::{SignedRoot, Version};
+
+use crate::write::find_root;
+use crate::{ContentId, Edit, Error, File, PendingWrite, Result, WriteReceipt};
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+impl File {
+    /// Returns whether an indeterminate write was applied. The answer is final.
+    ///
+    /// If its version is still open, this decides it, which needs a write capability and may commit
+    /// the write or a version that changes nothing.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Indeterminate`] again, if too few servers answer or the version is older than the
+    /// servers' history. After any error, the outcome is still unknown.
+    pub async fn resolve_write(&self, pending: PendingWrite) -> Result<bool> {
+        Ok(self.resolve_write_until(pending, Instant::now()).await?.is_some())
+    }
+
+    /// Like [`File::resolve_write`], but tries again after transient errors until `deadline`, and
+    /// returns the receipt of an applied write. Its size is that of the write's version.
+    pub async fn resolve_write_until(
+        &self,
+        pending: PendingWrite,
+        deadline: Instant,
+    ) -> Result<Option<WriteReceipt>> {
+        pending.check_file(self.shared.remote.get_file_id())?;
+        let root = loop {
+            match self.close_version(pending.version).await {
+                Ok(root) => break root,
+                Err(error) if error.is_transient() && Instant::now() < deadline => {
+                    sleep(RETRY_DELAY).await
+                }
+                Err(Error::Unavailable(cause) | Error::Indeterminate { cause, .. }) => {
+                    return Err(Error::Indeterminate { pending, cause });
+                }
+                Err(error) => return Err(error),
+            }
+        };
+        let (version, size, content_id) = (root.version, root.size, ContentId::from_root(&root));
+        Ok((root.write_id == pending.write_id).then_some(WriteReceipt {
+            version,
+            size,
+            content_id,
+        }))
+    }
+
+    /// Returns the committed root of `version`, after proposing an empty one if it has none.
+    async fn close_version(&self, version: Version) -> Result<Arc<SignedRoot>> {
+        let remote = &self.shared.remote;
+        match self.get_write_key() {
+            // A takeover finishes a pending proposal sooner than the servers' recovery does.
+            Ok(_) => remote.refresh_highest_root(self.get_deadline()).await?,
+            Err(_) => drop(remote.read_latest(None, self.get_deadline()).await?),
+        }
+        if remote.get_highest_version() < version {
+            let edit = Edit::new().if_version(Version(version.0 - 1)).ignore_leases();
+            // An exclusive handle must recognize the empty version as its own.
+            match self.get_writer()?.commit_edit(edit, self.lineage.clone()).await {
+                Ok(_) | Err(Error::Deleted) => {}
+                Err(Error::Conflict { current, .. }) if current >= version => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let root = find_root(remote, version, self.shared.timeout).await?;
+        // The answer acknowledges the write, so a reader's reduced quorum is not enough. A later
+        // version proves that a write quorum has this root.
+        if remote.get_highest_version() == version {
+            remote.wait_until_confirmed(&root, None, self.get_deadline()).await?;
+        }
+        Ok(root)
+    }
+}
