@@ -15,6 +15,7 @@ use truckee_transport::Pool;
 
 use crate::lease::{ClientIdentity, TenureSlot};
 use crate::observer::ObserverCell;
+use crate::segment_cache::SegmentCache;
 use crate::write::Writer;
 use crate::{Error, File, Operation, Result};
 
@@ -48,6 +49,7 @@ pub(crate) struct ClientState {
     pub(crate) options: ClientOptions,
     pub(crate) observer: ObserverCell,
     files: Mutex<FileCache>,
+    segment_cache: Arc<SegmentCache>,
     /// The last answer of each server that a creation probed, and when it came.
     pub(crate) server_statuses: Mutex<BTreeMap<ServerId, (Instant, Option<ServerStatus>)>>,
 }
@@ -67,6 +69,7 @@ pub(crate) struct SharedFile {
     pub(crate) writer: OnceLock<Arc<Writer>>,
     pub(crate) identity: Arc<ClientIdentity>,
     pub(crate) tenure: TenureSlot,
+    pub(crate) segment_cache: Arc<SegmentCache>,
 }
 
 impl Client {
@@ -81,8 +84,16 @@ impl Client {
 
     /// Builds a client on `pool`. Outside tests, `entropy` must be [`Entropy::from_system`].
     pub fn new(pool: Pool, entropy: Entropy, options: ClientOptions) -> Self {
-        let (observer, files, server_statuses) = Default::default();
-        Self(Arc::new(ClientState { pool, entropy, options, observer, files, server_statuses }))
+        let (observer, files, segment_cache, server_statuses) = Default::default();
+        Self(Arc::new(ClientState {
+            pool,
+            entropy,
+            options,
+            observer,
+            files,
+            segment_cache,
+            server_statuses,
+        }))
     }
 
     /// Returns the client's connections, with their roster and traffic counters.
@@ -143,6 +154,7 @@ impl Client {
                         &self.0.entropy,
                     )),
                     tenure: TenureSlot::default(),
+                    segment_cache: self.0.segment_cache.clone(),
                 })
             })
             .clone()

@@ -44,6 +44,7 @@ mod observer;
 mod read;
 mod resolve;
 mod salvage;
+mod segment_cache;
 mod server_status;
 mod stream;
 mod write;

@@ -141,7 +141,7 @@ impl File {
                 let chunk = collector.get_range();
                 let runs = remote.complete_range(&source, collector).await?;
                 has_decrypted = !runs.is_empty();
-                first = self.decode_chunk(chunk, &runs, &bytes)?;
+                first = self.decode_chunk(&source, chunk, &runs, &bytes)?;
                 bytes.start += first.len() as u64;
             }
             if !has_decrypted {
@@ -214,6 +214,7 @@ impl File {
     /// Returns the part of `bytes` that lies in the segments `chunk`.
     fn decode_chunk(
         &self,
+        source: &TreeSource,
         chunk: SegmentRange,
         runs: &VerifiedRange,
         bytes: &Range<u64>,
@@ -224,6 +225,12 @@ impl File {
             chunk,
             runs,
         )?);
+        if let Some(root) = &source.root
+            && source.lane == Lane::Interactive
+            && self.get_capability().get_write_key().is_some()
+        {
+            self.shared.segment_cache.record_read(root, chunk, plaintext.clone());
+        }
         let chunk_start = chunk.start * self.get_encoding().segment_bytes() as u64;
         let end = plaintext.len().min((bytes.end - chunk_start) as usize);
         Ok(plaintext.slice(bytes.start.saturating_sub(chunk_start) as usize..end))
@@ -254,7 +261,7 @@ impl File {
                     // A deletion frees pinned versions too, so trying again would never help.
                     Box::pin(file.fetch_latest_root()).await?;
                 }
-                file.decode_chunk(chunk, &runs?, &bytes)
+                file.decode_chunk(&source, chunk, &runs?, &bytes)
             });
             async { task.await.expect("the read task does not panic") }
         };

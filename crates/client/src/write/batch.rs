@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-use truckee_format::{MAX_CHANGE_COUNT, SignedRoot, Version};
+use truckee_format::{Hash, MAX_CHANGE_COUNT, SignedRoot, Version};
 use truckee_protocol::machine::writer::{AdmissionError, LeasePolicy, Write};
 use truckee_protocol::{ClientId, get_root_version};
 use truckee_quorum::Unavailable;
@@ -15,6 +15,7 @@ use super::host::WriteContext;
 use super::plan::Plan;
 use super::upload::Records;
 use super::{Lineage, find_root};
+use crate::segment_cache::SegmentRun;
 use crate::{ContentId, Edit, Error, PendingWrite, Result, WriteReceipt};
 
 pub(super) struct QueuedEdit {
@@ -77,6 +78,8 @@ struct Candidate {
     records: Records,
     /// The file's size after each edit.
     sizes: Vec<u64>,
+    parent_tree_root: Hash,
+    cached_runs: Vec<SegmentRun>,
 }
 
 pub(super) struct Batch<'a> {
@@ -198,7 +201,7 @@ impl<'a> Batch<'a> {
     }
 
     async fn propose_candidate(&mut self, candidate: Candidate) -> Result<()> {
-        let Candidate { write, records, sizes } = candidate;
+        let Candidate { write, records, sizes, parent_tree_root, cached_runs } = candidate;
         if let Err(error) = self.check_admission(&write) {
             return if self.suspect_head() { Ok(()) } else { Err(error) };
         }
@@ -212,6 +215,12 @@ impl<'a> Batch<'a> {
             commit.await.map_err(to_indeterminate)?;
             return Box::pin(self.handle_loss(root.version, &write)).await;
         }
+        self.context.segment_cache.record_write(
+            parent_tree_root,
+            &root,
+            &body.changes,
+            cached_runs,
+        );
         let callers = self.edits.drain(..).map(|queued| queued.sender).zip(sizes).collect();
         self.driver.acknowledge_batch(DecidedBatch { root, callers });
         Ok(())
@@ -296,7 +305,8 @@ impl<'a> Batch<'a> {
         )?;
         let first = &self.edits[0].edit;
         let encoding = encode_plan(&self.context, head, &plan, layout, first.staged.clone());
-        let EncodedPlan { changes, records } = self.driver.run_alongside(encoding).await?;
+        let EncodedPlan { changes, records, cached_runs } =
+            self.driver.run_alongside(encoding).await?;
         let mut body = self.context.build_empty_body(head);
         (body.size, body.changes, body.deleted) = (plan.get_size(), changes, first.deletes_file);
         if let Some(metadata) = &metadata {
@@ -304,6 +314,7 @@ impl<'a> Batch<'a> {
         }
         let (needs_space, ignores_leases) = (records.needs_space(), first.is_lease_exempt());
         let write = Arc::new(Write { body, needs_space, ignores_leases });
-        Ok(Some(Candidate { write, records, sizes }))
+        let parent_tree_root = head.map_or(Hash::HOLE, |head| head.tree_root);
+        Ok(Some(Candidate { write, records, sizes, parent_tree_root, cached_runs }))
     }
 }

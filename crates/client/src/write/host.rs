@@ -16,6 +16,7 @@ use truckee_quorum::RemoteFile;
 use super::Lineage;
 use crate::client::SharedFile;
 use crate::lease::ClientIdentity;
+use crate::segment_cache::SegmentCache;
 
 /// A published root is accompanied by its changes' siblings below this tree level.
 const PUBLISHED_SIBLING_LEVELS: u8 = 4;
@@ -26,12 +27,14 @@ pub(super) struct WriteContext {
     pub(super) key: WriteKey,
     pub(super) timeout: Duration,
     pub(super) identity: Arc<ClientIdentity>,
+    pub(super) segment_cache: Arc<SegmentCache>,
 }
 
 impl WriteContext {
     pub(super) fn new(shared: &SharedFile, key: WriteKey) -> Arc<Self> {
         let (remote, identity) = (shared.remote.clone(), shared.identity.clone());
-        Arc::new(Self { remote, key, timeout: shared.timeout, identity })
+        let (timeout, segment_cache) = (shared.timeout, shared.segment_cache.clone());
+        Arc::new(Self { remote, key, timeout, identity, segment_cache })
     }
 
     /// Returns a proposal that follows `head` and changes nothing.

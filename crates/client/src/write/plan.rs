@@ -190,7 +190,7 @@ impl Plan {
     pub(super) fn build_plaintext(
         &self,
         segments: SegmentRange,
-        old_segments: &BTreeMap<u64, Vec<u8>>,
+        old_segments: &BTreeMap<u64, Bytes>,
     ) -> Bytes {
         let bytes = self.locate_segments(segments);
         let to_positions = |range: &Range<u64>, origin: u64| {
