@@ -59,14 +59,14 @@ fn read_through_a_cached_path_takes_one_round_trip_and_is_never_stale() {
 }
 
 #[test]
-fn creation_in_a_series_takes_six_round_trips() {
+fn creation_in_a_series_takes_four_round_trips() {
     run_simulation(async {
         let fixture = start_uniform_fixture().await;
         create_file(&fixture.root, "second").await;
         for name in ["third", "fourth"] {
             let start_time = Instant::now();
             create_file(&fixture.root, name).await;
-            assert!(start_time.elapsed() < 7 * ROUND_TRIP, "{:?}", start_time.elapsed());
+            assert!(start_time.elapsed() < 5 * ROUND_TRIP, "{:?}", start_time.elapsed());
             assert_eq!(read_path(&fixture.root, name).await.unwrap(), name);
         }
     });
@@ -126,7 +126,7 @@ fn changes_take_the_documented_round_trips() {
         record_count();
         root.remove_directory(b"empty").await.unwrap();
         record_count();
-        // The move includes 2 that add its destination to the root's schedule.
-        assert_eq!(counts, [2, 3, 14, 16, 15]);
+        // The move includes 1 that adds its destination to the root's schedule.
+        assert_eq!(counts, [1, 2, 8, 9, 9]);
     });
 }

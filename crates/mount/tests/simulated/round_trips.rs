@@ -26,15 +26,15 @@ fn lease_adds_no_round_trip_to_an_edit() {
         let fixture = Fixture::start().await;
         let volumes = [fixture.start_volume().await, fixture.start_volume().await];
         let file = Descriptor::create_file(&volumes[0], "file", O_WRONLY).await;
-        assert_eq!(count_round_trips(edit_durably(&file)).await.0, 2);
+        assert_eq!(count_round_trips(edit_durably(&file)).await.0, 1);
         file.release_file().await;
         // The first lookup locates the file.
         Descriptor::open_file(&volumes[1], "file", O_RDWR).await.release_file().await;
 
         for flags in [O_RDWR, O_WRONLY | O_TRUNC, O_WRONLY | O_APPEND] {
-            // These are the lookup, the promise, the proposal and the commit. After another writer,
+            // These are the lookup, the promise and the proposal. After another writer,
             // a first promise is refused, which reveals that writer's ballot.
-            for (volume, max_count) in [(&volumes[1], 5), (&volumes[1], 4), (&volumes[0], 5)] {
+            for (volume, max_count) in [(&volumes[1], 4), (&volumes[1], 3), (&volumes[0], 4)] {
                 let (count, file) = count_round_trips(async {
                     let file = Descriptor::open_file(volume, "file", flags).await;
                     edit_durably(&file).await;
@@ -47,11 +47,15 @@ fn lease_adds_no_round_trip_to_an_edit() {
                     sleep(pause).await;
                     assert_eq!(
                         count_round_trips(edit_durably(&file)).await.0,
-                        2,
+                        1,
                         "flags {flags:#o}"
                     );
                 }
                 file.release_file().await;
+                // An appender releases no lease, so its last root leaves only after 2 ms.
+                if flags & O_APPEND != 0 {
+                    sleep(Duration::from_millis(4)).await;
+                }
             }
         }
     });
@@ -66,7 +70,7 @@ fn only_the_first_lock_and_the_last_unlock_take_a_round_trip() {
         let file = Descriptor::open_file(&volume, "file", O_RDWR).await;
         assert_eq!(count_round_trips(file.set_lock(1, LockType::Read)).await, (1, Ok(())));
         assert_eq!(count_round_trips(file.set_lock(2, LockType::Read)).await, (0, Ok(())));
-        assert_eq!(count_round_trips(edit_durably(&file)).await.0, 2);
+        assert_eq!(count_round_trips(edit_durably(&file)).await.0, 1);
         assert_eq!(count_round_trips(file.read_bytes(0, 4096)).await.0, 1);
         assert_eq!(count_round_trips(file.set_lock(1, LockType::Unlock)).await, (0, Ok(())));
         assert_eq!(count_round_trips(file.set_lock(2, LockType::Unlock)).await, (1, Ok(())));

@@ -48,7 +48,7 @@ fn forge_records<T: Signable + Clone>(
 fn forge_requests(request: &FileRequest, key: &SigningKey) -> Vec<FileRequest> {
     let epoch = Epoch(0);
     match request {
-        FileRequest::Commit { root, .. } => {
+        FileRequest::Commit { root, .. } | FileRequest::PublishRoot { root, .. } => {
             forge_records(&root.to_signed_record().unwrap(), key, |root| {
                 (root.version, root.deleted) = (root.version.get_next(), true);
             })
@@ -58,6 +58,7 @@ fn forge_requests(request: &FileRequest, key: &SigningKey) -> Vec<FileRequest> {
                 let view = truckee_format::View::Version(root.version);
                 [
                     FileRequest::Commit { epoch, root: root.clone() },
+                    FileRequest::PublishRoot { epoch, root: root.clone(), siblings: Vec::new() },
                     FileRequest::Pin { pin_id: 1, root: root.clone() },
                     FileRequest::GetNodes { view, root: Some(root), nodes: Vec::new() },
                 ]

@@ -15,7 +15,7 @@ use truckee_transport::{Caller, Handler};
 
 use crate::support::{
     KIB, MIB, RawManager, assert_contents, assert_shares_sound, create_filled_file, drop_request,
-    drop_requests, reopen_file, start_grid,
+    drop_requests, reopen_file, start_grid, wait_until_current,
 };
 
 const FILE_BYTES: u64 = 12 * KIB;
@@ -27,6 +27,9 @@ enum Phase {
     Seal,
     Promise,
     Propose,
+    /// Only the first W holders receive the proposal, so that the writer confirms it.
+    Confirm,
+    /// The root's commit or publication.
     Commit,
 }
 
@@ -35,10 +38,12 @@ fn find_phase(request: &Request) -> Option<Phase> {
         Request::File(_, FileRequest::Stage { step: StagingStep::Seal, .. }) => Some(Phase::Seal),
         Request::File(_, FileRequest::Promise { .. }) => Some(Phase::Promise),
         Request::File(_, FileRequest::Propose { .. }) => Some(Phase::Propose),
+        Request::File(_, FileRequest::Confirm(_)) => Some(Phase::Confirm),
         // Before it stages, a writer may write the root of version 1 back.
-        Request::File(_, FileRequest::Commit { root, .. }) if root.version > Version(1) => {
-            Some(Phase::Commit)
-        }
+        Request::File(
+            _,
+            FileRequest::Commit { root, .. } | FileRequest::PublishRoot { root, .. },
+        ) if root.version > Version(1) => Some(Phase::Commit),
         _ => None,
     }
 }
@@ -53,8 +58,10 @@ async fn run_dying_writer(
 ) {
     let writer = grid.create_client();
     let writer_key = writer.key.get_public_key();
-    for server in grid.list_holders(file) {
+    for (index, server) in grid.list_holders(file).into_iter().enumerate() {
         let is_reached = reached.contains(&server);
+        let last_phase =
+            if last_phase == Phase::Confirm && index >= 7 { Phase::Propose } else { last_phase };
         let filter = move |handler: &dyn Handler, caller: &Caller, request: Request| {
             let phase = find_phase(&request).filter(|_| caller.key == writer_key);
             if phase > Some(last_phase) || (phase == Some(last_phase) && !is_reached) {
@@ -106,7 +113,8 @@ async fn run_case(
     let survivors: Vec<_> = holders.iter().filter(|server| !down.contains(server)).collect();
 
     let new_contents = random.generate_bytes(write_bytes as usize);
-    let reached = random.choose_subset(&holders, reached_count);
+    let recipients = if phase == Phase::Confirm { &holders[..write_quorum] } else { &holders };
+    let reached = random.choose_subset(recipients, reached_count);
     run_dying_writer(&grid, &file, new_contents.clone(), phase, &reached).await;
     for server in &down {
         match pair_index % 2 {
@@ -115,12 +123,24 @@ async fn run_case(
         }
     }
 
-    // A version is visible exactly if its root was sent, and certainly if a write quorum has it.
+    let (encoding, progress) = (file.get_encoding(), (phase, reached_count));
+    let is_fast = quorums.supports_fast_proposals(&encoding);
+    let deciding_count = if is_fast { quorums.get_fast_quorum(&encoding) } else { write_quorum };
+    let is_decided = match phase {
+        Phase::Confirm => reached_count == write_quorum,
+        _ => progress >= (Phase::Propose, deciding_count),
+    };
+    let was_proposed = progress > (Phase::Propose, 0);
+    // A classic version is visible only if its root was sent, and acknowledged once W shares have it.
+    let (may_be_visible, may_be_acknowledged) = match is_fast {
+        true => (was_proposed, is_decided),
+        false => (progress > (Phase::Commit, 0), progress >= (Phase::Commit, write_quorum)),
+    };
     let read = reopen_file(&grid, &file).await.read(0, write_bytes).await.unwrap();
     let is_visible = read.version == Version(2);
     assert!(read.data == if is_visible { &new_contents } else { &old_contents }[..]);
-    assert!(!is_visible || (phase == Phase::Commit && reached_count > 0));
-    assert!(is_visible || phase < Phase::Commit || reached_count < write_quorum);
+    assert!(!is_visible || may_be_visible);
+    assert!(is_visible || !may_be_acknowledged);
 
     let successor = reopen_file(&grid, &file).await;
     let start_time = Instant::now();
@@ -132,12 +152,8 @@ async fn run_case(
         result = successor.append("next").await;
     }
     let is_applied = result.unwrap().version == Version(3);
-    let is_complete =
-        phase == Phase::Commit || (phase == Phase::Propose && reached_count >= write_quorum);
-    assert!(is_applied || !is_complete, "a complete proposal was replaced");
-    assert!(
-        !is_applied || phase == Phase::Commit || (phase == Phase::Propose && reached_count > 0)
-    );
+    assert!(is_applied || !(is_decided || is_visible), "a decided proposal was replaced");
+    assert!(!is_applied || was_proposed);
 
     grid.start_stopped_servers();
     let expected = [if is_applied { &new_contents } else { &old_contents }, &b"next"[..]].concat();
@@ -148,7 +164,8 @@ async fn run_case(
 }
 
 fn run_all_cases(rack_count: usize, phase: Phase) {
-    for reached_count in 0..=10 {
+    let max_reached_count = if phase == Phase::Confirm { 7 } else { 10 };
+    for reached_count in 0..=max_reached_count {
         let (mut pair_index, mut pair_count) = (0, 1);
         while pair_index < pair_count {
             println!("reached_count {reached_count}, pair_index {pair_index}");
@@ -179,22 +196,32 @@ fn dies_in_staged_write_on_10_and_40_racks() {
     [10, 40].into_iter().for_each(run_staged_cases);
 }
 
-/// Seven shares accept a proposal, and two of them later hide it. With the three others, one more
-/// non-holder makes R. A holder is wiped after its promise, and may then become a move's target.
-async fn wipe_holder_during_takeover(becomes_target: bool) {
+/// Just enough shares accept a proposal, and two of them later hide it. With the others, one more
+/// non-holder excludes it. A holder is wiped after its promise, and may then become a move's target.
+async fn wipe_holder_during_takeover(becomes_target: bool, is_fast: bool) {
     let grid = start_grid(10, 0);
     let (file, _) = create_filled_file(&grid, FILE_BYTES).await;
     let (network, holders) = (grid.get_network(), grid.list_holders(&file));
+    if !is_fast {
+        holders[6..].iter().for_each(|server| grid.start_old_server(*server));
+    }
+    wait_until_current(&file).await;
     let contents = grid.fork_generator().generate_bytes(FILE_BYTES as usize);
-    run_dying_writer(&grid, &file, contents.clone(), Phase::Propose, &holders[..7]).await;
-    for server in &holders[5..7] {
+    let acceptors = &holders[..if is_fast { 8 } else { 7 }];
+    let (honest_holders, liars) = acceptors.split_at(acceptors.len() - 2);
+    let silent_holders = &honest_holders[..honest_holders.len() - 2];
+    run_dying_writer(&grid, &file, contents.clone(), Phase::Propose, acceptors).await;
+    for server in liars {
         let strategy = Strategy::from_lie(Lie::PromiseEveryWriter);
         let liar = Liar::new(strategy, &Coalition::default(), grid.fork_generator());
         grid.set_interceptor(*server, Some(liar));
     }
-    // Only two holders return blocks, so the fetch fails.
-    drop_requests(&grid, &holders[..3], |request| {
-        matches!(request, FileRequest::ReadRange { view: View::Accepted(_), .. })
+    // Only two holders return blocks, so the fetch fails. The servers cannot recover it either.
+    drop_requests(&grid, silent_holders, |request| {
+        matches!(
+            request,
+            FileRequest::ReadRange { view: View::Accepted(_), .. } | FileRequest::Recover(_)
+        )
     });
     let client = grid.create_client();
     let successor = client.open_file(file.get_capability()).await.unwrap();
@@ -215,19 +242,23 @@ async fn wipe_holder_during_takeover(becomes_target: bool) {
     let (result, ()) = futures::future::join(successor.append("next"), wipe_holder).await;
     assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
 
-    holders[1..3].iter().for_each(|server| grid.set_interceptor(*server, None));
+    silent_holders[1..].iter().for_each(|server| grid.set_interceptor(*server, None));
     assert_eq!(successor.append("next").await.unwrap().version, Version(3));
     assert_contents(&file, &[&contents[..], b"next"].concat()).await;
 }
 
 #[test]
 fn wiped_holder_does_not_deny_a_complete_proposal() {
-    run_simulation(wipe_holder_during_takeover(false));
+    for is_fast in [false, true] {
+        run_simulation(wipe_holder_during_takeover(false, is_fast));
+    }
 }
 
 #[test]
 fn target_on_a_wiped_holder_does_not_deny_a_complete_proposal() {
-    run_simulation(wipe_holder_during_takeover(true));
+    for is_fast in [false, true] {
+        run_simulation(wipe_holder_during_takeover(true, is_fast));
+    }
 }
 
 macro_rules! define_tests {
@@ -248,6 +279,7 @@ define_tests! {
     dies_in_commit_on_5_racks: 5, Commit;
     dies_in_promise_on_10_racks: 10, Promise;
     dies_in_propose_on_10_racks: 10, Propose;
+    dies_in_confirm_on_10_racks: 10, Confirm;
     dies_in_commit_on_10_racks: 10, Commit;
     dies_in_promise_on_40_racks: 40, Promise;
     dies_in_propose_on_40_racks: 40, Propose;

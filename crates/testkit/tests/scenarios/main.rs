@@ -14,6 +14,7 @@ mod keyless_recovery;
 mod leases;
 mod liars;
 mod old_disks;
+mod one_round;
 mod overload;
 mod pending_versions;
 mod power_loss;

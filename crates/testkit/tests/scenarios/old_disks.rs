@@ -83,6 +83,8 @@ pub async fn hide_write(grid: &SimulatedGrid, file: &File, missed: &[usize], old
     kill_servers(grid, missed);
     let snapshots = take_snapshots(grid, old);
     file.write(0, ACKNOWLEDGED).await.unwrap();
+    // Otherwise the root would reach the restarted servers, and reveal the write.
+    sleep(Duration::from_millis(100)).await;
     kill_servers(grid, &grid.list_servers());
     restore_snapshots(grid, &snapshots);
     start_servers(grid, &[missed, old].concat());

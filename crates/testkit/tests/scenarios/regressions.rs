@@ -169,6 +169,8 @@ fn read_moves_to_a_root_that_only_a_refusal_has_shown() {
         let (file, mut contents) = create_filled_file(&grid, 4 * KIB).await;
         let holders = grid.list_holders(&file);
         let (ahead, behind) = holders.split_at(4);
+        // Readers see a fast proposal without its root, so the write must be classic.
+        ahead.iter().for_each(|server| grid.start_old_server(*server));
         drop_requests(&grid, behind, |request| matches!(request, FileRequest::Commit { .. }));
         let writer = grid.create_client();
         let writer_file = writer.open_file(file.get_capability()).await.unwrap();

@@ -8,12 +8,14 @@ use tokio::time::{Instant, sleep};
 use truckee_client::File;
 use truckee_testkit::{GridOptions, Latency, SimulatedGrid, run_simulation};
 
-use crate::support::{KIB, MIB, RACK_COUNTS, create_filled_file, reopen_file, start_grid};
+use crate::support::{
+    KIB, MIB, RACK_COUNTS, create_filled_file, reopen_file, start_grid, wait_for_publication,
+};
 
-const ROUND_TRIP: Duration = Duration::from_millis(20);
+pub const ROUND_TRIP: Duration = Duration::from_millis(20);
 
 /// Starts a grid in which only the network takes time.
-fn start_uniform_grid(rack_count: usize) -> SimulatedGrid {
+pub fn start_uniform_grid(rack_count: usize) -> SimulatedGrid {
     SimulatedGrid::start(GridOptions {
         latency: Latency { base: ROUND_TRIP / 2, jitter: Duration::ZERO },
         max_disk_delay: Duration::ZERO,
@@ -21,7 +23,7 @@ fn start_uniform_grid(rack_count: usize) -> SimulatedGrid {
     })
 }
 
-async fn count_round_trips(operation: impl Future<Output = ()>) -> u128 {
+pub async fn count_round_trips(operation: impl Future<Output = ()>) -> u128 {
     let start_time = Instant::now();
     operation.await;
     (start_time.elapsed() + ROUND_TRIP / 2).as_millis() / ROUND_TRIP.as_millis()
@@ -36,7 +38,7 @@ async fn assert_segment(file: &File, expected_byte: u8) {
 }
 
 #[test]
-fn aligned_edit_takes_two_round_trips_and_read_takes_one() {
+fn aligned_edit_takes_one_round_trip_from_ten_racks_and_read_takes_one() {
     for rack_count in RACK_COUNTS {
         run_simulation(async {
             let grid = start_uniform_grid(rack_count);
@@ -45,7 +47,9 @@ fn aligned_edit_takes_two_round_trips_and_read_takes_one() {
             // This opens the reader's connections.
             reader.check().await.unwrap();
             for byte in 1..=4 {
-                assert_eq!(count_round_trips(write_segment(&writer, byte)).await, 2);
+                let expected = if rack_count >= 10 { 1 } else { 2 };
+                assert_eq!(count_round_trips(write_segment(&writer, byte)).await, expected);
+                wait_for_publication().await;
                 // Each first read meets a new version, and follows reads that met none.
                 for file in [&reader, &reader, &reader, &writer] {
                     let round_trip_count = count_round_trips(assert_segment(file, byte)).await;
@@ -74,8 +78,9 @@ fn active_writer_reads_another_clients_version_in_two_round_trips() {
         let (first, _) = create_filled_file(&grid, MIB).await;
         write_segment(&reopen_file(&grid, &first).await, 7).await;
         assert!(count_round_trips(assert_segment(&first, 7)).await <= 2);
-        // Once `first` has seen a foreign version, it asks W shares again.
+        // Only a read that overtakes the root needs the second round trip.
         write_segment(&reopen_file(&grid, &first).await, 8).await;
+        wait_for_publication().await;
         assert_eq!(count_round_trips(assert_segment(&first, 8)).await, 1);
     });
 }
@@ -108,6 +113,7 @@ fn readers_of_hot_file_spread_over_all_shares() {
     run_simulation(async {
         let grid = start_grid(10, 0);
         let (file, contents) = create_filled_file(&grid, MIB).await;
+        wait_for_publication().await;
         let readers = join_all((0..100).map(|_| reopen_file(&grid, &file))).await;
         let count_sent_bytes =
             |server| grid.get_network().get_traffic(grid.get_node(server)).sent_bytes;

@@ -30,8 +30,11 @@ async fn create_outdated_reader(grid: &SimulatedGrid) -> File {
 }
 
 /// Returns the requests of 16 concurrent reads that start `idle_duration` after the client's write.
-async fn count_read_requests(idle_duration: Duration) -> u64 {
+async fn count_read_requests(idle_duration: Duration, is_classic: bool) -> u64 {
     let grid = start_grid(10, 0);
+    if is_classic {
+        grid.start_old_server(0);
+    }
     let client = grid.create_client();
     let file = client.allocate_file(Encoding::default()).await.unwrap();
     let contents = grid.fork_generator().generate_bytes(64 << 10);
@@ -47,9 +50,12 @@ async fn count_read_requests(idle_duration: Duration) -> u64 {
 
 #[test]
 fn followers_ask_only_k_shares() {
-    // A round asks R shares within a second of the client's own write, and W shares afterwards.
-    for (idle_ms, round_request_count) in [(500, 6), (1000, 7)] {
-        let request_count = run_simulation(count_read_requests(Duration::from_millis(idle_ms)));
+    // A round asks R shares of a fast version or within a second of the client's own write, and else W.
+    for (idle_ms, is_classic, round_request_count) in
+        [(500, false, 6), (1000, false, 6), (500, true, 6), (1000, true, 7)]
+    {
+        let request_count =
+            run_simulation(count_read_requests(Duration::from_millis(idle_ms), is_classic));
         // The first read is alone and does not wait. The second leads the other 14.
         assert_eq!(request_count, 2 * round_request_count + 14 * 3, "idle_ms {idle_ms}");
     }

@@ -7,6 +7,7 @@ use futures::FutureExt;
 use tokio::time::{Instant, sleep};
 use truckee_client::{Encoding, File};
 use truckee_format::{FileId, ShareIndex};
+use truckee_protocol::machine::Timer;
 use truckee_protocol::{FileRequest, Reply, Request, Role, ShareReport, SignedPlacement};
 use truckee_testkit::{GridOptions, SimulatedClient, SimulatedGrid};
 use truckee_transport::{Caller, Handler, Lane, Outcome};
@@ -30,6 +31,11 @@ pub async fn create_filled_file(grid: &SimulatedGrid, size: u64) -> (File, Vec<u
 /// Opens `file` through a new client, which knows nothing of it.
 pub async fn reopen_file(grid: &SimulatedGrid, file: &File) -> File {
     grid.create_client().open_file(file.get_capability()).await.unwrap()
+}
+
+/// Waits until the root of a write that was just acknowledged has left for the servers.
+pub async fn wait_for_publication() {
+    sleep(2 * Timer::PublishRoot.get_duration(Duration::ZERO, 0)).await;
 }
 
 /// Writes `length` random bytes at `offset` to both `file` and `model`.
