@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use tempfile::TempPath;
 use truckee_client::{Capability, Client};
 use truckee_config::{create_secret_file, get_user_directory};
 
@@ -37,12 +38,17 @@ impl AliasStore {
         Self::open_subdirectory(client, "abandoned")
     }
 
+    /// Finds the capabilities of the new files that their creators have not finished delivering.
+    pub fn open_unconfirmed(client: &Client) -> Result<Self> {
+        Self::open_subdirectory(client, "unconfirmed")
+    }
+
     fn open_subdirectory(client: &Client, name: &str) -> Result<Self> {
         let authority = client.get_pool().get_roster().get_authority().to_string();
         Ok(Self { directory: get_user_directory()?.join(name).join(authority) })
     }
 
-    fn get_path(&self, name: &str) -> Result<PathBuf> {
+    pub fn get_path(&self, name: &str) -> Result<PathBuf> {
         let message = "an alias has up to 64 letters, digits, '.', '_' or '-', starts with a letter \
                        or digit, and does not start with tk1";
         ensure!(is_alias_name(name), UsageError(message.into()));
@@ -69,6 +75,13 @@ impl AliasStore {
     pub fn add_alias(&self, name: &str, capability: &Capability) -> Result<()> {
         self.check_vacancy(name)?;
         Ok(create_secret_file(&self.get_path(name)?, &capability.expose_text())?)
+    }
+
+    /// Stores `capability` under its file's identifier, until the result is dropped.
+    pub fn add_temporary(&self, capability: &Capability) -> Result<TempPath> {
+        let name = capability.get_file_id().to_string();
+        self.add_alias(&name, capability)?;
+        Ok(TempPath::try_from_path(self.get_path(&name)?)?)
     }
 
     pub fn remove_alias(&self, name: &str) -> Result<()> {

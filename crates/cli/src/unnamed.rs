@@ -1,7 +1,8 @@
 //! Creates a file that no directory owns, and deletes it unless its capability is printed.
 //!
 //! If the deletion fails too, the capability is kept in the user's configuration directory, and the
-//! next such creation repeats the deletion.
+//! next such creation repeats the deletion. A killed command leaves its capability there too. It may
+//! have printed it, so only the user can decide to delete that file.
 
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use anyhow::Result;
 use futures::stream::{self, StreamExt};
 use tokio::time::timeout;
 use truckee_client::{Capability, Client, Edit, Encoding, Error, File};
+use truckee_directory::{Attributes, Directories, DirectoryOptions, FileKind};
 
 use crate::aliases::AliasStore;
 use crate::options::GlobalOptions;
@@ -18,6 +20,8 @@ use crate::session::{Workload, run_client};
 /// Keeps the report of an outage, which takes the default 7 s, within 10 s.
 const DELETION_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_CONCURRENT_DELETIONS: usize = 16;
+/// A younger unconfirmed capability may belong to a command that is still running.
+const MIN_UNCONFIRMED_AGE: Duration = Duration::from_secs(600);
 
 async fn delete_file(client: &Client, capability: &Capability) -> Result<()> {
     match async { client.open_file(capability).await?.delete().await }.await {
@@ -48,6 +52,21 @@ async fn abandon_file(client: &Client, capability: &Capability) -> Result<()> {
     }
 }
 
+/// Warns of each capability that a killed process has left in `store`.
+pub fn report_unconfirmed_files(store: &AliasStore) {
+    for path in store.list_aliases().iter().flatten().flat_map(|name| store.get_path(name)) {
+        let creation_time = path.metadata().and_then(|metadata| metadata.modified());
+        if creation_time.is_ok_and(|time| time.elapsed().is_ok_and(|age| age > MIN_UNCONFIRMED_AGE))
+        {
+            let path = path.display();
+            print_message(format_args!(
+                "warning: a killed process may not have delivered the capability in {path}; \
+                 run `truckee delete @{path}` if its file is unused, and then remove that path"
+            ));
+        }
+    }
+}
+
 /// Runs a command that creates a file, commits the result of `stage_edit` as its version 1, and
 /// prints its write capability.
 pub fn create_unnamed_file(
@@ -56,22 +75,51 @@ pub fn create_unnamed_file(
     encoding: Encoding,
     stage_edit: impl AsyncFnOnce(&File) -> Result<Edit, Error>,
 ) -> Result<()> {
-    let mut committed_capability = None;
+    let stage_file = async |client: &Client| {
+        let file = client.allocate_file(encoding).await?;
+        let edit = stage_edit(&file).await?;
+        Ok((file, edit))
+    };
+    run_creation(options, workload, stage_file, print_new_capability)
+}
+
+/// Runs a command that creates a root directory, and passes its write capability to `deliver`.
+pub fn create_root_directory(
+    options: &GlobalOptions,
+    settings: DirectoryOptions,
+    deliver: impl FnOnce(&Capability) -> Result<()>,
+) -> Result<()> {
+    let stage_file = async |client: &Client| {
+        let directories = Directories::new(client.clone(), settings);
+        Ok(directories.stage_root(Attributes::new(FileKind::Directory)).await?)
+    };
+    run_creation(options, Workload::Edit, stage_file, deliver)
+}
+
+fn run_creation(
+    options: &GlobalOptions,
+    workload: Workload,
+    stage_file: impl AsyncFnOnce(&Client) -> Result<(File, Edit)>,
+    deliver: impl FnOnce(&Capability) -> Result<()>,
+) -> Result<()> {
+    let mut commit = None;
     let result = run_client(options, workload, async |client| {
+        // A user without a writable configuration directory can still create files.
+        let unconfirmed = AliasStore::open_unconfirmed(client).inspect(report_unconfirmed_files);
         let create_file = async {
-            let file = client.allocate_file(encoding).await?;
             // Until the commit, servers discard the file by themselves.
-            let edit = stage_edit(&file).await?;
-            committed_capability = Some(file.get_capability().clone());
+            let (file, edit) = stage_file(client).await?;
+            let record = unconfirmed.and_then(|store| store.add_temporary(file.get_capability()));
+            commit = Some((file.get_capability().clone(), record));
             match file.commit(edit).await {
-                Err(Error::Indeterminate { cause, .. }) => Err(Error::Unavailable(cause)),
-                result => result.map(|_| file),
+                Err(Error::Indeterminate { cause, .. }) => Err(Error::Unavailable(cause).into()),
+                result => anyhow::Ok(result.map(|_| file)?),
             }
         };
         let (file, _) = tokio::join!(create_file, delete_abandoned_files(client));
-        print_new_capability(file?.get_capability())
+        deliver(file?.get_capability())
     });
-    if let (Err(_), Some(capability)) = (&result, &committed_capability)
+    if let (Err(_), Some((capability, _record))) = (&result, &commit)
         && let Err(error) = run_client(options, Workload::Edit, async |client| {
             abandon_file(client, capability).await
         })

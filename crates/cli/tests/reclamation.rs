@@ -5,6 +5,7 @@ mod common;
 use std::fs;
 use std::io::{self, PipeReader, Write};
 use std::process::Child;
+use std::time::UNIX_EPOCH;
 
 use common::{Grid, Outcome, generate_data, wait_until};
 use rustix::fs::{OFlags, fcntl_setfl};
@@ -41,6 +42,22 @@ fn put_deletes_a_file_whose_capability_it_cannot_print() {
     drop(reader);
     Outcome::wait_for_child(child).expect_failure(1, "cannot print the capability");
     wait_until("the space is free", || grid.run(&["put", "large"]).exit_code == Some(0));
+}
+
+#[test]
+fn put_that_is_killed_after_its_commit_leaves_a_file_that_the_user_can_free() {
+    let grid = start_small_grid();
+    let (mut child, _reader) = start_blocked_put(&grid);
+    child.kill().and_then(|()| child.wait()).unwrap();
+    let mut grids = fs::read_dir(grid.get_path("user-config/truckee/unconfirmed")).unwrap();
+    let directory = grids.next().unwrap().unwrap().path();
+    let path = fs::read_dir(&directory).unwrap().next().unwrap().unwrap().path();
+    fs::File::open(&path).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    let target = format!("@{}", path.display());
+    grid.run(&["mkdir"]).expect_failure(0, &format!("truckee delete {target}"));
+    grid.run(&["delete", &target]).expect_text();
+    wait_until("the space is free", || grid.run(&["put", "large"]).exit_code == Some(0));
+    assert_eq!(fs::read_dir(directory).unwrap().count(), 1);
 }
 
 #[test]

@@ -126,9 +126,15 @@ pub struct Creation {
     name: Vec<u8>,
     kind: FileKind,
     precondition: Precondition,
+    parent_names: Option<Vec<Vec<u8>>>,
 }
 
 impl Creation {
+    /// Makes [`Creation::link_file`] fail unless `names` still lead from the root to the directory.
+    pub fn require_parent_path(self, names: &[Vec<u8>]) -> Self {
+        Self { parent_names: Some(names.to_vec()), ..self }
+    }
+
     /// Returns the file, whose first version the caller commits.
     pub fn get_file(&self) -> &File {
         &self.pending.file
@@ -140,6 +146,11 @@ impl Creation {
     ///
     /// [`Error::EntryChanged`] also if this process stalled and another client reclaimed the file.
     pub async fn link_file(mut self) -> Result<Entry> {
+        if let Some(names) = &self.parent_names
+            && let Err(error) = self.pending.directory.check_path(names).await
+        {
+            return Err(self.discard_after_error(error).await);
+        }
         // The change may commit even if this future is dropped.
         self.pending.should_delete_on_drop = false;
         let capability = self.get_file().get_capability().clone();
@@ -161,6 +172,16 @@ impl Creation {
         let result = write_first_version(&file, attributes, data).await;
         let (entry, status) = self.link_after_write(result).await?;
         Ok((entry, file, status))
+    }
+
+    /// Lets `write` commit version 1, and calls [`Creation::link_file`].
+    pub async fn store_and_link(
+        self,
+        write: impl AsyncFnOnce(&File) -> Result<WriteReceipt, ClientError>,
+    ) -> Result<(File, WriteReceipt)> {
+        let file = self.get_file().clone();
+        let result = write(&file).await.map_err(Error::from);
+        Ok((file, self.link_after_write(result).await?.1))
     }
 
     /// Frees the file. If the grid is unavailable, another client does so later.
@@ -218,7 +239,7 @@ impl Directory {
             Ok(precondition.check_entry(&checked_name, tree.get_entry(&checked_name)?.as_ref())?)
         };
         let pending = PendingFile::record_file(self, file, check_name).await?;
-        Ok(Creation { pending, name: name.to_vec(), kind, precondition })
+        Ok(Creation { pending, name: name.to_vec(), kind, precondition, parent_names: None })
     }
 
     /// Creates a file, or a symbolic link whose target is `data`, unless `name` exists. It takes
@@ -241,10 +262,7 @@ impl Directory {
         precondition: Precondition,
         write: impl AsyncFnOnce(&File) -> Result<WriteReceipt, ClientError>,
     ) -> Result<(File, WriteReceipt)> {
-        let creation = self.begin_creation(name, kind, precondition).await?;
-        let file = creation.get_file().clone();
-        let result = write(&file).await.map_err(Error::from);
-        Ok((file, creation.link_after_write(result).await?.1))
+        self.begin_creation(name, kind, precondition).await?.store_and_link(write).await
     }
 
     /// Creates an empty subdirectory, unless `name` exists.

@@ -3,12 +3,15 @@
 //! A *decision record* is an empty file. Deleting it decides the transaction, and the metadata of
 //! that final version is the outcome. Servers keep final versions, so an outcome stays readable and
 //! nobody needs to know when the last intent is gone. The record's capability grants nothing else.
+//!
+//! A commit also publishes the key of the transaction's new entries, so an abort reveals none of them.
 
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::{Instant, sleep};
 use truckee_client::{Edit, Error as ClientError, File, Result as ClientResult, Version};
+use truckee_format::{ReadKey, encode_to_vec};
 
 use crate::entry::{Sealer, StoredEntry};
 use crate::{Directory, FileKind, NewEntry, Result};
@@ -17,15 +20,45 @@ use crate::{Directory, FileKind, NewEntry, Result};
 pub(crate) const DECISION_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The final metadata of a committed record. Any other means aborted.
-const COMMITTED: &[u8] = b"committed";
+/// With a [`CommitKey`], the final metadata of a committed record. Any other means aborted.
+const COMMITTED: [u8; 9] = *b"committed";
 
 pub(crate) type TransactionId = u128;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The secret that seals the new entries in the intents of one transaction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct CommitKey(pub(crate) [u8; 32]);
+
+impl CommitKey {
+    pub(crate) fn to_read_key(self) -> ReadKey {
+        ReadKey::from_secret(self.0)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Outcome {
-    Committed,
+    Committed(CommitKey),
     Aborted,
+}
+
+impl Outcome {
+    pub(crate) fn is_committed(self) -> bool {
+        self != Self::Aborted
+    }
+
+    fn from_metadata(metadata: Vec<u8>) -> Self {
+        match borsh::from_slice(&metadata) {
+            Ok((COMMITTED, secret)) => Self::Committed(CommitKey(secret)),
+            _ => Self::Aborted,
+        }
+    }
+
+    fn to_metadata(self) -> Vec<u8> {
+        match self {
+            Self::Committed(key) => encode_to_vec(&(COMMITTED, key.0)),
+            Self::Aborted => Vec::new(),
+        }
+    }
 }
 
 /// The file whose next version decides a transaction.
@@ -36,6 +69,8 @@ pub(crate) struct Decision {
     /// If set, `file` is a regular file, and any successor of this version ends the transaction.
     /// Its intents change no record, so both outcomes have the same effect on them.
     pub(crate) base_version: Option<Version>,
+    /// Only the coordinator of a transaction with a decision record has it.
+    pub(crate) commit_key: Option<CommitKey>,
 }
 
 /// A [`Decision`] in a directory. Its readers can read the outcome, and its writers can abort.
@@ -57,9 +92,12 @@ impl StoredDecision {
         let capability = self.link.get_capability(directory.get_sealer().ok())?;
         match directory.directories.get_client().open_file(&capability).await {
             Err(ClientError::Deleted) => Ok(None),
-            file => {
-                Ok(Some(Decision { id: self.id, file: file?, base_version: self.base_version }))
-            }
+            file => Ok(Some(Decision {
+                id: self.id,
+                file: file?,
+                base_version: self.base_version,
+                commit_key: None,
+            })),
         }
     }
 }
@@ -74,12 +112,10 @@ impl Decision {
 
     /// Returns `None` while the transaction is undecided.
     pub(crate) async fn read_outcome(&self) -> ClientResult<Option<Outcome>> {
-        let decode_outcome = |metadata: Vec<u8>| match metadata == COMMITTED {
-            true => Outcome::Committed,
-            false => Outcome::Aborted,
-        };
         let result = match self.base_version {
-            None => self.file.get_final_metadata().await.map(|value| value.map(decode_outcome)),
+            None => {
+                self.file.get_final_metadata().await.map(|value| value.map(Outcome::from_metadata))
+            }
             Some(base) => (self.file.get_status().await)
                 .map(|status| (status.version > base).then_some(Outcome::Aborted)),
         };
@@ -91,7 +127,7 @@ impl Decision {
 
     /// Tries to decide the transaction as `proposed`, and returns the outcome that won.
     pub(crate) async fn propose_outcome(&self, proposed: Outcome) -> ClientResult<Outcome> {
-        let metadata = if proposed == Outcome::Committed { COMMITTED } else { b"" };
+        let metadata = proposed.to_metadata();
         let edit = match self.base_version {
             None => Edit::new().delete_file().set_metadata(metadata).retry_on_conflict(),
             Some(base) => Edit::new().if_version(base).ignore_leases(),

@@ -126,6 +126,13 @@ impl Directories {
         self.format_directory(file, attributes, None).await
     }
 
+    /// Like [`Self::create_root`], but returns the file with the edit that the caller must commit.
+    pub async fn stage_root(&self, attributes: Attributes) -> Result<(File, Edit)> {
+        let file = self.allocate_with_encoding(self.get_directory_encoding()).await?;
+        let metadata = Attributes { kind: FileKind::Directory, ..attributes }.to_metadata();
+        Ok((file, Edit::new().write(0, Page::default().encode()).set_metadata(metadata)))
+    }
+
     /// Opens the directory that `capability` names. If the file is not a directory, operations on
     /// the handle fail with [`Error::NotDirectory`].
     pub async fn open_root(&self, capability: &Capability) -> Result<Directory> {

@@ -184,6 +184,9 @@ impl Displacement {
         if child.read_tree(|tree| Ok(must_be_empty && tree.has_entries()?)).await? {
             return Err(Error::NotEmpty(name));
         }
+        if !must_be_empty {
+            child.schedule_closure().await?;
+        }
         transaction.add_step(&child, move |tree| {
             check_plan(expected_version.is_none_or(|version| tree.is_at_version(version)))?;
             check_plan(!(must_be_empty && tree.has_entries()?))?;

@@ -33,7 +33,12 @@ pub(crate) fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
     borsh::from_slice(bytes).map_err(|_| Error::Malformed("a record has an invalid value"))
 }
 
-/// Encrypts values that only holders of a directory's write capability may see.
+pub(crate) fn unseal_value<T: BorshDeserialize>(key: &ReadKey, sealed: &[u8]) -> Result<T> {
+    let plaintext = key.decrypt_metadata(&EncryptedMetadata(sealed.to_vec()));
+    decode_value(&plaintext.map_err(|_| Error::Malformed("a sealed value does not decrypt"))?)
+}
+
+/// Encrypts values that only holders of a directory's write capability, or of a commit key, may see.
 #[derive(Clone)]
 pub(crate) struct Sealer {
     key: ReadKey,
@@ -42,7 +47,11 @@ pub(crate) struct Sealer {
 
 impl Sealer {
     pub(crate) fn new(key: &WriteKey, entropy: Entropy) -> Self {
-        Self { key: ReadKey::from_secret(key.derive_key("truckee/1/directory-seal")), entropy }
+        Self::from_key(ReadKey::from_secret(key.derive_key("truckee/1/directory-seal")), entropy)
+    }
+
+    pub(crate) fn from_key(key: ReadKey, entropy: Entropy) -> Self {
+        Self { key, entropy }
     }
 
     /// Encrypts `value` with AES-256-GCM, under a key derived from a fresh salt.
@@ -51,8 +60,7 @@ impl Sealer {
     }
 
     pub(crate) fn unseal_value<T: BorshDeserialize>(&self, sealed: &[u8]) -> Result<T> {
-        let plaintext = self.key.decrypt_metadata(&EncryptedMetadata(sealed.to_vec()));
-        decode_value(&plaintext.map_err(|_| Error::Malformed("a sealed value does not decrypt"))?)
+        unseal_value(&self.key, sealed)
     }
 
     pub(crate) fn unseal_capability(&self, sealed: &[u8]) -> Result<Capability> {

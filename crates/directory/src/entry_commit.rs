@@ -14,10 +14,16 @@ use crate::{Directory, Entry, Error, Result};
 
 impl Directory {
     /// Like [`crate::Directories::commit_edit`] on the file of `entry`, but fails with
-    /// [`Error::EntryChanged`] unless the name still refers to that file when the edit commits.
+    /// [`Error::EntryChanged`] unless the name still refers to that file when the edit commits,
+    /// and `parent_names` lead from the root to this directory just before that.
     ///
     /// It makes two versions of the directory. An indeterminate write is always one of the file.
-    pub async fn commit_to_entry(&self, entry: &Entry, edit: Edit) -> Result<WriteReceipt> {
+    pub async fn commit_to_entry(
+        &self,
+        parent_names: &[Vec<u8>],
+        entry: &Entry,
+        edit: Edit,
+    ) -> Result<WriteReceipt> {
         if !entry.is_writable() {
             return Err(ClientError::PermissionDenied { required: "write" }.into());
         }
@@ -25,7 +31,7 @@ impl Directory {
         let may_retry = edit.should_retry_conflicts() && edit.get_base_version().is_none();
         let mut backoff = Backoff::new(self.get_entropy());
         loop {
-            match Box::pin(self.commit_under_lock(entry, &file, edit.clone())).await {
+            match Box::pin(self.commit_under_lock(parent_names, entry, &file, edit.clone())).await {
                 Err(Error::Client(ClientError::Conflict { .. })) if may_retry => {}
                 result => return result,
             }
@@ -35,6 +41,7 @@ impl Directory {
 
     async fn commit_under_lock(
         &self,
+        parent_names: &[Vec<u8>],
         entry: &Entry,
         file: &File,
         edit: Edit,
@@ -58,7 +65,8 @@ impl Directory {
             }
         }
         let id = self.get_entropy().generate_u128();
-        let decision = Decision { id, file: file.clone(), base_version: Some(base) };
+        let decision =
+            Decision { id, file: file.clone(), base_version: Some(base), commit_key: None };
         let (name, file_id) = (entry.name.clone(), entry.file_id);
         let lock_entry = move |tree: &mut Tree| {
             check_plan(tree.get_entry(&name)?.is_some_and(|stored| stored.file_id == file_id))?;
@@ -67,11 +75,15 @@ impl Directory {
         };
         let keys = self.write_intents(&decision, lock_entry).await?;
         let keys = keys.ok_or_else(|| Error::EntryChanged(entry.name.clone()))?;
-        let result = self.directories.commit_edit(file, edit.if_version(base)).await;
+        let commit = async {
+            self.check_path(parent_names).await?;
+            Ok(self.directories.commit_edit(file, edit.if_version(base)).await?)
+        };
+        let result: Result<_> = commit.await;
         // An indeterminate edit may still commit, so its lock stays.
-        if !matches!(result, Err(ClientError::Indeterminate { .. } | ClientError::Unavailable(_))) {
+        if !result.as_ref().is_err_and(|error| error.is_indeterminate() || error.is_unavailable()) {
             let _ = self.apply_intents(keys, id, Outcome::Aborted).await;
         }
-        Ok(result?)
+        result
     }
 }

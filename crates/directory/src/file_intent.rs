@@ -55,8 +55,7 @@ impl FileState {
     }
 
     fn apply_outcome(self, outcome: Outcome) -> Self {
-        let is_replaced =
-            if outcome == Outcome::Committed { self.is_replaced } else { self.was_replaced };
+        let is_replaced = if outcome.is_committed() { self.is_replaced } else { self.was_replaced };
         Self { was_replaced: is_replaced, is_replaced, ..self }
     }
 
@@ -173,7 +172,9 @@ impl Directories {
         let capability = Capability::Write(derive_record_key(file_key, id));
         let force_outcome = async {
             let file = self.get_client().open_file(&capability).await?;
-            Decision { id, file, base_version: None }.force_outcome(DECISION_TIMEOUT).await
+            Decision { id, file, base_version: None, commit_key: None }
+                .force_outcome(DECISION_TIMEOUT)
+                .await
         };
         match force_outcome.await {
             Err(Error::Deleted) => Ok(Outcome::Aborted),

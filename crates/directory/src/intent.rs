@@ -12,7 +12,7 @@ use truckee_format::encode_to_vec;
 
 use crate::Error;
 use crate::decision::{Outcome, StoredDecision, TransactionId};
-use crate::entry::{KeySpace, MoveMarker, decode_value};
+use crate::entry::{KeySpace, MoveMarker, Sealer, decode_value, unseal_value};
 use crate::page::{DirectoryState, Record};
 use crate::tree::{Interruption, Tree, TreeResult};
 
@@ -23,11 +23,19 @@ struct Intent {
     decision: StoredDecision,
     old_value: Option<Vec<u8>>,
     new_value: Option<Vec<u8>>,
+    /// Whether `new_value` is sealed with the transaction's commit key.
+    is_sealed: bool,
 }
 
 impl Intent {
-    fn into_value(self, outcome: Outcome) -> Option<Vec<u8>> {
-        if outcome == Outcome::Committed { self.new_value } else { self.old_value }
+    fn into_value(self, outcome: Outcome) -> crate::Result<Option<Vec<u8>>> {
+        match (outcome, self.new_value) {
+            (Outcome::Aborted, _) => Ok(self.old_value),
+            (Outcome::Committed(key), Some(sealed)) if self.is_sealed => {
+                unseal_value(&key.to_read_key(), &sealed).map(Some)
+            }
+            (Outcome::Committed(_), value) => Ok(value),
+        }
     }
 }
 
@@ -71,6 +79,8 @@ pub(crate) struct IntentContext {
     pub(crate) ignores_locks: bool,
     /// If set, each write becomes an intent of this transaction.
     pub(crate) decision: Option<StoredDecision>,
+    /// Seals the new entries in those intents.
+    pub(crate) entry_sealer: Option<Sealer>,
     /// The keys of those intents.
     pub(crate) written_keys: BTreeSet<Bytes>,
 }
@@ -94,7 +104,7 @@ impl Tree<'_> {
                 Err(Obstacle::Intent { key: record.key, decision: intent.decision.clone().into() })?
             }
         };
-        Ok(intent.into_value(outcome).map(Bytes::from))
+        Ok(intent.into_value(outcome)?.map(Bytes::from))
     }
 
     pub(crate) fn get_value(&self, key: &[u8]) -> TreeResult<Option<Bytes>> {
@@ -146,8 +156,15 @@ impl Tree<'_> {
         if let Some(record) = self.get_record(key)?.filter(|record| record.is_intent) {
             old_value = decode_value::<Intent>(&record.value)?.old_value;
         }
+        let is_changed_entry = key.starts_with(&[KeySpace::Name as u8]) && old_value != new_value;
+        let (new_value, is_sealed) = match (&self.context.entry_sealer, new_value) {
+            (Some(sealer), Some(entry)) if is_changed_entry => {
+                (Some(sealer.seal_value(&entry)), true)
+            }
+            (_, value) => (value, false),
+        };
         let (key, intent) =
-            (Bytes::copy_from_slice(key), Intent { decision, old_value, new_value });
+            (Bytes::copy_from_slice(key), Intent { decision, old_value, new_value, is_sealed });
         self.context.written_keys.insert(key.clone());
         self.put_record(Record { key, value: encode_to_vec(&intent).into(), is_intent: true })
     }
@@ -169,10 +186,10 @@ impl Tree<'_> {
         let record = self.get_record(key)?.filter(|record| record.is_intent);
         let intent = record.map(|record| decode_value::<Intent>(&record.value)).transpose()?;
         let Some(intent) = intent.filter(|intent| intent.decision.id == id) else { return Ok(()) };
-        self.has_changed_names |= outcome == Outcome::Committed
+        self.has_changed_names |= outcome.is_committed()
             && key.starts_with(&[KeySpace::Name as u8])
             && intent.old_value != intent.new_value;
-        let mut value = intent.into_value(outcome);
+        let mut value = intent.into_value(outcome)?;
         if key == build_state_key() {
             self.set_header_state(decode_value(&value.take().unwrap_or_default())?)?;
         }

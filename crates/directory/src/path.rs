@@ -97,6 +97,17 @@ impl Directory {
         self.follow_path(parent_names, &read_entry).await
     }
 
+    /// Fails with [`Error::EntryChanged`] unless `names` still lead from the root to this directory.
+    pub(crate) async fn check_path(&self, names: &[Vec<u8>]) -> Result<()> {
+        match self.get_root().open_path(names).await {
+            Ok(directory) if directory.get_file_id() == self.get_file_id() => Ok(()),
+            Ok(_) | Err(Error::NotFound(_) | Error::NotDirectory) => {
+                Err(Error::EntryChanged(names.join(&b'/')))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
     /// Opens the directory that `names` lead to. Symbolic links are not followed.
     pub async fn open_path(&self, names: &[Vec<u8>]) -> Result<Self> {
         let mut directory = self.clone();

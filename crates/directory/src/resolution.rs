@@ -9,6 +9,7 @@ use truckee_client::Version;
 
 use crate::backoff::CONTENTION_TIMEOUT;
 use crate::decision::{DECISION_TIMEOUT, Decision, Outcome, StoredDecision, TransactionId};
+use crate::entry::Sealer;
 use crate::intent::{IntentContext, Obstacle, Outcomes};
 use crate::tree::{Interruption, Tree, TreeResult};
 use crate::{Directory, Error, Result};
@@ -96,7 +97,7 @@ impl Directory {
                 // A transaction that is undecided now was undecided when the snapshot was current.
                 context.outcomes.insert(id, outcome.unwrap_or(Outcome::Aborted));
                 final_outcomes.extend(outcome.map(|outcome| (id, outcome)));
-                let is_committed = outcome == Some(Outcome::Committed);
+                let is_committed = outcome.is_some_and(Outcome::is_committed);
                 if is_marker || (is_committed && restart_count < MAX_READ_RESTARTS) {
                     restart_count += 1;
                     break;
@@ -204,7 +205,10 @@ impl Directory {
     ) -> Result<Option<T>> {
         let mut context = IntentContext::default();
         if let Some(decision) = decision {
-            context.outcomes.insert(decision.id, Outcome::Committed);
+            let (key, entropy) = (decision.commit_key, self.get_entropy());
+            context.outcomes.insert(decision.id, key.map_or(Outcome::Aborted, Outcome::Committed));
+            context.entry_sealer =
+                key.map(|key| Sealer::from_key(key.to_read_key(), entropy.clone()));
             context.decision = Some(decision.to_stored(self.get_sealer()?)?);
         }
         let (deadline, mut attempt_count) = (Instant::now() + CONTENTION_TIMEOUT, 0);

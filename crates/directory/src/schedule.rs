@@ -14,6 +14,9 @@ use crate::page::Record;
 use crate::tree::Tree;
 use crate::{Directory, Error, PurgeReport, Result, TrashId};
 
+/// How long after the start of a tree's removal or restoration a collector checks its state.
+const CLOSURE_DELAY_MS: u64 = 30_000;
+
 fn build_schedule_key(due_ms: u64, suffix: &[u8]) -> Vec<u8> {
     KeySpace::PurgeSchedule.build_key(&[&due_ms.to_be_bytes(), suffix].concat())
 }
@@ -46,7 +49,11 @@ impl Directory {
     ) -> Result<()> {
         let capability = self.get_sealer()?.unseal_capability(&record.value)?;
         let directory = self.directories.open_below_root(&capability, Some(&self.shared)).await?;
-        let next_ms = match directory.free_expired_files(now_ms, report).await {
+        let visit_directory = async {
+            Box::pin(directory.close_removed_tree()).await?;
+            directory.free_expired_files(now_ms, report).await
+        };
+        let next_ms = match visit_directory.await {
             Err(error) if error.is_deleted() => None,
             result => result?,
         };
@@ -96,6 +103,12 @@ impl Directory {
             scheduled_ms.store(due_ms, Ordering::Relaxed);
         }
         Ok(())
+    }
+
+    /// Makes a collector close the directories below this one, if it is in the trash by then.
+    pub(crate) async fn schedule_closure(&self) -> Result<()> {
+        let due_ms = self.directories.get_time_ms() + CLOSURE_DELAY_MS;
+        self.add_to_schedule(self.build_shared_key(due_ms)).await
     }
 
     async fn add_to_schedule(&self, key: Vec<u8>) -> Result<()> {

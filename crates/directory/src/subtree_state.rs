@@ -42,6 +42,32 @@ impl Directory {
         self.set_descendant_states(entry, DirectoryState::Active, None).await
     }
 
+    /// Closes all below this directory if it is in the trash, as an interrupted removal leaves it.
+    pub(crate) async fn close_removed_tree(&self) -> Result<()> {
+        match self.read_settled_tree(None, |tree| tree.get_state()).await? {
+            state @ DirectoryState::Removed => self.set_subtree_state(state, Some(state)).await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn set_subtree_state(
+        &self,
+        state: DirectoryState,
+        parent_state: Option<DirectoryState>,
+    ) -> Result<()> {
+        let (mut visited, mut pending) = (BTreeSet::from([self.get_file_id()]), vec![self.clone()]);
+        while let Some(parent) = pending.pop() {
+            let mut entries = parent.list_owning_entries(None).await?;
+            entries
+                .retain(|entry| entry.kind == FileKind::Directory && visited.insert(entry.file_id));
+            let steps = stream::iter(entries)
+                .map(|entry| parent.set_child_state(entry, state, parent_state));
+            let children: Vec<_> = steps.buffered(MAX_CONCURRENT_FILES).try_collect().await?;
+            pending.extend(children.into_iter().flatten());
+        }
+        Ok(())
+    }
+
     async fn set_descendant_states(
         &self,
         entry: &Entry,
@@ -49,19 +75,11 @@ impl Directory {
         parent_state: Option<DirectoryState>,
     ) {
         let propagate = async {
-            let mut visited = BTreeSet::from([entry.file_id]);
-            let mut pending = vec![self.open_directory(entry).await?];
-            while let Some(parent) = pending.pop() {
-                let mut entries = parent.list_owning_entries(None).await?;
-                entries.retain(|entry| {
-                    entry.kind == FileKind::Directory && visited.insert(entry.file_id)
-                });
-                let steps = stream::iter(entries)
-                    .map(|entry| parent.set_child_state(entry, state, parent_state));
-                let children: Vec<_> = steps.buffered(MAX_CONCURRENT_FILES).try_collect().await?;
-                pending.extend(children.into_iter().flatten());
+            let top = self.open_directory(entry).await?;
+            if parent_state.is_none() && top.read_tree(|tree| tree.has_entries()).await? {
+                top.schedule_closure().await?;
             }
-            Ok::<_, Error>(())
+            top.set_subtree_state(state, parent_state).await
         };
         if entry.kind == FileKind::Directory
             && entry.is_owner

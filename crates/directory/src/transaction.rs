@@ -17,7 +17,7 @@ use truckee_format::WriteKey;
 
 use crate::ancestry::DirectoryMove;
 use crate::creation::PendingFile;
-use crate::decision::{Decision, Outcome};
+use crate::decision::{CommitKey, Decision, Outcome};
 use crate::file_intent::{apply_file_intent, derive_record_key};
 use crate::tree::{Tree, TreeResult};
 use crate::{Directory, Error, Result};
@@ -101,7 +101,10 @@ impl Transaction {
         };
         let mut intents = Intents::default();
         match self.write_intents(&decision, &mut intents).await.map_err(Error::into_definite) {
-            Ok(true) => self.decide_and_apply(decision, record, intents, Outcome::Committed).await,
+            Ok(true) => {
+                let key = decision.commit_key.expect("the coordinator has the key");
+                self.decide_and_apply(decision, record, intents, Outcome::Committed(key)).await
+            }
             Ok(false) => self.decide_and_apply(decision, record, intents, Outcome::Aborted).await,
             Err(error) => {
                 let abort = self.decide_and_apply(decision, record, intents, Outcome::Aborted);
@@ -138,7 +141,8 @@ impl Transaction {
             result => result?,
         };
         let id = ids[&file.get_capability().get_file_id()];
-        Ok(Some((Decision { id, file, base_version: None }, record)))
+        let commit_key = Some(CommitKey(entropy.generate_bytes()));
+        Ok(Some((Decision { id, file, base_version: None, commit_key }, record)))
     }
 
     /// Step 1. Returns whether the plan was current.
@@ -173,7 +177,7 @@ impl Transaction {
 
     fn set_replaced_locally(&self, outcome: Outcome) {
         if let Some(step) = &self.file_step {
-            let is_replaced = step.is_replaced && outcome == Outcome::Committed;
+            let is_replaced = step.is_replaced && outcome.is_committed();
             let file_id = step.file.get_capability().get_file_id();
             self.home.directories.set_replaced_locally(&file_id, is_replaced);
         }
@@ -219,7 +223,7 @@ impl Transaction {
         let (_, _, file_version) =
             tokio::join!(biased; apply_in_directories, record.remove_record(), apply_in_file);
         Ok(match outcome {
-            Outcome::Committed => Attempt::Committed,
+            Outcome::Committed(_) => Attempt::Committed,
             Outcome::Aborted => Attempt::Aborted { file_version },
         })
     }

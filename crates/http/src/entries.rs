@@ -7,7 +7,7 @@ use truckee_directory::{Attributes, FileKind, Precondition, mark_modified};
 
 use crate::conditions::{Conditions, Resource};
 use crate::failure::{Failure, build_response};
-use crate::gateway::Target;
+use crate::gateway::{Parent, Target};
 use crate::route::{parse_query, parse_value};
 use crate::write::Write;
 use crate::{Gateway, Request, Response, Result};
@@ -21,7 +21,7 @@ impl Gateway {
         let ([recursive], conditions) =
             (parse_query(request, ["recursive"])?, Conditions::parse(request)?);
         let is_recursive = recursive.map_or(Ok(false), |value| parse_value("recursive", &value))?;
-        let Target::Child(parent, name) = &target else {
+        let Target::Child(Parent { directory: parent, .. }, name) = &target else {
             let resource = self.open_resource(&target).await?;
             resource.check_write_capability()?;
             let mut edit = mark_modified(Edit::new()).delete_file();
@@ -55,7 +55,7 @@ impl Gateway {
         target: Target,
     ) -> Result<Response> {
         parse_query(request, [])?;
-        let Target::Child(parent, name) = target else {
+        let Target::Child(Parent { directory: parent, .. }, name) = target else {
             return Err(Failure::from_bad_request("MKCOL needs a path below a directory"));
         };
         if !body.is_end_stream() {

@@ -1,6 +1,7 @@
 //! Resolves a request's URL and dispatches on its method.
 
 use std::collections::BTreeSet;
+use std::mem::ManuallyDrop;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +30,9 @@ const DELETION_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Returns the capability of an alias, if it exists.
 pub type AliasResolver = Box<dyn Fn(&str) -> Option<Capability> + Send + Sync>;
+
+/// Saves a new capability on the local disk until the result is dropped. It may block.
+pub type CapabilityRecorder = Arc<dyn Fn(&Capability) -> Arc<dyn Send + Sync> + Send + Sync>;
 
 /// Bounds on what clients can hold.
 #[derive(Clone, Debug)]
@@ -60,6 +64,8 @@ pub struct GatewayOptions {
     pub token: String,
     /// Looks up the aliases of `/alias/` URLs.
     pub resolve_alias: AliasResolver,
+    /// Keeps the file of `POST /cap` reachable if the process dies before it responds.
+    pub record_capability: CapabilityRecorder,
     /// The names that `Host` may have, besides `localhost` and IP addresses.
     pub allowed_hosts: Vec<String>,
     /// Bounds on what clients can hold.
@@ -71,7 +77,14 @@ pub(crate) enum Target {
     /// The file or directory of a capability or an alias.
     Root(Capability),
     /// A name in a directory, which may not exist.
-    Child(Directory, Vec<u8>),
+    Child(Parent, Vec<u8>),
+}
+
+/// The directory that holds the last name of a URL.
+pub(crate) struct Parent {
+    pub(crate) directory: Directory,
+    /// The names that led to it from the root.
+    pub(crate) names: Vec<Vec<u8>>,
 }
 
 /// Serves HTTP requests with one client.
@@ -115,14 +128,16 @@ impl Gateway {
         }
     }
 
-    /// Deletes `file` as soon as enough of its servers answer.
-    pub(crate) fn start_deletion(&self, file: File) {
+    /// Deletes `file` as soon as enough of its servers answer. Until then `record` is not dropped, even
+    /// if the gateway stops.
+    pub(crate) fn start_deletion(&self, file: File, record: impl Send + 'static) {
+        let record = ManuallyDrop::new(record);
         let Ok(permit) = self.deletion_permits.clone().try_acquire_owned() else { return };
         tokio::spawn(async move {
             while file.delete().await.is_err_and(|error| error.is_transient()) {
                 sleep(DELETION_RETRY_DELAY).await;
             }
-            drop(permit);
+            drop((permit, ManuallyDrop::into_inner(record)));
         });
     }
 
@@ -187,7 +202,7 @@ impl Gateway {
     ) -> Result<Target> {
         let Some(name) = names.pop() else { return Ok(Target::Root(capability)) };
         let root = self.directories.open_root(&capability).await?;
-        let parent = root.open_path(&names).await?;
+        let parent = Parent { directory: root.open_path(&names).await?, names };
         self.start_trash_collector(&root);
         Ok(Target::Child(parent, name))
     }
@@ -195,7 +210,9 @@ impl Gateway {
     pub(crate) async fn open_resource(&self, target: &Target) -> Result<Resource> {
         let (capability, has_path) = match target {
             Target::Root(capability) => (capability.clone(), false),
-            Target::Child(parent, name) => (parent.get_entry(name).await?.get_capability()?, true),
+            Target::Child(parent, name) => {
+                (parent.directory.get_entry(name).await?.get_capability()?, true)
+            }
         };
         Ok(Resource { file: self.directories.get_client().open_file(&capability).await?, has_path })
     }

@@ -15,7 +15,7 @@ mod route;
 mod server;
 mod write;
 
-pub use gateway::{AliasResolver, Gateway, GatewayOptions, Limits};
+pub use gateway::{AliasResolver, CapabilityRecorder, Gateway, GatewayOptions, Limits};
 
 type Request = hyper::http::request::Parts;
 type Body = http_body_util::combinators::UnsyncBoxBody<bytes::Bytes, truckee_client::Error>;

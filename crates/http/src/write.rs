@@ -1,19 +1,20 @@
 //! PUT, PATCH and POST.
 
+use std::sync::Arc;
+
 use hyper::StatusCode;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{CONTENT_RANGE, EXPECT, LOCATION};
 use serde_json::json;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::task::spawn_blocking;
 use truckee_client::{Edit, Error, File, StreamPosition};
-use truckee_directory::{
-    Directory, Entry, FileKind, Precondition, check_modifiable, mark_modified,
-};
+use truckee_directory::{Entry, FileKind, Precondition, check_modifiable, mark_modified};
 
 use crate::body::{MAX_SMALL_BODY_BYTES, Upload, check_content_headers, require_length};
 use crate::conditions::{Conditions, Resource};
 use crate::failure::{Failure, build_json_response, build_response, set_header};
-use crate::gateway::Target;
+use crate::gateway::{Parent, Target};
 use crate::range::parse_content_range;
 use crate::route::{parse_query, parse_value};
 use crate::{Gateway, Request, Response, Result};
@@ -23,17 +24,28 @@ pub(crate) struct Write<'a> {
     pub(crate) conditions: Conditions,
     pub(crate) resource: Resource,
     /// An entry that must still name the file when the write commits.
-    pub(crate) entry: Option<(&'a Directory, Entry)>,
+    pub(crate) entry: Option<(&'a Parent, Entry)>,
 }
 
 impl<'a> Write<'a> {
-    async fn open_entry(
-        conditions: Conditions,
-        parent: &'a Directory,
-        entry: Entry,
-    ) -> Result<Self> {
-        let resource = Resource { file: parent.open_file(&entry).await?, has_path: true };
+    async fn open_entry(conditions: Conditions, parent: &'a Parent, entry: Entry) -> Result<Self> {
+        let resource = Resource { file: parent.directory.open_file(&entry).await?, has_path: true };
         Ok(Self { conditions, resource, entry: Some((parent, entry)) })
+    }
+}
+
+/// Deletes a new file unless its capability is taken for a response. Nobody else could free it.
+struct DeletionGuard<'a> {
+    gateway: &'a Gateway,
+    file: Option<File>,
+    record: Option<Arc<dyn Send + Sync>>,
+}
+
+impl Drop for DeletionGuard<'_> {
+    fn drop(&mut self) {
+        if let Some(file) = self.file.take() {
+            self.gateway.start_deletion(file, self.record.take());
+        }
     }
 }
 
@@ -102,7 +114,7 @@ impl Gateway {
         let Write { conditions, resource, entry } = write;
         let receipt = if let Some((parent, entry)) = entry {
             let _guard = self.file_locks.lock_file(entry.file_id).await;
-            let result = parent.commit_to_entry(&entry, edit).await;
+            let result = parent.directory.commit_to_entry(&parent.names, &entry, edit).await;
             result.map_err(|error| conditions.convert_entry_error(error))?
         } else {
             let result = self.directories.commit_edit(&resource.file, edit).await;
@@ -122,18 +134,21 @@ impl Gateway {
         Conditions::parse(request)?.check_absent()?;
         let file = self.directories.allocate_file().await?;
         let (edit, _permit) = self.stage_first_version(&file, body).await?;
+        let (record_capability, capability) =
+            (self.options.record_capability.clone(), file.get_capability().clone());
+        let record = spawn_blocking(move || record_capability(&capability)).await.ok();
+        // A client that disconnects cancels this future.
+        let mut guard = DeletionGuard { gateway: self, file: Some(file.clone()), record };
         let version = match file.commit(edit).await {
-            // Nobody learns the capability, so only this process can free the file.
-            Err(Error::Indeterminate { cause, .. }) => {
-                self.start_deletion(file);
-                return Err(Error::Unavailable(cause).into());
-            }
+            Err(Error::Indeterminate { cause, .. }) => return Err(Error::Unavailable(cause).into()),
             result => result?.version,
         };
         let capability = file.get_capability().expose_text();
         let mut response =
             build_json_response(StatusCode::CREATED, &json!({ "capability": capability }));
         set_header(&mut response, LOCATION, format!("/cap/{capability}"));
+        guard.file = None;
+        response.extensions_mut().insert(guard.record.take());
         Ok(Resource { file, has_path: false }.add_version_headers(response, version))
     }
 
@@ -149,7 +164,7 @@ impl Gateway {
             Target::Root(_) => {
                 Write { conditions, resource: self.open_resource(&target).await?, entry: None }
             }
-            Target::Child(parent, name) => match parent.find_entry(name).await? {
+            Target::Child(parent, name) => match parent.directory.find_entry(name).await? {
                 Some(entry) => Write::open_entry(conditions, parent, entry).await?,
                 None => return self.create_child(&conditions, body, parent, name).await,
             },
@@ -165,7 +180,7 @@ impl Gateway {
         &self,
         conditions: &Conditions,
         body: Incoming,
-        parent: &Directory,
+        Parent { directory: parent, names }: &Parent,
         name: &[u8],
     ) -> Result<Response> {
         if !parent.is_writable() {
@@ -181,7 +196,11 @@ impl Gateway {
             Err(Error::Indeterminate { cause, .. }) => return Err(Error::Unavailable(cause).into()),
             result => result?.version,
         };
-        creation.link_file().await.map_err(|error| conditions.convert_creation_error(error))?;
+        creation
+            .require_parent_path(names)
+            .link_file()
+            .await
+            .map_err(|error| conditions.convert_creation_error(error))?;
         let resource = Resource { file, has_path: true };
         Ok(resource.add_version_headers(build_response(StatusCode::CREATED, ""), version))
     }
@@ -201,7 +220,8 @@ impl Gateway {
             // Holding the name costs two versions of the directory, which a small edit pays only for a
             // condition.
             Target::Child(parent, name) if !(is_small && conditions.is_empty()) => {
-                Write::open_entry(conditions, parent, parent.get_entry(name).await?).await?
+                Write::open_entry(conditions, parent, parent.directory.get_entry(name).await?)
+                    .await?
             }
             _ => Write { conditions, resource: self.open_resource(&target).await?, entry: None },
         };

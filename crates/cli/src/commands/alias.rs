@@ -2,14 +2,13 @@
 
 use anyhow::Result;
 use truckee_client::Capability;
-use truckee_directory::{Attributes, FileKind};
 
 use crate::aliases::AliasStore;
-use crate::directories::build_directories;
 use crate::options::GlobalOptions;
 use crate::output::{print_line, sync_standard_output};
 use crate::session::{Workload, run_client};
 use crate::target::Target;
+use crate::unnamed::create_root_directory;
 
 /// Manages the names that ALIAS:path targets begin with
 ///
@@ -40,33 +39,31 @@ enum Action {
 
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
-        run_client(options, Workload::Edit, async |client| {
-            let store = AliasStore::open(client)?;
-            match self.action.unwrap_or(Action::List) {
-                Action::Create { name } => {
-                    store.check_vacancy(&name)?;
-                    let attributes = Attributes::new(FileKind::Directory);
-                    let root = build_directories(client).create_root(attributes).await?;
-                    store.add_alias(&name, root.get_capability())
-                }
-                Action::Add { name, target } => {
-                    store.add_alias(&name, &target.resolve_capability(client).await?)
-                }
-                Action::List => store.list_aliases()?.iter().try_for_each(|name| {
-                    let access = match store.load_alias(name)? {
-                        Capability::Write(_) => "write",
-                        Capability::Read(..) => "read",
-                        Capability::Verify(_) => "verify",
-                    };
-                    print_line(format_args!("{name}\t{access}"))
-                }),
-                Action::Show { name } => print_line(store.load_alias(&name)?.expose_text()),
-                Action::Remove { name } => {
-                    print_line(store.load_alias(&name)?.expose_text())?;
-                    sync_standard_output()?;
-                    store.remove_alias(&name)
-                }
+        let store = run_client(options, Workload::Query, async |client| AliasStore::open(client))?;
+        match self.action.unwrap_or(Action::List) {
+            Action::Create { name } => {
+                store.check_vacancy(&name)?;
+                create_root_directory(options, Default::default(), |root| {
+                    store.add_alias(&name, root)
+                })
             }
-        })
+            Action::Add { name, target } => run_client(options, Workload::Query, async |client| {
+                store.add_alias(&name, &target.resolve_capability(client).await?)
+            }),
+            Action::List => store.list_aliases()?.iter().try_for_each(|name| {
+                let access = match store.load_alias(name)? {
+                    Capability::Write(_) => "write",
+                    Capability::Read(..) => "read",
+                    Capability::Verify(_) => "verify",
+                };
+                print_line(format_args!("{name}\t{access}"))
+            }),
+            Action::Show { name } => print_line(store.load_alias(&name)?.expose_text()),
+            Action::Remove { name } => {
+                print_line(store.load_alias(&name)?.expose_text())?;
+                sync_standard_output()?;
+                store.remove_alias(&name)
+            }
+        }
     }
 }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -21,6 +22,7 @@ use crate::runtime::{Threading, run_future};
 use crate::session::connect_client;
 use crate::signals::listen_for_shutdown;
 use crate::units::parse_timeout;
+use crate::unnamed::report_unconfirmed_files;
 
 /// The token file is one header line, so that `curl -H @FILE` keeps the token out of `ps`.
 const TOKEN_PREFIX: &str = "Authorization: Bearer ";
@@ -112,9 +114,14 @@ impl Arguments {
                 }
             };
             let aliases = AliasStore::open(&client)?;
+            let unconfirmed = AliasStore::open_unconfirmed(&client)?;
+            report_unconfirmed_files(&unconfirmed);
             let settings = GatewayOptions {
                 token: load_token(&token_path, &client)?,
                 resolve_alias: Box::new(move |name| aliases.load_alias(name).ok()),
+                record_capability: Arc::new(move |capability| {
+                    Arc::new(unconfirmed.add_temporary(capability).ok())
+                }),
                 allowed_hosts: self.allow_host.clone(),
                 limits: self.build_limits(),
             };

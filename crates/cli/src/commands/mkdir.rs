@@ -8,6 +8,7 @@ use crate::options::{EncodingOptions, GlobalOptions};
 use crate::output::print_new_capability;
 use crate::session::{Workload, run_client};
 use crate::target::Target;
+use crate::unnamed::create_root_directory;
 
 /// Makes a directory. Without a target, prints the write capability of a new root
 #[derive(clap::Args)]
@@ -26,26 +27,20 @@ impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         let settings =
             DirectoryOptions { encoding: self.encoding.to_encoding()?, ..Default::default() };
+        let Some(target) = &self.target else {
+            return create_root_directory(options, settings, print_new_capability);
+        };
         run_client(options, Workload::Edit, async |client| {
             let directories = Directories::new(client.clone(), settings);
-            let attributes = Attributes::new(FileKind::Directory);
-            let directory = match &self.target {
-                None => {
-                    return print_new_capability(
-                        directories.create_root(attributes).await?.get_capability(),
-                    );
+            let directory = if self.parents {
+                let mut directory = target.open_names(&directories, &[]).await?;
+                for name in target.list_names()? {
+                    directory = ensure_directory(&directory, &name).await?;
                 }
-                Some(target) if self.parents => {
-                    let mut directory = target.open_names(&directories, &[]).await?;
-                    for name in target.list_names()? {
-                        directory = ensure_directory(&directory, &name).await?;
-                    }
-                    directory
-                }
-                Some(target) => {
-                    let (parent, name) = target.require_parent(&directories).await?;
-                    parent.create_directory(&name, attributes).await?.1
-                }
+                directory
+            } else {
+                let (parent, name) = target.require_parent(&directories).await?;
+                parent.create_directory(&name, Attributes::new(FileKind::Directory)).await?.1
             };
             purge_expired_trash(&directory).await;
             Ok(())

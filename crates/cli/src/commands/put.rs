@@ -56,12 +56,14 @@ impl Arguments {
                 print_version(directories.commit_edit(&file, edit).await?.version);
                 return Ok(());
             };
+            let mut parent_names = target.list_names()?;
+            parent_names.pop();
             let receipt = match parent.find_entry(&name).await? {
                 Some(entry) => {
                     check_encoding()?;
                     let file = parent.open_file(&entry).await?;
                     let edit = source.stage_edit(&file, StreamPosition::Replace, settings).await?;
-                    match parent.commit_to_entry(&entry, edit).await {
+                    match parent.commit_to_entry(&parent_names, &entry, edit).await {
                         // An indeterminate write is resolved on the file, and not on its parent.
                         Err(Error::Client(error)) => return Err(error.into()),
                         result => result?,
@@ -72,12 +74,15 @@ impl Arguments {
                     let write_source = async |file: &File| {
                         file.commit(source.stage_first_version(file, settings).await?).await
                     };
-                    let result = parent.store_file(
-                        &name,
-                        FileKind::File,
-                        Precondition::Absent,
-                        write_source,
-                    );
+                    let result = async {
+                        let creation = parent
+                            .begin_creation(&name, FileKind::File, Precondition::Absent)
+                            .await?;
+                        creation
+                            .require_parent_path(&parent_names)
+                            .store_and_link(write_source)
+                            .await
+                    };
                     result.await.map_err(LostRace::from_creation)?.1
                 }
             };

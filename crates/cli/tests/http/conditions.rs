@@ -127,6 +127,25 @@ fn write_to_a_path_fails_if_the_name_changes_during_its_upload() {
 }
 
 #[test]
+fn upload_fails_if_a_directory_on_its_path_is_renamed_meanwhile() {
+    let gateway = Gateway::start(&[]);
+    let grid = &gateway.grid;
+    for (name, condition, status) in [("f", "If-Match: *", "412"), ("g", "Accept: */*", "409")] {
+        grid.run(&["mkdir", "-p", "main:film/shot"]).expect_text();
+        gateway.send_request("PUT /alias/main/film/shot/f", &[], b"original").expect_status(201);
+        let headers = [condition, "Expect: 100-continue", "Content-Length: 4"];
+        let mut socket = gateway.send_head(&format!("PUT /alias/main/film/shot/{name}"), &headers);
+        socket.read_exact(&mut [0; b"HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+        let backup = format!("main:backup-{name}");
+        grid.run(&["mv", "main:film", &backup]).expect_text();
+        socket.write_all(b"lost").unwrap();
+        assert_eq!(&read_to_end(socket)[9..12], status);
+        assert_eq!(grid.run(&["ls", &format!("{backup}/shot")]).expect_text(), "f");
+        grid.assert_contents(&format!("{backup}/shot/f"), b"original");
+    }
+}
+
+#[test]
 fn racing_puts_to_a_path_all_succeed_unless_they_are_conditional() {
     let gateway = Gateway::start(&[]);
     let race_puts = |headers: &[&str]| {

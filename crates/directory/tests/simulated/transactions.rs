@@ -125,7 +125,7 @@ fn a_paused_move_and_a_rename_through_another_root_have_one_winner() {
             let project = create_directory(&fixture.root, &delay_ms.to_string()).await;
             let (source, destination) =
                 (create_directory(&project, "a").await, create_directory(&project, "b").await);
-            create_file(&source, "f").await;
+            let file = create_file(&source, "f").await;
             let (mover, mover_root) =
                 fixture.open_capability(project.get_capability(), LONG_RETENTION).await;
             let (from, to) = (open_path(&mover_root, "a").await, open_path(&mover_root, "b").await);
@@ -143,8 +143,10 @@ fn a_paused_move_and_a_rename_through_another_root_have_one_winner() {
                     assert!(!contains_secret(directory, other.get_capability()).await);
                 }
                 assert_eq!(name_count, 1);
+                let is_revealed = contains_secret(&destination, file.get_capability()).await;
                 let root = directories.open_root(source.get_capability()).await.unwrap();
                 let result = root.rename_entry(b"f", &root, b"g", Any).await;
+                assert!(!(is_revealed && result.is_ok()), "an aborted move has revealed the key");
                 network.set_paused(mover.process.get_node(), false);
                 (has_intent, result)
             };
@@ -207,7 +209,7 @@ fn a_commit_to_an_entry_never_changes_the_file_after_it_was_renamed() {
                 network.set_paused(client.process.get_node(), false);
                 (has_intent, contents)
             };
-            let commit = writer.commit_to_entry(&entry, Edit::new().write(0, "new"));
+            let commit = writer.commit_to_entry(&[], &entry, Edit::new().write(0, "new"));
             let (result, (has_intent, contents)) = tokio::join!(biased; commit, rename);
             assert_eq!(contents, if result.is_ok() { "new" } else { "f" }, "{result:?}");
             assert_eq!(file.read(0, 100).await.unwrap().data, contents);

@@ -216,3 +216,44 @@ fn a_restore_that_crashes_at_any_point_leaves_no_visible_directory_closed() {
         }
     });
 }
+
+#[test]
+fn a_collector_closes_the_tree_of_a_removal_or_restore_that_crashed_at_any_point() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (_collector, later_root) = fixture.connect_later_client(Duration::from_secs(60)).await;
+        let (_remover, local_root) = fixture.connect_client(LONG_RETENTION).await;
+        for is_restore in [false, true] {
+            for write_count in (0..).step_by(17) {
+                let name = format!("{is_restore}-{write_count}");
+                let parent = create_directory(&local_root, &name).await;
+                let inner =
+                    create_directory(&create_directory(&parent, "tree").await, "inner").await;
+                if is_restore {
+                    parent.remove_tree(b"tree", Any).await.unwrap();
+                    purge_trash(&later_root).await;
+                }
+                let trashed = parent.list_trash().await.unwrap().pop();
+                let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+                let directory = open_path(&root, &name).await;
+                let operation = async move {
+                    match trashed {
+                        Some(trashed) => {
+                            directory.restore_entry(trashed.id, b"tree").await.map(drop)
+                        }
+                        None => directory.remove_tree(b"tree", Any).await,
+                    }
+                };
+                let has_finished =
+                    crate::faults::run_until_crash(&fixture, &client, write_count, operation).await;
+                purge_trash(&later_root).await;
+                let is_listed = parent.find_entry(b"tree").await.unwrap().is_some();
+                let result = inner.create_file(b"scene", Attributes::default(), "").await;
+                assert_eq!(result.is_ok(), is_listed, "{name}");
+                if has_finished {
+                    break;
+                }
+            }
+        }
+    });
+}

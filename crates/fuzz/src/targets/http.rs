@@ -43,7 +43,14 @@ pub(super) fn serve_stream(bytes: &[u8]) -> Verdict {
             _ => None,
         });
         let (token, limits) = ("t".into(), Limits::default());
-        let options = GatewayOptions { token, resolve_alias, allowed_hosts: Vec::new(), limits };
+        let record_capability = std::sync::Arc::new(|_: &_| std::sync::Arc::new(()) as _);
+        let options = GatewayOptions {
+            token,
+            resolve_alias,
+            record_capability,
+            allowed_hosts: Vec::new(),
+            limits,
+        };
         let gateway = Gateway::new(open_directories(&grid), options);
         let service =
             service_fn(|request| gateway.clone().handle_request(request).map(Ok::<_, Infallible>));
