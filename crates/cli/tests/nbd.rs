@@ -10,6 +10,8 @@ use std::process::{Child, ChildStderr, Command, Stdio};
 use common::{Grid, Outcome, generate_data, send_signal, wait_until};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+use truckee_client::Version;
 
 /// A running `truckee nbd`. Dropping it kills the process.
 struct Export {
@@ -199,12 +201,16 @@ fn rival_writer_makes_fio_fail_and_keeps_the_last_version() {
     grid.run(&["nbd", &capability, "--listen", "x.sock"]).expect_failure(3, "locked by");
     assert!(fio.try_wait().unwrap().is_none(), "a refused writer has made fio fail");
     grid.run(&["lock", "break", &capability]).expect_text();
-    grid.run_with_input(&arguments, b"rival").expect_text();
-    let rival_contents = grid.run(&["get", &capability, "-"]).expect_bytes();
+    let rival_version = grid.run_with_input(&arguments, b"rival").expect_text();
     assert_ne!(Outcome::wait_for_child(fio).exit_code, Some(0));
 
     assert_ne!(run_tool(&grid, &build_fio_command(&export, "")).exit_code, Some(0));
-    grid.assert_contents(&capability, &rival_contents);
+    // Taking the lease back may add a version, but none that changes the bytes.
+    Runtime::new().unwrap().block_on(async {
+        let file = grid.connect_client().open_file(&capability.parse().unwrap()).await.unwrap();
+        let rival = file.fetch_past_status(Version(rival_version.parse().unwrap())).await.unwrap();
+        assert_eq!(file.get_status().await.unwrap().content_id, rival.content_id);
+    });
     assert_eq!(
         &run_tool(&grid, &format!("nbdcopy {} -", export.uri)).expect_bytes()[..5],
         b"rival"
