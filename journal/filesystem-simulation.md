@@ -63,7 +63,9 @@ Wrong guesses in the harness and the model:
   or a new write to a file that the same mount has replaced.
 - A purge with an unknown outcome does not commute with a listing of the trash. That caused 15 false alarms in 960 seeds.
 - The programs on real mounts are threads of one process, so they share base versions. A save there excludes local reads,
-  and `ESTALE` for a rename or an overwrite needs no cause.
+  and `ESTALE` for a rename or an overwrite needs no cause. The error looked like a wrong read: two threads saved
+  one file, the second one's read renewed the first one's base, and both renames succeeded. The model allowed that only in the
+  opposite order, so the checker blamed the next read. All four recorded histories with that symptom have this shape.
 
 On real mounts, only saves rename over a target. Linux looks up a rename's two names in turn, and should return 0 by
 itself if another client makes the same rename in between. That case was not reproduced.

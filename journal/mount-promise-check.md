@@ -62,7 +62,6 @@ while no quorum exists. The final integrity check has no such exception.
 
 - A store into an unlocked mapping without `msync` reaches only the recovery directory if another client writes first.
 - An editor that created a file has never read it, so its second save replaces another client's edit.
-- Reading only a file's first bytes again makes a stale save acceptable.
 - `syncfs` from a program other than `sync` commits nothing on the kernel that was used, which withholds the call.
 - `flock` on a directory excludes only within one mount.
 

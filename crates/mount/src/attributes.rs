@@ -131,6 +131,9 @@ impl Volume {
         };
         if let Some(session) = self.write_back.find_session(node.get_file_id()) {
             session.refresh_caller_pages(caller).await;
+            if handle.is_some() && node.get_pin().is_none() && !session.has_pages(number) {
+                Box::pin(self.raise_kernel_size(&node, file_attr.size)).await?;
+            }
             session.prepare_size_reply(number, file_attr.size, handle.is_some()).await?;
         }
         Ok(file_attr)

@@ -5,7 +5,7 @@ use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, Whence, WriteFlags};
 use rustix::fs::OFlags;
 
 use crate::attributes::check_file_size;
-use crate::calls::{Continuation, MAX_WRITE_BYTES};
+use crate::calls::{CallKind, Continuation, MAX_WRITE_BYTES};
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::open_file::{OpenFile, has_flag};
@@ -27,10 +27,9 @@ impl Volume {
         let OpenFile { session, reader, runs, read_calls, base, .. } = &*open_file;
         let bytes = offset..offset.saturating_add(length.into());
         session.check_reader(handle)?;
-        let find_extent = || {
-            let continuation =
-                read_calls.classify_request(&*self.kernel, caller, bytes.clone(), false);
-            if continuation != Continuation::None || length as usize >= MAX_WRITE_BYTES {
+        let find_extent = |request: &_| {
+            let continuation = read_calls.classify_request(&*self.kernel, request);
+            if continuation == Continuation::Certain || length as usize >= MAX_WRITE_BYTES {
                 ReadExtent::MoreRequests
             } else if open_file
                 .node
@@ -42,19 +41,29 @@ impl Volume {
             {
                 // Python and Go ask for one byte past the size, and then read on until the end.
                 ReadExtent::WholeFile
+            } else if continuation == Continuation::Possible {
+                ReadExtent::Unknown
             } else {
                 ReadExtent::OnlyRequest
             }
         };
         let (view, data) = match reader.is_pinned() {
             true => reader.read_range(bytes.clone()).await?,
-            false => runs.read_range(session, reader, (caller, bytes.clone()), find_extent).await?,
+            false => {
+                let request = read_calls.describe_request(
+                    &*self.kernel,
+                    caller,
+                    bytes.clone(),
+                    CallKind::Read,
+                );
+                runs.read_range(session, reader, &request, find_extent).await?
+            }
         };
         if self.options.pins_open_files && open_file.can_write {
             session.check_base(handle)?;
         }
         session.finish_read(handle, view.get_status())?;
-        base.record_read(offset, view.get_status().content_id);
+        base.record_read(offset, data.len(), view.get_status().content_id, session.get_size());
         Ok(data)
     }
 
@@ -92,7 +101,7 @@ impl Volume {
             // This reply lowers the size to `offset`, which voids the short read before it.
             open_file.session.wait_for_short_reads().await;
         }
-        open_file.base.record_read(offset, content_id);
+        open_file.base.record_read(offset, data.len(), content_id, open_file.session.get_size());
         Ok(data)
     }
 
@@ -105,7 +114,7 @@ impl Volume {
         (flags, write_flags): (OpenFlags, WriteFlags),
         caller: ThreadId,
     ) -> Result<()> {
-        let OpenFile { session, runs, write_calls, base, .. } =
+        let OpenFile { node, session, runs, write_calls, base, .. } =
             &*self.open_files.get_handle(handle)?;
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             return session.write_pages(handle, offset, data).await;
@@ -113,14 +122,21 @@ impl Volume {
         runs.end_runs();
         let (is_append, is_synchronous) =
             (has_flag(flags, OFlags::APPEND), has_flag(flags, OFlags::SYNC));
-        let (bytes, is_durable) =
-            (offset..offset.saturating_add(data.len() as u64), is_append || is_synchronous);
+        let kind = match (is_synchronous, is_append) {
+            (true, _) => CallKind::SynchronousWrite,
+            (false, true) => CallKind::Append,
+            (false, false) => CallKind::BufferedWrite,
+        };
+        let bytes = offset..offset.saturating_add(data.len() as u64);
+        node.record_extension(bytes.end);
+        let call_request = write_calls.describe_request(&*self.kernel, caller, bytes, kind);
         let request = WriteRequest {
             handle,
             caller,
             offset,
             data,
-            continuation: write_calls.classify_request(&*self.kernel, caller, bytes, is_durable),
+            continuation: write_calls.classify_request(&*self.kernel, &call_request),
+            counters: call_request.counters,
             is_append,
             is_synchronous,
             drops_privileges: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
@@ -147,6 +163,7 @@ impl Volume {
         }
         let keeps_size = mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
         let min_size = if keeps_size { 0 } else { check_file_size(end)? };
+        open_file.node.record_extension(min_size);
         let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
         let result = open_file.session.change_extents((handle, caller), false, |changes| {
             changes.set_size(changes.get_size().max(min_size));
@@ -165,6 +182,7 @@ impl Volume {
         whence: Whence,
     ) -> Result<u64> {
         let open_file = self.open_files.get_handle(handle)?;
+        open_file.session.end_finished_call().await;
         let pin = match open_file.reader.get_source() {
             Source::Pinned(pin) => pin.clone(),
             // A flush would publish an unfinished rewrite, so all of it counts as data.

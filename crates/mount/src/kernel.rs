@@ -34,6 +34,19 @@ pub struct Process {
     pub receives_from_parent: bool,
 }
 
+/// The I/O statistics of a thread. Unlike its system call, they are visible to its user whatever the
+/// ptrace scope is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct IoCounters {
+    /// The finished read calls. AIO and io_uring are not counted.
+    pub read_call_count: u64,
+    /// The same for write calls.
+    pub write_call_count: u64,
+    /// From Linux 6.9, the whole length of a write to the mount is added before its first request.
+    /// I/O to a local file system adds whole sectors.
+    pub written_bytes: u64,
+}
+
 /// The kernel's caches and process table. A simulation supplies its own.
 pub trait Kernel: Send + Sync {
     /// Drops the cached attributes of inode `number`, and makes the kernel ignore the attributes
@@ -66,4 +79,7 @@ pub trait Kernel: Send + Sync {
     /// Returns the byte count of the read or write call in which `thread_id` waits, if the
     /// mount may inspect that thread.
     fn get_call_length(&self, thread_id: ThreadId) -> Option<u64>;
+
+    /// Returns the counters of `thread_id`, unless it has exited or is hidden from the mount.
+    fn get_io_counters(&self, thread_id: ThreadId) -> Option<IoCounters>;
 }

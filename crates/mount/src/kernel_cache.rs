@@ -60,6 +60,12 @@ pub(crate) fn add_entry_ttls(file_attr: FileAttr) -> (FileAttr, Ttls) {
 }
 
 impl Node {
+    /// Records that the kernel raises its size to `size` without a reply that has attributes.
+    pub(crate) fn record_extension(&self, size: u64) {
+        let mut state = self.state.lock();
+        state.extended_size = state.extended_size.max(size);
+    }
+
     /// Returns the attributes of a lookup that has just finished, unless the file is open: `fstat`
     /// has no lookup of its own.
     pub(crate) fn find_recent_attributes(&self) -> Option<FileAttr> {
@@ -77,6 +83,32 @@ impl Node {
 }
 
 impl Volume {
+    /// Gives the kernel the `size` to which another client has grown `node`, for `SEEK_END`. An older
+    /// reply to another thread could displace the reply that has it. `node` has no cached pages.
+    pub(crate) async fn raise_kernel_size(&self, node: &Node, size: u64) -> Result<()> {
+        // The notification displaces that reply too, so the kernel's size must not be larger.
+        let has_grown = {
+            let state = node.state.lock();
+            state.extended_size < size
+                && state.recent_sizes.iter().max() == Some(&size)
+                && state.recent_sizes.iter().any(|old_size| *old_size < size)
+        };
+        if has_grown && let Some(last_byte) = node.file.read(size - 1, 1).await?.data.first() {
+            self.kernel.extend_size(node.number, size, *last_byte).await.map_err(Errno::from)?;
+            node.record_extension(size);
+            self.kernel.invalidate_pages(node.number).await.map_err(Errno::from)?;
+        }
+        Ok(())
+    }
+
+    /// Discards the replies in flight that may exceed `size`, which a lock now protects.
+    pub(crate) fn discard_larger_sizes(&self, node: &Node, size: u64) -> Result<()> {
+        if node.state.lock().recent_sizes.iter().any(|old_size| *old_size > size) {
+            self.kernel.invalidate_attributes(node.number).map_err(Errno::from)?;
+        }
+        Ok(())
+    }
+
     /// Records the result of a lookup of `node`. `sequence_number` orders lookups by their start.
     pub(crate) fn record_lookup(
         &self,

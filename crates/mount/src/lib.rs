@@ -43,7 +43,7 @@ use truckee_directory::Directory;
 pub use crate::calls::MAX_WRITE_BYTES;
 use crate::dispatch::Dispatcher;
 pub use crate::errno::Failure;
-pub use crate::kernel::{Kernel, Process, ProcessId, ThreadId};
+pub use crate::kernel::{IoCounters, Kernel, Process, ProcessId, ThreadId};
 pub use crate::kernel_cache::{Ttls, add_attribute_ttl};
 use crate::linux::LinuxKernel;
 pub use crate::listing::ListedEntry;
@@ -148,10 +148,7 @@ impl Mount {
             MountOption::NoAtime,
             if options.is_read_only { MountOption::RO } else { MountOption::RW },
         ];
-        let kernel = Arc::new(LinuxKernel {
-            mount_point: mount_point.clone(),
-            notifier: Default::default(),
-        });
+        let kernel = Arc::new(LinuxKernel::new(mount_point.clone()));
         let volume = Arc::new(Volume::new(root, mount_point.clone(), options, kernel.clone()));
         let dispatcher = Dispatcher::new(volume.clone());
         let mut session = Session::new(dispatcher, &mount_point, &config).map_err(to_error)?;
@@ -165,16 +162,16 @@ impl Mount {
     /// buffered changes. Programs that still have files open get errors from then on.
     pub async fn serve_until(mut self, shutdown: impl Future) -> Result<(), MountError> {
         let result = tokio::select! {
-                    result = &mut self.request_loop => result
-                        .expect("the request loop does not panic")
-                        .map_err(build_kernel_error("serve", &self.mount_point)),
-                    _ = shutdown => {
-        let unmount = move || self.unmounter.unmount();
-        let result = spawn_blocking(unmount).await.expect("unmounting does not panic");
-        self.volume.write_back_mappings().await;
-                        result.map_err(build_kernel_error("unmount", &self.mount_point))
-                    }
-                };
+            result = &mut self.request_loop => result
+                .expect("the request loop does not panic")
+                .map_err(build_kernel_error("serve", &self.mount_point)),
+            _ = shutdown => {
+                let unmount = move || self.unmounter.unmount();
+                let result = spawn_blocking(unmount).await.expect("unmounting does not panic");
+                self.volume.write_back_mappings().await;
+                result.map_err(build_kernel_error("unmount", &self.mount_point))
+            }
+        };
         match self.volume.shut_down().await {
             0 => result,
             file_count => {

@@ -2,18 +2,19 @@
 
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{fs, io};
 
 use fuser::{INodeNo, Notifier};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use procfs::process::StatFlags;
-use procfs::process::Syscall;
+use hashlink::LruCache;
+use parking_lot::Mutex;
+use procfs::process::{StatFlags, Syscall};
 use tokio::task::spawn_blocking;
 
-use crate::kernel::{Kernel, Process, ProcessId, ThreadId};
+use crate::kernel::{IoCounters, Kernel, Process, ProcessId, ThreadId};
 
 const STANDARD_INPUT: u32 = 0;
 const STANDARD_OUTPUT: u32 = 1;
@@ -30,11 +31,21 @@ const VECTORED_SYSCALLS: [libc::c_long; 6] = [
 ];
 /// Linux shortens a longer read or write to this.
 const MAX_CALL_BYTES: u64 = 0x7fff_f000;
+const MAX_COUNTER_FILE_COUNT: usize = 64;
 
 pub(crate) struct LinuxKernel {
-    pub(crate) mount_point: PathBuf,
+    mount_point: PathBuf,
     /// It is set before the first request is read.
     pub(crate) notifier: OnceLock<Notifier>,
+    /// The open `io` files of recent callers, so that a sample takes one system call.
+    counter_files: Mutex<LruCache<u32, Arc<fs::File>>>,
+}
+
+impl LinuxKernel {
+    pub(crate) fn new(mount_point: PathBuf) -> Self {
+        let counter_files = Mutex::new(LruCache::new(MAX_COUNTER_FILE_COUNT));
+        Self { mount_point, notifier: OnceLock::new(), counter_files }
+    }
 }
 
 impl Kernel for LinuxKernel {
@@ -112,6 +123,28 @@ impl Kernel for LinuxKernel {
         }
         None
     }
+
+    fn get_io_counters(&self, ThreadId(id): ThreadId) -> Option<IoCounters> {
+        let cached_file = self.counter_files.lock().get(&id).cloned();
+        // The cached file fails if its thread has exited and `id` is reused.
+        cached_file.and_then(|file| read_io_counters(&file)).or_else(|| {
+            let file = Arc::new(fs::File::open(format!("/proc/{id}/task/{id}/io")).ok()?);
+            self.counter_files.lock().insert(id, file.clone());
+            read_io_counters(&file)
+        })
+    }
+}
+
+fn read_io_counters(file: &fs::File) -> Option<IoCounters> {
+    let mut buffer = [0; 256];
+    let length = file.read_at(&mut buffer, 0).ok()?;
+    let text = str::from_utf8(&buffer[..length]).ok()?;
+    let parse_field = |name| text.lines().find_map(|line| line.strip_prefix(name))?.parse().ok();
+    Some(IoCounters {
+        read_call_count: parse_field("syscr: ")?,
+        write_call_count: parse_field("syscw: ")?,
+        written_bytes: parse_field("write_bytes: ")?,
+    })
 }
 
 /// Returns the total length of the `count` `iovec`s at `address` in the memory of `thread_id`.

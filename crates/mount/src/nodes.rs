@@ -72,6 +72,8 @@ pub(crate) struct NodeState {
     pub(crate) attributes: Attributes,
     /// The last sizes that the kernel was told, any of which it may have.
     pub(crate) recent_sizes: VecDeque<u64>,
+    /// The largest size to which a write or a notification has raised the kernel's.
+    pub(crate) extended_size: u64,
     pub(crate) lookup_time: Instant,
     pub(crate) recent_lookup: Option<RecentLookup>,
     pub(crate) listed_page: Option<ListedPage>,
@@ -249,6 +251,7 @@ impl NodeTable {
             location,
             attributes: Attributes::default(),
             recent_sizes: VecDeque::new(),
+            extended_size: 0,
             lookup_time: Instant::now(),
             recent_lookup: None,
             listed_page: None,

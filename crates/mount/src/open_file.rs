@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{Errno, FileAttr, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
+use fuser::{Errno, FileAttr, FileHandle, INodeNo, LockOwner, LockType, OpenAccMode, OpenFlags};
 use rustix::fs::OFlags;
 use tokio_util::sync::CancellationToken;
 use truckee_client::{FileId, PinnedReader};
@@ -103,7 +103,10 @@ impl Volume {
             reader: Prefetcher::new(source, self.prefetch_budget.clone()),
             runs: RunTracker::default(),
             read_calls: CallTracker::default(),
-            write_calls: CallTracker::default(),
+            write_calls: match can_write {
+                true => CallTracker::from_opener(&*self.kernel, caller),
+                false => CallTracker::default(),
+            },
             base,
             can_write,
         });
@@ -209,7 +212,10 @@ impl Volume {
         open_file.session.set_lock(handle, request, waits, &interrupt).await?;
         // The holder must see what the previous one has written.
         open_file.runs.end_runs();
-        Ok(())
+        match request.lock_type {
+            LockType::Unlock => Ok(()),
+            _ => self.discard_larger_sizes(&open_file.node, open_file.session.get_size()),
+        }
     }
 
     /// Returns a lock that conflicts with `request`, on this mount or on another client.

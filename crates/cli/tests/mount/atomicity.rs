@@ -10,7 +10,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 
 use crate::common::{Grid, Outcome, generate_data};
-use crate::harness::{Mount, close_file, read_range, start_grid};
+use crate::harness::{Mount, can_measure_writes, close_file, read_range, start_grid};
 use crate::shell::build_script;
 
 /// It exceeds the data that one batch keeps in memory.
@@ -67,8 +67,7 @@ fn one_large_write_becomes_one_version() {
             File::options().write(true).custom_flags(flags).open(mount.get_path("file")).unwrap();
         assert_eq!(file.write_at(&data, 1).unwrap(), length);
         let _open_file = (flags == libc::O_SYNC).then_some(file);
-        // Only a mount that may inspect its caller learns the length of a synchronous write.
-        if flags == 0 || rustix::process::geteuid().is_root() {
+        if flags == 0 || can_measure_writes() {
             assert_eq!(get_version(&grid, &target), old_version + 1, "length {length}");
         }
         grid.assert_contents(&target, &[b"o", &data[..]].concat());

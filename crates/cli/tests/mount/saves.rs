@@ -152,6 +152,28 @@ fn only_a_read_from_the_start_renews_the_base_of_a_descriptor() {
 }
 
 #[test]
+fn read_of_a_header_does_not_renew_the_base_of_a_loaded_file() {
+    let (grid, root) = start_grid();
+    let [local, remote] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let path = local.get_path("f");
+    let read_header = || read_range(&File::open(&path).unwrap(), 0, 2).unwrap();
+    let load_in_parts = || {
+        let file = File::open(&path).unwrap();
+        [0, 3, 6].map(|offset| read_range(&file, offset, 3).unwrap()).concat()
+    };
+    for save in SAVES {
+        run_script(&remote.get_path(""), "printf 'v1 base' > f");
+        assert_eq!(load_in_parts(), b"v1 base");
+        assert_eq!(read_header(), b"v1");
+        save(&path, "v1 own").unwrap();
+        run_script(&remote.get_path(""), "printf 'v1 other' > f");
+        assert_eq!(read_header(), b"v1");
+        assert_errno(save(&path, "v1 stale"), Errno::STALE);
+        assert_eq!(load_in_parts(), b"v1 other");
+    }
+}
+
+#[test]
 fn save_by_rename_that_races_appends_loses_and_exposes_nothing() {
     let (grid, root) = start_grid();
     let mounts = [(); 3].map(|()| Mount::start(&grid, &root, &[]));

@@ -8,7 +8,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use rustix::io::Errno;
 
 use crate::common::Outcome;
-use crate::harness::{Mount, assert_errno, close_file, open_read_write, read_range, start_grid};
+use crate::harness::{
+    Mount, assert_errno, can_measure_writes, close_file, open_read_write, read_range, start_grid,
+};
 use crate::shell::build_script;
 
 #[test]
@@ -141,8 +143,7 @@ fn append_to_a_replaced_file_fails_in_its_call() {
 fn vectored_appends_stay_whole() {
     let (grid, root) = start_grid();
     let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
-    // Only a mount that may inspect its caller can join the requests for over 256 buffers.
-    let buffer_count = if rustix::process::geteuid().is_root() { 600 } else { 100 };
+    let buffer_count = if can_measure_writes() { 600 } else { 100 };
     std::thread::scope(|scope| {
         for (value, mount) in (1..).zip(&mounts) {
             let mut file =

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use crate::harness::{Mount, start_grid};
 
@@ -36,4 +37,27 @@ fn concurrent_opens_all_get_the_current_size() {
             }
         });
     }
+}
+
+#[test]
+fn seek_through_an_old_descriptor_finds_each_append_during_other_status_calls() {
+    let (grid, root) = start_grid();
+    let [first, second] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let writer = File::create(first.get_path("log")).unwrap();
+    let mut reader = &File::open(second.get_path("log")).unwrap();
+    std::thread::scope(|scope| {
+        let seeker = Arc::new(scope.spawn(move || {
+            for size in 1..=400 {
+                writer.write_all_at(b"x", size - 1).and_then(|()| writer.sync_all()).unwrap();
+                assert_eq!(reader.seek(SeekFrom::End(0)).unwrap(), size);
+            }
+        }));
+        for seeker in std::iter::repeat_n(seeker, READER_COUNT) {
+            scope.spawn(move || {
+                while !seeker.is_finished() {
+                    reader.metadata().unwrap();
+                }
+            });
+        }
+    });
 }

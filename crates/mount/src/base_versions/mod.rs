@@ -71,6 +71,13 @@ impl BaseVersions {
     }
 }
 
+/// The reads of a descriptor since its last one at offset 0.
+struct ReadPass {
+    content_id: ContentId,
+    /// The bytes that remain until it has read as many as those contents have.
+    missing_bytes: u64,
+}
+
 /// Records and checks the base for one open file, on behalf of the process that opened it.
 pub(crate) struct BaseTracker {
     base_versions: Arc<BaseVersions>,
@@ -78,17 +85,30 @@ pub(crate) struct BaseTracker {
     file_id: FileId,
     path: BasePath,
     display_path: String,
-    has_read: AtomicBool,
+    read_pass: Mutex<Option<ReadPass>>,
     has_written: AtomicBool,
 }
 
 impl BaseTracker {
-    /// Records a read at `offset`. Only a read from the start renews the descriptor's base: a
-    /// program that loads one more part of a document still holds the older parts.
-    pub(crate) fn record_read(&self, offset: u64, content_id: ContentId) {
-        if !self.has_read.swap(true, Ordering::Relaxed) || offset == 0 {
+    /// Records a read of `length` bytes at `offset`, in a file of `size` bytes. Only a read from the
+    /// start renews the descriptor's base: a program that loads one more part of a document still
+    /// holds the older parts.
+    pub(crate) fn record_read(&self, offset: u64, length: usize, content_id: ContentId, size: u64) {
+        let mut slot = self.read_pass.lock();
+        slot.take_if(|_| offset == 0);
+        let is_first = slot.is_none();
+        let pass = slot.get_or_insert(ReadPass { content_id, missing_bytes: size });
+        let is_whole =
+            pass.content_id == content_id && (1..=length as u64).contains(&pass.missing_bytes);
+        pass.missing_bytes = pass.missing_bytes.saturating_sub(length as u64);
+        if is_first || is_whole {
             let mut table = self.base_versions.lock_table();
-            table.record_read(&self.caller, &self.path, (self.file_id, content_id));
+            table.record_read(
+                &self.caller,
+                &self.path,
+                (self.file_id, content_id),
+                is_whole || size == 0,
+            );
         }
     }
 
@@ -96,7 +116,7 @@ impl BaseTracker {
     /// first access, and overwrites the start of the file.
     pub(crate) fn begin_write(&self, offset: u64) -> bool {
         let has_written = self.has_written.fetch_or(offset > 0, Ordering::Relaxed);
-        offset == 0 && !has_written && !self.has_read.load(Ordering::Relaxed)
+        offset == 0 && !has_written && self.read_pass.lock().is_none()
     }
 
     /// Fails with `ESTALE` unless the process may save over the file, which has `content_id`.
@@ -132,7 +152,7 @@ impl Volume {
         thread_id: ThreadId,
     ) -> BaseTracker {
         let (base_versions, file_id) = (self.write_back.base_versions.clone(), node.get_file_id());
-        let (location, (has_read, has_written)) = (node.get_location(), Default::default());
+        let (location, (read_pass, has_written)) = (node.get_location(), Default::default());
         let (path, display_path) = (self.build_base_path(&location), location.path);
         let caller = Arc::new(Caller::from_thread(&*self.kernel, thread_id).await);
         let mut table = base_versions.lock_table();
@@ -142,13 +162,13 @@ impl Volume {
             && view.get_status().size == 0
         {
             // A program that finds a size of 0 may make no `read` call.
-            table.record_read(&caller, &path, (file_id, view.get_status().content_id));
+            table.record_read(&caller, &path, (file_id, view.get_status().content_id), true);
         }
         if table.is_over_limit() {
             let (base_versions, kernel) = (base_versions.clone(), self.kernel.clone());
             tokio::spawn(async move { base_versions.evict_records(&*kernel).await });
         }
         drop(table);
-        BaseTracker { base_versions, caller, file_id, path, display_path, has_read, has_written }
+        BaseTracker { base_versions, caller, file_id, path, display_path, read_pass, has_written }
     }
 }

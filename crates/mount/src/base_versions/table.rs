@@ -36,6 +36,9 @@ struct Record {
     /// The saver that a record of [`Reader::Descendants`] has refused. Such a record does not prove
     /// that a descendant has received the contents, so it refuses no second one.
     refused_saver: Option<ProcessId>,
+    /// Whether the reader has loaded the whole file and has not been refused since. A read of only a
+    /// part of other contents then does not replace the record.
+    is_whole: bool,
     /// The table's count at the time of the read.
     placement_count: u64,
 }
@@ -104,16 +107,30 @@ impl BaseTable {
         bases.insert(0, base);
     }
 
-    pub(super) fn record_read(&mut self, caller: &Caller, path: &BasePath, contents: Contents) {
+    pub(super) fn record_read(
+        &mut self,
+        caller: &Caller,
+        path: &BasePath,
+        contents: Contents,
+        is_whole: bool,
+    ) {
         let entry = &path.entry;
         let base = self.list_bases(contents).find(|base| base.entry == *entry);
         let base = base
             .unwrap_or_else(|| Arc::new(Base { entry: entry.clone(), contents: contents.into() }));
         for reader in caller.list_recipients() {
+            let loaded_contents = (self.find_path_record(reader, path))
+                .filter(|(_, record)| record.is_whole)
+                .map(|(_, record)| *record.base.contents.lock());
+            if !is_whole && loaded_contents.is_some_and(|loaded| loaded != contents) {
+                continue;
+            }
             for key in path.list_read_keys() {
                 let record = Record {
                     base: base.clone(),
                     refused_saver: None,
+                    is_whole: (is_whole || loaded_contents.is_some())
+                        && contents.1 != ContentId::EMPTY,
                     placement_count: self.placement_count,
                 };
                 let previous = self.records.entry(reader).or_default().insert(key.clone(), record);
@@ -239,9 +256,10 @@ impl BaseTable {
     }
 
     pub(super) fn record_refusal(&mut self, save_base: &SaveBase) {
-        if matches!(save_base.reader, Reader::Descendants(..))
-            && let Some(record) = self.find_record(save_base)
-        {
+        let Some(record) = self.find_record(save_base) else { return };
+        // Otherwise a program that reloads only the parts that it needs could never save again.
+        record.is_whole = false;
+        if matches!(save_base.reader, Reader::Descendants(..)) {
             record.refused_saver = Some(save_base.saver);
         }
     }

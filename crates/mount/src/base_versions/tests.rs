@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 
 use super::*;
-use crate::kernel::{Process, ProcessId};
+use crate::kernel::{IoCounters, Process, ProcessId};
 
 const FILE_ID: FileId = FileId(truckee_format::PublicKey([1; 32]));
 
@@ -23,6 +23,10 @@ impl Kernel for ProcessTable {
     }
 
     fn get_call_length(&self, _: ThreadId) -> Option<u64> {
+        None
+    }
+
+    fn get_io_counters(&self, _: ThreadId) -> Option<IoCounters> {
         None
     }
 
@@ -66,7 +70,12 @@ fn build_path(index: usize) -> BasePath {
 
 impl BaseVersions {
     fn read_entry(&self, caller: &Caller, index: usize) {
-        self.lock_table().record_read(caller, &build_path(index), (FILE_ID, ContentId::EMPTY));
+        self.lock_table().record_read(
+            caller,
+            &build_path(index),
+            (FILE_ID, ContentId::EMPTY),
+            true,
+        );
     }
 
     fn find_base(&self, caller: &Caller, index: usize) -> Option<SaveBase> {

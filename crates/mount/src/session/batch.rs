@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use crate::attribute_change::AttributeChange;
 use crate::changes::ChangeSet;
 use crate::errno::Result;
-use crate::kernel::ThreadId;
+use crate::kernel::{IoCounters, ThreadId};
 
 /// The batches that wait for the grid, past which a write waits too.
 const MAX_READY_COUNT: usize = 2;
@@ -46,6 +46,8 @@ pub(super) struct Rewrite {
 pub(super) struct PartialWrite {
     pub(super) handle: FileHandle,
     pub(super) thread: ThreadId,
+    /// The thread's counters during the call.
+    pub(super) counters: Option<IoCounters>,
     /// The kernel's offset of the next request.
     pub(super) next_offset: u64,
     /// Whether the call is known to be longer.

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, FileHandle};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Session;
 use super::batch::{Batch, PartialWrite};
 use super::leasing::LeasePoller;
+use super::local_disk::run_disk_operation;
 use super::state::State;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
@@ -18,6 +19,7 @@ use crate::kernel::ThreadId;
 const COMMIT_DELAY: Duration = Duration::from_secs(1);
 /// A `write` call counts as complete if no request has continued it for this long.
 const PARTIAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
+const SAMPLE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Which of the buffered changes a flush covers.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,6 +46,7 @@ impl Session {
                 () = self.commit_due.notified() => {}
                 () = sleep(COMMIT_DELAY) => {}
             }
+            self.end_finished_call().await;
             if let Ok(_writer) = self.writer.try_lock() {
                 self.complete_batch(|batch| {
                     let partial_write = batch.partial_write;
@@ -63,6 +66,26 @@ impl Session {
                 (state.has_background_task, state.is_in_outage) = (false, false);
                 return;
             }
+        }
+    }
+
+    /// Ends the partial write if the counters of its thread show that the call has returned.
+    pub(crate) async fn end_finished_call(&self) {
+        let write = self.state.lock().queue.find_incomplete().and_then(|batch| batch.partial_write);
+        let Some(write) = write.filter(|write| write.counters.is_some()) else { return };
+        // The sample waits for an `execve` in that process, which may be closing a file of the mount.
+        let kernel = self.write_back.kernel.clone();
+        let sample = run_disk_operation(move || Ok(kernel.get_io_counters(write.thread)));
+        if !matches!(timeout(SAMPLE_TIMEOUT, sample).await, Ok(Ok(current)) if current != write.counters)
+        {
+            return;
+        }
+        if let Ok(_writer) = self.writer.try_lock() {
+            self.complete_batch(|batch| {
+                batch.partial_write.is_some_and(|last| {
+                    (last.thread, last.counters) == (write.thread, write.counters)
+                })
+            });
         }
     }
 
@@ -111,6 +134,7 @@ impl Session {
     /// Returns once the grid has acknowledged each change in `scope` that was buffered before the
     /// call. After `EIO` or `EBUSY` the changes stay buffered, and the background task goes on.
     pub(crate) async fn flush_changes(&self, scope: FlushScope) -> Result<()> {
+        self.end_finished_call().await;
         if scope == FlushScope::All {
             self.lock_and_complete_batch(|batch| {
                 batch.rewrite = None;

@@ -18,7 +18,7 @@ use crate::attributes::check_file_size;
 use crate::calls::{Continuation, MAX_WRITE_BYTES};
 use crate::changes::ChangeSet;
 use crate::errno::Result;
-use crate::kernel::ThreadId;
+use crate::kernel::{IoCounters, ThreadId};
 
 /// The separate ranges of a rewrite, past which its writes fail with `ENOSPC`.
 const MAX_REWRITE_EXTENT_COUNT: usize = 1 << 20;
@@ -31,6 +31,7 @@ pub(crate) struct WriteRequest {
     pub(crate) offset: u64,
     pub(crate) data: Bytes,
     pub(crate) continuation: Continuation,
+    pub(crate) counters: Option<IoCounters>,
     pub(crate) is_append: bool,
     pub(crate) is_synchronous: bool,
     pub(crate) drops_privileges: bool,
@@ -171,8 +172,8 @@ impl Session {
         let queue = &mut self.state.lock().queue;
         let partial_write = queue.find_incomplete().and_then(|batch| batch.partial_write);
         let is_continued = partial_write.is_some_and(|write| {
-            (write.handle, write.thread, write.next_offset)
-                == (request.handle, request.caller, request.offset)
+            (write.handle, write.thread, write.next_offset, write.counters)
+                == (request.handle, request.caller, request.offset, request.counters)
         });
         if !is_continued {
             queue.end_partial_write();
@@ -223,6 +224,7 @@ impl Session {
                 batch.partial_write = Some(PartialWrite {
                     handle: request.handle,
                     thread: request.caller,
+                    counters: request.counters,
                     next_offset: request.offset + request.data.len() as u64,
                     is_certain: request.continuation == Continuation::Certain,
                     reply_time: Instant::now(),

@@ -8,11 +8,12 @@ use bytes::Bytes;
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType, OpenFlags, Owner, WriteFlags};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
+use parking_lot::Mutex;
 use tempfile::TempDir;
 use truckee_client::Capability;
 use truckee_directory::{Attributes, Directories, FileKind};
 use truckee_mount::{
-    Creation, Kernel, LockKind, LockRequest, MountOptions, Process, ThreadId, Volume,
+    Creation, IoCounters, Kernel, LockKind, LockRequest, MountOptions, Process, ThreadId, Volume,
 };
 use truckee_testkit::{GridOptions, Latency, SimulatedGrid};
 
@@ -20,7 +21,11 @@ pub const ROUND_TRIP: Duration = Duration::from_millis(20);
 const CALLER: ThreadId = ThreadId(1);
 
 /// A kernel that has no caches and shows no processes.
-struct EmptyKernel;
+#[derive(Default)]
+pub struct EmptyKernel {
+    /// The counters of every thread.
+    pub counters: Mutex<Option<IoCounters>>,
+}
 
 impl Kernel for EmptyKernel {
     fn invalidate_attributes(&self, _: INodeNo) -> io::Result<()> {
@@ -50,10 +55,15 @@ impl Kernel for EmptyKernel {
     fn get_call_length(&self, _: ThreadId) -> Option<u64> {
         None
     }
+
+    fn get_io_counters(&self, _: ThreadId) -> Option<IoCounters> {
+        *self.counters.lock()
+    }
 }
 
 pub struct Fixture {
     pub grid: SimulatedGrid,
+    pub kernel: Arc<EmptyKernel>,
     root: Capability,
     recovery_directory: TempDir,
 }
@@ -71,7 +81,7 @@ impl Fixture {
         });
         let root = connect_client(&grid).create_root(Attributes::new(FileKind::Directory)).await;
         let root = root.unwrap().get_capability().clone();
-        Self { grid, root, recovery_directory: TempDir::new().unwrap() }
+        Self { grid, kernel: Arc::default(), root, recovery_directory: TempDir::new().unwrap() }
     }
 
     pub async fn start_volume(&self) -> Volume {
@@ -82,7 +92,7 @@ impl Fixture {
             is_read_only: false,
             allows_other_users: false,
         };
-        Volume::new(root, "/mount".into(), options, Arc::new(EmptyKernel))
+        Volume::new(root, "/mount".into(), options, self.kernel.clone())
     }
 
     /// Pauses all servers for `duration`.
@@ -135,7 +145,14 @@ impl<'a> Descriptor<'a> {
     }
 
     pub async fn read_bytes(&self, offset: u64, length: u32) -> Bytes {
-        self.volume.read_file(self.handle, offset, length, CALLER).await.unwrap()
+        self.try_read(offset, length).await.unwrap()
+    }
+
+    pub async fn try_read(&self, offset: u64, length: u32) -> Result<Bytes, Errno> {
+        self.volume
+            .read_file(self.handle, offset, length, CALLER)
+            .await
+            .map_err(|failure| failure.0)
     }
 
     pub async fn sync_file(&self) -> Result<(), Errno> {

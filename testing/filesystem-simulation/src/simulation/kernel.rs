@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
-use truckee_mount::{Kernel, Process, ProcessId, ThreadId, Volume};
+use truckee_mount::{IoCounters, Kernel, Process, ProcessId, ThreadId, Volume};
 
 use crate::checker::Name;
 use crate::workload::Inode;
@@ -51,6 +51,10 @@ impl Kernel for SimulatedKernel {
     }
 
     fn get_call_length(&self, _: ThreadId) -> Option<u64> {
+        None
+    }
+
+    fn get_io_counters(&self, _: ThreadId) -> Option<IoCounters> {
         None
     }
 }
