@@ -1,5 +1,6 @@
 //! Deterministic scenarios on a simulated grid.
 
+mod busy_reads;
 mod byte_model;
 mod capabilities;
 mod catch_up;
