@@ -16,6 +16,8 @@ pub struct HeadRequest {
     pub known_version: Version,
     /// The segments to return from the applied version.
     pub range: Option<SegmentRange>,
+    /// Whether to leave out the range's sibling hashes, because another share supplies them.
+    pub omits_proof: bool,
     /// Delays the reply until the share has a root of this version or above, or until
     /// [`crate::machine::Timer::RootWait`] expires. The share recovers that version if its writer
     /// stays silent.

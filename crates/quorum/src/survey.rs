@@ -128,12 +128,21 @@ impl RemoteFile {
         let (mut actions, mut timer, mut has_ended) = (Vec::new(), None, false);
         machine.handle_event(ReaderEvent::Start, &mut actions);
         (survey.head, survey.head_holders) = 'round: loop {
+            // Of the shares that are asked for blocks together, the first supplies the proof.
+            let mut omits_proof = false;
             for action in actions.drain(..) {
                 match action {
                     ReaderAction::Ask { index, needs_data, awaited_version, delay } => {
                         let range = range.filter(|_| needs_data);
                         self.publish_root_to(ShareSet::from_iter([index]));
-                        let request = HeadRequest { epoch, known_version, range, awaited_version };
+                        let request = HeadRequest {
+                            epoch,
+                            known_version,
+                            range,
+                            omits_proof,
+                            awaited_version,
+                        };
+                        omits_proof |= needs_data;
                         let request = FileRequest::ReadHead(request);
                         match delay.map(|delay| delay.get_duration(hedge_delay, 0)) {
                             Some(delay) => round.schedule_request(index, request, delay),

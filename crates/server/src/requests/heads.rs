@@ -58,7 +58,8 @@ impl LockedShare<'_> {
             self.start_repair();
         }
         let view = View::Version(self.store.get_applied_version());
-        let data = request.range.and_then(|range| self.read_range(view, range).ok());
+        let mut data = request.range.and_then(|range| self.read_range(view, range).ok());
+        data.iter_mut().filter(|_| request.omits_proof).for_each(|data| data.siblings.clear());
         let mut report = self.build_acceptor_report();
         let version = get_root_version(report.latest_root.as_ref());
         report.promised = None;
