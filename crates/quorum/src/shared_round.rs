@@ -19,8 +19,6 @@ pub(crate) struct SharedRounds {
     /// The round that has sent nothing yet.
     open_round: Mutex<Option<watch::Receiver<RoundResult>>>,
     active_read_count: AtomicUsize,
-    /// The rounds that the writer's next proposal, and the one in flight, will answer.
-    proposal_rounds: Mutex<[Option<Leader>; 2]>,
 }
 
 /// Counts one read as active until it is dropped.
@@ -67,32 +65,6 @@ impl SharedRounds {
         let (sender, receiver) = watch::channel(None);
         *open_round = Some(receiver);
         RoundRole::Leader(OpenRound { rounds: self, leader: Leader(sender) })
-    }
-}
-
-impl crate::RemoteFile {
-    /// Lets reads take their freshness from the replies to the writer's next proposal.
-    pub fn open_proposal_round(&self) {
-        let next = &mut self.0.rounds.proposal_rounds.lock()[0];
-        let mut open_round = self.0.rounds.open_round.lock();
-        if next.is_none() && open_round.is_none() {
-            let (sender, receiver) = watch::channel(None);
-            (*next, *open_round) = (Some(Leader(sender)), Some(receiver));
-        }
-    }
-
-    /// Admits no more reads to that round. Call it before the proposal leaves.
-    pub fn close_proposal_round(&self) {
-        let [next, in_flight] = &mut *self.0.rounds.proposal_rounds.lock();
-        self.0.rounds.close_round();
-        *in_flight = next.take();
-    }
-
-    /// Gives `head` to the reads of the proposal that R shares have accepted.
-    pub fn finish_proposal_round(&self, head: Option<Arc<SignedRoot>>) {
-        if let Some(leader) = self.0.rounds.proposal_rounds.lock()[1].take() {
-            leader.publish_root(head);
-        }
     }
 }
 

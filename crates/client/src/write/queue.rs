@@ -31,7 +31,6 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 pub(crate) type Acquisition = (Result<Option<Arc<SignedRoot>>>, LeaseRefusals);
 
 pub(crate) struct Writer {
-    remote: truckee_quorum::RemoteFile,
     timeout: Duration,
     queue: Mutex<Queue>,
     /// Wakes a task that only waits to deliver its last root.
@@ -111,14 +110,14 @@ impl Writer {
     }
 
     fn from_machine(machine: WriterMachine, host: Host) -> Arc<Self> {
-        let (timeout, remote) = (host.context.timeout, host.context.remote.clone());
+        let timeout = host.context.timeout;
         let queue = Queue {
             edits: VecDeque::new(),
             byte_count: 0,
             acquisition: None,
             idle_driver: Some(Box::new(Driver::new(machine, host))),
         };
-        Arc::new(Self { remote, timeout, queue: Mutex::new(queue), arrival: Notify::new() })
+        Arc::new(Self { timeout, queue: Mutex::new(queue), arrival: Notify::new() })
     }
 
     /// Acquires the exclusive lease `claim` together with a ballot.
@@ -153,7 +152,6 @@ impl Writer {
                 return Err(Error::Overloaded);
             }
             queue.byte_count = byte_count;
-            self.remote.open_proposal_round();
             queue.edits.push_back(QueuedEdit {
                 edit,
                 lineage,

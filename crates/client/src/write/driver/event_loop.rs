@@ -142,7 +142,6 @@ impl Driver {
             }
             Action::Send(shares, request) => get_exchange(exchange).send_request(shares, request),
             Action::SendProposal { parent, proposal, records, is_new_body } => {
-                context.remote.close_proposal_round();
                 context.remote.remember_own_proposal(&proposal, is_new_body);
                 let records = match records {
                     RecordSource::Own => &operation.own_records,
@@ -180,7 +179,6 @@ impl Driver {
                 }
                 self.send_receipts();
             }
-            Action::ProveFreshness(head) => context.remote.finish_proposal_round(Some(head)),
             Action::Finish(outcome) => operation.outcome = Some(outcome),
         }
     }

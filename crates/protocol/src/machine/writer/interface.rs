@@ -153,8 +153,6 @@ pub enum Action {
     WriteBack(Arc<SignedRoot>),
     /// Every later read returns this version or a newer one. Outcomes up to it may now be reported.
     MarkCommitted(Arc<SignedRoot>),
-    /// A read that began before the last [`Event::Propose`] may return this root.
-    ProveFreshness(Arc<SignedRoot>),
     /// The operation has ended.
     Finish(Outcome),
 }

@@ -184,23 +184,12 @@ impl<H: WriterHost> Transition<'_, H> {
 
     fn record_acceptance(&mut self, round: &mut ProposalRound, index: ShareIndex) {
         let (quorums, tally) = (round.placement.quorums, &mut round.tally);
-        let previous_acceptors = tally.acceptors;
         tally.awaited_shares.remove(index);
         tally.acceptors.insert(index);
         let Some(parent) = &round.session.head else { return };
-        // An honest acceptor among R has promised no higher ballot, so no rival had decided the version.
-        let proves_freshness = |this: &Self, acceptors| {
-            round.purpose == Purpose::FirstAttempt
-                && quorums.is_read_quorum(acceptors)
-                && this.machine.get_committed_version() >= parent.version
-        };
-        let was_fresh = proves_freshness(self, previous_acceptors);
         // Each acceptance also made the parent root durable.
         if quorums.is_write_quorum(tally.acceptors) {
             self.machine.committer.mark_committed(parent, self.actions);
-        }
-        if !was_fresh && proves_freshness(self, tally.acceptors) {
-            self.actions.push(Action::ProveFreshness(parent.clone()));
         }
     }
 
