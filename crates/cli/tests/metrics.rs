@@ -5,7 +5,7 @@ mod common;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
@@ -86,12 +86,9 @@ fn read_private_key(path: &Path) -> String {
     line.split('"').nth(1).unwrap().into()
 }
 
-/// Inverts one byte near the end of the server's largest layer file.
+/// Inverts one byte near the end of the server's records file.
 fn corrupt_record(server: &Server) {
-    let list_directory =
-        |path: PathBuf| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
-    let files = list_directory(server.data_directory.join("shares")).flat_map(list_directory);
-    let path = files.max_by_key(|path| path.metadata().unwrap().blocks()).unwrap();
+    let path = server.data_directory.join("records.0");
     let file = File::options().read(true).write(true).open(path).unwrap();
     let (offset, mut byte) = (file.metadata().unwrap().len() - 10_000, [0]);
     file.read_exact_at(&mut byte, offset).unwrap();

@@ -3,7 +3,7 @@
 
 use std::sync::LazyLock;
 
-use truckee_store::{Disk, MemoryDisk};
+use truckee_store::{BlockKind, Disk, MemoryDisk};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::choices::Choices;
@@ -16,7 +16,7 @@ const FRAME_HEADER_BYTES: usize = 13;
 /// The offsets of a log batch's fields.
 const ENTRY_BYTES_OFFSET: usize = FRAME_HEADER_BYTES + 20;
 const ENTRY_CHECKSUM_OFFSET: usize = FRAME_HEADER_BYTES + 28;
-/// How much of each file is searched for frames. It covers the tiles of the first 16 MiB of data.
+/// How much of each file is searched for frames.
 const SCANNED_BYTES: u64 = 1 << 20;
 
 /// A checksummed structure on the disk.
@@ -42,7 +42,7 @@ fn find_frames(disk: &MemoryDisk, path: &str) -> Vec<Frame> {
         let bytes = bytes.get(offset..).filter(|bytes| bytes.len() > FRAME_HEADER_BYTES)?;
         let (frame_bytes, offset) = (read_u32(bytes, 8), offset as u64);
         let covered = bytes.get(8..frame_bytes)?;
-        let seed = [0, salt, offset, offset / SECTOR_BYTES as u64]
+        let seed = [0, salt, offset]
             .into_iter()
             .find(|seed| bytes.starts_with(&xxh3_64_with_seed(covered, *seed).to_le_bytes()))?;
         let entry_bytes = if seed == salt { read_u32(bytes, ENTRY_BYTES_OFFSET) } else { 0 };
@@ -52,8 +52,8 @@ fn find_frames(disk: &MemoryDisk, path: &str) -> Vec<Frame> {
     (0..bytes.len()).step_by(SECTOR_BYTES).filter_map(find_frame).collect()
 }
 
-/// Superblocks, log batches, headers, history slots and tiles.
-type FrameKinds = [Vec<Frame>; 5];
+/// Superblocks, log batches, headers and history, checkpoint blocks, tiles and index pages.
+type FrameKinds = [Vec<Frame>; 6];
 
 /// Each image, and the frames on the holder's disk.
 static IMAGES: LazyLock<[(&Image, FrameKinds); 2]> = LazyLock::new(|| {
@@ -65,13 +65,15 @@ fn classify_frames(image: &Image) -> FrameKinds {
     disk.restore_snapshot(image.get_snapshot(FILES.holder));
     let mut kinds: FrameKinds = Default::default();
     for frame in disk.list_paths().iter().flat_map(|path| find_frames(&disk, path)) {
-        match frame.path.rsplit('.').next() {
-            Some("log") if frame.seed == 0 => kinds[0].push(frame),
-            Some("log") => kinds[1].push(frame),
-            Some("header") => kinds[2].push(frame),
-            Some("history") => kinds[3].push(frame),
-            _ => kinds[4].push(frame),
-        }
+        let has_kind = |kind: BlockKind| frame.bytes[FRAME_HEADER_BYTES] == kind as u8;
+        let index = match frame.path == "log" {
+            true => usize::from(frame.seed != 0),
+            false if has_kind(BlockKind::Header) || has_kind(BlockKind::History) => 2,
+            false if has_kind(BlockKind::Checkpoint) => 3,
+            false if has_kind(BlockKind::IndexPage) => 5,
+            false => 4,
+        };
+        kinds[index].push(frame);
     }
     assert!(kinds.iter().all(|frames| !frames.is_empty()), "the stored format has changed");
     // Replay skips the batches before the last checkpoint.
@@ -81,7 +83,7 @@ fn classify_frames(image: &Image) -> FrameKinds {
 }
 
 fn mutate_frame(disk: &MemoryDisk, kinds: &FrameKinds, choices: &mut Choices) {
-    let frames = &kinds[choices.choose_item(&[0, 1, 1, 1, 2, 2, 2, 3, 4, 4])];
+    let frames = &kinds[choices.choose_item(&[0, 1, 1, 1, 2, 2, 2, 3, 4, 4, 5])];
     let frame = &frames[choices.choose_index(frames.len())];
     let (mut bytes, has_valid_checksum) = (frame.bytes.clone(), !choices.choose_one_in(8));
     let (header, entries) = bytes.split_at_mut(frame.frame_bytes);

@@ -49,7 +49,13 @@ fn read_integer(disk: &MemoryDisk, path: &str, offset: u64, length: u64) -> u64 
 /// Writes `value` at `field_offset` in the content of a frame, and recomputes the checksum.
 fn patch_frame(disk: &MemoryDisk, path: &str, offset: u64, field_offset: u64, value: &[u8]) {
     let is_batch = offset >= FIRST_BATCH_OFFSET;
-    let seed = if is_batch { read_integer(disk, path, FRAME_HEADER_BYTES, 8) } else { 0 };
+    let seed = if is_batch {
+        read_integer(disk, path, FRAME_HEADER_BYTES, 8)
+    } else if path == "log" {
+        0
+    } else {
+        offset
+    };
     let file = disk.open_file(path).unwrap();
     file.write_at(offset + FRAME_HEADER_BYTES + field_offset, value).unwrap();
     let covered = read_bytes(disk, path, offset + 8, read_integer(disk, path, offset + 8, 4) - 8);
@@ -89,9 +95,8 @@ fn batch_with_an_impossible_field_counts_as_corrupt() {
 fn header_with_a_share_index_of_n_is_lost() {
     run_simulation(async {
         let disk = create_disk(true).await;
-        let path = disk.list_paths().into_iter().find(|path| path.ends_with(".header")).unwrap();
-        // It follows the file identifier, two positions, an option's tag and the encoding.
-        patch_frame(&disk, &path, 0, 32 + 16 + 1 + 7, &[10]);
+        // It follows the block's kind and stamp, the file identifier, a position and the encoding.
+        patch_frame(&disk, "metadata.0", 4096, 9 + 32 + 8 + 7, &[10]);
         assert!(matches!(load_share_index(disk), Err(StoreError::StateLost { .. })));
     });
 }

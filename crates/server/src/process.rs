@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::process::{Resource, getrlimit};
 use truckee_config::ServerConfig;
 use truckee_format::Entropy;
 use truckee_metrics::MetricsListener;
@@ -25,11 +24,7 @@ pub async fn run_server(
     let path = &config.data_directory;
     let disk = FileSystemDisk::open(path)
         .map_err(|cause| ServerError::DataDirectory { path: path.clone(), cause })?;
-    let mut options = ServerOptions::from_config(&config);
-    // Cached files may take half of the descriptors that the listener leaves free.
-    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    options.store.open_file_count =
-        options.store.open_file_count.min(descriptor_limit as usize / 8);
+    let options = ServerOptions::from_config(&config);
     let server = Server::open(
         config.private_key.clone(),
         Arc::new(disk.with_inline_sync_limit(inline_sync_limit)),

@@ -1,53 +1,49 @@
-//! A bounded cache that approximates least-recently-used eviction with two generations.
+//! A least-recently-used cache of disk contents, keyed by address and bounded in bytes.
 
-use std::hash::Hash;
-
-use foldhash::HashMap;
+use lru::LruCache;
 use parking_lot::Mutex;
 
-/// The maps are never iterated, so their random seeds cannot affect a simulation.
-pub(crate) struct Cache<K, V> {
-    generation_capacity: usize,
-    /// The current generation, then the previous one.
-    generations: Mutex<[HashMap<K, V>; 2]>,
+/// The memory of an entry apart from its value.
+const ENTRY_OVERHEAD_BYTES: u64 = 128;
+
+struct Entries<V> {
+    /// Each value with its memory.
+    values: LruCache<u64, (V, u64)>,
+    total_bytes: u64,
 }
 
-impl<K: Copy + Eq + Hash, V: Clone> Cache<K, V> {
-    pub fn new(capacity: usize) -> Self {
-        Self { generation_capacity: (capacity / 2).max(1), generations: Mutex::default() }
+pub(crate) struct Cache<V> {
+    capacity_bytes: u64,
+    entries: Mutex<Entries<V>>,
+}
+
+impl<V: Clone> Cache<V> {
+    pub fn new(capacity_bytes: u64) -> Self {
+        let entries = Mutex::new(Entries { values: LruCache::unbounded(), total_bytes: 0 });
+        Self { capacity_bytes, entries }
     }
 
-    pub fn get_value(&self, key: K) -> Option<V> {
-        let mut generations = self.generations.lock();
-        if let Some(value) = generations[0].get(&key) {
-            return Some(value.clone());
+    pub fn get_value(&self, address: u64) -> Option<V> {
+        self.entries.lock().values.get(&address).map(|(value, _)| value.clone())
+    }
+
+    pub fn insert_value(&self, address: u64, value: V, value_bytes: usize) {
+        let byte_count = value_bytes as u64 + ENTRY_OVERHEAD_BYTES;
+        let mut entries = self.entries.lock();
+        let replaced = entries.values.put(address, (value, byte_count));
+        entries.total_bytes += byte_count;
+        entries.total_bytes -= replaced.map_or(0, |(_, byte_count)| byte_count);
+        while entries.total_bytes > self.capacity_bytes
+            && let Some((_, (_, byte_count))) = entries.values.pop_lru()
+        {
+            entries.total_bytes -= byte_count;
         }
-        let value = generations[1].remove(&key)?;
-        self.insert_current(&mut generations, key, value.clone());
+    }
+
+    pub fn remove_value(&self, address: u64) -> Option<V> {
+        let mut entries = self.entries.lock();
+        let (value, byte_count) = entries.values.pop(&address)?;
+        entries.total_bytes -= byte_count;
         Some(value)
-    }
-
-    pub fn insert_value(&self, key: K, value: V) {
-        let mut generations = self.generations.lock();
-        generations[1].remove(&key);
-        self.insert_current(&mut generations, key, value);
-    }
-
-    pub fn remove_value(&self, key: K) {
-        for generation in self.generations.lock().iter_mut() {
-            generation.remove(&key);
-        }
-    }
-
-    pub fn clear_values(&self) {
-        self.generations.lock().iter_mut().for_each(HashMap::clear);
-    }
-
-    fn insert_current(&self, generations: &mut [HashMap<K, V>; 2], key: K, value: V) {
-        generations[0].insert(key, value);
-        if generations[0].len() >= self.generation_capacity {
-            generations.swap(0, 1);
-            generations[0].clear();
-        }
     }
 }

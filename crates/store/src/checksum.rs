@@ -10,7 +10,7 @@ use crate::{Result, StoreError};
 
 /// The version of a frame's content. Every version keeps the checksum, the length and this byte, so
 /// that any release can tell a newer frame from a corrupt one.
-type FrameVersion = VersionByte<1>;
+pub(crate) type FrameVersion = VersionByte<2>;
 
 /// The bytes that a frame adds to its content.
 pub(crate) const FRAME_OVERHEAD_BYTES: usize = 13;
@@ -30,7 +30,7 @@ pub(crate) fn encode_frame(content: &impl BorshSerialize, seed: u64) -> Vec<u8> 
 }
 
 /// Returns the version and content of the frame at the start of `bytes`, if its checksum matches.
-fn verify_frame(bytes: &[u8], seed: u64) -> Option<&[u8]> {
+pub(crate) fn verify_frame(bytes: &[u8], seed: u64) -> Option<&[u8]> {
     let checksum = u64::from_le_bytes(*bytes.first_chunk()?);
     let length = u32::from_le_bytes(*bytes.get(8..)?.first_chunk()?);
     let covered = bytes.get(8..length as usize)?;

@@ -1,192 +1,152 @@
-//! What all shares of a store have in common: the disk, the log, caches and space accounting.
+//! What all shares of a store have in common: the files, the log, caches and space accounting.
 
-use std::collections::BTreeSet;
-use std::io;
+use std::any::Any;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
-use truckee_format::NodeId;
+use tokio::time::Instant;
 
-use crate::cache::Cache;
-use crate::disk::{DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, PAGE_BYTES};
-use crate::error::is_descriptor_shortage;
+use crate::checkpoint::Catalog;
+use crate::counter::Counter;
+use crate::disk::{Disk, DiskSpace};
 use crate::log::Log;
-use crate::tree::{Location, Tile};
+use crate::reader::ReadEpoch;
+use crate::space::Volume;
 use crate::{Result, StoreError, StoreOptions};
 
-pub(crate) const SHARES_DIRECTORY: &str = "shares";
+pub(crate) const RECORD_VOLUME_NAME: &str = "records";
+pub(crate) const METADATA_VOLUME_NAME: &str = "metadata";
 
 /// Checkpoints start when this fraction of the overlay or the log is used.
 const CHECKPOINT_FILL: f64 = 0.5;
 /// Above this fraction, checkpoints are not keeping up: they run unpaced, and writers are delayed.
 const THROTTLE_FILL: f64 = 0.8;
+/// The part of the ring at which the log counts as full. The rest takes admitted mutations.
+const USABLE_LOG_FRACTION: f64 = 0.9;
 /// A writer's delay halfway between [`THROTTLE_FILL`] and a full log.
 const WRITE_DELAY_SCALE: Duration = Duration::from_millis(30);
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
 
-/// Returns the directory of the shares whose file id starts with the byte `shard`.
-pub(crate) fn build_shard_path(shard: u8) -> String {
-    format!("{SHARES_DIRECTORY}/{shard:02x}")
-}
-
-/// A total that several threads update.
-#[derive(Clone, Default)]
-pub(crate) struct Counter(Arc<AtomicU64>);
-
-impl Counter {
-    pub fn get_total(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
-    }
-
-    /// Adds `amount` and returns the previous total.
-    pub fn add_amount(&self, amount: u64) -> u64 {
-        self.0.fetch_add(amount, Ordering::Relaxed)
-    }
-
-    pub fn subtract_amount(&self, amount: u64) {
-        let subtract = |total: u64| Some(total.saturating_sub(amount));
-        let _ = self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract);
-    }
-
-    /// Adds `amount` until the result is dropped.
-    pub fn charge_amount(&self, amount: u64) -> Charge {
-        self.add_amount(amount);
-        Charge { counter: self.clone(), amount }
-    }
-}
-
-/// A contribution to a [`Counter`].
-pub(crate) struct Charge {
-    counter: Counter,
-    amount: u64,
-}
-
-impl Drop for Charge {
-    fn drop(&mut self) {
-        self.counter.subtract_amount(self.amount);
-    }
-}
-
-/// An open directory. A failure to open it can be retried; a failure to sync it stops the store.
-pub(crate) struct OpenDirectory<'a> {
-    log: &'a Log,
-    directory: Arc<dyn DiskDirectory>,
-}
-
-impl OpenDirectory<'_> {
-    pub fn sync_names(&self) -> Result<()> {
-        self.log.require_success(self.directory.sync_names())
-    }
+/// When the mutations since the last cut began, and when their checkpoint is due.
+#[derive(Clone, Copy)]
+pub(crate) struct Schedule {
+    pub first_time: Instant,
+    pub due_time: Instant,
 }
 
 pub(crate) struct Context {
     pub disk: Arc<dyn Disk>,
     pub options: StoreOptions,
     pub log: Log,
-    /// Keyed by the share's serial, the tile's node and its location.
-    pub tiles: Cache<(u64, NodeId, Location), Arc<Tile>>,
-    /// Keyed by the share's serial and the layer.
-    pub layer_files: Cache<(u64, u8), Arc<dyn DiskFile>>,
-    /// The shards whose directories exist durably.
-    pub shards: Mutex<BTreeSet<u8>>,
-    pub next_serial: Counter,
+    /// Holds groups, and caches their bytes.
+    pub records: Volume<Bytes>,
+    /// Holds blocks, and caches their decoded content.
+    pub metadata: Volume<Arc<dyn Any + Send + Sync>>,
+    /// The tables of the latest checkpoint.
+    pub catalog: Mutex<Arc<Catalog>>,
+    /// Every share guard holds it shared, so that a checkpoint can cut all shares at one position.
+    pub cut_lock: RwLock<()>,
+    /// The number of cuts since the store was opened.
+    pub generation: AtomicU64,
+    /// A checkpoint may be writing the dirty groups of the generations below this one.
+    pub frozen_generation: AtomicU64,
+    pub read_epoch: Mutex<Arc<ReadEpoch>>,
+    pub schedule: Mutex<Option<Schedule>>,
+    pub open_time: Instant,
     pub share_count: Counter,
     pub staging_count: Counter,
-    /// The disk space of layer and history files.
-    pub data_bytes: Counter,
     /// The disk space that checkpoints of logged records will need.
     pub reserved_bytes: Counter,
-    pub overlay_bytes: Counter,
+    /// The memory that only a checkpoint releases.
+    pub dirty_bytes: Counter,
+    /// The memory of recently replaced versions.
+    pub retained_bytes: Counter,
+    /// The records of direct writes that the group commit has not written yet.
+    pub unwritten_bytes: Counter,
     pub share_cache_bytes: Counter,
-    /// The bytes written to any file but the log.
-    pub data_written_bytes: Counter,
-    /// Whether a write was refused for lack of space since the last round of checkpoints.
+    pub blocking_read_count: Counter,
+    pub checkpoint_count: Counter,
+    pub running_checkpoint_count: Counter,
+    /// Whether a write was refused for lack of space since the last tick.
     pub was_disk_full: AtomicBool,
-    /// Whether a staging was started on a share with few spare layers since the last round began.
-    pub was_short_of_layers: AtomicBool,
+    /// Wakes the checkpoint loop.
     pub maintenance_requested: Notify,
+    /// Wakes the tick loop of an idle store.
+    pub share_activated: Notify,
 }
 
 impl Context {
-    pub fn new(disk: Arc<dyn Disk>, options: StoreOptions, log: Log, shards: BTreeSet<u8>) -> Self {
-        Self {
-            tiles: Cache::new(options.tile_cache_bytes as usize / size_of::<Tile>()),
-            layer_files: Cache::new(options.open_file_count),
+    pub fn open(disk: Arc<dyn Disk>, options: StoreOptions, log: Log) -> Result<Self> {
+        let file_bytes = log.get_data_file_bytes();
+        let (record_bytes, metadata_bytes) =
+            (options.record_cache_bytes, options.metadata_cache_bytes);
+        Ok(Self {
+            records: Volume::open(&disk, RECORD_VOLUME_NAME, file_bytes, record_bytes)?,
+            metadata: Volume::open(&disk, METADATA_VOLUME_NAME, file_bytes, metadata_bytes)?,
             disk,
             options,
             log,
-            shards: Mutex::new(shards),
-            next_serial: Counter::default(),
+            catalog: Mutex::default(),
+            cut_lock: RwLock::default(),
+            generation: AtomicU64::new(0),
+            frozen_generation: AtomicU64::new(0),
+            read_epoch: Mutex::default(),
+            schedule: Mutex::default(),
+            open_time: Instant::now(),
             share_count: Counter::default(),
             staging_count: Counter::default(),
-            data_bytes: Counter::default(),
             reserved_bytes: Counter::default(),
-            overlay_bytes: Counter::default(),
+            dirty_bytes: Counter::default(),
+            retained_bytes: Counter::default(),
+            unwritten_bytes: Counter::default(),
             share_cache_bytes: Counter::default(),
-            data_written_bytes: Counter::default(),
+            blocking_read_count: Counter::default(),
+            checkpoint_count: Counter::default(),
+            running_checkpoint_count: Counter::default(),
             was_disk_full: AtomicBool::new(false),
-            was_short_of_layers: AtomicBool::new(false),
             maintenance_requested: Notify::new(),
+            share_activated: Notify::new(),
+        })
+    }
+
+    pub fn get_catalog(&self) -> Arc<Catalog> {
+        self.catalog.lock().clone()
+    }
+
+    /// Makes sure that a checkpoint starts within `delay`.
+    pub fn schedule_checkpoint(&self, delay: Duration) {
+        let (now, mut schedule) = (Instant::now(), self.schedule.lock());
+        if schedule.is_none_or(|schedule| now + delay < schedule.due_time) {
+            let first_time = schedule.map_or(now, |schedule| schedule.first_time);
+            *schedule = Some(Schedule { first_time, due_time: now + delay });
+            self.maintenance_requested.notify_one();
         }
     }
 
-    /// Calls `open`. If no descriptor is free, it closes the cached layer files and calls it again.
-    fn open_descriptor<T>(&self, open: impl Fn() -> io::Result<T>) -> io::Result<T> {
-        match open() {
-            Err(error) if is_descriptor_shortage(&error) => {
-                self.layer_files.clear_values();
-                open()
-            }
-            result => result,
+    /// Starts the scheduled checkpoint now, if there is one.
+    pub fn expedite_checkpoint(&self) {
+        if self.schedule.lock().is_some() {
+            self.schedule_checkpoint(Duration::ZERO);
         }
     }
 
-    pub fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.open_descriptor(|| self.disk.open_file(path))
-    }
-
-    pub fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.open_descriptor(|| self.disk.create_file(path))
-    }
-
-    pub fn list_directory(&self, path: &str) -> io::Result<Vec<DirectoryEntry>> {
-        self.open_descriptor(|| self.disk.list_directory(path))
-    }
-
-    pub fn open_directory(&self, path: &str) -> Result<OpenDirectory<'_>> {
-        let directory = self.open_descriptor(|| self.disk.open_directory(path))?;
-        Ok(OpenDirectory { log: &self.log, directory })
-    }
-
-    /// Stops the store if `decoded`, the result of `decode_frame`, is an error.
-    pub fn require_known_format<T>(&self, decoded: Result<T>) -> Result<T> {
-        decoded.map_err(|error| self.log.record_failure(error))
-    }
-
-    pub fn create_shard(&self, shard: u8) -> Result<()> {
-        let mut shards = self.shards.lock();
-        if !shards.contains(&shard) {
-            self.disk.create_directory(&build_shard_path(shard))?;
-            self.open_directory(SHARES_DIRECTORY)?.sync_names()?;
-            shards.insert(shard);
-        }
-        Ok(())
-    }
-
-    /// Returns the store's disk usage, counting one page for each header.
+    /// Returns the size of the log and of all allocated extents.
     pub fn get_used_bytes(&self) -> u64 {
-        let header_bytes = self.share_count.get_total() * PAGE_BYTES as u64;
-        self.log.get_capacity_bytes() + self.data_bytes.get_total() + header_bytes
+        let record_bytes = self.records.allocator.lock().get_used_bytes();
+        let metadata_bytes = self.metadata.allocator.lock().get_used_bytes();
+        self.log.get_capacity_bytes() + record_bytes + metadata_bytes
     }
 
     /// Returns the capacity and the space left for new records, within both disk and quota.
     pub fn get_space(&self) -> Result<DiskSpace> {
         let disk = self.disk.get_space()?;
         let quota_bytes = self.options.capacity_bytes.unwrap_or(u64::MAX);
-        let free_bytes = (disk.free_bytes.saturating_sub(self.options.headroom_bytes))
+        let withheld_bytes = self.options.headroom_bytes + self.unwritten_bytes.get_total();
+        let free_bytes = (disk.free_bytes.saturating_sub(withheld_bytes))
             .min(quota_bytes.saturating_sub(self.get_used_bytes()))
             .saturating_sub(self.reserved_bytes.get_total());
         Ok(DiskSpace { capacity_bytes: disk.capacity_bytes.min(quota_bytes), free_bytes })
@@ -194,18 +154,43 @@ impl Context {
 
     /// Fails unless `byte_count` more bytes fit.
     pub fn check_space(&self, byte_count: u64) -> Result<()> {
-        if byte_count > 0 && byte_count > self.get_space()?.free_bytes {
-            // A checkpoint replaces reservations with real usage, which is less.
+        if byte_count == 0 {
+            return Ok(());
+        }
+        let Some(remaining_bytes) = self.get_space()?.free_bytes.checked_sub(byte_count) else {
             self.was_disk_full.store(true, Ordering::Relaxed);
             return Err(StoreError::DiskFull);
+        };
+        if self.is_short_of_space(remaining_bytes) {
+            self.expedite_checkpoint();
         }
         Ok(())
     }
 
+    /// Returns whether `free_bytes` is less than what a checkpoint may free: the reservations, and
+    /// the groups that direct writes have replaced.
+    pub fn is_short_of_space(&self, free_bytes: u64) -> bool {
+        free_bytes
+            < self.reserved_bytes.get_total() + self.records.allocator.lock().get_logged_bytes()
+    }
+
+    /// Returns whether no checkpoint is running or scheduled.
+    pub fn is_checkpointed(&self) -> bool {
+        let schedule = self.schedule.lock();
+        schedule.is_none() && self.running_checkpoint_count.get_total() == 0
+    }
+
+    /// Returns the memory of everything that is neither cached nor checkpointed.
+    pub fn get_overlay_bytes(&self) -> u64 {
+        let counters = [&self.dirty_bytes, &self.retained_bytes, &self.unwritten_bytes];
+        counters.into_iter().map(Counter::get_total).sum()
+    }
+
     /// Returns the used fraction of the overlay or the log, whichever is higher.
     fn get_fill(&self) -> f64 {
-        let overlay = self.overlay_bytes.get_total() as f64 / self.options.overlay_bytes as f64;
-        overlay.max(self.log.get_used_bytes() as f64 / self.log.get_capacity_bytes() as f64)
+        let overlay = self.get_overlay_bytes() as f64 / self.options.overlay_bytes as f64;
+        let usable_log_bytes = self.log.get_capacity_bytes() as f64 * USABLE_LOG_FRACTION;
+        overlay.max(self.log.get_used_bytes() as f64 / usable_log_bytes)
     }
 
     /// Returns whether checkpoints must run now, even at the expense of retention.
@@ -223,7 +208,7 @@ impl Context {
         self.get_fill() > 1.0
     }
 
-    /// Returns how long to hold back a writer, so that the free space lasts for the current round.
+    /// Returns how long to hold back a writer, so that the free space lasts for the checkpoint.
     pub fn get_write_delay(&self) -> Duration {
         compute_write_delay(self.get_fill())
     }

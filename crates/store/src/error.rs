@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use rustix::io::Errno;
-use truckee_format::{FileId, NodeId, Version};
+use truckee_format::{FileId, NodeId, SEGMENT_LIMIT, TREE_HEIGHT, Version};
 
 /// The result of a store operation.
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
@@ -75,7 +75,7 @@ pub enum StoreError {
         /// Its largest allowed value.
         limit: u64,
     },
-    /// Too many pins or stagings exist. A later retry can succeed.
+    /// Too many pins, stagings or disk requests exist. A later retry can succeed.
     #[error("too many {0} are in use; retry later")]
     Busy(&'static str),
     /// The directory cannot be opened as a store.
@@ -127,20 +127,14 @@ pub(crate) fn check_limit(name: &'static str, value: u64, limit: usize) -> Resul
     Ok(())
 }
 
+pub(crate) fn check_node(node: NodeId) -> Result<()> {
+    if node.level > TREE_HEIGHT || node.index >= SEGMENT_LIMIT >> node.level {
+        return Err(StoreError::InvalidArgument("the node is outside the tree"));
+    }
+    Ok(())
+}
+
 /// Returns whether `error` means that stored bytes are gone, as opposed to a transient failure.
 pub(crate) fn is_data_loss(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::NotFound || Errno::from_io_error(error) == Some(Errno::IO)
-}
-
-/// Returns whether the process or the system has no free file descriptor.
-pub(crate) fn is_descriptor_shortage(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
-}
-
-/// Returns whether a system call lacked descriptors, memory or space. After such an error, `open`
-/// and `rename` have changed nothing. That does not hold for a sync.
-pub(crate) fn is_resource_shortage(error: &io::Error) -> bool {
-    use io::ErrorKind::{OutOfMemory, QuotaExceeded, StorageFull};
-    is_descriptor_shortage(error)
-        || matches!(error.kind(), OutOfMemory | QuotaExceeded | StorageFull)
 }

@@ -1,23 +1,31 @@
 //! The crash-safe store for all shares of one server.
 //!
-//! A mutation is appended to one write-ahead log and takes effect in an in-memory overlay at once.
-//! Checkpoints move it into the share's sparse files in the background. The store knows nothing of
-//! quorums, ballot order or signatures. `docs/storage.md` specifies the bytes and the crash order.
+//! A mutation is appended to one write-ahead log and takes effect in memory at once. Checkpoints
+//! move the mutations of all shares into a few large files in the background. The store knows
+//! nothing of quorums, ballot order or signatures. `docs/storage.md` specifies the bytes and the
+//! crash order.
 
+mod block;
+mod btree;
 mod cache;
+mod checkpoint;
 mod checksum;
 mod context;
+mod counter;
 mod disk;
 mod error;
 mod log;
 mod maintenance;
 mod options;
 mod position;
+mod reader;
 mod registry;
 mod share;
+mod space;
 mod store;
 mod tree;
 
+pub use block::{BlockKind, FoundBlock, find_blocks};
 pub use disk::{
     DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, FileSystemDisk, IoPriority,
 };
@@ -31,3 +39,4 @@ pub use options::{
 };
 pub use share::{Share, ShareGuard, StagingBase};
 pub use store::{Store, StoreUsage};
+pub use tree::TreeView;

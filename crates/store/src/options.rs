@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::space::MAX_DATA_FILE_BYTES;
+
 const MIB: u64 = 1 << 20;
 
 /// The largest control record.
@@ -21,7 +23,7 @@ pub const MAX_PIN_COUNT: usize = 1024;
 /// The most stagings on one share.
 pub const MAX_SHARE_STAGING_COUNT: usize = 12;
 
-/// The store's configuration. The defaults use about 96 MiB of memory.
+/// The store's configuration. The defaults use at most about 256 MiB of memory.
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
     /// The size of the log file, at least 64 KiB. One mutation can use half of it. It is fixed
@@ -29,19 +31,29 @@ pub struct StoreOptions {
     pub log_bytes: u64,
     /// The memory for mutations that await a checkpoint. Checkpoints start at half of it.
     pub overlay_bytes: u64,
-    /// The memory for cached tiles of hash trees.
-    pub tile_cache_bytes: u64,
+    /// The memory for cached tiles and index pages. A cold read takes one device read while this is
+    /// at least 1/300 of the records in use.
+    pub metadata_cache_bytes: u64,
+    /// The memory for cached groups of records.
+    pub record_cache_bytes: u64,
     /// The memory for shares that are loaded but idle.
     pub share_cache_bytes: u64,
-    /// The most cached file descriptors.
-    pub open_file_count: usize,
-    /// The most stagings of all shares. Each holds one file descriptor.
+    /// The most free extents that each of the two allocators keeps in memory.
+    pub free_extent_count: usize,
+    /// The length at which a new records file or metadata file starts: a multiple of 4 KiB, up to
+    /// 8 TiB. It is fixed when the store is created.
+    pub data_file_bytes: u64,
+    /// A run whose whole groups have this many bytes is written once, to new extents. A shorter one
+    /// goes to the log and later in place. A lower value writes fewer bytes and fragments files:
+    /// see journal/store-format-2.md.
+    pub direct_write_bytes: usize,
+    /// The most stagings of all shares.
     pub staging_count: usize,
     /// A quota on the store's disk usage, including the log.
     pub capacity_bytes: Option<u64>,
     /// The free disk space that records may not use, so that checkpoints can always finish.
     pub headroom_bytes: u64,
-    /// How much a share's files may grow during a pin before the pin is dropped.
+    /// How many bytes of a pinned version may be overwritten before the pin is dropped.
     pub pin_quota_bytes: u64,
     /// How long a replaced version stays readable, unless the overlay or the log is half full.
     pub retention: Duration,
@@ -49,7 +61,7 @@ pub struct StoreOptions {
     pub checkpoint_interval: Duration,
     /// How long an idle staging lasts.
     pub staging_timeout: Duration,
-    /// How many of a share's latest roots are kept. Changing it invalidates the kept roots.
+    /// How many of a share's latest roots are kept.
     pub history_length: u64,
 }
 
@@ -58,9 +70,12 @@ impl Default for StoreOptions {
         Self {
             log_bytes: 64 * MIB,
             overlay_bytes: 56 * MIB,
-            tile_cache_bytes: 24 * MIB,
+            metadata_cache_bytes: 128 * MIB,
+            record_cache_bytes: 64 * MIB,
             share_cache_bytes: 8 * MIB,
-            open_file_count: 256,
+            free_extent_count: 4096,
+            data_file_bytes: MAX_DATA_FILE_BYTES,
+            direct_write_bytes: 128 << 10,
             staging_count: 128,
             capacity_bytes: None,
             headroom_bytes: 64 * MIB,
@@ -81,9 +96,10 @@ impl StoreOptions {
         Self {
             log_bytes: 9 * MIB,
             overlay_bytes: MIB / 2,
-            tile_cache_bytes: MIB / 8,
+            metadata_cache_bytes: MIB / 8,
+            record_cache_bytes: MIB / 8,
             share_cache_bytes: 16 << 10,
-            open_file_count: 8,
+            free_extent_count: 16,
             headroom_bytes: MIB / 4,
             checkpoint_interval: Duration::from_secs(5),
             ..Self::default()

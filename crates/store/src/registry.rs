@@ -7,10 +7,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use truckee_format::{Blob, Encoding, FileId, ShareIndex};
 
-use crate::context::{Context, build_shard_path};
+use crate::block::BlockKind;
+use crate::context::Context;
 use crate::log::Replayed;
-use crate::share::{ActiveShares, Entry, HEADER_SUFFIX, NEW_HEADER_SUFFIX, Share, Status};
-use crate::tree::{FileUpdate, parse_file_name};
+use crate::reader::{IoMode, Reader, run_inline};
+use crate::share::{ActiveShares, Entry, Header, Identity, LoggedEntry, Share, Status};
 use crate::{LogPosition, Result, StoreError};
 
 /// One lookup examines at most this many shares for eviction.
@@ -18,34 +19,26 @@ const EVICTION_STEP_COUNT: usize = 8;
 
 #[derive(Default)]
 struct LoadedShares {
-    /// A removed share stays here at least until its header is deleted.
+    /// A removed share stays here at least until a checkpoint has removed it from the index.
     shares: BTreeMap<FileId, Arc<Share>>,
     eviction_cursor: Option<FileId>,
 }
 
-/// Lock order: a share's lock, then `loaded`, then `active`. The exception is a share that is
-/// still private to the thread that loads it.
+/// Lock order: the cut lock, a share's lock, `loaded`, `active`. The exception is the lock of a share
+/// that is still private to the thread that loads it.
 pub(crate) struct Registry {
     pub context: Arc<Context>,
     loaded: Mutex<LoadedShares>,
     active: Arc<ActiveShares>,
-    /// Held while a `Create` entry is logged but its share is not yet active.
-    creation: Mutex<()>,
-}
-
-pub(crate) fn parse_header_name(name: &str) -> Option<FileId> {
-    name.strip_suffix(HEADER_SUFFIX)?.parse().ok()
 }
 
 impl Registry {
-    pub fn new(context: Context) -> Self {
-        let (loaded, active, creation) = Default::default();
-        Self { context: Arc::new(context), loaded, active, creation }
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { context, loaded: Mutex::default(), active: Arc::default() }
     }
 
-    /// Returns the active shares. They include the share of every entry logged before the call.
+    /// Returns the active shares in ascending order of file id.
     pub fn list_active(&self) -> Vec<Arc<Share>> {
-        let _creation = self.creation.lock();
         self.active.lock().values().cloned().collect()
     }
 
@@ -70,32 +63,60 @@ impl Registry {
         self.evict_from(&mut self.loaded.lock(), usize::MAX);
     }
 
-    fn load_into(&self, loaded: &mut LoadedShares, file_id: FileId) -> Result<Option<Arc<Share>>> {
-        if let Some(share) = loaded.shares.get(&file_id) {
-            return Ok(Some(share.clone()));
+    pub fn get_loaded(&self, file_id: FileId) -> Option<Arc<Share>> {
+        self.loaded.lock().shares.get(&file_id).cloned()
+    }
+
+    /// Returns the share of `file_id` in any status. A corrupt header gives a lost share.
+    pub async fn load_share(&self, file_id: FileId, reader: Reader) -> Result<Option<Arc<Share>>> {
+        if let Some(share) = self.get_loaded(file_id) {
+            return Ok(Some(share));
         }
-        let share = Share::load_from_disk(&self.context, &self.active, file_id, false)?;
-        loaded.shares.extend(share.clone().map(|share| (file_id, share)));
-        self.evict_from(loaded, EVICTION_STEP_COUNT);
-        Ok(share)
+        let entry = self.context.get_catalog().shares.get_value(&reader, file_id).await?;
+        let mut header = None;
+        if let Some(pointer) =
+            entry.as_ref().and_then(|entry| entry.header.filter(|_| !entry.is_lost))
+        {
+            header = reader.read_block::<Header>(BlockKind::Header, pointer).await?;
+        }
+        let _cut_lock = self.context.cut_lock.read_recursive();
+        let mut loaded = self.loaded.lock();
+        // Within the reader's epoch, a share that has changed meanwhile is still loaded.
+        reader.check_epoch()?;
+        let (None, Some(entry)) = (loaded.shares.get(&file_id), entry) else {
+            return Ok(loaded.shares.get(&file_id).cloned());
+        };
+        let share = match header.filter(|header| header.identity.is_valid_for(file_id)) {
+            Some(header) => {
+                let share = self.insert_share(&mut loaded, header.identity, Status::Intact);
+                share.lock().restore_header(header, entry.history_blocks);
+                share
+            }
+            None => self.insert_share(&mut loaded, Identity::from_file_id(file_id), Status::Lost),
+        };
+        self.evict_from(&mut loaded, EVICTION_STEP_COUNT);
+        Ok(Some(share))
     }
 
-    /// Returns the share of `file_id` in any status.
-    pub fn load_share(&self, file_id: FileId) -> Result<Option<Arc<Share>>> {
-        self.load_into(&mut self.loaded.lock(), file_id)
+    /// Like [`Registry::load_share`], but it blocks on a cache miss.
+    pub fn get_share(&self, file_id: FileId) -> Result<Option<Arc<Share>>> {
+        match self.get_loaded(file_id) {
+            None => run_inline(
+                self.load_share(file_id, Reader::for_request(&self.context, IoMode::Blocking)),
+            ),
+            share => Ok(share),
+        }
     }
 
-    fn insert_created(
+    fn insert_share(
         &self,
         loaded: &mut LoadedShares,
-        identity: (FileId, Encoding, ShareIndex),
-        position: LogPosition,
-        item: Replayed<Entry>,
-    ) -> Result<Arc<Share>> {
-        let share = Share::from_creation(&self.context, &self.active, identity, position);
-        share.lock().replay_entry(position, item)?;
-        loaded.shares.insert(identity.0, share.clone());
-        Ok(share)
+        identity: Identity,
+        status: Status,
+    ) -> Arc<Share> {
+        let share = Share::new(&self.context, &self.active, identity, status);
+        loaded.shares.insert(identity.file_id, share.clone());
+        share
     }
 
     pub fn create_share(
@@ -105,20 +126,26 @@ impl Registry {
         share_index: ShareIndex,
         control: Blob,
     ) -> Result<Arc<Share>> {
+        let _cut_lock = self.context.cut_lock.read_recursive();
+        let _loaded_predecessor = self.get_share(file_id)?;
         let mut loaded = self.loaded.lock();
-        if self.load_into(&mut loaded, file_id)?.is_some_and(|share| !share.is_removed()) {
+        if loaded.shares.get(&file_id).is_some_and(|share| !share.is_removed()) {
             return Err(StoreError::ShareExists);
         }
-        let _creation = self.creation.lock();
-        let entry = Entry::Create { encoding, share_index, control };
-        let (position, entry_bytes) = self.context.log.append_entry(file_id, &entry)?;
+        let build_entry = || LoggedEntry {
+            entry: Entry::Create { encoding, share_index, control: control.clone() },
+            group_hashes: Vec::new(),
+        };
+        let incarnation = self.context.log.append_entry(file_id, build_entry())?;
         self.context.share_count.add_amount(1);
-        let item = Replayed::Entry { entry, entry_bytes };
-        self.insert_created(&mut loaded, (file_id, encoding, share_index), position, item)
+        let identity = Identity { file_id, incarnation, encoding, share_index };
+        let share = self.insert_share(&mut loaded, identity, Status::Intact);
+        share.lock().replay_entry(incarnation, Replayed::Entry(build_entry()))?;
+        Ok(share)
     }
 
     pub fn remove_share(&self, file_id: FileId) -> Result<LogPosition> {
-        let Some(share) = self.load_share(file_id)? else { return Ok(LogPosition::default()) };
+        let Some(share) = self.get_share(file_id)? else { return Ok(LogPosition::default()) };
         let mut guard = share.lock();
         if !share.is_removed() {
             guard.submit_entry(Entry::Remove)?;
@@ -131,35 +158,29 @@ impl Registry {
         &self,
         file_id: FileId,
         position: LogPosition,
-        item: Replayed<Entry>,
+        item: Replayed<LoggedEntry>,
     ) -> Result<()> {
-        let existing = self.load_share(file_id)?;
-        if existing.as_ref().is_some_and(|share| position <= share.lock().get_log_position()) {
-            return Ok(());
-        }
+        let reader = Reader::for_store(&self.context, IoMode::Blocking);
+        let existing = run_inline(self.load_share(file_id, reader))?;
         let was_counted = existing.as_ref().is_some_and(|share| !share.is_removed());
-        let share = if let Replayed::Entry {
-            entry: Entry::Create { encoding, share_index, .. },
-            ..
-        } = item
-        {
-            if share_index.as_usize() >= encoding.total_shares() {
-                return Err(StoreError::Corrupt("a log entry has an invalid share index"));
+        let insert_share =
+            |identity, status| self.insert_share(&mut self.loaded.lock(), identity, status);
+        let share = match item {
+            // A predecessor that is not removed had a corrupt `Remove` entry.
+            Replayed::Entry(LoggedEntry {
+                entry: Entry::Create { encoding, share_index, .. },
+                ..
+            }) => {
+                let identity = Identity { file_id, incarnation: position, encoding, share_index };
+                if !identity.is_valid_for(file_id) {
+                    return Err(StoreError::Corrupt("a log entry has an invalid share index"));
+                }
+                insert_share(identity, Status::Intact)
             }
-            // The predecessor is still here only if its `Remove` entry was corrupt.
-            if let Some(predecessor) = existing.filter(|share| !share.is_removed()) {
-                predecessor.lock().force_status(position.get_previous(), Status::Removed);
-            }
-            let identity = (file_id, encoding, share_index);
-            self.insert_created(&mut self.loaded.lock(), identity, position, item)?
-        } else {
-            let load_lost = || Share::load_from_disk(&self.context, &self.active, file_id, true);
-            let share = existing.map_or_else(load_lost, |share| Ok(Some(share)))?;
-            let share = share.expect("must_exist always gives a share");
-            share.lock().replay_entry(position, item)?;
-            self.loaded.lock().shares.insert(file_id, share.clone());
-            share
+            _ => existing
+                .unwrap_or_else(|| insert_share(Identity::from_file_id(file_id), Status::Lost)),
         };
+        share.lock().replay_entry(position, item)?;
         self.context.share_count.add_amount(u64::from(!share.is_removed()));
         self.context.share_count.subtract_amount(u64::from(was_counted));
         Ok(())
@@ -173,82 +194,28 @@ impl Registry {
         Ok(())
     }
 
-    pub fn list_shares(&self, after: Option<FileId>, limit: usize) -> Result<Vec<FileId>> {
-        let mut file_ids = Vec::new();
-        // The lock keeps a share from moving from memory to disk between the two listings.
-        let loaded = self.loaded.lock();
-        let shards = self.context.shards.lock().clone();
-        let start = after.map_or(Unbounded, Excluded);
-        let mut in_memory = loaded.shares.range((start, Unbounded)).peekable();
-        for shard in after.map_or(0, |after| after.0.0[0])..=u8::MAX {
-            if file_ids.len() >= limit {
-                break;
-            }
-            let mut found = BTreeSet::new();
-            if shards.contains(&shard) {
-                let entries = self.context.list_directory(&build_shard_path(shard))?;
-                found.extend(entries.iter().filter_map(|entry| parse_header_name(&entry.name)));
-            }
-            while let Some((file_id, share)) = in_memory.next_if(|(next, _)| next.0.0[0] == shard) {
-                if share.is_removed() {
-                    found.remove(file_id)
-                } else {
-                    found.insert(*file_id)
-                };
-            }
-            file_ids.extend(found.into_iter().filter(|file_id| Some(*file_id) > after));
+    pub async fn list_shares(
+        &self,
+        after: Option<FileId>,
+        limit: usize,
+        mode: IoMode,
+    ) -> Result<Vec<FileId>> {
+        // A share that leaves the active set after this is in the index that is taken next.
+        let (mut file_ids, mut removed) = (BTreeSet::new(), BTreeSet::new());
+        for (file_id, share) in
+            self.active.lock().range((after.map_or(Unbounded, Excluded), Unbounded))
+        {
+            if share.is_removed() { &mut removed } else { &mut file_ids }.insert(*file_id);
         }
-        file_ids.truncate(limit);
-        Ok(file_ids)
-    }
-
-    /// Finds the files that a crash left behind in one shard. Blocks.
-    ///
-    /// If it returns a position, it must run again once that position is durable.
-    pub fn sweep_shard(&self, shard: u8) -> Result<Option<LogPosition>> {
-        let mut retry_position = None;
-        let (context, directory) = (&self.context, build_shard_path(shard));
-        let open_position = context.log.get_open_position();
-        let entries = context.list_directory(&directory)?;
-        // Only a checkpoint of a committed version writes a history file.
-        let committed_shares: BTreeSet<_> = (entries.iter())
-            .filter_map(|entry| parse_file_name(&entry.name))
-            .filter_map(|(file_id, incarnation, layer)| {
-                layer.is_none().then_some((file_id, incarnation))
-            })
-            .collect();
-        for entry in entries {
-            let path = format!("{directory}/{}", entry.name);
-            if entry.name.ends_with(NEW_HEADER_SUFFIX) {
-                context.disk.remove_file(&path)?;
-            }
-            let parsed = parse_file_name(&entry.name).filter(|parsed| parsed.1 < open_position);
-            let Some((file_id, incarnation, layer)) = parsed else { continue };
-            let Some(share) = self.load_share(file_id)? else {
-                // No crash explains these files: an unfinished removal would still be in the log.
-                if committed_shares.contains(&(file_id, incarnation)) {
-                    tracing::warn!(path, "keeping a file whose share header is missing");
-                } else {
-                    FileUpdate::remove_file(context, &path)?;
-                }
-                continue;
-            };
-            // The file may belong to a removed share until this position is durable.
-            let replaced_position = match share.get_status() {
-                Status::Lost => continue,
-                Status::Intact if share.get_incarnation() == incarnation => {
-                    layer.into_iter().for_each(|layer| share.lock().adopt_layer(layer));
-                    continue;
-                }
-                Status::Intact => share.get_incarnation(),
-                Status::Removed => share.lock().get_log_position(),
-            };
-            if replaced_position <= context.log.get_durable_position() {
-                FileUpdate::remove_file(context, &path)?;
-            } else {
-                retry_position = retry_position.max(Some(replaced_position));
-            }
-        }
-        Ok(retry_position)
+        let (reader, catalog) =
+            (Reader::for_request(&self.context, mode), self.context.get_catalog());
+        let entries = catalog
+            .shares
+            .list_entries(&reader, after, limit.saturating_add(removed.len()))
+            .await?;
+        file_ids.extend(
+            entries.into_iter().map(|entry| entry.0).filter(|next| !removed.contains(next)),
+        );
+        Ok(file_ids.into_iter().take(limit).collect())
     }
 }

@@ -1,21 +1,23 @@
 //! The public handle to a store.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use truckee_format::{Blob, Encoding, FileId, ShareIndex};
 
-use crate::context::{Context, SHARES_DIRECTORY, build_shard_path};
+use crate::checkpoint::{punch_abandoned_writes, restore_checkpoint};
+use crate::context::Context;
 use crate::disk::PAGE_BYTES;
 use crate::error::check_limit;
 use crate::log::Log;
 use crate::maintenance::Maintenance;
-use crate::registry::{Registry, parse_header_name};
-use crate::share::Status;
-use crate::tree::parse_file_name;
-use crate::{Disk, LogPosition, MAX_CONTROL_BYTES, Result, Share, StoreError, StoreOptions};
+use crate::reader::{IoMode, Reader, run_inline};
+use crate::registry::Registry;
+use crate::share::{Entry, Status};
+use crate::{
+    Disk, IoPriority, LogPosition, MAX_CONTROL_BYTES, Result, Share, StoreError, StoreOptions,
+};
 
 /// A store's space and activity. The counters start at zero when it is opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,18 +26,24 @@ pub struct StoreUsage {
     pub capacity_bytes: u64,
     /// The space left for new records. It is 0 if the disk cannot be queried.
     pub free_bytes: u64,
-    /// The disk space of the store's files.
+    /// The size of the log and of all allocated extents.
     pub used_bytes: u64,
+    /// The part of `used_bytes` that holds records.
+    pub record_bytes: u64,
     /// The number of shares, including tombstones and lost shares.
     pub share_count: u64,
     /// The memory of mutations that await a checkpoint.
     pub overlay_bytes: u64,
     /// The bytes written to the log.
     pub log_written_bytes: u64,
-    /// The bytes written by checkpoints, merges and stagings.
+    /// The bytes written by checkpoints and direct writes.
     pub data_written_bytes: u64,
     /// The number of group commits.
     pub commit_count: u64,
+    /// The number of finished checkpoints.
+    pub checkpoint_count: u64,
+    /// The disk reads that a synchronous call has made on its caller's thread.
+    pub blocking_read_count: u64,
 }
 
 /// All shares on one disk. Clones are handles to the same store.
@@ -45,36 +53,36 @@ pub struct Store(Arc<Maintenance>);
 impl Store {
     /// Opens or creates a store and replays its log. Blocks.
     ///
-    /// The work follows the log size and the number of files, not the bytes stored.
+    /// The work follows the log size, not the bytes or the shares stored.
     pub fn open(disk: Arc<dyn Disk>, options: StoreOptions) -> Result<Self> {
-        // A killed process may have left names that are visible but not durable.
-        disk.create_directory(SHARES_DIRECTORY)?;
-        disk.sync_directory(SHARES_DIRECTORY)?;
-        let shards: BTreeSet<u8> = (disk.list_directory(SHARES_DIRECTORY)?.iter())
-            .filter_map(|entry| u8::from_str_radix(&entry.name, 16).ok())
-            .collect();
-        let (mut share_count, mut data_bytes) = (0, 0);
-        for path in shards.iter().map(|shard| build_shard_path(*shard)) {
-            disk.sync_directory(&path)?;
-            for entry in disk.list_directory(&path)? {
-                share_count += u64::from(parse_header_name(&entry.name).is_some());
-                data_bytes += parse_file_name(&entry.name).map_or(0, |_| entry.allocated_bytes);
-            }
-        }
-        let log = Log::open(&*disk, options.log_bytes, share_count > 0)?;
-        let context = Context::new(disk, options, log, shards);
-        context.share_count.add_amount(share_count);
-        context.data_bytes.add_amount(data_bytes);
+        Self::open_current(disk, options, 0)
+    }
+
+    /// Opens a store of the current format. A new one assigns positions above `first_position`.
+    pub(crate) fn open_current(
+        disk: Arc<dyn Disk>,
+        options: StoreOptions,
+        first_position: u64,
+    ) -> Result<Self> {
+        let log = Log::open(&*disk, &options, first_position)?;
+        let context = Arc::new(Context::open(disk, options, log)?);
+        restore_checkpoint(&Reader::for_store(&context, IoMode::Blocking))?;
         let registry = Registry::new(context);
         registry.replay_log()?;
+        punch_abandoned_writes(&registry.context);
         Ok(Self(Arc::new(Maintenance::new(registry))))
+    }
+
+    /// Commits and checkpoints everything on the calling thread, in place of [`Store::run`]. Blocks.
+    pub fn flush_blocking(&self) -> Result<()> {
+        self.0.flush_blocking()
     }
 
     pub(crate) fn get_context(&self) -> &Context {
         &self.0.registry.context
     }
 
-    /// Runs group commit, checkpoints, merges and expiry. Run exactly one such future.
+    /// Runs group commit, checkpoints and expiry. Run exactly one such future.
     ///
     /// It resolves only on a fatal error, after which nothing is reported durable. Dropping it is
     /// as safe as a crash; a disk job that has started still runs to its end.
@@ -84,10 +92,11 @@ impl Store {
             let Err(error) = tokio::select! {
                 biased;
                 result = maintenance.run_group_commit() => result,
-                result = maintenance.run_rounds() => result,
+                result = maintenance.run_checkpoints() => result,
+                result = maintenance.run_ticks() => result,
             };
             let error = maintenance.registry.context.log.record_failure(error);
-            maintenance.round_finished.notify_waiters();
+            maintenance.checkpoint_finished.notify_waiters();
             error
         }
     }
@@ -103,25 +112,25 @@ impl Store {
         position <= log.get_durable_position() && log.check_health().is_ok()
     }
 
-    /// Waits for rounds of checkpoints until `is_done`, or fails with the error that stalls them.
-    async fn wait_for_rounds(&self, is_done: impl Fn() -> bool) -> Result<()> {
+    /// Waits for checkpoints until `is_done`, or fails with the error that stalls them.
+    async fn wait_for_checkpoints(&self, is_done: impl Fn() -> bool) -> Result<()> {
         let context = self.get_context();
         let mut has_waited = false;
         loop {
-            let round_finished = self.0.round_finished.notified();
+            let checkpoint_finished = self.0.checkpoint_finished.notified();
             context.log.check_health()?;
             if is_done() {
                 return Ok(());
             }
-            if let Some(error) = self.0.round_error.lock().clone().filter(|_| has_waited) {
+            if let Some(error) = self.0.checkpoint_error.lock().clone().filter(|_| has_waited) {
                 return Err(error);
             }
-            // Later rounds are requested by group commits, so this cannot spin.
+            // Later checkpoints are requested by group commits, so this cannot spin.
             if !has_waited {
                 context.maintenance_requested.notify_one();
             }
             has_waited = true;
-            round_finished.await;
+            checkpoint_finished.await;
         }
     }
 
@@ -134,15 +143,15 @@ impl Store {
     ///
     /// It is normally ready at once. It fails if checkpoints are failing and there is no room.
     pub async fn wait_for_log_space(&self) -> Result<()> {
-        self.wait_for_rounds(|| !self.get_context().is_overlay_full()).await
+        self.wait_for_checkpoints(|| !self.get_context().is_overlay_full()).await
     }
 
     /// Waits briefly while checkpoints are not keeping up. Delaying each writer's reply by this
-    /// spreads the wait for a round over many writes, instead of stopping all at a full log.
+    /// spreads the wait for a checkpoint over many writes, instead of stopping all at a full log.
     pub async fn throttle_writer(&self) {
         let delay = self.get_context().get_write_delay();
         if !delay.is_zero() {
-            let _ = tokio::time::timeout(delay, self.0.round_finished.notified()).await;
+            let _ = tokio::time::timeout(delay, self.0.checkpoint_finished.notified()).await;
         }
     }
 
@@ -151,12 +160,12 @@ impl Store {
     /// Durability never requires this. It does not return while mutations keep arriving.
     pub async fn wait_until_checkpointed(&self) -> Result<()> {
         let _request = self.0.flush_count.charge_amount(1);
-        self.wait_for_rounds(|| !self.0.has_pending_work()).await
+        self.wait_for_checkpoints(|| self.get_context().is_checkpointed()).await
     }
 
-    /// Returns the first error of the latest round of checkpoints, if it had one.
+    /// Returns the error of the latest checkpoint, if it had one.
     pub fn get_checkpoint_error(&self) -> Option<StoreError> {
-        self.0.round_error.lock().clone()
+        self.0.checkpoint_error.lock().clone()
     }
 
     /// Stops the store: mutations fail and [`Store::run`] resolves. Returns its first failure.
@@ -172,30 +181,63 @@ impl Store {
             capacity_bytes: space.map_or(0, |space| space.capacity_bytes),
             free_bytes: space.map_or(0, |space| space.free_bytes),
             used_bytes: context.get_used_bytes(),
+            record_bytes: context.records.allocator.lock().get_used_bytes(),
             share_count: context.share_count.get_total(),
-            overlay_bytes: context.overlay_bytes.get_total(),
+            overlay_bytes: context.get_overlay_bytes(),
             log_written_bytes: context.log.written_bytes.load(Ordering::Relaxed),
-            data_written_bytes: context.data_written_bytes.get_total(),
+            data_written_bytes: context.records.written_bytes.get_total()
+                + context.metadata.written_bytes.get_total(),
+            checkpoint_count: context.checkpoint_count.get_total(),
+            blocking_read_count: context.blocking_read_count.get_total(),
             commit_count: context.log.commit_count.load(Ordering::Relaxed),
         }
     }
 
     /// Returns up to `limit` file ids above `after`, ascending, including those of lost shares.
     pub fn list_shares(&self, after: Option<FileId>, limit: usize) -> Result<Vec<FileId>> {
-        self.0.registry.list_shares(after, limit)
+        run_inline(self.0.registry.list_shares(after, limit, IoMode::Blocking))
     }
 
-    /// Returns the share of `file_id`, loading it if necessary.
-    ///
-    /// It fails with [`StoreError::StateLost`] if the share's voting state cannot be trusted.
-    pub fn get_share(&self, file_id: FileId) -> Result<Option<Arc<Share>>> {
-        let Some(share) = self.0.registry.load_share(file_id)? else { return Ok(None) };
+    /// Like [`Store::list_shares`], without blocking.
+    pub async fn load_share_list(
+        &self,
+        after: Option<FileId>,
+        limit: usize,
+    ) -> Result<Vec<FileId>> {
+        self.0.registry.list_shares(after, limit, IoMode::Async(IoPriority::Bulk)).await
+    }
+
+    fn check_share(&self, share: Option<Arc<Share>>) -> Result<Option<Arc<Share>>> {
+        let Some(share) = share else { return Ok(None) };
         let is_after_loss = share.get_incarnation() >= self.get_context().log.get_lost_before();
         match share.get_status() {
             Status::Removed => Ok(None),
             Status::Intact if is_after_loss => Ok(Some(share)),
-            Status::Intact | Status::Lost => Err(StoreError::StateLost { file_id }),
+            Status::Intact | Status::Lost => {
+                Err(StoreError::StateLost { file_id: share.get_file_id() })
+            }
         }
+    }
+
+    /// Returns the share of `file_id`. It blocks if the share is not loaded.
+    ///
+    /// It fails with [`StoreError::StateLost`] if the share's voting state cannot be trusted.
+    pub fn get_share(&self, file_id: FileId) -> Result<Option<Arc<Share>>> {
+        self.check_share(self.0.registry.get_share(file_id)?)
+    }
+
+    /// Like [`Store::get_share`], without blocking.
+    pub async fn load_share(&self, file_id: FileId) -> Result<Option<Arc<Share>>> {
+        let registry = &self.0.registry;
+        let reader = Reader::for_request(&registry.context, IoMode::Async(IoPriority::Foreground));
+        self.check_share(registry.load_share(file_id, reader).await?)
+    }
+
+    /// Creates a share that has lost its state.
+    pub fn create_lost_share(&self, file_id: FileId) -> Result<()> {
+        let (encoding, control) = Default::default();
+        let share = self.0.registry.create_share(file_id, encoding, ShareIndex(0), control)?;
+        share.lock().submit_entry(Entry::MarkLost)
     }
 
     /// Creates an empty share. It is durable at its `get_log_position`.

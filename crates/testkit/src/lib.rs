@@ -35,4 +35,4 @@ pub use simulation::{
     Coverage, Event, Report, SeedFailure, Summary, run_managed_old_disk_seed, run_managed_seed,
     run_old_disk_seed, run_seed, run_seeds, run_seeds_with,
 };
-pub use truckee_store::{DiskSnapshot, MemoryDisk, PowerLoss};
+pub use truckee_store::{Disk, DiskSnapshot, MemoryDisk, PowerLoss};

@@ -4,9 +4,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use truckee_store::{Disk, MemoryDisk};
+use truckee_store::{BlockKind, Disk, FoundBlock, MemoryDisk, find_blocks};
 
 pub(crate) const PAGE_BYTES: u64 = 4096;
+const SECTOR_BYTES: u64 = 512;
+pub(crate) const METADATA_PATH: &str = "metadata.0";
+pub(crate) const RECORDS_PATH: &str = "records.0";
 /// The offset of the length in a frame, after its checksum. See docs/storage.md.
 const FRAME_LENGTH_OFFSET: usize = 8;
 
@@ -17,6 +20,8 @@ pub(crate) struct BitFlip {
     pub(crate) offset: u64,
     /// For a page that starts with a frame, whether the bit lies in that frame and not in padding.
     pub(crate) is_in_frame: bool,
+    /// The block of the metadata file that contains the bit, if that was intact.
+    pub(crate) block: Option<FoundBlock>,
     /// The first and the last time at which a read returned the flipped bit.
     pub(crate) read_times: Option<(Instant, Instant)>,
     flipped_byte: u8,
@@ -26,14 +31,54 @@ pub(crate) struct BitFlip {
 #[derive(Clone, Default)]
 pub(crate) struct RotTracker(Arc<Mutex<Vec<BitFlip>>>);
 
+fn list_blocks(disk: &MemoryDisk) -> Vec<FoundBlock> {
+    let Ok(file) = disk.open_file(METADATA_PATH) else { return Vec::new() };
+    let mut bytes = vec![0; file.get_length().expect("the file was just opened") as usize];
+    file.read_at(0, &mut bytes).expect("the file was just opened");
+    find_blocks(&bytes)
+}
+
 impl RotTracker {
+    /// Flips a bit in a tile of `disk`, if it has one. `choice` selects the tile and the bit.
+    pub(crate) fn flip_tile_bit(&self, disk: &MemoryDisk, choice: u64) -> Option<BitFlip> {
+        let mut tiles = list_blocks(disk);
+        tiles.retain(|block| matches!(block.kind, BlockKind::Tile | BlockKind::UpperTile));
+        let tile = *tiles.get((choice >> 16) as usize % tiles.len().max(1))?;
+        let offset = tile.offset + choice % tile.length;
+        disk.corrupt_byte(METADATA_PATH, offset);
+        Some(self.record_flip(disk, METADATA_PATH.into(), offset, Some(tile)))
+    }
+
+    /// Flips a bit in the first byte of a random sector of records. Leaf hashes start at sectors.
+    pub(crate) fn flip_sector_start(&self, disk: &MemoryDisk) -> Option<BitFlip> {
+        let (path, random_offset) = disk.corrupt_random_byte(|path| path == RECORDS_PATH)?;
+        let offset = random_offset - random_offset % SECTOR_BYTES;
+        disk.corrupt_byte(&path, random_offset);
+        disk.corrupt_byte(&path, offset);
+        Some(self.record_flip(disk, path, offset, None))
+    }
+
     /// Flips a random written bit in the files of `disk` that `selects_path` accepts, if one exists.
     pub(crate) fn flip_random_bit(
         &self,
         disk: &MemoryDisk,
         selects_path: impl Fn(&str) -> bool,
     ) -> Option<BitFlip> {
+        let mut blocks = list_blocks(disk).into_iter();
         let (path, offset) = disk.corrupt_random_byte(selects_path)?;
+        let block = blocks.find(|block| {
+            path == METADATA_PATH && (block.offset..block.offset + block.length).contains(&offset)
+        });
+        Some(self.record_flip(disk, path, offset, block))
+    }
+
+    fn record_flip(
+        &self,
+        disk: &MemoryDisk,
+        path: String,
+        offset: u64,
+        block: Option<FoundBlock>,
+    ) -> BitFlip {
         let (mut page, page_offset) = ([0; PAGE_BYTES as usize], (offset % PAGE_BYTES) as usize);
         let file = disk.open_file(&path).expect("the path was just listed");
         file.read_at(offset - page_offset as u64, &mut page).expect("the file was just opened");
@@ -41,9 +86,9 @@ impl RotTracker {
         let frame_bytes =
             (u32::from_le_bytes(*length) as usize).max(FRAME_LENGTH_OFFSET + length.len());
         let (is_in_frame, flipped_byte) = (page_offset < frame_bytes, page[page_offset]);
-        let flip = BitFlip { path, offset, is_in_frame, read_times: None, flipped_byte };
+        let flip = BitFlip { path, offset, is_in_frame, block, read_times: None, flipped_byte };
         self.0.lock().push(flip.clone());
-        Some(flip)
+        flip
     }
 
     /// Records that a read at `offset` of the file `path` has returned `bytes`.

@@ -1,13 +1,14 @@
 //! The faults, and what the docs promise during each.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
 use rand::random_range;
 use rand::seq::IndexedRandom;
+use truckee_store::{BlockKind, find_blocks};
 
 use crate::availability::Expectation;
 use crate::grid::{SERVER_COUNT, get_client_node};
@@ -72,22 +73,24 @@ fn build_outage(prevents_reads: bool) -> Expectation {
     Expectation::Outage { client_indexes: 0..CLIENTS.len(), prevents_reads }
 }
 
-fn list_entries(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path())
+/// Inverts about one byte in 64 KiB of the records file.
+fn corrupt_records(data_directory: &Path) {
+    let path = data_directory.join("records.0");
+    let mut bytes = fs::read(&path).unwrap();
+    for chunk in bytes.chunks_mut(64 << 10) {
+        chunk[random_range(0..chunk.len())] ^= 0xff;
+    }
+    fs::write(path, bytes).unwrap();
 }
 
-/// Inverts about one byte in 64 KiB of each file with the given `extensions`, and at least one.
-fn corrupt_share_files(data_directory: &Path, extensions: &[&str]) {
-    let paths = list_entries(&data_directory.join("shares")).flat_map(|it| list_entries(&it));
-    let is_selected =
-        |path: &PathBuf| extensions.iter().any(|it| path.extension() == Some(it.as_ref()));
-    for path in paths.filter(is_selected) {
-        let mut bytes = fs::read(&path).unwrap();
-        for chunk in bytes.chunks_mut(64 << 10) {
-            chunk[random_range(0..chunk.len())] ^= 0xff;
-        }
-        fs::write(path, bytes).unwrap();
+/// Inverts one byte of the first block of `kind`, and of every `interval`-th after it.
+fn corrupt_blocks(data_directory: &Path, kind: BlockKind, interval: usize) {
+    let path = data_directory.join("metadata.0");
+    let mut bytes = fs::read(&path).unwrap();
+    for block in find_blocks(&bytes).iter().filter(|block| block.kind == kind).step_by(interval) {
+        bytes[(block.offset + random_range(0..block.length)) as usize] ^= 0xff;
     }
+    fs::write(path, bytes).unwrap();
 }
 
 impl Scenario {
@@ -191,8 +194,9 @@ impl Scenario {
             Fault::OldDisks => self.roll_back_disks(victims),
             Fault::CorruptDisks => {
                 self.grid.kill_servers(victims);
-                corrupt_share_files(&self.grid.get_data_directory(victims[0]), &["layer"]);
-                corrupt_share_files(&self.grid.get_data_directory(victims[1]), &["header"]);
+                corrupt_records(&self.grid.get_data_directory(victims[0]));
+                corrupt_blocks(&self.grid.get_data_directory(victims[0]), BlockKind::Tile, 8);
+                corrupt_blocks(&self.grid.get_data_directory(victims[1]), BlockKind::Header, 1);
                 self.grid.start_stopped_servers();
             }
             Fault::Liars => self.start_liars(victims),

@@ -24,9 +24,9 @@ fn draining_servers_lose_their_shares_and_free_their_disks() {
         // More of one file's holders than a single move may replace.
         let servers = &grid.list_holders(&files[0].file)[..6];
         sleep(2 * REPAIR_DELAY).await;
-        assert!(servers.iter().all(|server| count_layer_files(&grid, *server) > 0));
+        assert!(servers.iter().all(|server| count_data_files(&grid, *server) > 0));
         set_server_states(&grid, servers, ServerState::Draining).await;
-        let is_empty = async || servers.iter().all(|server| count_layer_files(&grid, *server) == 0);
+        let is_empty = async || servers.iter().all(|server| count_data_files(&grid, *server) == 0);
         wait_until("the draining servers hold no data", is_empty).await;
         servers.iter().for_each(|server| grid.kill_server(*server));
         for modeled in &files {

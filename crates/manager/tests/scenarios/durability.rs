@@ -153,7 +153,7 @@ fn acknowledged_write_survives_two_racks_and_two_corrupt_servers() {
             lost.iter().for_each(|server| grid.kill_server(*server));
             for disk in survivors[..2].iter().map(|server| grid.get_disk(*server)) {
                 for _ in 0..200 {
-                    disk.corrupt_random_byte(|path| path.ends_with(".layer")).unwrap();
+                    disk.corrupt_random_byte(|path| path == "records.0").unwrap();
                 }
             }
             missed.iter().for_each(|server| grid.start_server(*server));

@@ -12,7 +12,7 @@ use crate::failures::drop_manager_requests;
 use crate::support::*;
 
 fn count_all_layer_files(grid: &SimulatedGrid) -> usize {
-    grid.list_servers().into_iter().map(|server| count_layer_files(grid, server)).sum()
+    grid.list_servers().into_iter().map(|server| count_data_files(grid, server)).sum()
 }
 
 fn measure_all_disks(grid: &SimulatedGrid) -> u64 {
@@ -35,7 +35,7 @@ fn deletion_frees_every_holder_and_never_resurrects() {
         grid.get_network().isolate_nodes(&[isolated]);
         modeled.file.delete().await.unwrap();
         sleep(10 * REPAIR_DELAY).await;
-        assert!(original_holders[..5].iter().all(|server| count_layer_files(&grid, *server) > 0));
+        assert!(original_holders[..5].iter().all(|server| count_data_files(&grid, *server) > 0));
 
         grid.get_network().reset_connections(isolated, 100);
         grid.get_network().heal_partitions();
@@ -83,7 +83,7 @@ fn abandoned_target_and_creation_are_removed() {
         });
         set_server_states(&grid, &holders[..1], ServerState::Draining).await;
         let manager = SimulatedManager::start(&grid);
-        wait_until("the target has its copy", async || count_layer_files(&grid, target) > 0).await;
+        wait_until("the target has its copy", async || count_data_files(&grid, target) > 0).await;
         manager.client.process.kill_process();
         assert_eq!(survey_grid(&grid).await.files.unfinished, 1);
 
@@ -91,7 +91,7 @@ fn abandoned_target_and_creation_are_removed() {
         set_server_states(&grid, &holders[..1], ServerState::Active).await;
         let _manager = SimulatedManager::start_with_options(&grid, Default::default());
         sleep(GridOptions::default().server.abandonment_timeout + Duration::from_secs(1000)).await;
-        assert_eq!(count_layer_files(&grid, target), 0);
+        assert_eq!(count_data_files(&grid, target), 0);
         let counts = survey_grid(&grid).await.files;
         assert_eq!((counts.total, counts.unfinished, counts.unconfirmed), (1, 0, 0));
         modeled.assert_intact(&grid).await;
@@ -130,7 +130,7 @@ fn staging_and_pin_of_a_dead_client_are_reclaimed() {
 /// Flips bits in the data of `server`, and restarts it to empty its caches.
 fn corrupt_data(grid: &SimulatedGrid, server: usize, bit_count: usize) {
     for _ in 0..bit_count {
-        grid.get_disk(server).corrupt_random_byte(|path| path.ends_with(".layer")).unwrap();
+        grid.get_disk(server).corrupt_random_byte(|path| path == "records.0").unwrap();
     }
     grid.start_server(server);
 }

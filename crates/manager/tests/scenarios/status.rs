@@ -26,13 +26,14 @@ async fn wait_until_all_clear(grid: &SimulatedGrid) {
 }
 
 #[test]
-fn exhausted_inodes_are_reported_and_leave_files_readable() {
+fn failing_checkpoints_are_reported_and_leave_files_readable() {
     run_simulation(async {
         let grid = start_grid(10, 10, 0);
-        let set_file_limit =
-            |limit| (0..10).for_each(|server| grid.get_disk(server).set_file_limit(limit));
-        set_file_limit(0);
+        let set_capacity =
+            |byte_count| (0..10).for_each(|server| grid.get_disk(server).set_capacity(byte_count));
         let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        sleep(Duration::from_millis(100)).await;
+        set_capacity(0);
         sleep(Duration::from_secs(10)).await;
 
         let status = survey_grid(&grid).await;
@@ -43,7 +44,7 @@ fn exhausted_inodes_are_reported_and_leave_files_readable() {
         assert!(matches!(file.write(0, vec![1; 4096]).await, Err(Error::DiskFull { .. })));
         modeled.assert_intact(&grid).await;
 
-        set_file_limit(usize::MAX);
+        set_capacity(1 << 30);
         wait_until_all_clear(&grid).await;
         file.write(0, vec![1; 4096]).await.unwrap();
     });

@@ -168,9 +168,10 @@ impl ModeledFile {
     }
 }
 
-/// Returns the number of data files that `server` has on its disk.
-pub fn count_layer_files(grid: &SimulatedGrid, server: usize) -> usize {
-    grid.get_disk(server).list_paths().iter().filter(|path| path.ends_with(".layer")).count()
+/// Returns the number of files in which `server` has records.
+pub fn count_data_files(grid: &SimulatedGrid, server: usize) -> usize {
+    let file = truckee_testkit::Disk::open_file(&grid.get_disk(server), "records.0");
+    usize::from(file.is_ok_and(|file| file.get_allocated_bytes().unwrap() > 0))
 }
 
 /// Every placement that any server was asked to install.

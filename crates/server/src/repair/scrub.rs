@@ -16,6 +16,8 @@ use crate::hosted_share::HostedShare;
 
 /// The levels that the search for data descends at once.
 const STEP_DEPTH: u8 = 6;
+/// Data is counted in nodes of this level, whose hashes the store has without reading records.
+const COUNTED_LEVEL: u8 = 4;
 
 pub(crate) async fn run_scrubber(server: &Server) {
     loop {
@@ -46,7 +48,7 @@ async fn scrub_share(server: &Server, hosted: &Arc<HostedShare>) {
             let depth = if node.level > chunk_level {
                 STEP_DEPTH.min(node.level - chunk_level)
             } else {
-                node.level
+                node.level.saturating_sub(COUNTED_LEVEL)
             };
             let descendants: Vec<_> = node.list_descendants(depth).collect();
             let damage = share.store.get_node_hashes(view, &descendants).and_then(|hashes| {
@@ -59,7 +61,7 @@ async fn scrub_share(server: &Server, hosted: &Arc<HostedShare>) {
                     stack.extend(data_nodes.rev());
                     return Ok(Vec::new());
                 }
-                record_count += data_nodes.count();
+                record_count += data_nodes.count() << (node.level - depth);
                 share.store.find_damage(node.get_segments())
             });
             match damage {

@@ -20,11 +20,21 @@ pub fn generate_run(entropy: &Entropy, first_segment: u64, count: u64) -> (Recor
 }
 
 /// Returns the time spent in `accept` and `record_root`.
-pub fn commit_changes(share: &Share, changes: Vec<Change>, payload: Payload) -> Result<Duration> {
+///
+/// `offered_siblings` has the hashes of all siblings of `changes`. Otherwise the share reads them.
+pub fn commit_changes(
+    share: &Share,
+    changes: Vec<Change>,
+    payload: Payload,
+    offered_siblings: Option<Vec<Hash>>,
+) -> Result<Duration> {
     let mut guard = share.lock();
     let applied = guard.get_applied_version();
     let sibling_nodes = list_siblings(changes.iter().map(|change| change.node));
-    let siblings = guard.get_node_hashes(View::Version(applied), &sibling_nodes)?;
+    let siblings = match &offered_siblings {
+        Some(siblings) => siblings.clone(),
+        None => guard.get_node_hashes(View::Version(applied), &sibling_nodes)?,
+    };
     let tree_root = fold_tree(&changes, &siblings).expect("the changes are ascending");
     let body = ProposalBody {
         file_id: share.get_file_id(),
@@ -41,6 +51,10 @@ pub fn commit_changes(share: &Share, changes: Vec<Change>, payload: Payload) -> 
     let proposal = Signed::from_parts(Proposal { ballot, body }, SIGNATURE);
     let start = Instant::now();
     guard.accept(Arc::new(proposal), &payload)?;
+    if offered_siblings.is_some() {
+        let low = sibling_nodes.iter().zip(siblings).filter(|(node, _)| node.level < 4);
+        guard.offer_siblings(root.proposal_digest, &low.map(|(_, hash)| hash).collect::<Vec<_>>());
+    }
     guard.record_root(Arc::new(root.into()))?;
     Ok(start.elapsed())
 }

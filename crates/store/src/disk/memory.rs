@@ -257,7 +257,7 @@ impl MemoryDisk {
 
     /// Flips one bit in a random written page of the files whose path `selects_path` accepts.
     ///
-    /// Returns the path and offset. Records and tiles are in the files that end in `.layer`.
+    /// Returns the path and offset. Records are in the file `records.0`.
     pub fn corrupt_random_byte(
         &self,
         selects_path: impl Fn(&str) -> bool,

@@ -10,6 +10,7 @@ use super::superblock::SUPERBLOCK_BYTES;
 use super::{LogPosition, MAX_STORED_COUNTER};
 use crate::checksum::{FRAME_OVERHEAD_BYTES, compute_checksum, encode_frame};
 use crate::disk::{DiskFile, SECTOR_BYTES};
+use crate::share::{DirectWrite, LoggedEntry};
 
 pub(super) const HEADER_BYTES: usize = FRAME_OVERHEAD_BYTES + 44;
 pub(super) const FILE_ID_BYTES: usize = 32;
@@ -48,48 +49,58 @@ impl BatchHeader {
 
 /// Entries that are not written yet.
 pub(super) struct Batch {
-    first_position: LogPosition,
-    /// Room for the header, then the entries.
-    bytes: Vec<u8>,
-    /// The file of each entry.
-    file_ids: Vec<FileId>,
+    pub first_position: LogPosition,
+    /// They are encoded last, because a direct write that fails is logged with its records.
+    entries: Vec<(FileId, LoggedEntry)>,
+    /// An upper bound on the length of the entries and of their list of file ids.
+    content_bytes: usize,
+    /// The direct writes that must be attempted before the batch is encoded.
+    pub direct_writes: Vec<Arc<DirectWrite>>,
+    /// Whether the batch takes no further entry.
+    pub is_closed: bool,
 }
 
 impl Batch {
-    pub fn new(first_position: LogPosition, entry_bytes: usize) -> Self {
-        let mut bytes = Vec::with_capacity(entry_bytes + 2 * SECTOR_BYTES);
-        bytes.resize(HEADER_BYTES, 0);
-        Self { first_position, bytes, file_ids: Vec::new() }
+    pub fn new(first_position: LogPosition) -> Self {
+        let (entries, content_bytes, direct_writes, is_closed) = Default::default();
+        Self { first_position, entries, content_bytes, direct_writes, is_closed }
     }
 
-    pub fn push_entry(&mut self, file_id: FileId, entry: &impl BorshSerialize) {
-        (file_id, entry).serialize(&mut self.bytes).expect("serializing into a Vec cannot fail");
-        self.file_ids.push(file_id);
+    pub fn push_entry(&mut self, file_id: FileId, logged: LoggedEntry, entry_bytes: usize) {
+        self.direct_writes.extend(logged.entry.list_direct_writes().cloned());
+        self.entries.push((file_id, logged));
+        self.content_bytes += entry_bytes;
     }
 
     /// Returns an upper bound on the length of the encoded batch.
     pub fn get_max_bytes(&self) -> usize {
-        (self.bytes.len() + self.file_ids.len() * FILE_ID_BYTES).next_multiple_of(SECTOR_BYTES)
+        (HEADER_BYTES + self.content_bytes).next_multiple_of(SECTOR_BYTES)
     }
 
-    pub fn encode_at(mut self, offset: u64, salt: u64) -> (BatchHeader, Vec<u8>) {
-        let (entry_count, entries_end) = (self.file_ids.len() as u32, self.bytes.len());
-        self.file_ids.sort_unstable();
-        self.file_ids.dedup();
-        self.bytes.extend(self.file_ids.iter().flat_map(|file_id| &file_id.0.0));
-        let (entries, file_ids) = self.bytes[HEADER_BYTES..].split_at(entries_end - HEADER_BYTES);
+    pub fn encode_at(self, offset: u64, salt: u64) -> (BatchHeader, Vec<u8>) {
+        let mut bytes = Vec::with_capacity(self.get_max_bytes());
+        bytes.resize(HEADER_BYTES, 0);
+        for entry in &self.entries {
+            entry.serialize(&mut bytes).expect("serializing into a Vec cannot fail");
+        }
+        let entry_bytes = bytes.len() - HEADER_BYTES;
+        let mut file_ids: Vec<FileId> = self.entries.iter().map(|entry| entry.0).collect();
+        file_ids.sort_unstable();
+        file_ids.dedup();
+        bytes.extend(file_ids.iter().flat_map(|file_id| &file_id.0.0));
+        let (entries, file_ids) = bytes[HEADER_BYTES..].split_at(entry_bytes);
         let header = BatchHeader {
             offset,
             first_position: self.first_position,
-            entry_count,
+            entry_count: self.entries.len() as u32,
             entry_bytes: entries.len() as u32,
             file_id_bytes: file_ids.len() as u32,
             entry_checksum: compute_checksum(entries, salt),
             file_id_checksum: compute_checksum(file_ids, salt),
         };
-        self.bytes[..HEADER_BYTES].copy_from_slice(&encode_frame(&header, salt));
-        self.bytes.resize(header.get_padded_bytes(), 0);
-        (header, self.bytes)
+        bytes[..HEADER_BYTES].copy_from_slice(&encode_frame(&header, salt));
+        bytes.resize(header.get_padded_bytes(), 0);
+        (header, bytes)
     }
 }
 
@@ -123,6 +134,6 @@ impl Ring {
     }
 
     pub fn write_end_mark(&self, offset: u64, next_position: LogPosition) -> io::Result<()> {
-        self.write_at(offset, &Batch::new(next_position, 0).encode_at(offset, self.salt).1)
+        self.write_at(offset, &Batch::new(next_position).encode_at(offset, self.salt).1)
     }
 }

@@ -17,8 +17,10 @@ use superblock::Superblock;
 use tokio::sync::Notify;
 use truckee_format::FileId;
 
+use crate::block::BlockPointer;
 use crate::disk::{DiskFile, SECTOR_BYTES};
 use crate::error::check_limit;
+use crate::share::{DirectWrite, LoggedEntry};
 use crate::{Result, StoreError};
 
 /// A batch takes no further entry once that would grow it past this size.
@@ -54,12 +56,14 @@ struct LogState {
     /// The first position that was assigned after this open.
     open_position: LogPosition,
     next_position: LogPosition,
+    /// No commit starts for the entries after this position alone.
+    requested_position: LogPosition,
     pending: VecDeque<Batch>,
     /// The stream offset of the next batch.
     end_offset: u64,
     written: VecDeque<WrittenBatch>,
-    has_unsynced_mark: bool,
-    is_mark_sync_requested: bool,
+    lacks_mark: bool,
+    is_mark_requested: bool,
 }
 
 impl LogState {
@@ -68,11 +72,12 @@ impl LogState {
             superblock,
             open_position: superblock.min_next_position,
             next_position: superblock.min_next_position,
+            requested_position: LogPosition::default(),
             pending: VecDeque::new(),
             end_offset: superblock.start_offset,
             written: VecDeque::new(),
-            has_unsynced_mark: false,
-            is_mark_sync_requested: false,
+            lacks_mark: false,
+            is_mark_requested: false,
         }
     }
 
@@ -80,11 +85,15 @@ impl LogState {
         self.end_offset - self.superblock.start_offset
     }
 
-    /// Returns whether the ring has room for the first pending batch and an end mark.
+    /// Returns whether the ring has room for `batch` and an end mark.
+    fn has_room_for(&self, batch: &Batch) -> bool {
+        let needed_bytes = (batch.get_max_bytes() + SECTOR_BYTES) as u64;
+        self.get_written_bytes() + needed_bytes <= self.superblock.ring_bytes
+    }
+
     fn can_write_batch(&self) -> bool {
         self.pending.front().is_some_and(|batch| {
-            let needed_bytes = (batch.get_max_bytes() + SECTOR_BYTES) as u64;
-            self.get_written_bytes() + needed_bytes <= self.superblock.ring_bytes
+            batch.first_position <= self.requested_position && self.has_room_for(batch)
         })
     }
 }
@@ -120,35 +129,70 @@ impl Log {
         }
     }
 
-    /// Queues `entry` for the next group commit. Returns its position and length.
-    pub fn append_entry(
-        &self,
-        file_id: FileId,
-        entry: &impl BorshSerialize,
-    ) -> Result<(LogPosition, usize)> {
+    /// Queues `logged` for the next group commit. Returns its position.
+    pub fn append_entry(&self, file_id: FileId, logged: LoggedEntry) -> Result<LogPosition> {
         self.check_health()?;
-        let entry_bytes = borsh::object_length(entry)? + 2 * FILE_ID_BYTES;
+        let entry_bytes = borsh::object_length(&logged)? + 2 * FILE_ID_BYTES;
         let max_batch_bytes = self.ring.capacity_bytes as usize / 2;
         check_limit("the log entry's byte count", entry_bytes as u64, max_batch_bytes)?;
+        let starts_commit = logged.entry.starts_commit();
         let mut state = self.state.lock();
         let position = state.next_position;
         state.next_position.0 += 1;
-        let was_empty = state.pending.is_empty();
-        let batch_bytes = state.pending.back().map(|batch| batch.get_max_bytes() + entry_bytes);
-        if batch_bytes.is_none_or(|bytes| bytes > TARGET_BATCH_BYTES.min(max_batch_bytes)) {
-            state.pending.push_back(Batch::new(position, entry_bytes));
+        let has_room = |batch: &Batch| {
+            !batch.is_closed
+                && batch.get_max_bytes() + entry_bytes <= TARGET_BATCH_BYTES.min(max_batch_bytes)
+        };
+        if !state.pending.back().is_some_and(has_room) {
+            state.pending.push_back(Batch::new(position));
         }
-        state.pending.back_mut().expect("a batch is pending").push_entry(file_id, entry);
+        let batch = state.pending.back_mut().expect("a batch is pending");
+        batch.push_entry(file_id, logged, entry_bytes);
         drop(state);
-        if was_empty {
+        if starts_commit {
+            self.request_commit(position);
+        }
+        Ok(position)
+    }
+
+    /// Has the group commit loop make the entries up to `position` durable.
+    pub fn request_commit(&self, position: LogPosition) {
+        let mut state = self.state.lock();
+        let wakes_loop = position > state.requested_position && !state.can_write_batch();
+        state.requested_position = state.requested_position.max(position);
+        drop(state);
+        if wakes_loop {
             self.work_added.notify_one();
         }
-        Ok((position, entry_bytes))
+    }
+
+    pub fn get_last_position(&self) -> LogPosition {
+        self.state.lock().next_position.get_previous()
+    }
+
+    /// Ends the current batch, so that replay can start after it. Returns its last position.
+    pub fn close_batch(&self) -> LogPosition {
+        let mut state = self.state.lock();
+        if let Some(batch) = state.pending.back_mut() {
+            batch.is_closed = true;
+        }
+        state.next_position.get_previous()
+    }
+
+    /// Returns the direct writes of the next batch. Attempt them before `commit_batches`.
+    pub fn take_direct_writes(&self) -> Vec<Arc<DirectWrite>> {
+        let mut state = self.state.lock();
+        if !state.can_write_batch() {
+            return Vec::new();
+        }
+        let batch = &mut state.pending[0];
+        batch.is_closed |= !batch.direct_writes.is_empty();
+        std::mem::take(&mut batch.direct_writes)
     }
 
     pub fn has_commit_work(&self) -> bool {
         let state = self.state.lock();
-        state.can_write_batch() || state.is_mark_sync_requested
+        state.can_write_batch() || state.is_mark_requested
     }
 
     /// Returns whether the pending entries can be committed without blocking for long.
@@ -157,15 +201,15 @@ impl Log {
         pending_bytes <= MAX_INLINE_COMMIT_BYTES && self.ring.file.is_sync_fast()
     }
 
-    /// Writes and syncs batches until none is pending or the ring is full. Blocks.
+    /// Writes and syncs batches until none is requested, the ring is full or the next has direct
+    /// writes. Blocks.
     ///
     /// Only one call runs at a time. `on_commit` runs after each batch has become durable.
     pub fn commit_batches(&self, on_commit: impl Fn()) -> Result<()> {
-        let mut mark = None;
         loop {
             self.check_health()?;
             let mut state = self.state.lock();
-            if !state.can_write_batch() {
+            if !state.can_write_batch() || !state.pending[0].direct_writes.is_empty() {
                 break;
             }
             let batch = state.pending.pop_front().expect("can_write_batch found a batch");
@@ -179,56 +223,77 @@ impl Log {
             let mut state = self.state.lock();
             state.end_offset = end_offset;
             state.written.push_back(WrittenBatch { end_offset, end_position });
-            state.has_unsynced_mark = true;
-            state.is_mark_sync_requested = false;
+            state.lacks_mark = true;
+            state.is_mark_requested = false;
             drop(state);
             self.written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
             self.commit_count.fetch_add(1, Ordering::Relaxed);
             self.check_health()?;
             self.publish_durable(end_position.get_previous());
             on_commit();
-            mark = Some((end_offset, end_position));
-        }
-        if let Some((offset, position)) = mark {
-            return self.require_success(self.ring.write_end_mark(offset, position));
         }
         let mut state = self.state.lock();
-        (state.has_unsynced_mark, state.is_mark_sync_requested) = (false, false);
+        if !std::mem::take(&mut state.is_mark_requested) {
+            return Ok(());
+        }
+        state.lacks_mark = false;
+        let offset = state.end_offset;
+        let position =
+            state.pending.front().map_or(state.next_position, |next| next.first_position);
         drop(state);
+        self.require_success(self.ring.write_end_mark(offset, position))?;
         self.require_success(self.ring.file.sync_data())
     }
 
-    /// Asks the group commit loop to sync the end mark, unless a batch replaces the mark first.
-    pub fn request_mark_sync(&self) {
+    /// Has the pending entries committed, or else the end mark written. Returns whether either was
+    /// needed.
+    pub fn request_flush(&self) -> bool {
         let mut state = self.state.lock();
-        if state.has_unsynced_mark {
-            state.is_mark_sync_requested = true;
+        state.requested_position = state.next_position.get_previous();
+        state.is_mark_requested = state.lacks_mark && !state.can_write_batch();
+        let is_needed = state.lacks_mark || state.requested_position > self.get_durable_position();
+        if is_needed {
             self.work_added.notify_one();
         }
+        is_needed
     }
 
-    /// Returns whether a written batch lies wholly at or before `position`.
-    pub fn can_release(&self, position: LogPosition) -> bool {
-        let state = self.state.lock();
-        state.written.front().is_some_and(|batch| batch.end_position.get_previous() <= position)
-    }
-
-    /// Frees the batches up to `position`, all of whose entries are checkpointed. Blocks.
-    pub fn release_through(&self, position: LogPosition) -> Result<()> {
+    /// Durably makes `checkpoint` replace the entries up to `position`, where a batch ends. Blocks.
+    ///
+    /// Entries that are still pending are dropped, and become durable through the checkpoint.
+    pub fn install_checkpoint(
+        &self,
+        position: LogPosition,
+        checkpoint: BlockPointer,
+    ) -> Result<()> {
+        self.check_health()?;
         let state = self.state.lock();
         let count =
             state.written.partition_point(|batch| batch.end_position.get_previous() <= position);
-        let Some(last_index) = count.checked_sub(1) else { return Ok(()) };
-        let WrittenBatch { end_offset: start_offset, end_position } = state.written[last_index];
-        let min_next_position = end_position.max(state.superblock.min_next_position);
-        let superblock = Superblock { start_offset, min_next_position, ..state.superblock };
+        let mut superblock = Superblock { checkpoint: Some(checkpoint), ..state.superblock };
+        superblock.min_next_position =
+            superblock.min_next_position.max(LogPosition(position.0 + 1));
+        if let Some(last_index) = count.checked_sub(1) {
+            superblock.start_offset = state.written[last_index].end_offset;
+        }
         drop(state);
         self.require_success(superblock.write_to(&*self.superblock_file))?;
         let mut state = self.state.lock();
         state.superblock = superblock;
         state.written.drain(..count);
+        state.pending.retain(|batch| batch.first_position > position);
+        drop(state);
+        self.publish_durable(position);
         self.work_added.notify_one();
         Ok(())
+    }
+
+    pub fn get_checkpoint(&self) -> Option<BlockPointer> {
+        self.state.lock().superblock.checkpoint
+    }
+
+    pub fn get_data_file_bytes(&self) -> u64 {
+        self.state.lock().superblock.data_file_bytes
     }
 
     /// Returns the bytes of the written and pending batches.
@@ -242,11 +307,6 @@ impl Log {
         self.ring.capacity_bytes
     }
 
-    /// Returns the first position that was assigned after this open.
-    pub fn get_open_position(&self) -> LogPosition {
-        self.state.lock().open_position
-    }
-
     /// Returns the position before which every created share has lost state.
     pub fn get_lost_before(&self) -> LogPosition {
         self.state.lock().superblock.lost_before
@@ -257,19 +317,41 @@ impl Log {
     }
 
     fn publish_durable(&self, position: LogPosition) {
-        self.durable_position.store(position.0, Ordering::Release);
+        self.durable_position.fetch_max(position.0, Ordering::Release);
         self.durability_changed.notify_waiters();
     }
 
-    pub async fn wait_until_durable(&self, position: LogPosition) -> Result<()> {
+    /// Returns whether no batch is being written, and none can be until a checkpoint frees the ring.
+    fn is_stalled(&self) -> bool {
+        let state = self.state.lock();
+        state.pending.front().is_some_and(|batch| {
+            !state.has_room_for(batch)
+                && batch.first_position.get_previous() <= self.get_durable_position()
+        })
+    }
+
+    /// Returns true once `position` is durable, or false if `stops_at_stall` and the ring is full.
+    pub async fn wait_for_commit(
+        &self,
+        position: LogPosition,
+        stops_at_stall: bool,
+    ) -> Result<bool> {
         loop {
             let changed = self.durability_changed.notified();
             self.check_health()?;
             if position <= self.get_durable_position() {
-                return Ok(());
+                return Ok(true);
             }
+            if stops_at_stall && self.is_stalled() {
+                return Ok(false);
+            }
+            self.request_commit(position);
             changed.await;
         }
+    }
+
+    pub async fn wait_until_durable(&self, position: LogPosition) -> Result<()> {
+        self.wait_for_commit(position, false).await.map(drop)
     }
 
     pub fn check_health(&self) -> Result<()> {

@@ -12,8 +12,10 @@ use super::batch::{BatchHeader, HEADER_BYTES, Ring};
 use super::superblock::{SUPERBLOCK_BYTES, Superblock};
 use super::{Log, LogPosition, LogState, WrittenBatch};
 use crate::checksum::{compute_checksum, decode_frame};
+use crate::context::{METADATA_VOLUME_NAME, RECORD_VOLUME_NAME};
 use crate::disk::{Disk, PAGE_BYTES, SECTOR_BYTES};
-use crate::{Result, StoreError};
+use crate::space::create_first_file;
+use crate::{Result, StoreError, StoreOptions};
 
 const LOG_PATH: &str = "log";
 const NEW_LOG_PATH: &str = "log.new";
@@ -24,15 +26,13 @@ const POSITION_GAP: u64 = 1 << 32;
 
 /// What replay finds for one share.
 pub(crate) enum Replayed<T> {
-    Entry {
-        entry: T,
-        entry_bytes: usize,
-    },
+    Entry(T),
     /// Entries of the share, up to this position, are corrupt.
     Corruption,
 }
 
-fn create_log_file(disk: &dyn Disk, log_bytes: u64) -> Result<()> {
+fn create_files(disk: &dyn Disk, options: &StoreOptions, first_position: u64) -> Result<()> {
+    let log_bytes = options.log_bytes;
     if log_bytes < MIN_LOG_BYTES {
         return Err(StoreError::InvalidArgument("log_bytes is less than 64 KiB"));
     }
@@ -40,9 +40,18 @@ fn create_log_file(disk: &dyn Disk, log_bytes: u64) -> Result<()> {
         salt: disk.generate_salt(),
         ring_bytes: log_bytes.next_multiple_of(PAGE_BYTES as u64) - SUPERBLOCK_BYTES,
         start_offset: 0,
-        min_next_position: LogPosition(0),
+        min_next_position: LogPosition(first_position),
         lost_before: LogPosition(0),
+        data_file_bytes: options.data_file_bytes,
+        checkpoint: None,
     };
+    if !superblock.is_in_range() {
+        let message = "data_file_bytes is not a multiple of 4 KiB from 8 KiB to 8 TiB";
+        return Err(StoreError::InvalidArgument(message));
+    }
+    create_first_file(disk, RECORD_VOLUME_NAME)?;
+    create_first_file(disk, METADATA_VOLUME_NAME)?;
+    disk.sync_directory("")?;
     let file = disk.create_file(NEW_LOG_PATH)?;
     file.preallocate_zeros(SUPERBLOCK_BYTES + superblock.ring_bytes)?;
     superblock.write_to(&*file)?;
@@ -50,14 +59,11 @@ fn create_log_file(disk: &dyn Disk, log_bytes: u64) -> Result<()> {
 }
 
 impl Log {
-    /// Opens the log, or creates it if the store has no shares. Call `replay_entries` next.
-    pub fn open(disk: &dyn Disk, log_bytes: u64, has_shares: bool) -> Result<Self> {
+    /// Opens the log, or creates the store if it has no data. Call `replay_entries` next.
+    pub fn open(disk: &dyn Disk, options: &StoreOptions, first_position: u64) -> Result<Self> {
         let file = match disk.open_log_file(LOG_PATH) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound && has_shares => {
-                return Err(StoreError::Corrupt("the log file is missing"));
-            }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                create_log_file(disk, log_bytes)?;
+                create_files(disk, options, first_position)?;
                 disk.open_log_file(LOG_PATH)?
             }
             result => result?,
@@ -173,10 +179,8 @@ fn decode_entries<T: BorshDeserialize>(
 ) -> Result<()> {
     let convert_error = |cause| StoreError::from_decode_error("a log entry", cause);
     for position in header.first_position.0..header.get_end_position().0 {
-        let remaining_bytes = entries.len();
         let (file_id, entry) = <(FileId, T)>::deserialize(&mut entries).map_err(convert_error)?;
-        let entry_bytes = remaining_bytes - entries.len();
-        apply_entry(file_id, LogPosition(position), Replayed::Entry { entry, entry_bytes })?;
+        apply_entry(file_id, LogPosition(position), Replayed::Entry(entry))?;
     }
     // Trailing bytes are fields that this release does not know.
     borsh::from_slice(entries).map_err(convert_error)

@@ -1,71 +1,65 @@
-//! The voting, catch-up and read operations of a locked share.
+//! The voting and catch-up operations of a locked share.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use truckee_format::{
-    Blob, Change, Hash, NodeId, Payload, RangeData, RecordRun, SEGMENT_LIMIT, SegmentRange,
-    SignedProposal, SignedRoot, TREE_HEIGHT, Version, View,
+    Blob, Change, Hash, NodeId, Payload, RecordRun, SegmentRange, SignedProposal, SignedRoot,
+    Version, View,
 };
 
 use super::history::check_root_size;
+use super::runs::{LoggedRun, estimate_disk_bytes};
 use super::{Entry, ShareGuard};
-use crate::error::check_limit;
-use crate::tree::{Edit, Link, Overlay, Walker};
+use crate::error::{check_limit, check_node};
+use crate::tree::GroupHashes;
 use crate::{LogPosition, MAX_CONTROL_BYTES, MAX_INLINE_BYTES, MAX_NODE_COUNT, Result, StoreError};
 
-pub(super) fn check_node(node: NodeId) -> Result<()> {
-    if node.level > TREE_HEIGHT || node.index >= SEGMENT_LIMIT >> node.level {
-        return Err(StoreError::InvalidArgument("the node is outside the tree"));
-    }
-    Ok(())
-}
-
 impl ShareGuard<'_> {
-    /// Returns the disk space of the share's layers. A layer that cannot be opened counts as empty.
+    /// Returns the disk space of the applied version's records.
     pub fn measure_stored_bytes(&self) -> u64 {
-        let layers = self.core.existing_layers.list_layers();
-        layers.filter_map(|layer| self.share.files.get_layer_bytes(layer).ok().flatten()).sum()
+        self.core.state.tree.count_records() * self.share.geometry.get_slot_bytes() as u64
     }
 
     /// Returns the server's opaque record.
     pub fn get_control(&self) -> &Bytes {
-        &self.core.get_state().control.0
+        &self.core.state.control.0
     }
 
     /// Returns the accepted proposal. Its version always follows the applied one.
     pub fn get_accepted(&self) -> Option<&Arc<SignedProposal>> {
-        self.core.get_state().accepted.as_ref().map(|accepted| &accepted.proposal)
+        self.core.state.accepted.as_ref().map(|accepted| &accepted.proposal)
     }
 
     /// Returns the digest of the accepted proposal's body.
     pub fn get_accepted_digest(&self) -> Option<Hash> {
-        self.core.get_state().accepted.as_ref().map(|accepted| accepted.digest)
+        self.core.state.accepted.as_ref().map(|accepted| accepted.digest)
     }
 
     /// Returns the highest root that was recorded or installed.
     pub fn get_latest_root(&self) -> Option<&Arc<SignedRoot>> {
-        self.core.get_state().latest_root.as_ref()
+        self.core.state.latest_root.as_ref()
     }
 
     /// Returns the root of the share's data.
     pub fn get_applied_root(&self) -> Option<&Arc<SignedRoot>> {
-        self.core.get_state().applied_root.as_ref()
+        self.core.state.applied_root.as_ref()
     }
 
     /// Returns the version of the share's data, which is 0 before the first root.
     pub fn get_applied_version(&self) -> Version {
-        self.core.get_state().get_applied_version()
+        self.core.state.get_applied_version()
     }
 
     /// Returns the position of the share's last mutation.
     pub fn get_log_position(&self) -> LogPosition {
-        self.core.get_state().position
+        self.core.state.position
     }
 
-    /// Returns the position of the share's last mutation other than `accept`.
+    /// Returns the position of the share's last mutation of a root or the control record.
     pub fn get_root_log_position(&self) -> LogPosition {
-        self.core.get_state().root_position
+        self.core.state.root_position
     }
 
     /// Replaces the server's opaque record. It works on a full disk and on a deleted file.
@@ -75,11 +69,14 @@ impl ShareGuard<'_> {
         self.submit_entry(Entry::SetControl(Blob(control)))
     }
 
-    /// Checks that the inline records of `edit` are within the limit and fit on the disk.
-    fn check_inline_records(&self, edit: &Edit) -> Result<()> {
-        check_limit("the inline record byte count", edit.count_record_bytes(), MAX_INLINE_BYTES)?;
-        check_limit("the run count", edit.runs.len() as u64, MAX_NODE_COUNT)?;
-        self.get_files().context.check_space(edit.estimate_disk_bytes())
+    /// Checks that `runs` are within the limits and fit on the disk, and prepares them for the log.
+    fn admit_runs(&self, runs: &[RecordRun]) -> Result<Vec<LoggedRun>> {
+        let byte_count = runs.iter().map(|run| run.records.len() as u64).sum();
+        check_limit("the inline record byte count", byte_count, MAX_INLINE_BYTES)?;
+        check_limit("the run count", runs.len() as u64, MAX_NODE_COUNT)?;
+        let disk_bytes = runs.iter().map(|run| estimate_disk_bytes(self.share.geometry, run)).sum();
+        self.share.context.check_space(disk_bytes)?;
+        self.share.prepare_runs(runs)
     }
 
     /// Replaces the accepted proposal, whose version must follow the applied one.
@@ -99,7 +96,7 @@ impl ShareGuard<'_> {
         if version != applied.get_next() {
             return Err(StoreError::VersionMismatch { version, applied });
         }
-        if proposal.body.file_id != self.get_files().file_id {
+        if proposal.body.file_id != self.share.file_id {
             return Err(StoreError::InvalidArgument("the proposal belongs to another file"));
         }
         let changes = &proposal.body.changes;
@@ -107,18 +104,32 @@ impl ShareGuard<'_> {
         if proposal.body.validate().is_err() {
             return Err(StoreError::InvalidArgument("the proposal is unordered or too large"));
         }
-        let edit = Edit { runs: payload.runs.clone(), ..Edit::default() };
-        self.check_inline_records(&edit)?;
-        let graft = match payload.staging {
-            Some(staging_id) => self.build_proposal_graft(staging_id, changes, &edit.runs)?,
-            None => None,
-        };
-        self.submit_entry(Entry::Accept { proposal, runs: edit.runs, graft })
+        let runs = self.admit_runs(&payload.runs)?;
+        self.submit_entry(Entry::Accept { proposal, runs, staging_id: payload.staging })?;
+        self.renew_accepted_staging();
+        Ok(())
+    }
+
+    /// Offers the hashes of the accepted proposal's siblings below level 4, in ascending order.
+    ///
+    /// Applying the proposal then reads no records. Hashes that do not give its root are ignored.
+    pub fn offer_siblings(&mut self, proposal_digest: Hash, siblings: &[Hash]) {
+        let accepted = self.core.state.accepted.as_ref();
+        if let Some(accepted) = accepted.filter(|accepted| accepted.digest == proposal_digest) {
+            let changes = &accepted.proposal.body.changes;
+            let hashes = GroupHashes::compute_from_siblings(self.share.geometry, changes, siblings);
+            self.core.offered_hashes = hashes.map(|hashes| (proposal_digest, hashes));
+        }
+    }
+
+    pub(super) fn get_offered_hashes(&self) -> Option<&[Hash]> {
+        let (digest, hashes) = self.core.offered_hashes.as_ref()?;
+        (self.get_accepted_digest() == Some(*digest)).then_some(hashes)
     }
 
     pub(super) fn check_root(&self, root: &SignedRoot) -> Result<()> {
         self.check_intact()?;
-        if root.file_id != self.get_files().file_id || root.version == Version(0) {
+        if root.file_id != self.share.file_id || root.version == Version(0) {
             return Err(StoreError::InvalidArgument("the root has another file id or version 0"));
         }
         check_root_size(root)
@@ -127,10 +138,27 @@ impl ShareGuard<'_> {
     /// Raises the latest root, and applies or drops an accepted proposal of the same version.
     ///
     /// A `deleted` root is applied whatever was accepted, and frees all data. A root that changes
-    /// nothing is not logged.
+    /// nothing is not logged, and no root starts a sync by itself. [`StoreError::Damaged`] means that
+    /// the root was recorded, and the proposal could not be applied.
     pub fn record_root(&mut self, root: Arc<SignedRoot>) -> Result<()> {
         self.check_root(&root)?;
-        self.submit_entry(Entry::RecordRoot(root))
+        let entry = Entry::RecordRoot(root.clone());
+        let offered = self.core.offered_hashes.take_if(|offered| offered.0 == root.proposal_digest);
+        if let Some((_, hashes)) = offered {
+            let next = self.begin_live_transition(GroupHashes::from_hashes(hashes));
+            if let Ok(Some(next)) = self.prepare_transition(next, &entry)
+                && next.state.get_applied_version() == root.version
+            {
+                return self.commit_entry(entry, next, None);
+            }
+        }
+        let result = self.submit_entry(entry);
+        if matches!(result, Err(StoreError::Damaged { .. }))
+            && root.supersedes_root(self.core.state.latest_root.as_deref())
+        {
+            self.submit_entry(Entry::RaiseRoot(root))?;
+        }
+        result
     }
 
     /// Atomically applies `root`, given every subtree in which it differs from the applied tree.
@@ -144,71 +172,34 @@ impl ShareGuard<'_> {
         runs: &[RecordRun],
     ) -> Result<()> {
         check_limit("the change count", changes.len() as u64, MAX_NODE_COUNT)?;
-        let edit = Edit { changes: changes.to_vec(), runs: runs.to_vec(), graft: None };
-        self.check_inline_records(&edit)?;
-        self.install_edit(root, edit)
-    }
-
-    pub(super) fn install_edit(&mut self, root: Arc<SignedRoot>, edit: Edit) -> Result<()> {
         if root.deleted {
             return self.record_root(root);
         }
         self.check_root(&root)?;
         self.check_writable()?;
-        self.submit_entry(Entry::Install { root, edit })
+        let runs = self.admit_runs(runs)?;
+        self.submit_entry(Entry::Install { root, changes: changes.to_vec(), runs })
     }
 
-    fn walk_view<T>(
-        &self,
-        view: View,
-        visit_tree: impl FnOnce(&mut Walker, Link) -> Result<T>,
-    ) -> Result<T> {
-        self.check_intact()?;
-        let (files, core) = (self.get_files(), &*self.core);
-        let version = match view {
-            View::Version(version) => version,
-            View::Accepted(digest) => {
-                let accepted = core.get_state().accepted.as_ref();
-                let accepted = accepted.filter(|accepted| accepted.digest == digest);
-                let delta = &accepted.ok_or(StoreError::ProposalUnavailable)?.delta;
-                return visit_tree(&mut Walker::new(files, &core.overlay, Some(delta)), delta.root);
-            }
-        };
-        if let Some(state) = core.find_retained(version) {
-            return visit_tree(&mut Walker::new(files, &core.overlay, None), state.tree);
-        }
-        let applied = self.get_applied_version();
-        let pointer = core.find_pinned_tree(version);
-        let pointer = pointer.ok_or(StoreError::VersionUnavailable { version, applied })?;
-        let overlay = Overlay::new(pointer);
-        visit_tree(&mut Walker::new(files, &overlay, None), Link::from_base(pointer.hash))
-    }
-
-    /// Returns the leaves of `range` and their proof, and the records if `include_records`.
+    /// Frees the applied version's whole groups in `range`, and keeps the hashes of the nodes that
+    /// cover them. Those nodes are damaged from then on.
     ///
-    /// Records are not rehashed: the reader verifies them, and `find_damage` finds rot.
-    pub fn read_range(
-        &self,
-        view: View,
-        range: SegmentRange,
-        include_records: bool,
-    ) -> Result<RangeData> {
-        self.walk_view(view, |walker, root| walker.read_range(root, range, include_records))
-    }
-
-    /// Returns the hash of each of `nodes`. The hash of a damaged node itself is readable.
-    pub fn get_node_hashes(&self, view: View, nodes: &[NodeId]) -> Result<Vec<Hash>> {
-        check_limit("the node count", nodes.len() as u64, MAX_NODE_COUNT)?;
-        nodes.iter().try_for_each(|node| check_node(*node))?;
-        self.walk_view(view, |walker, root| walker.find_hashes(root, nodes))
-    }
-
-    /// Rereads and checks the tiles and records of `range` in the applied version.
-    ///
-    /// Returns the damaged nodes, ascending and disjoint; they can extend beyond `range`. The
-    /// cost follows the data in `range`, and the share stays locked, so scrub in small ranges.
-    pub fn find_damage(&self, range: SegmentRange) -> Result<Vec<NodeId>> {
+    /// A share that is behind can so catch up without room for both versions.
+    pub fn release_range(&mut self, range: SegmentRange) -> Result<()> {
+        self.check_writable()?;
+        let Some(range) = range.intersect(NodeId::ROOT.get_segments()) else { return Ok(()) };
         let view = View::Version(self.get_applied_version());
-        self.walk_view(view, |walker, root| walker.find_damage(root, range))
+        let (mut nodes, mut changes) = (range.list_covering_nodes(), Vec::new());
+        nodes.retain(|node| node.level >= self.share.geometry.get_group_level());
+        for node in nodes {
+            match self.get_node_hashes(view, &[node]) {
+                Ok(hashes) => changes.push(Change { node, hash: hashes[0] }),
+                Err(StoreError::Damaged { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.submit_entry(Entry::Release(changes))?;
+        self.share.context.schedule_checkpoint(Duration::ZERO);
+        Ok(())
     }
 }

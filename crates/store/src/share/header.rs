@@ -1,127 +1,157 @@
-//! A share's header file: its whole state as of one log position, replaced by rename.
+//! A share's header block, and the snapshot from which a checkpoint writes it.
 
-use std::io;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::{Blob, Encoding, FileId, ShareIndex, SignedProposal, SignedRoot};
+use truckee_format::{Encoding, FileId, ShareIndex, SignedRoot, Version};
 
-use super::state::{Core, State, Status};
-use crate::checksum::{decode_frame, encode_frame};
-use crate::context::{Context, OpenDirectory, build_shard_path};
-use crate::error::{is_data_loss, is_resource_shortage};
-use crate::tree::{Edit, Link, Pointer, ShareFiles, TrimList};
-use crate::{LogPosition, MAX_INLINE_BYTES, Result};
+use super::history::{get_window, write_history};
+use super::state::State;
+use super::{HistoryBlocks, Share, ShareGuard, Status};
+use crate::checkpoint::Transaction;
+use crate::tree::{Geometry, StoredTree, Tree};
+use crate::{LogPosition, Result};
 
-pub(crate) const HEADER_SUFFIX: &str = ".header";
-pub(crate) const NEW_HEADER_SUFFIX: &str = ".new";
-const MAX_HEADER_BYTES: u64 = 2 * MAX_INLINE_BYTES as u64;
+/// With more recent roots than this, a checkpoint moves them from the header to history blocks.
+const MAX_HEADER_ROOT_COUNT: usize = 8;
 
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Header {
-    file_id: FileId,
+/// The immutable properties of a share.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Identity {
+    pub file_id: FileId,
     pub incarnation: LogPosition,
-    /// Replay skips the share's entries up to this position.
-    pub position: LogPosition,
-    /// `None` if the share's state is lost.
-    pub content: Option<HeaderContent>,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct HeaderContent {
     pub encoding: Encoding,
     pub share_index: ShareIndex,
-    control: Blob,
-    latest_root: Option<Arc<SignedRoot>>,
-    applied_root: Option<Arc<SignedRoot>>,
-    accepted: Option<(Arc<SignedProposal>, Edit)>,
-    base: Pointer,
-    trims: TrimList,
 }
 
-pub(super) fn build_header_path(file_id: FileId, suffix: &str) -> String {
-    format!("{}/{file_id}{suffix}", build_shard_path(file_id.0.0[0]))
+impl Identity {
+    /// Returns the identity of a lost share about which nothing else is known.
+    pub fn from_file_id(file_id: FileId) -> Self {
+        let (incarnation, encoding) = Default::default();
+        Self { file_id, incarnation, encoding, share_index: ShareIndex(0) }
+    }
+
+    pub fn is_valid_for(&self, file_id: FileId) -> bool {
+        self.file_id == file_id && self.share_index.as_usize() < self.encoding.total_shares()
+    }
 }
 
-impl Header {
-    pub fn new(files: &ShareFiles, state: &State, base: Pointer, trims: &TrimList) -> Self {
-        let content = (state.status == Status::Intact).then(|| HeaderContent {
-            encoding: files.encoding,
-            share_index: files.share_index,
-            control: state.control.clone(),
-            latest_root: state.latest_root.clone(),
-            applied_root: state.applied_root.clone(),
-            accepted: (state.accepted.as_ref())
-                .map(|accepted| (accepted.proposal.clone(), accepted.delta.edit.clone())),
-            base,
-            trims: trims.clone(),
-        });
-        let (file_id, incarnation) = (files.file_id, files.incarnation);
-        Self { file_id, incarnation, position: state.position, content }
-    }
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Header {
+    pub identity: Identity,
+    /// Its latest root is omitted if it equals the applied root.
+    state: State,
+    /// Without the applied and the latest root.
+    recent_roots: Vec<Arc<SignedRoot>>,
+    trees: Vec<StoredTree>,
+}
 
-    /// Returns the header of a lost share about which nothing is known.
-    pub fn build_unknown(file_id: FileId) -> Self {
-        let position = LogPosition::default();
-        Self { file_id, incarnation: position, position, content: None }
-    }
-
-    /// Reads the header of `file_id`. A corrupt header reads as that of a lost share.
-    pub fn read_from(context: &Context, file_id: FileId) -> Result<Option<Self>> {
-        let path = build_header_path(file_id, HEADER_SUFFIX);
-        let read_bytes = || {
-            let file = context.open_file(&path)?;
-            let mut bytes = vec![0; file.get_length()?.min(MAX_HEADER_BYTES) as usize];
-            file.read_at(0, &mut bytes).map(|()| bytes)
-        };
-        let header = match read_bytes() {
-            Ok(bytes) => context.require_known_format(decode_frame::<Self>(&bytes, 0, &path))?,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            Err(error) if is_data_loss(&error) => None,
-            Err(error) => return Err(error.into()),
-        };
-        let has_valid_index = |content: &HeaderContent| {
-            content.share_index.as_usize() < content.encoding.total_shares()
-        };
-        let header = header.filter(|header| {
-            header.file_id == file_id && header.content.iter().all(has_valid_index)
-        });
-        Ok(Some(header.unwrap_or_else(|| Self::build_unknown(file_id))))
-    }
-
-    /// Durably replaces the share's header.
-    pub fn write_to(&self, files: &ShareFiles, directory: &OpenDirectory) -> Result<()> {
-        let context = &files.context;
-        let new_path = build_header_path(self.file_id, NEW_HEADER_SUFFIX);
-        let (file, frame) = (context.create_file(&new_path)?, encode_frame(self, 0));
-        file.write_at(0, &frame)?;
-        context.data_written_bytes.add_amount(frame.len() as u64);
-        context.log.require_success(file.sync_data())?;
-        let path = build_header_path(self.file_id, HEADER_SUFFIX);
-        match context.disk.rename_file(&new_path, &path) {
-            Err(error) if is_resource_shortage(&error) => return Err(error.into()),
-            // After any other error it is unknown which header is in place, so the store stops.
-            result => context.log.require_success(result)?,
+impl ShareGuard<'_> {
+    /// Fills a new, empty share.
+    pub(crate) fn restore_header(&mut self, header: Header, history_blocks: HistoryBlocks) {
+        let Header { mut state, mut recent_roots, trees, .. } = header;
+        for (tree, stored) in state.list_trees_mut().zip(trees) {
+            *tree = Tree::from_stored(self.share.geometry, stored);
         }
-        directory.sync_names()
+        state.latest_root = state.latest_root.take().or(state.applied_root.clone());
+        recent_roots.extend(state.applied_root.iter().chain(&state.latest_root).cloned());
+        if !state.pins.is_empty() || !state.stagings.is_empty() {
+            self.activate_share();
+        }
+        (self.core.state, self.core.history_blocks) = (state, history_blocks);
+        self.add_recent_roots(recent_roots);
+        self.renew_accepted_staging();
+        self.update_cache_charge();
     }
 }
 
-impl HeaderContent {
-    pub fn restore_core(self, files: &ShareFiles, position: LogPosition) -> Result<Core> {
-        let tree = Link::from_base(self.base.hash);
-        let state = State {
-            control: self.control,
-            latest_root: self.latest_root,
-            applied_root: self.applied_root,
-            tree,
-            ..State::new(position, Status::Intact)
-        };
-        let mut core = Core { trims: self.trims, ..Core::new(state, self.base) };
-        if let Some((proposal, edit)) = self.accepted {
-            core.existing_layers = core.existing_layers | edit.get_graft_layers();
-            core.checkpointed.accepted = Some(core.build_accepted(files, tree, proposal, edit)?);
+/// A share at the position of a checkpoint.
+pub(crate) struct Snapshot {
+    share: Arc<Share>,
+    state: State,
+    recent_roots: BTreeMap<Version, Arc<SignedRoot>>,
+    pub has_retained_versions: bool,
+}
+
+impl Snapshot {
+    /// Returns `None` if the share has no mutation after `position`. The caller holds the cut lock.
+    pub fn take_after(share: Arc<Share>, position: LogPosition) -> Option<Self> {
+        let core = share.core.lock();
+        let (state, has_retained_versions) = (&core.state, !core.retained.is_empty());
+        let (state, recent_roots) =
+            (state.position > position).then(|| (state.clone(), core.recent_roots.clone()))?;
+        drop(core);
+        Some(Self { share, state, recent_roots, has_retained_versions })
+    }
+
+    pub fn get_file_id(&self) -> FileId {
+        self.share.file_id
+    }
+
+    pub fn get_geometry(&self) -> Geometry {
+        self.share.geometry
+    }
+
+    pub fn get_status(&self) -> Status {
+        self.state.status
+    }
+
+    /// Ends the retention of older versions, whose records the checkpoint may overwrite. Those that
+    /// were pinned since the cut become part of the snapshot.
+    pub fn end_retention(&mut self) {
+        let (mut guard, version) = (self.share.lock(), self.state.get_applied_version());
+        guard.core.retained = guard.core.retained.split_off(&version);
+        for (pin_id, pin) in guard.core.state.pins.iter().filter(|(_, pin)| pin.version < version) {
+            Arc::make_mut(&mut self.state.pins).insert(*pin_id, pin.clone());
         }
-        Ok(core)
+    }
+
+    pub fn list_trees(&mut self) -> Vec<Tree> {
+        self.state.list_trees_mut().map(|tree| tree.clone()).collect()
+    }
+
+    fn writes_history(&self) -> bool {
+        self.recent_roots.len() > MAX_HEADER_ROOT_COUNT
+    }
+
+    /// Updates `blocks`, the history of the previous checkpoint. Blocks.
+    pub fn write_history(
+        &self,
+        transaction: &mut Transaction,
+        blocks: &mut HistoryBlocks,
+    ) -> Result<()> {
+        let roots = self.recent_roots.values().filter(|_| self.writes_history());
+        let window = get_window(&self.share.context.options, &self.state);
+        write_history(transaction, blocks, &roots.cloned().collect::<Vec<_>>(), window)
+    }
+
+    pub fn get_incarnation(&self) -> LogPosition {
+        self.share.incarnation
+    }
+
+    /// `trees` has the stored form of each result of [`Snapshot::list_trees`].
+    pub fn build_header(&self, trees: Vec<StoredTree>) -> Header {
+        let Share { file_id, incarnation, encoding, share_index, .. } = *self.share;
+        let mut state = self.state.clone();
+        let is_head = |root| {
+            [&state.applied_root, &state.latest_root].iter().any(|head| head.as_ref() == Some(root))
+        };
+        let roots =
+            self.recent_roots.values().filter(|root| !self.writes_history() && !is_head(*root));
+        let recent_roots = roots.cloned().collect();
+        state.latest_root.take_if(|latest| state.applied_root.as_ref() == Some(latest));
+        let identity = Identity { file_id, incarnation, encoding, share_index };
+        Header { identity, state, recent_roots, trees }
+    }
+
+    /// Tells the share that the checkpoint is durable.
+    pub fn finish_checkpoint(self, history_blocks: HistoryBlocks) {
+        let mut guard = self.share.lock();
+        if self.writes_history() {
+            guard.core.recent_roots.retain(|version, _| !self.recent_roots.contains_key(version));
+        }
+        guard.core.history_blocks = history_blocks;
+        guard.update_cache_charge();
     }
 }

@@ -1,22 +1,27 @@
-//! The roots of a share's recent versions, in a ring of one-sector slots.
+//! The roots of a share's recent versions, in blocks of consecutive versions.
 
-use std::collections::BTreeSet;
-use std::io;
-use std::ops::{Range, RangeInclusive};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use truckee_format::{MAX_CERTIFICATE_BYTES, RootProof, SignedRoot, Version};
 
+use super::state::State;
 use super::{Entry, ShareGuard};
-use crate::checksum::{FRAME_OVERHEAD_BYTES, decode_frame, encode_frame};
-use crate::disk::SECTOR_BYTES;
-use crate::error::{check_limit, is_data_loss};
-use crate::tree::{FileUpdate, ShareFiles};
-use crate::{MAX_HISTORIC_ROOT_COUNT, Result};
+use crate::block::{BlockKind, BlockPointer};
+use crate::checkpoint::Transaction;
+use crate::error::check_limit;
+use crate::reader::{IoMode, Reader, run_inline};
+use crate::{IoPriority, MAX_HISTORIC_ROOT_COUNT, Result, StoreOptions};
 
-const HISTORY_SUFFIX: &str = "history";
-/// The most slots in one read or write.
-const CHUNK_SLOT_COUNT: usize = 1024;
+const MAX_ROOT_BYTES: usize = 499;
+const BLOCK_VERSION_COUNT: u64 = 64;
+/// A deleted file keeps only the roots of writes that may have raced with its deletion.
+const DELETED_HISTORY_LENGTH: u64 = 64;
+
+/// Each history block by its number: its first version divided by [`BLOCK_VERSION_COUNT`].
+pub(crate) type HistoryBlocks = BTreeMap<u64, BlockPointer>;
+type Roots = Vec<Arc<SignedRoot>>;
 
 pub(super) fn check_root_size(root: &SignedRoot) -> Result<()> {
     if let RootProof::Certificate(certificate) = &root.proof {
@@ -24,83 +29,96 @@ pub(super) fn check_root_size(root: &SignedRoot) -> Result<()> {
         return check_limit("the certificate's byte count", byte_count, MAX_CERTIFICATE_BYTES);
     }
     let byte_count = borsh::object_length(root)? as u64;
-    check_limit("the root's byte count", byte_count, SECTOR_BYTES - FRAME_OVERHEAD_BYTES)
+    check_limit("the root's byte count", byte_count, MAX_ROOT_BYTES)
 }
 
-fn get_length(files: &ShareFiles) -> u64 {
-    files.context.options.history_length.max(1)
+/// Returns the versions that the history of `state` can hold.
+pub(super) fn get_window(options: &StoreOptions, state: &State) -> RangeInclusive<u64> {
+    let max_length = if state.is_deleted() { DELETED_HISTORY_LENGTH } else { u64::MAX };
+    let latest = state.get_latest_version().0;
+    latest.saturating_sub(options.history_length.clamp(1, max_length)) + 1..=latest
 }
 
-/// Returns the versions that the history can hold while `latest` is the latest.
-fn get_window(files: &ShareFiles, latest: Version) -> RangeInclusive<u64> {
-    latest.0.saturating_sub(get_length(files)) + 1..=latest.0
+/// A missing or corrupt block has no roots.
+async fn load_roots(reader: &Reader, pointer: Option<BlockPointer>) -> Result<Arc<Roots>> {
+    let Some(pointer) = pointer else { return Ok(Arc::default()) };
+    Ok(reader.load_block(BlockKind::History, pointer).await?.unwrap_or_default())
 }
 
-/// Durably writes the `roots` that are within the window. Returns whether it created the file.
+/// Adds the ascending `roots` to `blocks`, and frees the blocks before `window`. Blocks.
 pub(super) fn write_history(
-    files: &ShareFiles,
-    mut roots: Vec<Arc<SignedRoot>>,
-    latest: Version,
-) -> Result<bool> {
-    let (window, length) = (get_window(files, latest), get_length(files));
-    roots.retain(|root| window.contains(&root.version.0));
-    roots.sort_by_key(|root| root.version);
-    roots.dedup_by_key(|root| root.version);
-    if roots.is_empty() {
-        return Ok(false);
+    transaction: &mut Transaction,
+    blocks: &mut HistoryBlocks,
+    roots: &[Arc<SignedRoot>],
+    window: RangeInclusive<u64>,
+) -> Result<()> {
+    let kept = blocks.split_off(&(window.start() / BLOCK_VERSION_COUNT));
+    for pointer in std::mem::replace(blocks, kept).into_values() {
+        transaction.free_block(BlockKind::History, pointer);
     }
-    let (context, path) = (&files.context, files.build_path(HISTORY_SUFFIX));
-    let (file, is_new) = match context.open_file(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            context.create_shard(files.get_shard())?;
-            (context.create_file(&path)?, true)
-        }
-        result => (result?, false),
-    };
-    let file = FileUpdate::begin(context, file)?;
-    let get_slot = |root: &SignedRoot| root.version.0 % length;
-    let runs = roots.chunk_by(|first, second| get_slot(first) + 1 == get_slot(second));
-    for chunk in runs.flat_map(|run| run.chunks(CHUNK_SLOT_COUNT)) {
-        let mut bytes = Vec::with_capacity(chunk.len() * SECTOR_BYTES);
-        for root in chunk {
-            bytes.extend(encode_frame(root, root.version.0));
-            bytes.resize(bytes.len().next_multiple_of(SECTOR_BYTES), 0);
-        }
-        file.write_at(get_slot(&chunk[0]) * SECTOR_BYTES as u64, &bytes)?;
-    }
-    file.sync_data().map(|()| is_new)
-}
-
-/// Reads the stored roots of `versions`. A missing or corrupt slot gives `None`.
-fn read_history(files: &ShareFiles, versions: Range<u64>) -> Result<Vec<Option<Arc<SignedRoot>>>> {
-    let (slot, length) = (versions.start % get_length(files), get_length(files));
-    let slot_count = versions.end - versions.start;
-    let mut bytes = vec![0; slot_count as usize * SECTOR_BYTES];
-    let (before_wrap, after_wrap) =
-        bytes.split_at_mut(slot_count.min(length - slot) as usize * SECTOR_BYTES);
-    let result = files.context.open_file(&files.build_path(HISTORY_SUFFIX)).and_then(|file| {
-        file.read_at(slot * SECTOR_BYTES as u64, before_wrap)?;
-        file.read_at(0, after_wrap)
-    });
-    match result {
-        Err(error) if !is_data_loss(&error) => Err(error.into()),
-        _ => {
-            let structure = format_args!("the history of file {}", files.file_id);
-            let slots = bytes.chunks(SECTOR_BYTES).zip(versions);
-            let roots = slots.map(|(slot, version)| decode_frame(slot, version, structure));
-            files.context.require_known_format(roots.collect())
+    let get_number = |root: &SignedRoot| root.version.0 / BLOCK_VERSION_COUNT;
+    for added in roots.chunk_by(|first, second| get_number(first) == get_number(second)) {
+        let (number, mut merged) = (get_number(&added[0]), added.to_vec());
+        let stored = run_inline(load_roots(&transaction.reader, blocks.get(&number).copied()))?;
+        merged.extend(stored.iter().cloned());
+        merged.sort_by_key(|root| root.version);
+        merged.dedup_by_key(|root| root.version);
+        // Only the newest block is likely to be read again, by the next checkpoint.
+        let pointer = match number == window.end() / BLOCK_VERSION_COUNT {
+            true => transaction.write_cached_block(BlockKind::History, merged)?,
+            false => transaction.write_block(BlockKind::History, &merged)?,
+        };
+        if let Some(replaced) = blocks.insert(number, pointer) {
+            transaction.free_block(BlockKind::History, replaced);
         }
     }
+    Ok(())
 }
 
 impl ShareGuard<'_> {
-    fn list_unwritten_roots(&self) -> impl DoubleEndedIterator<Item = &Arc<SignedRoot>> {
-        let queued = self.core.mutations.iter().flat_map(|mutation| &mutation.historic_roots);
-        queued.chain(self.get_applied_root()).chain(self.get_latest_root())
+    fn get_history_window(&self) -> RangeInclusive<u64> {
+        get_window(&self.share.context.options, &self.core.state)
     }
 
-    fn get_history_window(&self) -> RangeInclusive<u64> {
-        get_window(self.get_files(), self.core.get_state().get_latest_version())
+    /// A certified root is too large for the history. Its writer-signed form precedes the next one.
+    pub(super) fn add_recent_roots(&mut self, roots: Roots) {
+        let signed = roots.into_iter().filter(|root| !root.is_certified());
+        self.core.recent_roots.extend(signed.map(|root| (root.version, root)));
+        let first_version = Version(*self.get_history_window().start());
+        while let Some(oldest) = self.core.recent_roots.first_entry()
+            && *oldest.key() < first_version
+        {
+            oldest.remove();
+        }
+    }
+
+    fn find_recent_root(&self, version: Version) -> Option<&Arc<SignedRoot>> {
+        let mut heads = self.get_latest_root().into_iter().chain(self.get_applied_root());
+        heads.find(|root| root.version == version).or_else(|| self.core.recent_roots.get(&version))
+    }
+
+    fn load_history_block(&self, version: u64) -> Result<Arc<Roots>> {
+        let reader = Reader::for_request(&self.share.context, IoMode::Blocking);
+        let pointer = self.core.history_blocks.get(&(version / BLOCK_VERSION_COUNT));
+        run_inline(load_roots(&reader, pointer.copied()))
+    }
+
+    /// Caches the stored roots of `versions`.
+    pub fn prefetch_history(
+        &self,
+        versions: RangeInclusive<Version>,
+    ) -> impl Future<Output = ()> + Send + use<> {
+        let mode = IoMode::Async(IoPriority::Foreground);
+        let reader = Reader::for_request(&self.share.context, mode);
+        let [first, last] =
+            [versions.start(), versions.end()].map(|next| next.0 / BLOCK_VERSION_COUNT);
+        let blocks = self.core.history_blocks.range(first..).take_while(|block| *block.0 <= last);
+        let pointers: Vec<BlockPointer> = blocks.map(|(_, pointer)| *pointer).collect();
+        async move {
+            for pointer in pointers {
+                drop(load_roots(&reader, Some(pointer)).await);
+            }
+        }
     }
 
     /// Returns the root of `version`, if it is recent and the share has seen it.
@@ -109,10 +127,10 @@ impl ShareGuard<'_> {
         if !self.get_history_window().contains(&version.0) {
             return Ok(None);
         }
-        if let Some(root) = self.list_unwritten_roots().rfind(|root| root.version == version) {
+        if let Some(root) = self.find_recent_root(version) {
             return Ok(Some(root.clone()));
         }
-        Ok(read_history(self.get_files(), version.0..version.0 + 1)?.pop().flatten())
+        Ok(self.load_history_block(version.0)?.iter().find(|root| root.version == version).cloned())
     }
 
     /// Adds verified roots to the history, ignoring those newer than the latest or too old.
@@ -131,17 +149,17 @@ impl ShareGuard<'_> {
     /// Pass the latest version first, then the start of each result.
     pub fn get_history_gap(&self, before: Version) -> Result<Option<RangeInclusive<Version>>> {
         self.check_intact()?;
-        let unwritten: BTreeSet<u64> =
-            self.list_unwritten_roots().map(|root| root.version.0).collect();
         let window = self.get_history_window();
         let mut gap: Option<RangeInclusive<Version>> = None;
         let mut end = before.0.min(*window.end());
         while end > *window.start() {
-            let start = end.saturating_sub(CHUNK_SLOT_COUNT as u64).max(*window.start());
-            let stored = read_history(self.get_files(), start..end)?;
-            for (version, root) in (start..end).rev().zip(stored.iter().rev()) {
-                if root.is_none() && !unwritten.contains(&version) {
-                    gap = Some(Version(version)..=gap.map_or(Version(version), |gap| *gap.end()));
+            let start =
+                ((end - 1) / BLOCK_VERSION_COUNT * BLOCK_VERSION_COUNT).max(*window.start());
+            let stored: BTreeSet<Version> =
+                self.load_history_block(start)?.iter().map(|root| root.version).collect();
+            for version in (start..end).rev().map(Version) {
+                if !stored.contains(&version) && self.find_recent_root(version).is_none() {
+                    gap = Some(version..=gap.map_or(version, |gap| *gap.end()));
                 } else if gap.is_some() {
                     return Ok(gap);
                 }

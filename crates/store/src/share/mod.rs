@@ -1,43 +1,53 @@
-//! One share: its lock, its life cycle and the path of a mutation into the log.
+//! One share: its identity, its lock and its life cycle.
 
-mod checkpoint;
+mod entry;
 mod guard;
 mod header;
 mod history;
 mod pins;
+mod reads;
+mod runs;
 mod staging;
 mod state;
+mod transition;
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, Weak};
 
-pub(crate) use checkpoint::Round;
-use header::Header;
-pub(crate) use header::{HEADER_SUFFIX, NEW_HEADER_SUFFIX};
-use parking_lot::{Mutex, MutexGuard};
+pub(crate) use entry::{Entry, LoggedEntry};
+pub(crate) use header::{Header, Identity, Snapshot};
+pub(crate) use history::HistoryBlocks;
+use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
+pub(crate) use runs::DirectWrite;
 pub use staging::StagingBase;
-use state::{Core, State, Transition};
-pub(crate) use state::{Entry, Status};
+use state::Core;
+pub(crate) use state::Status;
+use tokio::time::Instant;
 use truckee_format::{Encoding, FileId, ShareIndex};
 
 use crate::context::Context;
-use crate::log::Replayed;
-use crate::tree::{LayerSet, Pointer, ShareFiles};
+use crate::tree::Geometry;
 use crate::{LogPosition, Result, StoreError};
 
-/// The memory of an idle share's roots, map entries and allocator overhead.
-const SHARE_OVERHEAD_BYTES: usize = 1024;
+/// The memory of an idle share with its roots and map entries, apart from its control record.
+const SHARE_MEMORY_BYTES: usize = size_of::<Share>() + 1536;
 
-/// The shares with state that exists only in memory or with background work, by serial.
+/// The shares with mutations that await a checkpoint, or with state that can expire.
 ///
-/// Membership keeps a share from being evicted.
-pub(crate) type ActiveShares = Mutex<BTreeMap<u64, Arc<Share>>>;
+/// Membership keeps a share from being evicted. A new share displaces its removed predecessor.
+pub(crate) type ActiveShares = Mutex<BTreeMap<FileId, Arc<Share>>>;
 
 /// One file's share on this server. There is at most one live object for a share.
 pub struct Share {
-    files: ShareFiles,
+    context: Arc<Context>,
+    file_id: FileId,
+    /// The position of the share's creation.
+    incarnation: LogPosition,
+    encoding: Encoding,
+    share_index: ShareIndex,
+    geometry: Geometry,
     core: Mutex<Core>,
     /// A copy of the status, so that the registry never takes a share's lock.
     status: AtomicU8,
@@ -49,31 +59,34 @@ pub struct Share {
 ///
 /// Each mutation takes effect at once and becomes durable in log order: pass
 /// [`ShareGuard::get_log_position`] to `Store::wait_until_durable` before reporting it.
+///
+/// A method that misses the cache reads the disk inline. Views and the `prefetch` methods avoid that.
 pub struct ShareGuard<'a> {
     share: &'a Share,
     core: MutexGuard<'a, Core>,
+    _cut_lock: RwLockReadGuard<'a, ()>,
 }
 
 impl fmt::Debug for Share {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Share({}, {})", self.files.file_id, self.files.share_index)
+        write!(formatter, "Share({}, {})", self.file_id, self.share_index)
     }
 }
 
 impl Share {
     /// Returns the share's file.
     pub fn get_file_id(&self) -> FileId {
-        self.files.file_id
+        self.file_id
     }
 
     /// Returns the file's coding parameters.
     pub fn get_encoding(&self) -> Encoding {
-        self.files.encoding
+        self.encoding
     }
 
     /// Returns which block of each segment the share holds.
     pub fn get_share_index(&self) -> ShareIndex {
-        self.files.share_index
+        self.share_index
     }
 
     /// Returns whether `remove_share` was called on this object.
@@ -83,7 +96,8 @@ impl Share {
 
     /// Locks the share. The lock is not reentrant, and must not be held across an `await`.
     pub fn lock(&self) -> ShareGuard<'_> {
-        ShareGuard { share: self, core: self.core.lock() }
+        let _cut_lock = self.context.cut_lock.read_recursive();
+        ShareGuard { share: self, core: self.core.lock(), _cut_lock }
     }
 
     pub(crate) fn get_status(&self) -> Status {
@@ -95,88 +109,40 @@ impl Share {
     }
 
     pub(crate) fn get_incarnation(&self) -> LogPosition {
-        self.files.incarnation
+        self.incarnation
     }
 
-    fn from_core(files: ShareFiles, core: Core, active_shares: &Arc<ActiveShares>) -> Arc<Self> {
+    /// Builds an empty share.
+    pub(crate) fn new(
+        context: &Arc<Context>,
+        active_shares: &Arc<ActiveShares>,
+        Identity { file_id, incarnation, encoding, share_index }: Identity,
+        status: Status,
+    ) -> Arc<Self> {
+        let mut core = Core::default();
+        core.state.status = status;
         let share = Arc::new_cyclic(|this| Self {
-            files,
-            status: AtomicU8::new(core.get_state().status as u8),
+            context: context.clone(),
+            file_id,
+            incarnation,
+            encoding,
+            share_index,
+            geometry: Geometry::from_encoding(&encoding),
             core: Mutex::new(core),
+            status: AtomicU8::new(status as u8),
             this: this.clone(),
             active_shares: Arc::downgrade(active_shares),
         });
-        let mut guard = share.lock();
-        guard.update_cache_charge();
-        guard.restore_staging();
-        if !guard.core.is_idle() {
-            guard.activate_share();
-        }
-        drop(guard);
+        share.lock().update_cache_charge();
         share
     }
-
-    /// Builds the share that the `Create` entry at `position` describes.
-    pub(crate) fn from_creation(
-        context: &Arc<Context>,
-        active_shares: &Arc<ActiveShares>,
-        (file_id, encoding, share_index): (FileId, Encoding, ShareIndex),
-        position: LogPosition,
-    ) -> Arc<Self> {
-        let (context, serial) = (context.clone(), context.next_serial.add_amount(1));
-        let files =
-            ShareFiles { context, file_id, incarnation: position, encoding, share_index, serial };
-        let state = State::new(position.get_previous(), Status::Intact);
-        Self::from_core(files, Core::new(state, Pointer::HOLE), active_shares)
-    }
-
-    /// Loads a share from its header. `must_exist` turns a missing header into a lost share.
-    pub(crate) fn load_from_disk(
-        context: &Arc<Context>,
-        active_shares: &Arc<ActiveShares>,
-        file_id: FileId,
-        must_exist: bool,
-    ) -> Result<Option<Arc<Self>>> {
-        let header = Header::read_from(context, file_id)?;
-        let Some(header) = header.or(must_exist.then(|| Header::build_unknown(file_id))) else {
-            return Ok(None);
-        };
-        let content = header.content.as_ref();
-        let files = ShareFiles {
-            context: context.clone(),
-            file_id,
-            incarnation: header.incarnation,
-            encoding: content.map_or_else(Encoding::default, |content| content.encoding),
-            share_index: content.map_or(ShareIndex(0), |content| content.share_index),
-            serial: context.next_serial.add_amount(1),
-        };
-        let core = match header.content.map(|content| content.restore_core(&files, header.position))
-        {
-            Some(Ok(core)) => core,
-            Some(Err(error)) if error.is_inconclusive() => return Err(error),
-            _ => Core::new(State::new(header.position, Status::Lost), Pointer::HOLE),
-        };
-        Ok(Some(Self::from_core(files, core, active_shares)))
-    }
 }
 
-impl Drop for Share {
-    fn drop(&mut self) {
-        // A cached descriptor would keep the space of a file that a later object removes.
-        let layers = self.core.get_mut().existing_layers;
-        layers.list_layers().for_each(|layer| self.files.close_layer(layer));
-    }
-}
-
-impl<'a> ShareGuard<'a> {
-    fn get_files(&self) -> &'a ShareFiles {
-        &self.share.files
-    }
-
+impl ShareGuard<'_> {
     fn check_intact(&self) -> Result<()> {
-        match self.core.get_state().status {
+        match self.core.state.status {
             Status::Intact => Ok(()),
-            Status::Lost => Err(StoreError::StateLost { file_id: self.share.files.file_id }),
+            Status::Lost => Err(StoreError::StateLost { file_id: self.share.file_id }),
             Status::Removed => Err(StoreError::ShareRemoved),
         }
     }
@@ -184,113 +150,54 @@ impl<'a> ShareGuard<'a> {
     /// Fails unless the share can take new data.
     fn check_writable(&self) -> Result<()> {
         self.check_intact()?;
-        if self.core.get_state().is_deleted() { Err(StoreError::ShareRemoved) } else { Ok(()) }
+        if self.core.state.is_deleted() { Err(StoreError::ShareRemoved) } else { Ok(()) }
     }
 
     fn update_cache_charge(&mut self) {
-        let state = &self.core.checkpointed;
-        let accepted_bytes = state.accepted.as_ref().map_or(0, |accepted| {
-            accepted.delta.count_index_bytes() + accepted.delta.edit.count_record_bytes() as usize
-        });
-        let byte_count =
-            size_of::<Share>() + SHARE_OVERHEAD_BYTES + state.control.len() + accepted_bytes;
-        let counter = &self.share.files.context.share_cache_bytes;
+        let core = &self.core;
+        let content = (&core.state, &core.recent_roots, &core.history_blocks);
+        let byte_count = SHARE_MEMORY_BYTES + borsh::object_length(&content).unwrap_or(0);
+        let counter = &self.share.context.share_cache_bytes;
         self.core.cache_charge = Some(counter.charge_amount(byte_count as u64));
     }
 
     fn activate_share(&mut self) {
-        if self.core.is_active {
-            return;
-        }
-        if let Some((active_shares, share)) =
-            self.share.active_shares.upgrade().zip(self.share.this.upgrade())
+        if !self.core.is_active
+            && let Some((active_shares, share)) =
+                self.share.active_shares.upgrade().zip(self.share.this.upgrade())
         {
             self.core.is_active = true;
-            let mut active_shares = active_shares.lock();
-            if active_shares.is_empty() {
-                share.files.context.maintenance_requested.notify_one();
-            }
-            active_shares.insert(share.files.serial, share);
+            share.context.share_activated.notify_one();
+            active_shares.lock().insert(share.file_id, share);
         }
     }
 
-    fn commit_at(&mut self, position: LogPosition, mut transition: Transition, entry_bytes: usize) {
-        self.activate_share();
-        transition.state.position = position;
-        self.share.status.store(transition.state.status as u8, Ordering::Release);
-        self.core.commit_transition(&self.share.files, transition, entry_bytes);
+    /// Expires retained versions, pins and stagings.
+    pub(crate) fn expire_state(&mut self, checkpointed_position: LogPosition, is_disk_full: bool) {
+        let (now, retention) = (Instant::now(), self.share.context.options.retention);
+        self.core.retained.retain(|_, retained| now < retained.replaced_time + retention);
+        self.expire_pins(now, is_disk_full);
+        self.expire_stagings(now);
+        self.deactivate_if_idle(checkpointed_position);
     }
 
-    fn commit_entry(
-        &mut self,
-        entry: &Entry,
-        (position, entry_bytes): (LogPosition, usize),
-        mut transition: Transition,
-    ) {
-        if !matches!(entry, Entry::Accept { .. } | Entry::Reaccept(_)) {
-            transition.state.root_position = position;
-        }
-        self.commit_at(position, transition, entry_bytes);
-    }
-
-    /// Validates `entry`, logs it and applies it.
-    pub(crate) fn submit_entry(&mut self, entry: Entry) -> Result<()> {
-        let files = self.get_files();
-        if let Some(transition) = self.core.prepare_transition(files, &entry)? {
-            // The share is active first, so that no round releases the entry from the log unseen.
-            self.activate_share();
-            let appended = files.context.log.append_entry(files.file_id, &entry)?;
-            self.commit_entry(&entry, appended, transition);
-        }
-        Ok(())
-    }
-
-    /// Applies something that is already in the log, unless the header covers it.
-    pub(crate) fn replay_entry(
-        &mut self,
-        position: LogPosition,
-        item: Replayed<Entry>,
-    ) -> Result<()> {
-        let state = self.core.get_state();
-        if position <= state.position {
-            return Ok(());
-        }
-        if let Replayed::Entry { entry, entry_bytes } = item
-            && (state.status == Status::Intact || matches!(entry, Entry::Remove))
+    /// Leaves the set of active shares if nothing can expire or awaits a checkpoint.
+    pub(crate) fn deactivate_if_idle(&mut self, checkpointed_position: LogPosition) {
+        let state = &self.core.state;
+        if state.position <= checkpointed_position
+            && state.stagings.is_empty()
+            && state.pins.is_empty()
+            && self.core.retained.is_empty()
+            && let Some(active_shares) = self.share.active_shares.upgrade()
         {
-            match self.core.prepare_transition(&self.share.files, &entry) {
-                Ok(Some(transition)) => {
-                    self.commit_entry(&entry, (position, entry_bytes), transition);
-                    return Ok(());
-                }
-                Err(error) if error.is_inconclusive() => return Err(error),
-                // Only entries with an effect are logged, so the share differs from what it was.
-                Ok(None) | Err(_) => {}
+            self.core.is_active = false;
+            let mut active_shares = active_shares.lock();
+            if active_shares
+                .get(&self.share.file_id)
+                .is_some_and(|next| std::ptr::eq(&**next, self.share))
+            {
+                active_shares.remove(&self.share.file_id);
             }
-        }
-        self.force_status(position, Status::Lost);
-        Ok(())
-    }
-
-    /// Changes the status during replay, with no entry of its own.
-    pub(crate) fn force_status(&mut self, position: LogPosition, status: Status) {
-        let state = State { status, ..self.core.get_state().clone() };
-        self.commit_at(position, Transition::new(state), 0);
-    }
-
-    /// Prepares a replayed share for use.
-    pub(crate) fn finish_replay(&mut self) {
-        // An interrupted checkpoint may have overwritten records of any earlier version.
-        self.core.oldest_version = self.core.get_state().get_applied_version();
-        self.core.stagings.clear();
-        self.restore_staging();
-    }
-
-    /// Notes that the file of `layer` exists, so that it is removed if nothing refers to it.
-    pub(crate) fn adopt_layer(&mut self, layer: u8) {
-        self.core.existing_layers = self.core.existing_layers | LayerSet::from_layer(layer);
-        if !self.core.is_idle() {
-            self.activate_share();
         }
     }
 }

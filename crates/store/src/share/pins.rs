@@ -1,95 +1,96 @@
-//! Pins, which keep a version readable after checkpoints have passed it.
-//!
-//! A checkpoint stops at each pinned version. The pin then keeps that stored tree, and later
-//! checkpoints write to layers that the tree does not use.
+//! Pins, which keep a version readable. A pin is a durable reference to that version's tree.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::Instant;
 use truckee_format::Version;
 
-use super::ShareGuard;
 use super::state::Core;
-use crate::tree::Pointer;
+use super::{Entry, ShareGuard};
+use crate::tree::Tree;
 use crate::{MAX_PIN_COUNT, Result, StoreError};
 
 /// A longer time to live is shortened to this.
 const MAX_PIN_TTL: Duration = Duration::from_secs(7 * 24 * 3600);
-/// The layer demand at which a new pinned version is refused. It is below the limit for stagings,
-/// so that readers cannot block large writes.
-const MAX_PIN_LAYER_DEMAND: usize = 32;
 
-/// The stored tree of a pinned version.
-#[derive(Clone, Copy)]
-pub(super) struct PinnedTree {
-    pub pointer: Pointer,
-    /// The share's disk usage when checkpoints reached the version.
-    pub initial_bytes: u64,
-}
-
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Pin {
     pub version: Version,
-    pub deadline: Instant,
-    /// `None` until a checkpoint is about to pass the version.
-    pub tree: Option<PinnedTree>,
+    /// After a restart, the pin lasts this long without a renewal.
+    ttl_ms: u32,
+    #[borsh(skip)]
+    pub tree: Tree,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct PinLease {
+    deadline: Instant,
+    /// The share's count of replaced records when the pin was made.
+    initial_replaced_count: u64,
 }
 
 impl Core {
-    pub(super) fn find_pinned_tree(&self, version: Version) -> Option<Pointer> {
-        if version == Version(0) {
-            return Some(Pointer::HOLE);
-        }
-        self.find_pin_tree(version).map(|tree| tree.pointer)
-    }
-
-    fn find_pin_tree(&self, version: Version) -> Option<PinnedTree> {
-        self.pins.values().filter(|pin| pin.version == version).find_map(|pin| pin.tree)
-    }
-
-    /// Fails if the layers that exist, or that pins and stagings will require, reach `max_demand`.
-    pub(super) fn check_spare_layer(&self, max_demand: usize) -> Result<()> {
-        let pending = self.pins.values().filter(|pin| pin.tree.is_none()).map(|pin| pin.version);
-        let demand = self.existing_layers.count_layers()
-            + self.stagings.len()
-            + pending.collect::<BTreeSet<_>>().len();
-        if demand >= max_demand {
-            return Err(StoreError::Busy("pinned versions and unmerged stagings"));
-        }
-        Ok(())
+    pub(super) fn build_pin(&self, version: Version, ttl_ms: u32) -> Option<Pin> {
+        Some(Pin { version, ttl_ms, tree: self.find_tree(version)? })
     }
 }
 
 impl ShareGuard<'_> {
     /// Keeps `version` readable for `ttl` from now, replacing any pin with the same `pin_id`.
     ///
-    /// The version must be readable now. A pin ends early at a restart, or when the share's files
-    /// have grown by `StoreOptions::pin_quota_bytes`, or have grown at all on a full disk.
+    /// The version must be readable now. A restart renews the pin. It ends early once
+    /// `StoreOptions::pin_quota_bytes` of the version are replaced, or any of it on a full disk.
     pub fn pin(&mut self, pin_id: u128, version: Version, ttl: Duration) -> Result<()> {
         self.check_intact()?;
         if version == Version(0) {
             self.unpin(pin_id);
             return Ok(());
         }
-        let tree = self.core.find_pin_tree(version);
-        if tree.is_none() && self.core.find_retained(version).is_none() {
-            let applied = self.get_applied_version();
-            return Err(StoreError::VersionUnavailable { version, applied });
+        let (ttl, pins) = (ttl.min(MAX_PIN_TTL), &self.core.state.pins);
+        let lease = self.core.pin_leases.get(&pin_id);
+        let mut initial_replaced_count = lease.map_or(0, |lease| lease.initial_replaced_count);
+        if pins.get(&pin_id).is_none_or(|pin| pin.version != version) {
+            if self.core.find_tree(version).is_none() {
+                let applied = self.get_applied_version();
+                return Err(StoreError::VersionUnavailable { version, applied });
+            }
+            if pins.len() >= MAX_PIN_COUNT && !pins.contains_key(&pin_id) {
+                return Err(StoreError::Busy("pins"));
+            }
+            self.submit_entry(Entry::Pin { pin_id, version, ttl_ms: ttl.as_millis() as u32 })?;
+            initial_replaced_count = self.core.replaced_record_count;
         }
-        if self.core.pins.len() >= MAX_PIN_COUNT && !self.core.pins.contains_key(&pin_id) {
-            return Err(StoreError::Busy("pins"));
-        }
-        if self.core.pins.values().all(|pin| pin.version != version) {
-            self.core.check_spare_layer(MAX_PIN_LAYER_DEMAND)?;
-        }
-        let deadline = Instant::now() + ttl.min(MAX_PIN_TTL);
-        self.core.pins.insert(pin_id, Pin { version, deadline, tree });
-        self.activate_share();
+        let lease = PinLease { deadline: Instant::now() + ttl, initial_replaced_count };
+        self.core.pin_leases.insert(pin_id, lease);
         Ok(())
     }
 
     /// Ends a pin, if it exists.
     pub fn unpin(&mut self, pin_id: u128) {
-        self.core.pins.remove(&pin_id);
+        self.core.pin_leases.remove(&pin_id);
+        if self.core.state.pins.contains_key(&pin_id) {
+            // Only a store that has stopped refuses the entry.
+            drop(self.submit_entry(Entry::Unpin(pin_id)));
+        }
+    }
+
+    /// Ends the pins that have timed out or cost too much space.
+    pub(super) fn expire_pins(&mut self, now: Instant, is_disk_full: bool) {
+        let (context, slot_bytes) = (&self.share.context, self.share.geometry.get_slot_bytes());
+        for (pin_id, pin) in self.core.state.pins.clone().iter() {
+            let lease = self.core.pin_leases.get(pin_id).copied().unwrap_or(PinLease {
+                deadline: context.open_time + Duration::from_millis(pin.ttl_ms.into()),
+                initial_replaced_count: 0,
+            });
+            let replaced_count = self.core.replaced_record_count - lease.initial_replaced_count;
+            let cost_bytes = replaced_count.min(pin.tree.count_records()) * slot_bytes as u64;
+            if lease.deadline <= now
+                || cost_bytes > context.options.pin_quota_bytes
+                || (is_disk_full && pin.tree.top.hash != self.core.state.tree.top.hash)
+            {
+                self.unpin(*pin_id);
+            }
+        }
     }
 }

@@ -1,17 +1,18 @@
-//! A share's hash tree and records: tiles in layer files, and deltas in memory on top of them.
+//! A share's hash tree and records: a persistent tree whose nodes are in memory or on the disk.
+//!
+//! Versions, stagings, pins and accepted payloads are all a [`Tree`], and share their subtrees.
 
-mod delta;
-mod layers;
-mod layout;
-mod reader;
+mod geometry;
+mod graft;
+mod group;
+mod link;
 mod tile;
-mod trim;
-mod walker;
-mod writer;
+mod view;
 
-pub(crate) use delta::{Delta, Edit, Graft, Link};
-pub(crate) use layers::{FileUpdate, LayerSet, ShareFiles, parse_file_name};
-pub(crate) use tile::{Location, Pointer, Tile};
-pub(crate) use trim::TrimList;
-pub(crate) use walker::{Overlay, Walker};
-pub(crate) use writer::{Relocation, TreeWriter};
+pub(crate) use geometry::{Geometry, Location, MAX_GROUP_LEVEL};
+pub(crate) use graft::{Editor, GROUP_MEMORY_BYTES, GroupHashes};
+pub(crate) use group::{DirtyGroup, Slot, list_source_extents};
+pub(crate) use link::{Content, Link, StoredTree, Tree};
+pub(crate) use tile::Tile;
+pub(crate) use view::TreeReader;
+pub use view::TreeView;

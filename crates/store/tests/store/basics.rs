@@ -94,7 +94,7 @@ async fn deletion_frees_data_and_leaves_a_tombstone() {
     let root = Arc::new(root);
     share.lock().record_root(root.clone()).unwrap();
     sleep(Duration::from_secs(4)).await;
-    assert_eq!(list_layer_paths(&disk), [""; 0]);
+    assert_record_space(&disk, 0);
 
     let running = running.cycle_power(&disk).await;
     let share = running.get_share();
@@ -119,7 +119,7 @@ async fn removed_share_can_be_created_with_another_index() {
     let running = running.cycle_power(&disk).await;
     assert_eq!(running.get_share().get_share_index(), ShareIndex(9));
     assert_eq!(running.get_share().lock().get_applied_root(), None);
-    assert_eq!(disk.list_paths().len(), 2, "only the log and one header remain");
+    assert_record_space(&disk, 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -160,7 +160,7 @@ async fn staging_outlives_a_lost_proposal_and_expires_only_when_unused() {
     sleep(Duration::from_secs(610)).await;
     let result = share.lock().accept(abandoned.proposal, &abandoned.payload);
     assert!(matches!(result, Err(StoreError::StagingNotFound)), "{result:?}");
-    assert_eq!(list_layer_paths(&disk).len(), 1);
+    assert_record_space(&disk, 300);
     content.verify_version(&share).unwrap();
 }
 

@@ -3,8 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use truckee_format::{FileId, NodeId, SegmentRange, StagingId, View};
-use truckee_store::{Disk, MemoryDisk, PowerLoss, StagingBase, Store, StoreError, StoreOptions};
+use truckee_store::{
+    BlockKind, Disk, MemoryDisk, PowerLoss, StagingBase, Store, StoreError, StoreOptions,
+};
 
 use crate::fixture::*;
 
@@ -19,19 +23,28 @@ fn is_lost(running: &RunningStore, file_id: FileId) -> bool {
 #[tokio::test(start_paused = true)]
 async fn scrubbing_finds_rot_and_installing_heals_it() {
     let mut damaged_levels = std::collections::BTreeSet::new();
-    for seed in 0..120 {
+    for seed in 0..200 {
         let disk = MemoryDisk::new(seed);
         let running = RunningStore::open_small(&disk);
         let share = running.create_share(FILE_ID);
         let mut content = Content::default();
-        for start in [60, 4090, 1 << 20, 1 << 25] {
+        for start in [60, 4090, 1 << 20, 1 << 25, 1 << 29] {
             content = apply_candidate(&share, content.build_write(start, start + 8));
         }
         running.checkpoint_all().await;
         // This edit stays in the overlay, above tiles that may rot.
-        content = apply_candidate(&share, content.build_write(61, 62));
+        if seed < 120 {
+            content = apply_candidate(&share, content.build_write(61, 62));
+        }
+        let [lower, upper] =
+            [BlockKind::Tile, BlockKind::UpperTile].map(|kind| list_blocks(&disk, kind));
+        let tiles: Vec<_> = lower.chunks(1).chain(upper.chunks(2)).collect();
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
         for _ in 0..3 {
-            disk.corrupt_random_byte(|path| path.ends_with(".layer")).unwrap();
+            match tiles.get(random.random_range(0..2 * tiles.len())) {
+                Some(copies) => copies.iter().for_each(|copy| corrupt_block(&disk, copy)),
+                None => drop(disk.corrupt_random_byte(|path| path == RECORDS_PATH).unwrap()),
+            }
         }
         let everything = NodeId::ROOT.get_segments();
         let mut damaged = share.lock().find_damage(everything).unwrap();
@@ -61,19 +74,22 @@ async fn scrubbing_finds_rot_and_installing_heals_it() {
         assert_eq!(running.get_share().lock().find_damage(everything).unwrap(), []);
         content.verify_version(&running.get_share()).unwrap();
     }
-    assert!(damaged_levels.into_iter().eq([0, 6, 12, 18, 24, 30]));
+    assert!(damaged_levels.into_iter().eq([0, 4, 10, 16, 22, 28, 30]));
 }
 
 #[tokio::test(start_paused = true)]
 async fn read_reports_a_rotten_tile() {
     let (disk, running, share) = start_store();
-    let content = apply_candidate(&share, Content::default().build_write(0, 2));
+    let content = apply_candidate(&share, Content::default().build_write(0, 20));
     running.checkpoint_all().await;
-    assert!(disk.corrupt_byte(&list_layer_paths(&disk)[0], 100));
+    corrupt_block(&disk, &list_blocks(&disk, BlockKind::Tile)[0]);
     let running = running.cycle_power(&disk).await;
     let view = View::Version(content.get_version());
     let result = running.get_share().lock().read_range(view, SegmentRange::new(0, 1), true);
-    assert!(matches!(result, Err(StoreError::Damaged { node: NodeId::ROOT })), "{result:?}");
+    assert!(
+        matches!(result, Err(StoreError::Damaged { node: NodeId { level: 10, index: 0 } })),
+        "{result:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -81,7 +97,7 @@ async fn corrupt_header_is_lost_state_until_removal() {
     let (disk, mut running, share) = start_store();
     apply_candidate(&share, Content::default().build_write(0, 2));
     running.checkpoint_all().await;
-    disk.corrupt_random_byte(|path| path.ends_with(".header")).unwrap();
+    corrupt_block(&disk, &list_blocks(&disk, BlockKind::Header)[0]);
     for _ in 0..2 {
         running = running.cycle_power(&disk).await;
         assert!(is_lost(&running, FILE_ID));
@@ -90,22 +106,76 @@ async fn corrupt_header_is_lost_state_until_removal() {
     }
     running.store.remove_share(FILE_ID).unwrap();
     running.checkpoint_all().await;
-    assert_eq!(disk.list_paths(), ["log"]);
+    assert_record_space(&disk, 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn committed_data_survives_a_missing_header() {
+async fn committed_data_survives_an_unreadable_header() {
     let (disk, running, share) = start_store();
     let content = apply_candidate(&share, Content::default().build_write(0, 2));
     running.checkpoint_all().await;
     running.kill_process().await;
-    let path = disk.list_paths().into_iter().find(|path| path.ends_with(".header")).unwrap();
-    disk.rename_file(&path, &format!("{path}.moved")).unwrap();
+    let header = list_blocks(&disk, BlockKind::Header)[0];
+    corrupt_block(&disk, &header);
     let running = RunningStore::open_small(&disk);
+    assert!(is_lost(&running, FILE_ID));
+    let other = Content::default().build_edit(OTHER_FILE_ID, SegmentRange::new(0, 2), 0..2, 5);
+    apply_candidate(&running.create_share(OTHER_FILE_ID), other);
     running.checkpoint_all().await;
     running.kill_process().await;
-    disk.rename_file(&format!("{path}.moved"), &path).unwrap();
+    corrupt_block(&disk, &header);
     content.verify_version(&RunningStore::open_small(&disk).get_share()).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_rotten_copy_of_any_index_page_loses_nothing() {
+    let disk = MemoryDisk::new(1);
+    let running = RunningStore::open_small(&disk);
+    let file_ids: Vec<_> = (0..200).map(build_file_id).collect();
+    file_ids.iter().for_each(|file_id| drop(running.create_share(*file_id)));
+    let content = apply_candidate(
+        &running.get_share(),
+        Content::default().build_write(1 << 20, 1 + (1 << 20)),
+    );
+    running.checkpoint_all().await;
+    running.kill_process().await;
+    let kinds = [BlockKind::Checkpoint, BlockKind::IndexPage, BlockKind::UpperTile];
+    let copies = kinds.map(|kind| list_blocks(&disk, kind)).concat();
+    assert!(copies.len() >= 12, "the index has a single page");
+    for copy in &copies {
+        corrupt_block(&disk, copy);
+        let running = RunningStore::open_small(&disk);
+        assert_eq!(running.store.list_shares(None, 1000).unwrap(), file_ids);
+        content.verify_version(&running.get_share()).unwrap();
+        running.kill_process().await;
+        corrupt_block(&disk, copy);
+    }
+    list_blocks(&disk, BlockKind::IndexPage)[..2]
+        .iter()
+        .for_each(|copy| corrupt_block(&disk, copy));
+    let running = RunningStore::open_small(&disk);
+    assert!(matches!(running.store.list_shares(None, 1000), Err(StoreError::Corrupt(_))));
+    assert!(matches!(running.task.await.unwrap(), StoreError::Corrupt(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn root_is_recorded_when_damage_keeps_its_proposal_from_being_applied() {
+    let (disk, running, share) = start_store();
+    let content = apply_candidate(&share, Content::default().build_write(0, 16));
+    running.checkpoint_all().await;
+    assert!(disk.corrupt_byte(RECORDS_PATH, 4096));
+    let running = running.cycle_power(&disk).await;
+    let (share, next) = (running.get_share(), content.build_write(5, 6));
+    let group = NodeId { level: 4, index: 0 };
+    share.lock().accept(next.proposal.clone(), &next.payload).unwrap();
+    let result = share.lock().record_root(next.get_root());
+    assert!(matches!(result, Err(StoreError::Damaged { node }) if node == group), "{result:?}");
+    running.sync_share(&share).await;
+    let share = running.cycle_power(&disk).await.get_share();
+    assert_eq!(share.lock().get_latest_root(), Some(&next.get_root()));
+    let (changes, runs) = next.content.build_changes(&[group]);
+    share.lock().install(next.get_root(), &changes, &runs).unwrap();
+    next.content.verify_version(&share).unwrap();
 }
 
 /// Flips a bit at many offsets of a log whose batches are all acknowledged.

@@ -1,35 +1,47 @@
 //! A process that runs out of file descriptors.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use truckee_format::StagingId;
-use truckee_store::StoreError;
+use truckee_store::{MemoryDisk, StoreOptions};
 
 use crate::fixture::*;
 
-/// Allows more retries, at one a second, than a share has layers.
-const SHORTAGE_TIME: Duration = Duration::from_secs(100);
-
+/// An open store needs a descriptor only to start another data file.
 #[tokio::test(start_paused = true)]
-async fn checkpoint_resumes_after_a_shortage_at_each_open() {
-    for has_previous_checkpoint in [false, true] {
+async fn writes_stay_durable_and_checkpoints_resume_after_a_shortage_at_each_open() {
+    for (is_staged, direct_write_bytes) in [(false, usize::MAX), (false, 1), (true, 1)] {
         for open_count in 0.. {
-            let (disk, running, share) = start_store();
-            let content = apply_candidate(&share, Content::default().build_write(0, 4));
-            if has_previous_checkpoint {
-                running.checkpoint_all().await;
-            }
-            let content = apply_candidate(&share, content.build_write(2, 70));
+            let disk = MemoryDisk::new(1);
+            let options = StoreOptions {
+                data_file_bytes: 256 << 10,
+                direct_write_bytes,
+                ..StoreOptions::build_small()
+            };
+            let running = RunningStore::open(Arc::new(disk.clone()), options).unwrap();
+            let share = running.create_share(FILE_ID);
+            let content = apply_candidate(&share, Content::default().build_write(0, 128));
+            running.checkpoint_all().await;
             disk.exhaust_descriptors_after(open_count);
-            tokio::time::sleep(SHORTAGE_TIME).await;
+            let mut candidate = content.build_write(128, 256);
+            if is_staged {
+                stage_candidate(&share, &mut candidate, StagingId(1)).await.unwrap();
+            }
+            let content = apply_candidate(&share, candidate);
+            running.sync_share(&share).await;
+            tokio::time::sleep(Duration::from_secs(100)).await;
             assert!(!running.task.is_finished(), "the store stopped at open {open_count}");
             let error = running.store.get_checkpoint_error();
+            let copy = MemoryDisk::new(2);
+            copy.restore_snapshot(&disk.take_snapshot());
+            content.verify_version(&RunningStore::open_small(&copy).get_share()).unwrap();
 
             disk.cancel_faults();
             tokio::time::sleep(Duration::from_secs(3)).await;
             assert!(running.store.get_checkpoint_error().is_none(), "open {open_count}");
-            assert_eq!(running.store.get_usage().overlay_bytes, 0);
-            assert_eq!(list_layer_paths(&disk).len(), 1);
+            let usage = running.store.get_usage();
+            assert_eq!((usage.overlay_bytes, usage.record_bytes), (0, 256 * SLOT_BYTES));
             content.verify_version(&running.cycle_power(&disk).await.get_share()).unwrap();
             match error {
                 Some(error) => assert!(error.to_string().contains("Too many open"), "{error}"),
@@ -37,23 +49,5 @@ async fn checkpoint_resumes_after_a_shortage_at_each_open() {
                 None => panic!("a checkpoint succeeded with {open_count} opens"),
             }
         }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn staging_can_be_repeated_after_a_shortage_at_each_open() {
-    for open_count in 0.. {
-        let (disk, running, share) = start_store();
-        let mut candidate = Content::default().build_write(0, 4);
-        disk.exhaust_descriptors_after(open_count);
-        match stage_candidate(&share, &mut candidate.clone(), StagingId(1)).await {
-            Ok(()) if open_count > 2 => break,
-            result => assert!(matches!(result, Err(StoreError::Io(_))), "{result:?}"),
-        }
-        disk.cancel_faults();
-        stage_candidate(&share, &mut candidate, StagingId(1)).await.unwrap();
-        let content = apply_candidate(&share, candidate);
-        running.sync_share(&share).await;
-        content.verify_version(&running.cycle_power(&disk).await.get_share()).unwrap();
     }
 }

@@ -9,15 +9,18 @@ use truckee_format::{
     Ballot, Change, Encoding, EncryptedMetadata, FileId, Hash, NodeId, Payload, Proposal,
     ProposalBody, PublicKey, RecordRun, SegmentRange, ShareIndex, Signature, Signed,
     SignedProposal, SignedRoot, StagingId, Version, View, WriteId, compute_segment_hashes,
-    hash_children,
+    hash_children, list_siblings,
 };
 use truckee_store::{
-    Disk, MemoryDisk, PowerLoss, Result, Share, ShareGuard, StagingBase, Store, StoreError,
-    StoreOptions,
+    BlockKind, Disk, FoundBlock, MemoryDisk, PowerLoss, Result, Share, ShareGuard, StagingBase,
+    Store, StoreError, StoreOptions, find_blocks,
 };
 
 pub const SHARE_INDEX: ShareIndex = ShareIndex(3);
 pub const FILE_ID: FileId = build_file_id(7);
+pub const RECORDS_PATH: &str = "records.0";
+pub const METADATA_PATH: &str = "metadata.0";
+pub const SLOT_BYTES: u64 = 1536;
 /// The store checks no signatures.
 const SIGNATURE: Signature = Signature([0; 64]);
 
@@ -49,6 +52,13 @@ pub struct Candidate {
 impl Candidate {
     pub fn get_root(&self) -> Arc<SignedRoot> {
         self.content.root.clone().unwrap()
+    }
+
+    pub fn offer_siblings(&self, share: &Share) {
+        let nodes = list_siblings(self.proposal.body.changes.iter().map(|change| change.node));
+        let low_nodes = nodes.into_iter().filter(|node| node.level < 4);
+        let siblings: Vec<_> = low_nodes.map(|node| self.content.compute_hash(node)).collect();
+        share.lock().offer_siblings(self.proposal.body.compute_digest(), &siblings);
     }
 
     pub fn build_with_ballot(&self, counter: u64) -> Arc<SignedProposal> {
@@ -239,6 +249,34 @@ pub fn start_store() -> (MemoryDisk, RunningStore, Arc<Share>) {
     (disk, running, share)
 }
 
-pub fn list_layer_paths(disk: &MemoryDisk) -> Vec<String> {
-    disk.list_paths().into_iter().filter(|path| path.ends_with(".layer")).collect()
+pub fn read_file(disk: &MemoryDisk, path: &str) -> Vec<u8> {
+    let file = disk.open_file(path).unwrap();
+    let mut bytes = vec![0; file.get_length().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    bytes
+}
+
+/// Returns every intact copy of the blocks of `kind`, including those that are no longer used.
+pub fn list_blocks(disk: &MemoryDisk, kind: BlockKind) -> Vec<FoundBlock> {
+    let blocks = find_blocks(&read_file(disk, METADATA_PATH));
+    blocks.into_iter().filter(|block| block.kind == kind).collect()
+}
+
+/// Flips one bit of `block`. A second call restores it.
+pub fn corrupt_block(disk: &MemoryDisk, block: &FoundBlock) {
+    assert!(disk.corrupt_byte(METADATA_PATH, block.offset + block.length - 1));
+}
+
+/// Returns the disk space of the first records file.
+pub fn measure_record_space(disk: &MemoryDisk) -> u64 {
+    disk.open_file(RECORDS_PATH).unwrap().get_allocated_bytes().unwrap()
+}
+
+/// Asserts that the records file occupies no more than `slot_count` slots and some partial pages.
+pub fn assert_record_space(disk: &MemoryDisk, slot_count: u64) {
+    let (actual_bytes, min_bytes) = (measure_record_space(disk), slot_count * SLOT_BYTES);
+    assert!(
+        (min_bytes..=min_bytes + min_bytes / 8).contains(&actual_bytes),
+        "{slot_count} slots occupy {actual_bytes} bytes"
+    );
 }

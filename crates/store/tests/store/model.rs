@@ -24,7 +24,8 @@ use crate::fixture::*;
 const SHARE_COUNT: usize = 3;
 const STEP_COUNT: usize = 250;
 /// Edits cluster at the boundaries of tiles of every tier.
-const HOT_SEGMENTS: [u64; 5] = [0, 4050, (1 << 18) - 40, (1 << 24) - 40, SEGMENT_LIMIT - 400];
+const HOT_SEGMENTS: [u64; 6] =
+    [0, 980, (1 << 16) - 40, (1 << 22) - 40, (1 << 28) - 40, SEGMENT_LIMIT - 400];
 
 #[derive(Clone, Default)]
 struct ShareModel {
@@ -69,11 +70,12 @@ fn read_summary(share: &Share) -> Summary {
     (guard.get_control().clone(), applied, latest, guard.get_accepted().cloned())
 }
 
-/// A version that was applied in this process, and until when it must stay readable.
+/// A version that was applied, and until when it must stay readable.
 struct OldVersion {
     share_number: usize,
     content: Arc<Content>,
     pin_deadline: Option<Instant>,
+    pin_position: LogPosition,
 }
 
 struct Simulation {
@@ -99,9 +101,12 @@ impl Simulation {
         let options = StoreOptions {
             log_bytes: 1 << random.random_range(20..22),
             overlay_bytes: 1 << random.random_range(15..23),
-            tile_cache_bytes: 1 << random.random_range(12..20),
+            metadata_cache_bytes: 1 << random.random_range(12..20),
+            record_cache_bytes: 1 << (12 + seed % 9),
+            free_extent_count: 1 << (seed % 5),
+            data_file_bytes: 1 << [20, 21, 30][seed as usize % 3],
+            direct_write_bytes: 1 << [0, 15, 16, 17][seed as usize % 4],
             share_cache_bytes: 0,
-            open_file_count: 2,
             history_length: 16,
             staging_timeout: Duration::from_secs(20),
             ..StoreOptions::build_small()
@@ -143,7 +148,12 @@ impl Simulation {
     fn record_mutation(&mut self, number: usize, share: &Share, model: ShareModel) {
         assert!(model.build_summary() == read_summary(share), "the voting state differs");
         let content = model.applied.clone();
-        self.old_versions.push(OldVersion { share_number: number, content, pin_deadline: None });
+        self.old_versions.push(OldVersion {
+            share_number: number,
+            content,
+            pin_deadline: None,
+            pin_position: LogPosition::default(),
+        });
         self.models[number] = Some(model);
         let position = share.lock().get_log_position().max(self.snapshots.last().unwrap().0);
         self.snapshots.push((position, self.models.clone()));
@@ -245,6 +255,9 @@ impl Simulation {
                     self.accept_candidate(number, &share, &mut model).await?;
                 }
                 let candidate = model.accepted.clone().unwrap();
+                if self.random.random() {
+                    candidate.offer_siblings(&share);
+                }
                 share.lock().record_root(candidate.get_root())?;
                 model.apply_content(candidate.content.clone());
                 *coverage.entry("commit").or_default() += 1;
@@ -280,6 +293,7 @@ impl Simulation {
                 let ttl = Duration::from_secs(self.random.random_range(1..60));
                 share.lock().pin(self.random.random(), old.content.get_version(), ttl)?;
                 old.pin_deadline = Some(now + ttl);
+                old.pin_position = share.lock().get_log_position();
             }
         }
         Ok(())
@@ -294,6 +308,11 @@ impl Simulation {
 
     async fn crash_store(mut self, coverage: &mut Coverage) -> Self {
         self.forget_durable_snapshots();
+        self.old_versions.retain_mut(|old| {
+            old.pin_deadline.is_some_and(|deadline| deadline > Instant::now())
+                && self.running.store.is_durable(std::mem::take(&mut old.pin_position))
+        });
+        *coverage.entry("pin across a crash").or_default() += self.old_versions.len() as u64;
         self.running.kill_process().await;
         self.running = loop {
             match self.random.random_range(0..6) {
@@ -324,7 +343,7 @@ impl Simulation {
         *coverage.entry("lost tail").or_default() += u64::from(index + 1 < self.snapshots.len());
         self.models = self.snapshots[index].1.clone();
         self.snapshots = vec![(LogPosition::default(), self.models.clone())];
-        self.old_versions.clear();
+        self.old_versions.retain(|old| self.models[old.share_number].is_some());
         self.verify_store();
         self
     }
@@ -395,17 +414,27 @@ impl Simulation {
         }
         tokio::time::sleep(Duration::from_secs(120)).await;
         self.verify_store();
-        let nonempty =
-            self.models.iter().flatten().filter(|model| !model.applied.segments.is_empty());
+        assert_eq!(self.running.store.get_usage().overlay_bytes, 0);
+        // A pool of this size empties the B-trees of free extents.
+        let options = StoreOptions { free_extent_count: 1 << 20, ..self.options };
+        self.running.kill_process().await;
+        self.running = RunningStore::open(Arc::new(self.disk.clone()), options).unwrap();
+        let store = &self.running.store;
+        for number in 0..=SHARE_COUNT as u8 {
+            drop(store.create_share(
+                build_file_id(number),
+                Encoding::default(),
+                SHARE_INDEX,
+                Bytes::new(),
+            ));
+            store.remove_share(build_file_id(number)).unwrap();
+            self.running.checkpoint_all().await;
+        }
+        let checkpoint_block_bytes = 512 + 4096;
         assert_eq!(
-            list_layer_paths(&self.disk).len(),
-            nonempty.count(),
-            "{:?}",
-            self.disk.list_paths()
+            store.get_usage().used_bytes + 8192,
+            self.options.log_bytes + checkpoint_block_bytes
         );
-        let usage = self.running.store.get_usage();
-        assert_eq!(usage.overlay_bytes, 0);
-        assert_eq!(usage.used_bytes + 8192, self.disk.get_allocated_bytes());
         self.running.kill_process().await;
     }
 }
@@ -442,7 +471,7 @@ async fn run_seeds(first_seed: u64) {
     }
     println!("{coverage:?}");
     let branches = ["commit", "install", "pinned read", "retained read", "lost tail", "full disk"];
-    for branch in branches.into_iter().chain(["crash in recovery"]) {
+    for branch in branches.into_iter().chain(["crash in recovery", "pin across a crash"]) {
         assert!(coverage.get(branch).is_some_and(|count| *count > 0), "never reached: {branch}");
     }
 }

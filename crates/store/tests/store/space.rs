@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use truckee_format::{SEGMENT_LIMIT, StagingId};
-use truckee_store::{MemoryDisk, StoreError, StoreOptions};
+use truckee_format::{SEGMENT_LIMIT, SegmentRange, StagingId};
+use truckee_store::{MemoryDisk, StagingBase, StoreError, StoreOptions};
 
 use crate::fixture::*;
 
@@ -50,8 +50,8 @@ async fn full_quota_refuses_records_until_a_hole_frees_space() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn overlapping_pins_under_writes_keep_memory_and_layers_bounded() {
-    let (disk, running, share) = start_store();
+async fn overlapping_pins_under_writes_keep_memory_and_space_bounded() {
+    let (_disk, running, share) = start_store();
     let first = apply_candidate(&share, Content::default().build_write(0, 300));
     share.lock().pin(0, first.get_version(), Duration::from_secs(86400)).unwrap();
     let mut content = first.clone();
@@ -71,7 +71,7 @@ async fn overlapping_pins_under_writes_keep_memory_and_layers_bounded() {
     first.verify_version(&share).unwrap();
     share.lock().unpin(0);
     tokio::time::sleep(Duration::from_secs(100)).await;
-    assert_eq!(list_layer_paths(&disk).len(), 1);
+    assert_eq!(running.store.get_usage().record_bytes, 300 * SLOT_BYTES);
     content.verify_version(&share).unwrap();
 }
 
@@ -83,7 +83,7 @@ async fn pin_is_dropped_past_its_quota() {
     let pinned = apply_candidate(&share, Content::default().build_write(0, 200));
     share.lock().pin(0, pinned.get_version(), Duration::from_secs(3600)).unwrap();
     let mut content = pinned.clone();
-    for (end, is_readable) in [(1, true), (200, true), (1, false)] {
+    for (end, is_readable) in [(1, true), (60, true), (10, false)] {
         content = apply_candidate(&share, content.build_write(0, end));
         running.checkpoint_all().await;
         assert_eq!(pinned.verify_version(&share).is_ok(), is_readable);
@@ -91,7 +91,7 @@ async fn pin_is_dropped_past_its_quota() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn staged_writes_in_a_row_never_run_out_of_layers() {
+async fn staged_writes_in_a_row_are_never_refused() {
     let (_disk, running, share) = start_store();
     let mut content = Content::default();
     for step in 0..200 {
@@ -134,22 +134,68 @@ async fn edit_writes_the_same_bytes_anywhere_in_a_file() {
         content = apply_candidate(&share, content.build_write(segment, segment + 1));
         running.checkpoint_all().await;
         assert_eq!(running.store.get_usage().log_written_bytes - before.1, 2560);
-        assert!(disk.get_counters().written_bytes - before.0 < 28 << 10);
+        let written_bytes = disk.get_counters().written_bytes - before.0;
+        assert!(written_bytes < 28 << 10, "{written_bytes} bytes for segment {segment}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn quiet_store_checkpoints_one_share_at_a_time() {
-    const SHARE_COUNT: u8 = 20;
-    let disk = MemoryDisk::new(1);
-    let running = RunningStore::open_small(&disk);
-    (0..SHARE_COUNT).for_each(|number| drop(running.create_share(build_file_id(number))));
-    let mut header_counts = Vec::new();
-    for _ in 0..1000 {
-        tokio::time::sleep(Duration::from_millis(10)).await;
-        let paths = disk.list_paths();
-        header_counts.push(paths.iter().filter(|path| path.ends_with(".header")).count());
+async fn thousand_pinned_versions_survive_a_restart_and_cost_only_their_changes() {
+    let (disk, running, share) = start_store();
+    let mut versions = vec![apply_candidate(&share, Content::default().build_write(0, 160))];
+    for step in 0..1000 {
+        running.store.wait_for_log_space().await.unwrap();
+        let (latest, start) = (versions.last().unwrap(), step * 37 % 160);
+        share.lock().pin(step.into(), latest.get_version(), Duration::from_secs(3600)).unwrap();
+        versions.push(apply_candidate(&share, latest.build_write(start, start + 1)));
     }
-    header_counts.dedup();
-    assert_eq!(header_counts, Vec::from_iter(0..=usize::from(SHARE_COUNT)));
+    running.sync_share(&share).await;
+    let running = running.cycle_power(&disk).await;
+    running.checkpoint_all().await;
+    let share = running.get_share();
+    versions.iter().for_each(|content| content.verify_version(&share).unwrap());
+    assert_record_space(&disk, 160 + 1000 * 16);
+    tokio::time::sleep(Duration::from_secs(3700)).await;
+    assert_eq!(running.store.get_usage().record_bytes, 160 * SLOT_BYTES);
+    versions[1000].verify_version(&share).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn released_ranges_let_a_share_catch_up_in_less_than_twice_its_space() {
+    const SEGMENT_COUNT: u64 = 4096;
+    let (disk, running, share) = start_store();
+    let mut old = Content::default().build_write(0, SEGMENT_COUNT);
+    stage_candidate(&share, &mut old, StagingId(1)).await.unwrap();
+    let new = apply_candidate(&share, old).build_write(0, SEGMENT_COUNT).content;
+    running.checkpoint_all().await;
+    disk.set_capacity(disk.get_allocated_bytes() + SEGMENT_COUNT * SLOT_BYTES / 4);
+    share.lock().create_staging(StagingId(2), StagingBase::Applied).unwrap();
+    for range in SegmentRange::new(0, SEGMENT_COUNT).split_into_chunks(384) {
+        share.lock().stage_records(StagingId(2), &new.build_runs(range)[0]).unwrap();
+        share.lock().release_range(range).unwrap();
+        running.checkpoint_all().await;
+    }
+    let share = running.cycle_power(&disk).await.get_share();
+    let damaged = share.lock().find_damage(SegmentRange::new(0, SEGMENT_LIMIT)).unwrap();
+    assert_eq!(damaged.iter().map(|node| 1u64 << node.level).sum::<u64>(), SEGMENT_COUNT);
+    share.seal_staging(StagingId(2)).await.unwrap();
+    share.lock().install_staging(new.root.clone().unwrap(), StagingId(2)).unwrap();
+    new.verify_version(&share).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_files_need_no_inodes_and_little_space() {
+    let (disk, running, _share) = start_store();
+    disk.set_file_limit(0);
+    let initial_bytes = disk.get_allocated_bytes();
+    for file_id in (8..208).map(build_file_id) {
+        let share = running.create_share(file_id);
+        share.lock().set_control(vec![1; 1300].into()).unwrap();
+        apply_candidate(
+            &share,
+            Content::default().build_edit(file_id, SegmentRange::new(0, 1), [0], 1),
+        );
+    }
+    running.checkpoint_all().await;
+    assert!((disk.get_allocated_bytes() - initial_bytes) / 200 < 4400);
 }

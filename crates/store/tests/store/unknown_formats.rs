@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use truckee_format::Version;
-use truckee_store::{Disk, MemoryDisk, Result, StoreError, StoreOptions};
+use truckee_store::{BlockKind, Disk, MemoryDisk, Result, StoreError, StoreOptions};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::fixture::*;
@@ -49,28 +49,34 @@ async fn verify_store(disk: &MemoryDisk, content: &Content) -> Result<()> {
 async fn unknown_frame_version_stops_the_store_and_loses_nothing() {
     let (disk, running, share) = start_store();
     let content = apply_candidate(&share, Content::default().build_write(0, 2));
-    let content = apply_candidate(&share, content.build_write(1, 3));
+    let content =
+        (0..10).fold(content, |content, _| apply_candidate(&share, content.build_write(1, 20)));
     running.checkpoint_all().await;
     let last_batch_offset = RING_OFFSET + running.store.get_usage().log_written_bytes;
     running.sync_share(&running.create_share(build_file_id(8))).await;
     running.kill_process().await;
     let salt = u64::from_le_bytes(read_bytes(&disk, "log", VERSION_OFFSET as u64 + 1));
 
-    for (suffix, offset, seed, expected_structure) in [
+    let describe_block = |kind, name| {
+        let offset = list_blocks(&disk, kind)[0].offset;
+        (METADATA_PATH, offset, offset, name)
+    };
+    for (path, offset, seed, expected_structure) in [
         ("log", 0, 0, "superblock"),
         ("log", 4096, 0, "superblock"),
         ("log", last_batch_offset, salt, "log batch"),
-        (".header", 0, 0, ".header"),
-        (".layer", 0, 0, "tile of file"),
-        (".history", 512, 1, "history of file"),
+        describe_block(BlockKind::Checkpoint, "Checkpoint block"),
+        describe_block(BlockKind::IndexPage, "IndexPage block"),
+        describe_block(BlockKind::Header, "Header block"),
+        describe_block(BlockKind::Tile, "Tile block"),
+        describe_block(BlockKind::History, "History block"),
     ] {
-        let path = disk.list_paths().into_iter().find(|path| path.ends_with(suffix)).unwrap();
-        set_frame_version(&disk, &path, offset, seed, 200);
+        set_frame_version(&disk, path, offset, seed, 200);
         let error = verify_store(&disk, &content).await.expect_err(expected_structure);
         assert!(matches!(error, StoreError::UnknownFormat { .. }), "{error}");
         let message = error.to_string();
         assert!(message.contains(expected_structure) && message.contains("version 200"), "{error}");
-        set_frame_version(&disk, &path, offset, seed, 1);
+        set_frame_version(&disk, path, offset, seed, 2);
         verify_store(&disk, &content).await.unwrap();
     }
 }

@@ -13,6 +13,7 @@ use super::observer::Phase;
 use super::old_disks::roll_back_disks;
 use super::workload::probe_version;
 use super::{Event, Profile, World};
+use crate::rot::RECORDS_PATH;
 use crate::{Coalition, Liar, Lie, Node, PowerLoss, Random, Strategy};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -296,8 +297,13 @@ impl Injection {
 pub(super) fn rot_disk(world: &World, server: usize, includes_state: bool, random: &mut Random) {
     let (disk, tracker) = (world.grid.get_disk(server), world.grid.get_rot_tracker(server));
     for _ in 0..random.generate_in(1..=6) {
-        let flip =
-            tracker.flip_random_bit(&disk, |path| includes_state || path.ends_with(".layer"));
+        let flip = if !includes_state && random.generate_bool(70) {
+            let choice = random.generate_in(0..=u32::MAX.into());
+            let tile_flip = random.generate_bool(50).then(|| tracker.flip_tile_bit(&disk, choice));
+            tile_flip.flatten().or_else(|| tracker.flip_sector_start(&disk))
+        } else {
+            tracker.flip_random_bit(&disk, |path| includes_state || path == RECORDS_PATH)
+        };
         tracing::info!(server, ?flip, "flipping a bit");
     }
 }

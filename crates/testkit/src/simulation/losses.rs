@@ -5,7 +5,7 @@
 use std::ops::RangeInclusive;
 
 use tokio::time::Instant;
-use truckee_store::StoreError;
+use truckee_store::{BlockKind, StoreError};
 
 use super::World;
 use super::world::SimulatedFile;
@@ -33,19 +33,6 @@ impl Restoration {
     }
 }
 
-/// Returns whether `offset` of a layer file lies in a tile slot.
-fn is_tile_offset(mut offset: u64, record_bytes: u64) -> bool {
-    const SLOTS_BYTES: u64 = 2 * PAGE_BYTES;
-    const GROUP_TILES_BYTES: u64 = 65 * SLOTS_BYTES;
-    let level_12_bytes = GROUP_TILES_BYTES + 4096 * record_bytes;
-    let level_18_bytes = SLOTS_BYTES + 64 * level_12_bytes;
-    for child_bytes in [SLOTS_BYTES + 64 * level_18_bytes, level_18_bytes, level_12_bytes] {
-        let Some(children_offset) = offset.checked_sub(SLOTS_BYTES) else { return true };
-        offset = children_offset % child_bytes;
-    }
-    offset < GROUP_TILES_BYTES
-}
-
 impl World {
     /// Returns whether `server` may have lost its share of `file` for good.
     pub(super) fn may_lack_share(&self, server: usize, file: &SimulatedFile) -> bool {
@@ -62,23 +49,39 @@ impl World {
             return flip.offset >= RING_OFFSET && *file.creation.start() <= last_read_time;
         }
         // A rotten tile must heal in place, unless a restart replays the log over it.
-        let is_replayed_tile = flip.path.ends_with(".layer")
-            && is_tile_offset(flip.offset, self.plan.encoding.record_bytes() as u64)
-            && flip.is_in_frame
-            && first_read_time <= self.grid.get_start_time(server);
-        flip.path.contains(&file.capability.get_file_id().to_string())
-            && (flip.path.ends_with(".header") || is_replayed_tile)
+        flip.block.is_some_and(|block| match block.kind {
+            BlockKind::Header => block.file_id == Some(file.capability.get_file_id()),
+            BlockKind::Tile => first_read_time <= self.grid.get_start_time(server),
+            BlockKind::UpperTile => {
+                first_read_time <= self.grid.get_start_time(server)
+                    && self.has_two_rotten_copies(server, block.kind)
+            }
+            BlockKind::Checkpoint | BlockKind::IndexPage | BlockKind::History => false,
+        })
     }
 
-    /// Returns whether both superblocks of `server` have rotted, so that its store cannot open.
-    pub(super) fn has_lost_superblocks(&self, server: usize) -> bool {
+    /// Returns whether `server` has read rot in two blocks that may be copies of each other.
+    fn has_two_rotten_copies(&self, server: usize, kind: BlockKind) -> bool {
+        let flips = self.grid.get_rot_tracker(server).list_read_flips();
+        let blocks = flips.iter().filter_map(|flip| flip.block).filter(|block| block.kind == kind);
+        blocks.clone().any(|first| {
+            let mut later = blocks.clone().filter(|second| second.offset > first.offset);
+            later.any(|second| (second.stamp, second.length) == (first.stamp, first.length))
+        })
+    }
+
+    /// Returns whether both copies of the superblock, of the checkpoint block or of an index page
+    /// have rotted, so that `server` cannot run.
+    pub(super) fn has_lost_both_copies(&self, server: usize) -> bool {
         let flips = self.grid.get_rot_tracker(server).list_read_flips();
         let is_rotten = |page_index| {
             flips.iter().any(|flip| {
                 flip.path == LOG_PATH && flip.offset / PAGE_BYTES == page_index && flip.is_in_frame
             })
         };
-        is_rotten(0) && is_rotten(1)
+        (is_rotten(0) && is_rotten(1))
+            || self.has_two_rotten_copies(server, BlockKind::Checkpoint)
+            || self.has_two_rotten_copies(server, BlockKind::IndexPage)
     }
 
     /// Returns whether a fault explains that `server` has stopped with `error`.
@@ -90,6 +93,6 @@ impl World {
             (self.state.lock(), INJECTED_ERRORS.iter().any(|text| error.contains(text)));
         (is_injected && state.failing_servers.contains(&server))
             || (error == StoreError::DiskFull.to_string() && state.filled_servers.contains(&server))
-            || (error.contains("superblock") && self.has_lost_superblocks(server))
+            || (error.contains("both copies") && self.has_lost_both_copies(server))
     }
 }

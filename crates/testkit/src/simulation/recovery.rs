@@ -49,7 +49,7 @@ pub(super) fn restart_stopped_servers(world: &World) -> Result<()> {
     }
     world.grid.start_stopped_servers();
     for (server, error) in world.grid.take_exit_errors() {
-        ensure!(world.has_lost_superblocks(server), "server {server} does not start: {error}");
+        ensure!(world.has_lost_both_copies(server), "server {server} does not start: {error}");
         // An operator replaces a disk whose store does not open.
         world.restore_disk(server, None);
     }

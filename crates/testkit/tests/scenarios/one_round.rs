@@ -103,10 +103,6 @@ impl Fixture {
                 sleep(pause).await;
             }
         }
-        // The store also syncs a root that arrives by itself.
-        if !pause.is_zero() {
-            return;
-        }
         for (server, count) in self.list_sync_counts().iter().enumerate().skip(first_live_server) {
             let sync_count = count - initial_sync_counts[server];
             assert_eq!(sync_count, round_count * EDIT_COUNT, "syncs of server {server}");

@@ -1,20 +1,17 @@
-//! A disk that counts what a device under a cold page cache would see, and runs jobs inline.
+//! A disk that counts its requests, as a device would under direct I/O, and runs jobs inline.
 
-use std::collections::BTreeSet;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use truckee_store::{DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, FileSystemDisk};
 
-const PAGE_BYTES: u64 = 4096;
-
-/// Bytes are counted in whole pages. A page that is written twice between syncs counts once.
 #[derive(Clone, Copy, Default)]
 pub struct Counts {
     pub written_bytes: u64,
+    pub write_count: u64,
+    pub log_write_count: u64,
     pub sync_count: u64,
     pub read_bytes: u64,
     pub read_count: u64,
@@ -28,11 +25,7 @@ pub struct CountingDisk {
 struct CountingFile {
     inner: Arc<dyn DiskFile>,
     counts: Arc<Mutex<Counts>>,
-    dirty_pages: Mutex<BTreeSet<u64>>,
-}
-
-fn list_pages(offset: u64, length: usize) -> Range<u64> {
-    offset / PAGE_BYTES..(offset + length as u64).div_ceil(PAGE_BYTES)
+    is_log: bool,
 }
 
 impl CountingDisk {
@@ -41,18 +34,18 @@ impl CountingDisk {
         std::mem::take(&mut self.counts.lock())
     }
 
-    fn wrap_file(&self, inner: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
-        Arc::new(CountingFile { inner, counts: self.counts.clone(), dirty_pages: Mutex::default() })
+    fn wrap_file(&self, path: &str, inner: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
+        Arc::new(CountingFile { inner, counts: self.counts.clone(), is_log: path == "log" })
     }
 }
 
 impl Disk for CountingDisk {
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(self.wrap_file(self.inner.open_file(path)?))
+        Ok(self.wrap_file(path, self.inner.open_file(path)?))
     }
 
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(self.wrap_file(self.inner.create_file(path)?))
+        Ok(self.wrap_file(path, self.inner.create_file(path)?))
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
@@ -93,20 +86,20 @@ impl DiskFile for CountingFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut counts = self.counts.lock();
         counts.read_count += 1;
-        counts.read_bytes += list_pages(offset, buffer.len()).count() as u64 * PAGE_BYTES;
+        counts.read_bytes += buffer.len() as u64;
         self.inner.read_at(offset, buffer)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.dirty_pages.lock().extend(list_pages(offset, bytes.len()));
+        let mut counts = self.counts.lock();
+        counts.write_count += 1;
+        counts.log_write_count += u64::from(self.is_log);
+        counts.written_bytes += bytes.len() as u64;
         self.inner.write_at(offset, bytes)
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        let mut counts = self.counts.lock();
-        counts.sync_count += 1;
-        counts.written_bytes +=
-            std::mem::take(&mut *self.dirty_pages.lock()).len() as u64 * PAGE_BYTES;
+        self.counts.lock().sync_count += 1;
         self.inner.sync_data()
     }
 
@@ -134,9 +127,7 @@ struct CountingDirectory {
 
 impl DiskDirectory for CountingDirectory {
     fn sync_names(&self) -> io::Result<()> {
-        let mut counts = self.counts.lock();
-        counts.sync_count += 1;
-        counts.written_bytes += PAGE_BYTES;
+        self.counts.lock().sync_count += 1;
         self.inner.sync_names()
     }
 }

@@ -1,0 +1,190 @@
+//! A copy-on-write B+ tree that each checkpoint updates with one sorted batch.
+//!
+//! journal/store-index.md says why it is not an embedded database.
+
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::block::{BlockKind, BlockPointer};
+use crate::checkpoint::Transaction;
+use crate::reader::{Reader, run_inline};
+use crate::{Result, StoreError};
+
+/// A page with more bytes of entries is split.
+const MAX_PAGE_BYTES: usize = 4000;
+/// No tree is this deep, so a longer path is a cycle.
+const MAX_DEPTH: usize = 12;
+
+pub(crate) trait Item:
+    Clone + BorshSerialize + BorshDeserialize + Send + Sync + 'static
+{
+}
+
+impl<T: Clone + BorshSerialize + BorshDeserialize + Send + Sync + 'static> Item for T {}
+
+type Entries<K, V> = Vec<(K, V)>;
+/// The lowest key and the pointer of each of consecutive pages.
+type Children<K> = Entries<K, BlockPointer>;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Page<K, V> {
+    Leaf(Entries<K, V>),
+    Branch(Children<K>),
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BTree<K, V> {
+    root: Option<BlockPointer>,
+    entry_type: PhantomData<(K, V)>,
+}
+
+impl<K, V> Default for BTree<K, V> {
+    fn default() -> Self {
+        Self { root: None, entry_type: PhantomData }
+    }
+}
+
+impl<K: Item + Ord + Copy, V: Item> BTree<K, V> {
+    /// Stops the store if the page is unreadable, since a missing entry could free live data.
+    async fn load_page(
+        reader: &Reader,
+        pointer: BlockPointer,
+        depth: usize,
+    ) -> Result<Arc<Page<K, V>>> {
+        let page = reader.load_block::<Page<K, V>>(BlockKind::IndexPage, pointer).await?;
+        let is_valid = |page: &Arc<Page<K, V>>| {
+            depth < MAX_DEPTH && !matches!(&**page, Page::Branch(children) if children.is_empty())
+        };
+        let error = StoreError::Corrupt("both copies of an index page are invalid");
+        page.filter(is_valid).ok_or_else(|| reader.context.log.record_failure(error))
+    }
+
+    pub async fn get_value(&self, reader: &Reader, key: K) -> Result<Option<V>> {
+        let (Some(mut pointer), mut depth) = (self.root, 0) else { return Ok(None) };
+        loop {
+            match &*Self::load_page(reader, pointer, depth).await? {
+                Page::Leaf(entries) => {
+                    let index = entries.binary_search_by_key(&key, |entry| entry.0).ok();
+                    return Ok(index.map(|index| entries[index].1.clone()));
+                }
+                Page::Branch(children) => {
+                    let count = children.partition_point(|child| child.0 <= key);
+                    (pointer, depth) = (children[count.saturating_sub(1)].1, depth + 1);
+                }
+            }
+        }
+    }
+
+    /// Returns the first `limit` entries above `after`.
+    pub async fn list_entries(
+        &self,
+        reader: &Reader,
+        after: Option<K>,
+        limit: usize,
+    ) -> Result<Entries<K, V>> {
+        let (mut found, mut stack) = (Vec::new(), Vec::from_iter(self.root.map(|root| (root, 0))));
+        while found.len() < limit
+            && let Some((pointer, depth)) = stack.pop()
+        {
+            match &*Self::load_page(reader, pointer, depth).await? {
+                Page::Leaf(entries) => {
+                    let later = entries.iter().filter(|entry| Some(entry.0) > after);
+                    found.extend(later.take(limit - found.len()).cloned());
+                }
+                Page::Branch(children) => {
+                    let count = children.partition_point(|child| Some(child.0) <= after);
+                    let later = children[count.saturating_sub(1)..].iter();
+                    stack.extend(later.rev().map(|child| (child.1, depth + 1)));
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// Applies `changes`, whose keys ascend. `None` removes a key. Blocks.
+    pub fn apply_changes(
+        &mut self,
+        transaction: &mut Transaction,
+        changes: &[(K, Option<V>)],
+    ) -> Result<()> {
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let mut pages = match self.root {
+            Some(root) => Self::rewrite_page(transaction, root, 0, changes)?,
+            None => Self::write_pages(transaction, merge_entries(&[], changes), Page::Leaf)?,
+        };
+        while pages.len() > 1 {
+            pages = Self::write_pages(transaction, pages, Page::Branch)?;
+        }
+        self.root = pages.pop().map(|(_, pointer)| pointer);
+        Ok(())
+    }
+
+    /// Returns the pages that replace the one at `pointer`.
+    fn rewrite_page(
+        transaction: &mut Transaction,
+        pointer: BlockPointer,
+        depth: usize,
+        mut changes: &[(K, Option<V>)],
+    ) -> Result<Children<K>> {
+        let page = run_inline(Self::load_page(&transaction.reader, pointer, depth))?;
+        transaction.free_block(BlockKind::IndexPage, pointer);
+        let children = match &*page {
+            Page::Branch(children) => children,
+            Page::Leaf(entries) => {
+                return Self::write_pages(transaction, merge_entries(entries, changes), Page::Leaf);
+            }
+        };
+        let mut new_children = Vec::with_capacity(children.len());
+        for (index, child) in children.iter().enumerate() {
+            let next = children.get(index + 1);
+            let count = changes.partition_point(|change| next.is_none_or(|next| change.0 < next.0));
+            match changes.split_off(..count).expect("the count is in range") {
+                [] => new_children.push(*child),
+                own => {
+                    new_children.extend(Self::rewrite_page(transaction, child.1, depth + 1, own)?)
+                }
+            }
+        }
+        if new_children.len() == 1 {
+            return Ok(new_children);
+        }
+        Self::write_pages(transaction, new_children, Page::Branch)
+    }
+
+    /// Writes `entries` as the fewest pages, of about equal size.
+    fn write_pages<T: Item>(
+        transaction: &mut Transaction,
+        entries: Entries<K, T>,
+        build_page: fn(Entries<K, T>) -> Page<K, V>,
+    ) -> Result<Children<K>> {
+        let total_bytes = borsh::object_length(&entries)?;
+        let page_bytes = total_bytes.div_ceil(total_bytes.div_ceil(MAX_PAGE_BYTES));
+        let (mut pages, mut entries) = (Vec::new(), entries.into_iter().peekable());
+        while let Some(&(first_key, _)) = entries.peek() {
+            let (mut page_entries, mut byte_count) = (Vec::new(), 0);
+            while let Some(entry) = entries.next_if(|_| byte_count < page_bytes) {
+                byte_count += borsh::object_length(&entry)?;
+                page_entries.push(entry);
+            }
+            let page = build_page(page_entries);
+            pages.push((first_key, transaction.write_cached_block(BlockKind::IndexPage, page)?));
+        }
+        Ok(pages)
+    }
+}
+
+fn merge_entries<K: Ord + Copy, V: Clone>(
+    entries: &[(K, V)],
+    changes: &[(K, Option<V>)],
+) -> Entries<K, V> {
+    let is_changed = |key: &K| changes.binary_search_by_key(key, |change| change.0).is_ok();
+    let mut merged: Vec<_> =
+        entries.iter().filter(|entry| !is_changed(&entry.0)).cloned().collect();
+    merged.extend(changes.iter().filter_map(|(key, value)| Some((*key, value.clone()?))));
+    merged.sort_by_key(|entry| entry.0);
+    merged
+}

@@ -1,0 +1,145 @@
+//! What one checkpoint allocates and frees in one volume.
+//!
+//! The pool is saved whole in the checkpoint block. The pages of the B-tree of further free extents
+//! therefore come from the pool, and writing that tree never changes it again.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Result;
+use crate::btree::BTree;
+use crate::disk::PAGE_BYTES;
+use crate::reader::{Reader, run_inline};
+use crate::space::{Extent, ExtentSet, SavedAllocator, Volume};
+
+/// The shortest free extent of records that is returned to the file system.
+pub(super) const RECORD_PUNCH_BYTES: u64 = PAGE_BYTES as u64;
+/// The same for metadata, whose free extents the next checkpoints reuse.
+pub(super) const METADATA_PUNCH_BYTES: u64 = 256 << 10;
+/// A checkpoint that frees at most this many extents returns all their pages, which costs little.
+const FEW_EXTENT_COUNT: usize = 16;
+
+/// The free extents that do not fit in the pool.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct FreeExtentTable {
+    /// The length of each extent, by address.
+    pub lengths: BTree<u64, u64>,
+    /// The pool is refilled from the extents after this address.
+    refill_cursor: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct SpaceChanges {
+    pub allocated: ExtentSet,
+    /// The previous checkpoint may still refer to these.
+    freed: ExtentSet,
+    /// The address of each freed block or group.
+    freed_addresses: Vec<u64>,
+    /// What joins the pool once the checkpoint is durable.
+    incoming: ExtentSet,
+    /// What has moved from the pool to the B-tree.
+    withdrawn: Vec<Extent>,
+    /// The extents that are new in the B-tree.
+    spilled: Vec<Extent>,
+    /// The size of all extents in the B-tree.
+    spilled_bytes: u64,
+}
+
+impl SpaceChanges {
+    pub fn free_extent<V>(&mut self, volume: &Volume<V>, extent: Extent) {
+        if volume.allocator.lock().contains_extent(extent) {
+            self.freed.insert_extent(extent);
+            self.incoming.insert_extent(extent);
+            self.freed_addresses.push(extent.address);
+        }
+    }
+
+    /// Refills the pool from `table`, and spills its shortest extents. Returns the changes to
+    /// `table.lengths`. Blocks.
+    pub fn balance_pool<V>(
+        &mut self,
+        reader: &Reader,
+        volume: &Volume<V>,
+        table: &mut FreeExtentTable,
+    ) -> Result<Vec<(u64, Option<u64>)>> {
+        let max_count = reader.context.options.free_extent_count.max(1);
+        let needs_refill = {
+            let mut allocator = volume.allocator.lock();
+            std::mem::take(&mut allocator.has_grown)
+                || allocator.pool.count_extents() < max_count / 2
+        };
+        let mut refilled = BTreeMap::new();
+        if needs_refill {
+            // Neighbours in the B-tree merge only here, so it is read faster than it can grow.
+            let count = max_count + 2 * self.freed.count_extents();
+            refilled.extend(run_inline(table.lengths.list_entries(
+                reader,
+                table.refill_cursor,
+                count,
+            ))?);
+            table.refill_cursor =
+                refilled.keys().last().copied().filter(|_| refilled.len() == count);
+        }
+        let mut changes: BTreeMap<_, _> = refilled.keys().map(|address| (*address, None)).collect();
+        let mut allocator = volume.allocator.lock();
+        self.spilled_bytes = allocator.spilled_bytes;
+        for extent in refilled.iter().map(|(&address, &length)| Extent { address, length }) {
+            self.spilled_bytes = self.spilled_bytes.saturating_sub(extent.length);
+            self.incoming.extend(allocator.contains_extent(extent).then_some(extent));
+        }
+        let mut merged = allocator.pool.clone();
+        merged.extend(self.incoming.list_extents());
+        for extent in
+            merged.list_by_length(0).take(merged.count_extents().saturating_sub(max_count))
+        {
+            self.withdrawn.extend(allocator.pool.remove_extent(extent));
+            self.incoming.remove_extent(extent);
+            self.spilled_bytes += extent.length;
+            if refilled.get(&extent.address) == Some(&extent.length) {
+                changes.remove(&extent.address);
+            } else {
+                changes.insert(extent.address, Some(extent.length));
+                self.spilled.push(extent);
+            }
+        }
+        Ok(changes.into_iter().collect())
+    }
+
+    /// Returns the allocator as the checkpoint records it. The logged groups after the first
+    /// `covered_group_count` are free there, and replay claims them again.
+    pub fn save_allocator<V>(
+        &self,
+        volume: &Volume<V>,
+        covered_group_count: usize,
+    ) -> SavedAllocator {
+        let allocator = volume.allocator.lock();
+        let mut pool = allocator.pool.clone();
+        pool.extend(self.incoming.list_extents());
+        pool.extend(allocator.get_logged_groups()[covered_group_count..].iter().copied());
+        let (end, spilled_bytes) = (allocator.end, self.spilled_bytes);
+        SavedAllocator { end, spilled_bytes, pool: pool.list_extents().collect() }
+    }
+
+    /// Makes the freed extents available, once no checkpoint and no reader refers to them. Blocks.
+    pub fn commit_changes<V: Clone>(self, volume: &Volume<V>, min_punch_bytes: u64) {
+        let has_few_extents = self.freed.count_extents() <= FEW_EXTENT_COUNT;
+        let min_punch_bytes = if has_few_extents { RECORD_PUNCH_BYTES } else { min_punch_bytes };
+        self.freed_addresses.iter().for_each(|address| drop(volume.cache.remove_value(*address)));
+        let mut allocator = volume.allocator.lock();
+        allocator.pool.extend(self.incoming.list_extents());
+        allocator.spilled_bytes = self.spilled_bytes;
+        drop(allocator);
+        self.freed.list_extents().for_each(|freed| volume.punch_free_pages(freed, min_punch_bytes));
+        let spilled = self.spilled.into_iter().filter(|extent| extent.length >= min_punch_bytes);
+        spilled.for_each(|extent| volume.punch_extent(extent));
+    }
+
+    /// Undoes the changes of a checkpoint that has failed. Blocks.
+    pub fn abort_changes<V: Clone>(self, volume: &Volume<V>, min_punch_bytes: u64) {
+        volume.allocator.lock().pool.extend(self.allocated.list_extents().chain(self.withdrawn));
+        self.allocated
+            .list_extents()
+            .for_each(|next| volume.punch_free_pages(next, min_punch_bytes));
+    }
+}

@@ -1,0 +1,230 @@
+//! Cached reads of blocks and groups, and the epochs that keep their addresses valid.
+//!
+//! Everything that reads is written once, as `async` code. In [`IoMode::Blocking`] such a future
+//! does its I/O inline and is ready at its first poll.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
+use tokio::time::Instant;
+
+use crate::block::{BlockKind, BlockPointer, MAX_BLOCK_BYTES};
+use crate::context::Context;
+use crate::disk::{IoPriority, SECTOR_BYTES, run_job};
+use crate::error::is_data_loss;
+use crate::space::{Extent, Volume};
+use crate::{Result, StoreError};
+
+/// How long a checkpoint waits for the readers of an epoch before it makes them fail.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// A longer read is part of a stream, and would only displace useful groups from the cache.
+const MAX_CACHED_READ_BYTES: u64 = 256 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IoMode {
+    Async(IoPriority),
+    Blocking,
+}
+
+impl IoMode {
+    /// Runs `job` where it may block.
+    pub async fn run_job<T: Send + 'static>(
+        self,
+        context: &Arc<Context>,
+        job: impl FnOnce(&Arc<Context>) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if self == Self::Blocking {
+            return job(context);
+        }
+        let job_context = context.clone();
+        run_job(&*context.disk, move || job(&job_context)).await
+    }
+}
+
+/// Returns the output of a future whose I/O uses [`IoMode::Blocking`].
+pub(crate) fn run_inline<T>(future: impl Future<Output = T>) -> T {
+    future.now_or_never().expect("a future in the blocking mode never waits")
+}
+
+/// The readers that started between two steps of a checkpoint.
+#[derive(Default)]
+pub(crate) struct ReadEpoch {
+    is_expired: AtomicBool,
+}
+
+/// Returns once every earlier reader has finished, or can only fail.
+pub(crate) async fn drain_readers(context: &Context, mode: IoMode) {
+    let epoch = std::mem::take(&mut *context.read_epoch.lock());
+    let deadline = Instant::now() + DRAIN_TIMEOUT;
+    while mode != IoMode::Blocking && Arc::strong_count(&epoch) > 1 && Instant::now() < deadline {
+        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+    }
+    epoch.is_expired.store(true, Ordering::SeqCst);
+}
+
+#[derive(Clone)]
+pub(crate) struct Reader {
+    pub context: Arc<Context>,
+    mode: IoMode,
+    /// `None` if no checkpoint can run concurrently.
+    epoch: Option<Arc<ReadEpoch>>,
+    /// Whether to read the disk even if the cache has the content.
+    pub skips_cache: bool,
+}
+
+impl Reader {
+    /// Starts a reader for a request. Create it before taking the pointers that it will follow.
+    pub fn for_request(context: &Arc<Context>, mode: IoMode) -> Self {
+        Self { epoch: Some(context.read_epoch.lock().clone()), ..Self::for_store(context, mode) }
+    }
+
+    /// Starts a reader for a checkpoint or for replay.
+    pub fn for_store(context: &Arc<Context>, mode: IoMode) -> Self {
+        Self { context: context.clone(), mode, epoch: None, skips_cache: false }
+    }
+
+    /// Fails if a checkpoint may have overwritten or freed what this reader has read.
+    pub fn check_epoch(&self) -> Result<()> {
+        if self.epoch.as_ref().is_some_and(|epoch| epoch.is_expired.load(Ordering::SeqCst)) {
+            return Err(StoreError::Busy("disk requests"));
+        }
+        Ok(())
+    }
+
+    fn get_cached<V: Clone>(&self, volume: &Volume<V>, address: u64) -> Result<Option<V>> {
+        let value = if self.skips_cache { None } else { volume.cache.get_value(address) };
+        self.check_epoch().map(|()| value)
+    }
+
+    fn insert_cached<V: Clone>(&self, volume: &Volume<V>, address: u64, value: V, bytes: usize) {
+        if !self.skips_cache && self.check_epoch().is_ok() {
+            volume.cache.insert_value(address, value, bytes);
+            if self.check_epoch().is_err() {
+                volume.cache.remove_value(address);
+            }
+        }
+    }
+
+    /// Returns `None` if the disk has lost the bytes.
+    async fn read_extent<V: Clone>(
+        &self,
+        volume: &Volume<V>,
+        extent: Extent,
+    ) -> Result<Option<Bytes>> {
+        if self.mode == IoMode::Blocking && self.epoch.is_some() {
+            self.context.blocking_read_count.add_amount(1);
+        }
+        let result = volume.read_extent(extent, self.mode).await;
+        self.check_epoch()?;
+        match result {
+            Err(error) if is_data_loss(&error) => Ok(None),
+            result => Ok(Some(result?)),
+        }
+    }
+
+    /// Reads a block from the disk. Returns `None` if no copy is intact.
+    pub async fn read_block<T: BorshDeserialize>(
+        &self,
+        kind: BlockKind,
+        pointer: BlockPointer,
+    ) -> Result<Option<T>> {
+        if pointer.get_copy_bytes() > MAX_BLOCK_BYTES
+            || !pointer.address.is_multiple_of(SECTOR_BYTES as u64)
+        {
+            return Ok(None);
+        }
+        for copy in pointer.list_copies(kind) {
+            let bytes = self.read_extent(&self.context.metadata, copy).await?.unwrap_or_default();
+            match pointer.decode_copy(kind, copy.address, &bytes) {
+                Ok(None) => tracing::warn!(?kind, address = copy.address, "found a corrupt block"),
+                result => return result.map_err(|error| self.context.log.record_failure(error)),
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn get_cached_block<T: Send + Sync + 'static>(
+        &self,
+        address: u64,
+    ) -> Result<Option<Arc<T>>> {
+        let value = self.get_cached(&self.context.metadata, address)?;
+        Ok(value.and_then(|value| value.downcast().ok()))
+    }
+
+    pub fn cache_block<T: Send + Sync + 'static>(&self, address: u64, value: Arc<T>, bytes: usize) {
+        self.insert_cached(&self.context.metadata, address, value, bytes);
+    }
+
+    /// Like [`Reader::read_block`], through the cache.
+    pub async fn load_block<T: BorshDeserialize + Send + Sync + 'static>(
+        &self,
+        kind: BlockKind,
+        pointer: BlockPointer,
+    ) -> Result<Option<Arc<T>>> {
+        if let Some(content) = self.get_cached_block(pointer.address)? {
+            return Ok(Some(content));
+        }
+        let content = self.read_block::<T>(kind, pointer).await?.map(Arc::new);
+        if let Some(content) = &content {
+            self.cache_block(pointer.address, content.clone(), 2 * pointer.get_copy_bytes());
+        }
+        Ok(content)
+    }
+
+    /// Reads adjacent groups with one request. The result lacks those that the disk has lost.
+    async fn read_adjacent_groups(&self, groups: &[Extent]) -> Result<Vec<(Extent, Bytes)>> {
+        let (records, address) = (&self.context.records, groups[0].address);
+        let whole = Extent { address, length: groups.iter().map(|group| group.length).sum() };
+        let mut contents = Vec::with_capacity(groups.len());
+        let Some(bytes) = self.read_extent(records, whole).await? else {
+            // One bad sector must not mark the neighbouring groups as damaged.
+            for &group in if groups.len() > 1 { groups } else { &[] } {
+                contents.extend(self.read_extent(records, group).await?.map(|next| (group, next)));
+            }
+            return Ok(contents);
+        };
+        for &group in groups {
+            let start = (group.address - address) as usize;
+            let content = bytes.slice(start..start + group.length as usize);
+            if whole.length <= MAX_CACHED_READ_BYTES || groups.len() == 1 {
+                // A cached slice would keep the whole buffer in memory.
+                let is_slice = groups.len() > 1;
+                let copy =
+                    if is_slice { Bytes::copy_from_slice(&content) } else { content.clone() };
+                self.insert_cached(records, group.address, copy, content.len());
+            }
+            contents.push((group, content));
+        }
+        Ok(contents)
+    }
+
+    /// Returns the bytes of each of `groups`, unless the disk has lost them.
+    pub async fn read_groups(&self, mut groups: Vec<Extent>) -> Result<BTreeMap<Extent, Bytes>> {
+        groups.sort_unstable();
+        groups.dedup();
+        let (mut contents, mut missing) = (BTreeMap::new(), Vec::new());
+        for group in groups {
+            match self.get_cached(&self.context.records, group.address)? {
+                Some(bytes) if bytes.len() as u64 == group.length => {
+                    contents.insert(group, bytes);
+                }
+                _ => missing.push(group),
+            }
+        }
+        let mut reads = Vec::new();
+        for adjacent in missing.chunk_by(|left, right| left.get_end() == right.address) {
+            reads.push(self.read_adjacent_groups(adjacent));
+        }
+        for result in join_all(reads).await {
+            contents.extend(result?);
+        }
+        Ok(contents)
+    }
+}

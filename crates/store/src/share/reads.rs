@@ -1,0 +1,105 @@
+//! The read operations of a locked share, and the prefetches that keep mutations from blocking.
+
+use truckee_format::{Hash, NodeId, RangeData, SegmentRange, StagingId, View};
+
+use super::ShareGuard;
+use crate::reader::{IoMode, Reader, run_inline};
+use crate::tree::{Content, GroupHashes, Tree, TreeReader};
+use crate::{IoPriority, Result, StoreError, TreeView};
+
+impl ShareGuard<'_> {
+    fn build_view(&self, tree: Tree, mode: IoMode) -> TreeView {
+        let share = self.share;
+        let reader = Reader::for_request(&share.context, mode);
+        let reader = TreeReader { reader, geometry: share.geometry };
+        TreeView { reader, tree, encoding: share.encoding, share_index: share.share_index }
+    }
+
+    fn open_view(&self, view: View, mode: IoMode) -> Result<TreeView> {
+        self.check_intact()?;
+        let tree = match view {
+            View::Version(version) => {
+                let applied = self.get_applied_version();
+                self.core
+                    .find_tree(version)
+                    .ok_or(StoreError::VersionUnavailable { version, applied })?
+            }
+            View::Accepted(digest) if self.get_accepted_digest() == Some(digest) => self
+                .begin_live_transition(GroupHashes::Computed(Vec::new()))
+                .build_accepted_tree()?,
+            View::Accepted(_) => return Err(StoreError::ProposalUnavailable),
+        };
+        Ok(self.build_view(tree, mode))
+    }
+
+    /// Returns `view` for reads that do not block.
+    pub fn get_view(&self, view: View, priority: IoPriority) -> Result<TreeView> {
+        self.open_view(view, IoMode::Async(priority))
+    }
+
+    /// Returns the current content of a staging for reads that do not block.
+    pub fn get_staging_view(
+        &self,
+        staging_id: StagingId,
+        priority: IoPriority,
+    ) -> Result<TreeView> {
+        let tree = self.core.state.get_staging(staging_id)?.tree.clone();
+        Ok(self.build_view(tree, IoMode::Async(priority)))
+    }
+
+    /// Like [`TreeView::read_range`], but it blocks on a cache miss.
+    pub fn read_range(
+        &self,
+        view: View,
+        range: SegmentRange,
+        include_records: bool,
+    ) -> Result<RangeData> {
+        run_inline(self.open_view(view, IoMode::Blocking)?.read_range(range, include_records))
+    }
+
+    /// Like [`TreeView::get_node_hashes`], but it blocks on a cache miss.
+    pub fn get_node_hashes(&self, view: View, nodes: &[NodeId]) -> Result<Vec<Hash>> {
+        run_inline(self.open_view(view, IoMode::Blocking)?.get_node_hashes(nodes))
+    }
+
+    /// Like [`TreeView::find_damage`] in the applied version, but it blocks.
+    pub fn find_damage(&self, range: SegmentRange) -> Result<Vec<NodeId>> {
+        let view = View::Version(self.get_applied_version());
+        run_inline(self.open_view(view, IoMode::Blocking)?.find_damage(range))
+    }
+
+    /// Caches what replacing or taking `nodes` reads in a staging, or else in the applied tree.
+    pub fn prefetch_nodes(
+        &self,
+        staging_id: Option<StagingId>,
+        nodes: Vec<NodeId>,
+    ) -> impl Future<Output = ()> + Send + use<> {
+        let tree = match staging_id.map(|staging_id| self.core.state.get_staging(staging_id)) {
+            Some(staging) => staging.map(|staging| staging.tree.clone()).unwrap_or_default(),
+            None => self.core.state.tree.clone(),
+        };
+        self.build_view(tree, IoMode::Async(IoPriority::Foreground)).prefetch_nodes(nodes, true)
+    }
+
+    /// Caches what applying the accepted proposal reads.
+    pub fn prefetch_accepted(&self) -> impl Future<Output = ()> + Send + use<> {
+        let mut prefetches = Vec::new();
+        if let Some(accepted) = &self.core.state.accepted {
+            let includes_groups = self.get_offered_hashes().is_none();
+            let is_checkpointed = matches!(accepted.payload.top.get_content(), Content::Stored(_));
+            let payload =
+                (is_checkpointed || accepted.staging.is_some()).then_some(&accepted.payload);
+            for tree in [&self.core.state.tree].into_iter().chain(payload) {
+                let nodes =
+                    accepted.proposal.body.changes.iter().map(|change| change.node).collect();
+                let view = self.build_view(tree.clone(), IoMode::Async(IoPriority::Foreground));
+                prefetches.push(view.prefetch_nodes(nodes, includes_groups));
+            }
+        }
+        async move {
+            for prefetch in prefetches {
+                prefetch.await;
+            }
+        }
+    }
+}

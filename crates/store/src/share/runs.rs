@@ -1,0 +1,332 @@
+//! The records of a mutation: inline in its log entry, or written directly to new extents.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::join_all;
+use truckee_format::{
+    Blob, Hash, MAX_FILE_BYTES, NodeId, RecordRun, SegmentRange, compute_segment_hashes,
+    compute_subtree_hash,
+};
+
+use super::Share;
+use crate::context::Context;
+use crate::counter::Charge;
+use crate::disk::PAGE_BYTES;
+use crate::reader::IoMode;
+use crate::space::Extent;
+use crate::tree::{DirtyGroup, GROUP_MEMORY_BYTES, Geometry, Link, Location, Slot, Tree};
+use crate::{Result, StoreError};
+
+/// The memory of a slot apart from its record.
+const SLOT_MEMORY_BYTES: usize = 96;
+const INVALID_RUN: StoreError = StoreError::InvalidArgument(
+    "runs must be whole records, ascending, disjoint and within a file",
+);
+
+/// Whole groups that lie consecutively at `address`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredRun {
+    first_segment: u64,
+    address: u64,
+    group_hashes: Vec<Hash>,
+}
+
+/// Whole groups that the group commit writes and syncs before their log entry.
+pub(crate) struct DirectWrite {
+    geometry: Geometry,
+    inline: RecordRun,
+    stored: StoredRun,
+    groups: Vec<(NodeId, Link)>,
+    is_written: AtomicBool,
+    _unwritten_bytes: Charge,
+}
+
+pub(crate) enum LoggedRun {
+    Inline(RecordRun),
+    Stored(StoredRun),
+    /// It is encoded as `Stored` once it is written, and as `Inline` otherwise.
+    Direct(Arc<DirectWrite>),
+}
+
+impl BorshSerialize for LoggedRun {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Inline(run) => (false, run).serialize(writer),
+            Self::Stored(run) => (true, run).serialize(writer),
+            Self::Direct(write) if write.is_written.load(Ordering::Acquire) => {
+                (true, &write.stored).serialize(writer)
+            }
+            Self::Direct(write) => (false, &write.inline).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for LoggedRun {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        match bool::deserialize_reader(reader)? {
+            false => RecordRun::deserialize_reader(reader).map(Self::Inline),
+            true => StoredRun::deserialize_reader(reader).map(Self::Stored),
+        }
+    }
+}
+
+impl StoredRun {
+    fn locate_group(&self, geometry: Geometry, index: usize) -> Location {
+        let address = self.address + (index * geometry.get_group_bytes()) as u64;
+        Location::from_group(address, u16::MAX >> (16 - geometry.get_slot_count()))
+    }
+
+    /// Gives the log one reference to each group.
+    fn register_groups(&self, context: &Context, geometry: Geometry) {
+        let mut allocator = context.records.allocator.lock();
+        for index in 0..self.group_hashes.len() {
+            allocator
+                .add_logged_group(self.locate_group(geometry, index).get_group_extent(geometry));
+        }
+        drop(allocator);
+        context.schedule_checkpoint(context.options.checkpoint_interval);
+    }
+}
+
+/// Returns the disk space of the records, of one group that is copied for them, and of their tiles.
+///
+/// The store's headroom covers the rare case that needs more.
+pub(super) fn estimate_disk_bytes(geometry: Geometry, run: &RecordRun) -> u64 {
+    let slot_bytes = run.records.len() / geometry.get_record_bytes() * geometry.get_slot_bytes();
+    let copied_bytes = geometry.get_group_bytes() - geometry.get_slot_bytes();
+    (slot_bytes + slot_bytes / 256 + copied_bytes + PAGE_BYTES) as u64
+}
+
+/// Accounts for records that stay in memory until a checkpoint.
+fn charge_inline_run(context: &Context, geometry: Geometry, run: &RecordRun) {
+    let slot_count = run.records.len() / geometry.get_record_bytes();
+    context.dirty_bytes.add_amount((run.records.len() + slot_count * SLOT_MEMORY_BYTES) as u64);
+    context.reserved_bytes.add_amount(estimate_disk_bytes(geometry, run));
+}
+
+impl DirectWrite {
+    async fn write_groups(&self, context: &Context, mode: IoMode) -> Result<()> {
+        let mut bytes = Vec::with_capacity(self.groups.len() * self.geometry.get_group_bytes());
+        for (_, link) in &self.groups {
+            for (index, slot) in link.resolve_slots(self.geometry).iter().flatten().enumerate() {
+                slot.encode_slot(self.geometry, index, &BTreeMap::new(), &mut bytes);
+            }
+        }
+        context.records.write_bytes(self.stored.address, bytes.into(), mode).await
+    }
+
+    /// Writes and syncs `writes`. One that fails goes to the log instead, so that a full file system
+    /// cannot stop the entries that free space.
+    pub async fn write_all(
+        context: &Arc<Context>,
+        writes: Vec<Arc<Self>>,
+        mode: IoMode,
+    ) -> Result<()> {
+        if writes.is_empty() {
+            return Ok(());
+        }
+        if context.records.lacks_file() {
+            drop(mode.run_job(context, |context| context.records.create_files(&context.log)).await);
+        }
+        let mut attempts = Vec::new();
+        for write in &writes {
+            attempts.push(write.write_groups(context, mode));
+        }
+        let results = join_all(attempts).await;
+        mode.run_job(context, |context| context.records.sync_files(&context.log)).await?;
+        for (write, result) in writes.iter().zip(results) {
+            if result.is_err() {
+                charge_inline_run(context, write.geometry, &write.inline);
+                continue;
+            }
+            write.is_written.store(true, Ordering::Release);
+            for (index, (_, link)) in write.groups.iter().enumerate() {
+                link.mark_written(write.stored.locate_group(write.geometry, index));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Share {
+    fn check_segments(&self, start: u64, count: u64) -> Result<SegmentRange> {
+        let end = start.checked_add(count);
+        let end = end.filter(|end| *end <= self.encoding.count_segments(MAX_FILE_BYTES));
+        Ok(SegmentRange::new(start, end.ok_or(INVALID_RUN)?))
+    }
+
+    pub(super) fn get_run_segments(&self, run: &RecordRun) -> Result<SegmentRange> {
+        let segments = run.get_segments(&self.encoding).ok_or(INVALID_RUN)?;
+        self.check_segments(segments.start, segments.count_segments())
+    }
+
+    /// Returns the records of `segments`, which lie within `run`, without copying them.
+    pub(super) fn slice_run(&self, run: &RecordRun, segments: SegmentRange) -> RecordRun {
+        let [start, end] = [segments.start, segments.end]
+            .map(|segment| (segment - run.first_segment) as usize * self.encoding.record_bytes());
+        RecordRun { first_segment: segments.start, records: Blob(run.records.0.slice(start..end)) }
+    }
+
+    /// Hashes a valid `run`, and returns its groups. Their other slots are holes.
+    fn build_groups(&self, run: &RecordRun, is_direct: bool) -> Vec<(NodeId, Link)> {
+        let hashes = compute_segment_hashes(
+            &self.encoding,
+            self.share_index,
+            run.first_segment,
+            &run.records,
+        );
+        self.build_groups_from_hashes(run, &hashes, is_direct)
+    }
+
+    pub(super) fn build_groups_from_hashes(
+        &self,
+        run: &RecordRun,
+        mut hashes: &[Hash],
+        is_direct: bool,
+    ) -> Vec<(NodeId, Link)> {
+        let (slot_count, mut segment) = (self.geometry.get_slot_count(), run.first_segment);
+        let (mut records, mut groups) = (run.records.0.clone(), Vec::new());
+        while !hashes.is_empty() {
+            let start = segment as usize % slot_count;
+            let (own, rest) = hashes.split_at(hashes.len().min(slot_count - start));
+            let (mut slots, mut leaves) =
+                (vec![Slot::Hole; slot_count], vec![Hash::HOLE; slot_count]);
+            for (index, &hash) in (start..).zip(own) {
+                let record = records.split_to(self.encoding.record_bytes());
+                (slots[index], leaves[index]) = (Slot::Memory(Arc::new((hash, record))), hash);
+            }
+            let group = DirtyGroup::new(&self.context, slots, is_direct);
+            let node = self.geometry.find_group(NodeId::from_segment(segment));
+            groups.push((node, Link::from_group(compute_subtree_hash(&leaves), group)));
+            (hashes, segment) = (rest, segment + own.len() as u64);
+        }
+        groups
+    }
+
+    fn prepare_direct_write(&self, inline: RecordRun) -> Result<LoggedRun> {
+        let (context, geometry) = (&self.context, self.geometry);
+        let groups = self.build_groups(&inline, true);
+        let length = (groups.len() * geometry.get_group_bytes()) as u64;
+        let address = context.records.allocator.lock().allocate_best_fit(length)?.address;
+        let group_hashes = groups.iter().map(|(_, link)| link.hash).collect();
+        let stored = StoredRun { first_segment: inline.first_segment, address, group_hashes };
+        stored.register_groups(context, geometry);
+        Ok(LoggedRun::Direct(Arc::new(DirectWrite {
+            geometry,
+            inline,
+            stored,
+            groups,
+            is_written: AtomicBool::new(false),
+            _unwritten_bytes: context.unwritten_bytes.charge_amount(length),
+        })))
+    }
+
+    /// Turns the whole groups of each long run into a direct write.
+    pub(super) fn prepare_runs(&self, runs: &[RecordRun]) -> Result<Vec<LoggedRun>> {
+        let (slot_count, mut logged) = (self.geometry.get_slot_count() as u64, Vec::new());
+        for run in runs {
+            let SegmentRange { start, end } = self.get_run_segments(run)?;
+            let (whole_start, whole_end) =
+                (start.next_multiple_of(slot_count), end - end % slot_count);
+            let whole_bytes =
+                whole_end.saturating_sub(whole_start) as usize * self.geometry.get_slot_bytes();
+            if whole_bytes < self.context.options.direct_write_bytes.max(1) {
+                logged.push(LoggedRun::Inline(run.clone()));
+                continue;
+            }
+            // A slice would keep the whole run in memory until the checkpoint.
+            let copy_part = |start, end| {
+                let records = self.slice_run(run, SegmentRange::new(start, end)).records.to_vec();
+                let part = RecordRun { first_segment: start, records: records.into() };
+                (start < end).then_some(LoggedRun::Inline(part))
+            };
+            let whole = self.slice_run(run, SegmentRange::new(whole_start, whole_end));
+            logged.extend(copy_part(start, whole_start));
+            logged.push(self.prepare_direct_write(whole)?);
+            logged.extend(copy_part(whole_end, end));
+        }
+        Ok(logged)
+    }
+
+    /// Takes the extent of a replayed `run` from the allocator. Returns its segments and groups.
+    fn claim_stored_run(&self, run: &StoredRun) -> Result<(SegmentRange, Vec<(NodeId, Link)>)> {
+        let (geometry, group_count) = (self.geometry, run.group_hashes.len() as u64);
+        let slot_count = geometry.get_slot_count() as u64;
+        let segments = self.check_segments(run.first_segment, group_count * slot_count)?;
+        let length = group_count * geometry.get_group_bytes() as u64;
+        let (extent, mut allocator) =
+            (Extent { address: run.address, length }, self.context.records.allocator.lock());
+        if !segments.start.is_multiple_of(slot_count) || !allocator.is_valid_extent(extent) {
+            return Err(INVALID_RUN);
+        }
+        allocator.claim_extent(extent);
+        drop(allocator);
+        run.register_groups(&self.context, geometry);
+        let first = geometry.find_group(NodeId::from_segment(segments.start));
+        let groups = run.group_hashes.iter().enumerate().map(|(index, &hash)| {
+            let link =
+                Link::from_location(hash, slot_count as u32, run.locate_group(geometry, index));
+            (NodeId { index: first.index + index as u64, ..first }, link)
+        });
+        Ok((segments, groups.collect()))
+    }
+
+    /// Returns the tree that has only the records of `runs`, and their maximal ranges.
+    pub(super) fn build_run_tree(&self, runs: &[LoggedRun]) -> Result<(Tree, Vec<SegmentRange>)> {
+        let (mut groups, mut ranges) = (Vec::<(NodeId, Link)>::new(), Vec::<SegmentRange>::new());
+        for run in runs {
+            let (segments, mut run_groups) = match run {
+                LoggedRun::Inline(run) => {
+                    (self.get_run_segments(run)?, self.build_groups(run, false))
+                }
+                LoggedRun::Direct(write) => {
+                    (self.get_run_segments(&write.inline)?, write.groups.clone())
+                }
+                LoggedRun::Stored(run) => self.claim_stored_run(run)?,
+            };
+            match ranges.last_mut() {
+                Some(last) if last.end > segments.start => return Err(INVALID_RUN),
+                _ if segments.is_empty() => continue,
+                Some(last) if last.end == segments.start => last.end = segments.end,
+                _ => ranges.push(segments),
+            }
+            if let Some((_, earlier)) = groups.pop_if(|last| last.0 == run_groups[0].0) {
+                run_groups[0].1 = self.combine_groups([&earlier, &run_groups[0].1]);
+            }
+            groups.extend(run_groups);
+        }
+        Ok((Tree::from_subtrees(self.geometry, &groups), ranges))
+    }
+
+    /// Combines two parts of one group that are in memory and have no slot in common.
+    fn combine_groups(&self, parts: [&Link; 2]) -> Link {
+        let [first, second] =
+            parts.map(|part| part.resolve_slots(self.geometry).unwrap_or_default());
+        let choose_slot =
+            |(first, second): (Slot, Slot)| if first.is_hole() { second } else { first };
+        let slots: Vec<Slot> = first.into_iter().zip(second).map(choose_slot).collect();
+        let get_leaf =
+            |slot: &Slot| if let Slot::Memory(content) = slot { content.0 } else { Hash::HOLE };
+        let hash = compute_subtree_hash(&slots.iter().map(get_leaf).collect::<Vec<_>>());
+        Link::from_group(hash, DirtyGroup::new(&self.context, slots, false))
+    }
+
+    /// Accounts for the memory and the disk space that logged `runs` need until a checkpoint.
+    pub(super) fn charge_runs(&self, runs: &[LoggedRun]) {
+        for run in runs {
+            let group_count = match run {
+                LoggedRun::Direct(write) => write.groups.len(),
+                LoggedRun::Stored(run) => run.group_hashes.len(),
+                LoggedRun::Inline(run) => {
+                    charge_inline_run(&self.context, self.geometry, run);
+                    run.records.len() / self.geometry.get_group_bytes()
+                }
+            };
+            self.context.dirty_bytes.add_amount((group_count * GROUP_MEMORY_BYTES) as u64);
+        }
+    }
+}

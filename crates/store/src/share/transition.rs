@@ -1,0 +1,365 @@
+//! A share's state machine. Live mutations and log replay take the same path through it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use truckee_format::{Change, DataEffect, NodeId, RootEffect, SignedRoot, StagingId, Version};
+
+use super::runs::LoggedRun;
+use super::state::{Accepted, Core, Retained, State};
+use super::{Entry, LoggedEntry, ShareGuard, Status};
+use crate::error::check_node;
+use crate::log::Replayed;
+use crate::reader::{IoMode, Reader, run_inline};
+use crate::tree::{Editor, GroupHashes, Link, Tree, TreeReader};
+use crate::{LogPosition, Result, StoreError};
+
+/// The memory of a root in the history.
+const ROOT_MEMORY_BYTES: usize = 448;
+/// The memory of the index page that a checkpoint rewrites for a share.
+const INDEX_PAGE_MEMORY_BYTES: u64 = 8 << 10;
+/// A mutation that frees this much, or a whole share, is checkpointed within [`FREEING_DELAY`].
+const MIN_URGENT_FREED_BYTES: u64 = 1 << 20;
+const FREEING_DELAY: Duration = Duration::from_secs(1);
+
+/// The effect of an entry, computed before the entry is logged.
+pub(super) struct Transition {
+    pub state: State,
+    pub editor: Editor,
+    /// The records that the entry adds to the applied tree.
+    added_record_count: u64,
+}
+
+/// Returns the nodes of `changes`, if they are ascending and disjoint.
+fn list_nodes(changes: &[Change]) -> Result<Vec<NodeId>> {
+    let nodes: Vec<NodeId> = changes.iter().map(|change| change.node).collect();
+    nodes.iter().try_for_each(|node| check_node(*node))?;
+    if !nodes.is_sorted_by(|first, second| first.get_segments().end <= second.get_segments().start)
+    {
+        return Err(StoreError::InvalidArgument("changes must be ascending, disjoint nodes"));
+    }
+    Ok(nodes)
+}
+
+impl Transition {
+    /// Applies `root` with `tree`, if they match and the version does not fall.
+    pub fn install_tree(&mut self, root: &Arc<SignedRoot>, tree: Tree) -> Result<()> {
+        let (version, applied) = (root.version, self.state.get_applied_version());
+        let applied_root = self.state.applied_root.clone();
+        if version <= applied && applied_root.as_ref().is_none_or(|old| old.content != root.content)
+        {
+            return Err(StoreError::VersionMismatch { version, applied });
+        }
+        if tree.compute_root_hash() != root.tree_root {
+            return Err(StoreError::PayloadMismatch { node: NodeId::ROOT });
+        }
+        let kept_root = applied_root.filter(|old| !root.supersedes_root(Some(old)));
+        self.state.apply_root(kept_root.as_ref().unwrap_or(root), tree);
+        Ok(())
+    }
+
+    /// Returns the applied tree with the changes of the accepted proposal.
+    pub fn build_accepted_tree(&mut self) -> Result<Tree> {
+        let accepted = self.state.accepted.as_ref().ok_or(StoreError::ProposalUnavailable)?;
+        let nodes = list_nodes(&accepted.proposal.body.changes)?;
+        self.editor.graft_nodes(&self.state.tree, &accepted.payload, &nodes)
+    }
+
+    /// Returns whether `root` has any effect.
+    fn record_root(&mut self, root: &Arc<SignedRoot>) -> Result<bool> {
+        let names_accepted =
+            self.state.accepted.as_ref().map(|next| next.digest == root.proposal_digest);
+        let tree =
+            (names_accepted == Some(true)).then(|| self.build_accepted_tree()).transpose()?;
+        let tree = tree.filter(|tree| tree.compute_root_hash() == root.tree_root);
+        let state = &mut self.state;
+        let (applied_root, latest_root) =
+            (state.applied_root.as_deref(), state.latest_root.as_deref());
+        let matches_accepted = names_accepted.map(|_| tree.is_some());
+        let effect = RootEffect::classify(root, applied_root, latest_root, matches_accepted);
+        match effect.data {
+            DataEffect::None if !effect.sets_latest_root => return Ok(false),
+            DataEffect::None => {}
+            DataEffect::ReplaceCertified => state.applied_root = Some(root.clone()),
+            DataEffect::DropAccepted => state.accepted = None,
+            DataEffect::Delete => {
+                state.apply_root(root, Tree::default());
+                state.drop_trees();
+            }
+            DataEffect::ApplyAccepted => {
+                let (accepted, tree) =
+                    state.accepted.take().zip(tree).expect("the proposal matches");
+                self.added_record_count = accepted.payload.count_records();
+                if let Some((staging_id, hash)) = accepted.staging
+                    && state.stagings.get(&staging_id).is_some_and(|next| next.has_sealed(hash))
+                {
+                    Arc::make_mut(&mut state.stagings).remove(&staging_id);
+                }
+                state.apply_root(root, tree);
+            }
+        }
+        state.raise_latest_root(root);
+        Ok(true)
+    }
+}
+
+impl ShareGuard<'_> {
+    pub(super) fn begin_transition(&self, reader: Reader, group_hashes: GroupHashes) -> Transition {
+        let reader = TreeReader { reader, geometry: self.share.geometry };
+        let editor = Editor { reader, group_hashes, dirty_bytes: 0 };
+        Transition { state: self.core.state.clone(), editor, added_record_count: 0 }
+    }
+
+    pub(super) fn begin_live_transition(&self, group_hashes: GroupHashes) -> Transition {
+        self.begin_transition(
+            Reader::for_request(&self.share.context, IoMode::Blocking),
+            group_hashes,
+        )
+    }
+
+    /// Builds the tree that has only `changes`. Those that no run touches come from the staging.
+    ///
+    /// It also returns the staging's tree, if that is needed.
+    fn build_payload(
+        &self,
+        next: &mut Transition,
+        changes: &[Change],
+        runs: &[LoggedRun],
+        staging_id: Option<StagingId>,
+    ) -> Result<(Tree, Option<Tree>)> {
+        let (nodes, (mut payload, ranges)) =
+            (list_nodes(changes)?, self.share.build_run_tree(runs)?);
+        let (mut staged_nodes, mut covered_count) = (Vec::new(), 0);
+        for change in changes {
+            let segments = change.node.get_segments();
+            let later = &ranges[ranges.partition_point(|range| range.end <= segments.start)..];
+            let overlaps = later.iter().map_while(|range| range.intersect(segments));
+            let count: u64 = overlaps.map(|overlap| overlap.count_segments()).sum();
+            covered_count += count;
+            staged_nodes.extend((count == 0 && !change.hash.is_hole()).then_some(change.node));
+        }
+        if covered_count < ranges.iter().map(|range| range.count_segments()).sum() {
+            return Err(StoreError::PayloadMismatch { node: NodeId::ROOT });
+        }
+        let mut staged_tree = None;
+        if let Some(staging_id) = staging_id.filter(|_| !staged_nodes.is_empty()) {
+            let tree = staged_tree.insert(next.state.get_sealed_staging(staging_id)?.tree.clone());
+            payload = next.editor.graft_nodes(&payload, tree, &staged_nodes)?;
+        }
+        if next.editor.group_hashes.is_computed() {
+            let hashes = run_inline(next.editor.reader.find_hashes(&payload, &nodes))?;
+            if let Some((change, _)) = changes.iter().zip(hashes).find(|pair| pair.0.hash != pair.1)
+            {
+                return Err(StoreError::PayloadMismatch { node: change.node });
+            }
+        }
+        Ok((payload, staged_tree))
+    }
+
+    /// Returns `target` with only the hashes of `changes`, which are groups or larger.
+    pub(super) fn graft_hashes(
+        &self,
+        editor: &mut Editor,
+        target: &Tree,
+        changes: &[Change],
+    ) -> Result<Tree> {
+        let (nodes, geometry) = (list_nodes(changes)?, self.share.geometry);
+        let lost = changes.iter().filter(|change| !change.hash.is_hole());
+        let subtrees: Vec<_> =
+            lost.map(|change| (change.node, Link::from_hash(change.hash))).collect();
+        if subtrees.iter().any(|(node, _)| node.level < geometry.get_group_level()) {
+            return Err(StoreError::InvalidArgument(
+                "a node without content is smaller than a group",
+            ));
+        }
+        editor.graft_nodes(target, &Tree::from_subtrees(geometry, &subtrees), &nodes)
+    }
+
+    /// Computes the effect of `entry` without changing the share. `None` means no effect.
+    pub(super) fn prepare_transition(
+        &self,
+        mut next: Transition,
+        entry: &Entry,
+    ) -> Result<Option<Transition>> {
+        match entry {
+            Entry::Create { control, .. } | Entry::SetControl(control) => {
+                next.state.control = control.clone();
+            }
+            Entry::Remove => next.state.status = Status::Removed,
+            Entry::MarkLost => next.state.status = Status::Lost,
+            Entry::Accept { proposal, runs, staging_id } => {
+                let (payload, staged_tree) =
+                    self.build_payload(&mut next, &proposal.body.changes, runs, *staging_id)?;
+                let staging = staging_id.zip(staged_tree.map(|tree| tree.top.hash));
+                let (proposal, digest) = (proposal.clone(), proposal.body.compute_digest());
+                next.state.accepted = Some(Accepted { proposal, digest, staging, payload });
+            }
+            Entry::Reaccept(proposal) => {
+                let accepted =
+                    next.state.accepted.as_mut().ok_or(StoreError::ProposalUnavailable)?;
+                accepted.proposal = proposal.clone();
+            }
+            Entry::RecordRoot(root) => return Ok(next.record_root(root)?.then_some(next)),
+            Entry::RaiseRoot(root) => next.state.raise_latest_root(root),
+            Entry::Install { root, changes, runs } => {
+                let (payload, _) = self.build_payload(&mut next, changes, runs, None)?;
+                let tree =
+                    next.editor.graft_nodes(&next.state.tree, &payload, &list_nodes(changes)?)?;
+                next.added_record_count = payload.count_records();
+                next.install_tree(root, tree)?;
+            }
+            Entry::AddHistory(_) => {}
+            Entry::Release(changes) => {
+                next.state.tree = self.graft_hashes(&mut next.editor, &next.state.tree, changes)?;
+            }
+            Entry::CreateStaging(staging_id, base) => next.state.create_staging(*staging_id, *base),
+            Entry::StageRecords(staging_id, runs) => {
+                self.stage_runs(&mut next, *staging_id, runs)?
+            }
+            Entry::StageHash(staging_id, change) => {
+                self.stage_hash(&mut next, *staging_id, *change)?
+            }
+            Entry::SealStaging(staging_id) => {
+                next.state.get_open_staging(*staging_id)?.is_sealed = true
+            }
+            Entry::InstallStaging(staging_id, root) => next.install_staging(*staging_id, root)?,
+            Entry::DiscardStaging(staging_id) => {
+                Arc::make_mut(&mut next.state.stagings).remove(staging_id);
+            }
+            Entry::Pin { pin_id, version, ttl_ms } => {
+                let pins = Arc::make_mut(&mut next.state.pins);
+                // Replay lacks the tree only if a later entry ends the pin.
+                match self.core.build_pin(*version, *ttl_ms) {
+                    Some(pin) => pins.insert(*pin_id, pin),
+                    None => pins.remove(pin_id),
+                };
+            }
+            Entry::Unpin(pin_id) => drop(Arc::make_mut(&mut next.state.pins).remove(pin_id)),
+        }
+        Ok(Some(next))
+    }
+
+    fn retain_version(&mut self, version: Version, tree: Tree) {
+        let byte_count = (usize::from(tree.level) + 1) * Link::NODE_BYTES;
+        let _memory = self.share.context.retained_bytes.charge_amount(byte_count as u64);
+        self.core
+            .retained
+            .insert(version, Retained { tree, replaced_time: Instant::now(), _memory });
+    }
+
+    /// Makes `state` current.
+    fn commit_state(&mut self, position: LogPosition, mut state: State, added_record_count: u64) {
+        let (context, geometry) = (&self.share.context, self.share.geometry);
+        state.position = position;
+        if state.status != Status::Intact {
+            state.drop_trees();
+        }
+        let ends_data = state.status != Status::Intact || state.is_deleted();
+        let freed_count = self.core.state.count_records().saturating_sub(state.count_records());
+        let frees_space = freed_count * geometry.get_slot_bytes() as u64 >= MIN_URGENT_FREED_BYTES
+            || (ends_data && freed_count > 0);
+        let interval = context.options.checkpoint_interval;
+        context.schedule_checkpoint(if frees_space {
+            interval.min(FREEING_DELAY)
+        } else {
+            interval
+        });
+        if !self.core.is_active {
+            context.dirty_bytes.add_amount(INDEX_PAGE_MEMORY_BYTES);
+        }
+        self.activate_share();
+        self.share.status.store(state.status as u8, Ordering::Release);
+        let (version, record_count) = (state.get_applied_version(), state.tree.count_records());
+        let previous = std::mem::replace(&mut self.core.state, state);
+        let Core { state, staging_uses, .. } = &mut *self.core;
+        staging_uses.retain(|staging_id, _| state.stagings.contains_key(staging_id));
+        if ends_data {
+            self.core.retained.clear();
+        } else if (Version(1)..version).contains(&previous.get_applied_version()) {
+            self.core.replaced_record_count +=
+                (previous.tree.count_records() + added_record_count).saturating_sub(record_count);
+            self.retain_version(previous.get_applied_version(), previous.tree);
+        }
+    }
+
+    /// Logs `entry`, unless it is replayed at `replayed_position`, and applies `next`.
+    pub(super) fn commit_entry(
+        &mut self,
+        entry: Entry,
+        next: Transition,
+        replayed_position: Option<LogPosition>,
+    ) -> Result<()> {
+        let (context, Transition { mut state, editor, added_record_count }) =
+            (&self.share.context, next);
+        let (roots, control_bytes) = match &entry {
+            Entry::Create { control, .. } | Entry::SetControl(control) => {
+                (Vec::new(), Some(control.len() + super::SHARE_MEMORY_BYTES))
+            }
+            Entry::RecordRoot(root)
+            | Entry::RaiseRoot(root)
+            | Entry::Install { root, .. }
+            | Entry::InstallStaging(_, root) => (vec![root.clone()], None),
+            Entry::AddHistory(roots) => (roots.clone(), None),
+            _ => (Vec::new(), None),
+        };
+        // The charges precede the append, which consumes the entry. The checkpoint releases them
+        // even if the append fails.
+        context.schedule_checkpoint(context.options.checkpoint_interval);
+        self.share.charge_runs(entry.get_runs());
+        let memory_bytes = roots.len() * ROOT_MEMORY_BYTES + control_bytes.unwrap_or(0);
+        context.dirty_bytes.add_amount((editor.dirty_bytes + memory_bytes) as u64);
+        let logged = LoggedEntry { entry, group_hashes: editor.group_hashes.into_hashes() };
+        let append_entry = || context.log.append_entry(self.share.file_id, logged);
+        let position = replayed_position.map_or_else(append_entry, Ok)?;
+        if !roots.is_empty() || control_bytes.is_some() {
+            state.root_position = position;
+        }
+        self.commit_state(position, state, added_record_count);
+        self.add_recent_roots(roots);
+        Ok(())
+    }
+
+    /// Validates `entry`, logs it and applies it.
+    pub(crate) fn submit_entry(&mut self, entry: Entry) -> Result<()> {
+        let next = self.begin_live_transition(GroupHashes::Computed(Vec::new()));
+        let next = self.prepare_transition(next, &entry)?;
+        next.map_or(Ok(()), |next| self.commit_entry(entry, next, None))
+    }
+
+    /// Applies something that is already in the log.
+    pub(crate) fn replay_entry(
+        &mut self,
+        position: LogPosition,
+        item: Replayed<LoggedEntry>,
+    ) -> Result<()> {
+        if let Replayed::Entry(LoggedEntry { entry, group_hashes }) = item
+            && (self.core.state.status == Status::Intact || matches!(entry, Entry::Remove))
+        {
+            // The version may have been retained when a later entry pinned it again.
+            if let Entry::Pin { pin_id, .. } | Entry::Unpin(pin_id) = &entry
+                && let Some(pin) = self.core.state.pins.get(pin_id)
+            {
+                self.retain_version(pin.version, pin.tree.clone());
+            }
+            let reader = Reader::for_store(&self.share.context, IoMode::Blocking);
+            let next = self.begin_transition(reader, GroupHashes::from_hashes(group_hashes));
+            match self.prepare_transition(next, &entry) {
+                Ok(Some(next)) => return self.commit_entry(entry, next, Some(position)),
+                Err(error) if error.is_inconclusive() => return Err(error),
+                // Only entries with an effect are logged, so the share differs from what it was.
+                Ok(None) | Err(_) => {}
+            }
+        }
+        self.commit_state(position, State { status: Status::Lost, ..self.core.state.clone() }, 0);
+        Ok(())
+    }
+
+    /// Prepares a replayed share for use.
+    pub(crate) fn finish_replay(&mut self) {
+        // An interrupted checkpoint may have overwritten records of any earlier version.
+        self.core.retained.clear();
+        self.renew_accepted_staging();
+    }
+}

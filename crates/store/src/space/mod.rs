@@ -1,0 +1,14 @@
+//! Address spaces on the disk, and their allocation.
+
+mod allocator;
+mod extent_set;
+mod volume;
+
+pub(crate) use allocator::{Allocator, SavedAllocator};
+pub(crate) use extent_set::{Extent, ExtentSet};
+pub(crate) use volume::{Volume, create_first_file};
+
+/// The most files of one volume.
+const MAX_FILE_COUNT: u64 = 64;
+/// The largest file of a volume. All its files together have 2^40 sectors.
+pub(crate) const MAX_DATA_FILE_BYTES: u64 = 8 << 40;

@@ -1,0 +1,190 @@
+//! A group: the records of up to 16 consecutive segments, each stored beside its leaf hash.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use truckee_format::{Hash, NodeId, hash_level};
+
+use super::{Content, Geometry, Link, Location, MAX_GROUP_LEVEL};
+use crate::context::Context;
+use crate::space::Extent;
+
+const MAX_SLOT_COUNT: usize = 1 << MAX_GROUP_LEVEL;
+
+/// Where the leaf hash and the record of one segment are.
+#[derive(Clone)]
+pub(crate) enum Slot {
+    Hole,
+    Memory(Arc<(Hash, Bytes)>),
+    /// In the slot with the same index of this stored group.
+    Stored(Location),
+    /// In the slot with the same index of this group, which may be written to a new location.
+    Inherited(Arc<Link>),
+}
+
+impl Slot {
+    pub fn is_hole(&self) -> bool {
+        matches!(self, Self::Hole)
+    }
+
+    /// Returns this slot, whose index is `index`, without inheritance.
+    fn resolve_slot(&self, index: usize) -> Self {
+        let mut slot = self.clone();
+        while let Self::Inherited(link) = &slot {
+            slot = match link.get_content() {
+                Content::Stored(location) => Self::Stored(location),
+                Content::Group(group) => group.slots[index].clone(),
+                _ => unreachable!("slots are inherited only from groups"),
+            };
+        }
+        slot
+    }
+
+    /// Returns the leaf hash and the record of a resolved slot, given its group in `contents`.
+    fn read_content(
+        &self,
+        geometry: Geometry,
+        index: usize,
+        contents: &BTreeMap<Extent, Bytes>,
+    ) -> Option<(Hash, Bytes)> {
+        match self {
+            Self::Memory(content) => Some((content.0, content.1.clone())),
+            Self::Stored(location) => {
+                let bytes = contents.get(&location.get_group_extent(geometry))?;
+                let slot = bytes.get(location.locate_slot(geometry, index)..)?;
+                let (hash, rest) = slot.split_first_chunk()?;
+                Some((Hash(*hash), bytes.slice_ref(rest.get(..geometry.get_record_bytes())?)))
+            }
+            Self::Hole | Self::Inherited(_) => None,
+        }
+    }
+
+    /// Appends the stored form of a resolved slot. One that the disk has lost becomes zeros, which
+    /// leaves its group damaged.
+    pub fn encode_slot(
+        &self,
+        geometry: Geometry,
+        index: usize,
+        contents: &BTreeMap<Extent, Bytes>,
+        output: &mut Vec<u8>,
+    ) {
+        let end = output.len() + geometry.get_slot_bytes();
+        if let Some((hash, record)) = self.read_content(geometry, index, contents) {
+            output.extend_from_slice(&hash.0);
+            output.extend_from_slice(&record);
+        }
+        output.resize(end, 0);
+    }
+}
+
+/// Iterates over the stored groups that resolved `slots` refer to, with repetitions.
+pub(crate) fn list_source_extents(
+    geometry: Geometry,
+    slots: &[Slot],
+) -> impl Iterator<Item = Extent> {
+    let mut previous = Location::NONE;
+    slots.iter().filter_map(move |slot| match *slot {
+        Slot::Stored(location) if location != std::mem::replace(&mut previous, location) => {
+            Some(location.get_group_extent(geometry))
+        }
+        _ => None,
+    })
+}
+
+/// A group that is not written yet.
+pub(crate) struct DirtyGroup {
+    slots: Vec<Slot>,
+    /// The store's generation when the group was built, or `None` if a direct write stores it.
+    generation: Option<u64>,
+}
+
+impl DirtyGroup {
+    pub fn new(context: &Context, slots: Vec<Slot>, is_direct: bool) -> Self {
+        Self { slots, generation: (!is_direct).then(|| context.generation.load(Ordering::Relaxed)) }
+    }
+
+    pub fn get_slot_mask(&self) -> u16 {
+        self.slots.iter().rev().fold(0, |mask, slot| mask << 1 | u16::from(!slot.is_hole()))
+    }
+
+    pub fn resolve_slots(&self) -> Vec<Slot> {
+        self.slots.iter().enumerate().map(|(index, slot)| slot.resolve_slot(index)).collect()
+    }
+}
+
+impl Link {
+    /// Returns the resolved slots of a group, or `None` if its content is lost.
+    pub fn resolve_slots(&self, geometry: Geometry) -> Option<Vec<Slot>> {
+        let indexes = 0..geometry.get_slot_count();
+        match self.get_content() {
+            Content::Hole => Some(indexes.map(|_| Slot::Hole).collect()),
+            Content::Stored(location) => {
+                let build_slot = |index: usize| match location.get_slot_mask() >> index & 1 {
+                    0 => Slot::Hole,
+                    _ => Slot::Stored(location),
+                };
+                Some(indexes.map(build_slot).collect())
+            }
+            Content::Group(group) => Some(group.resolve_slots()),
+            Content::Lost | Content::InTile(..) | Content::Branch(_) => None,
+        }
+    }
+
+    /// Returns the slots of a group for use in a new group.
+    ///
+    /// A group that is being written may move, and what it refers to may then be freed. So its slots
+    /// are inherited. All others are copied, which keeps the chain short however often they change.
+    pub(super) fn derive_slots(&self, context: &Context, geometry: Geometry) -> Option<Vec<Slot>> {
+        let Content::Group(group) = self.get_content() else { return self.resolve_slots(geometry) };
+        if group.generation >= Some(context.frozen_generation.load(Ordering::Relaxed)) {
+            return Some(group.slots.clone());
+        }
+        let inherited = Slot::Inherited(Arc::new(self.clone()));
+        let derive_slot = |slot: &Slot| if slot.is_hole() { Slot::Hole } else { inherited.clone() };
+        Some(group.slots.iter().map(derive_slot).collect())
+    }
+}
+
+/// A group whose leaf hashes have been checked against its link.
+pub(super) struct LoadedGroup {
+    level: u8,
+    /// In heap order.
+    hashes: [Hash; 2 * MAX_SLOT_COUNT],
+    /// Empty for a hole.
+    records: [Bytes; MAX_SLOT_COUNT],
+}
+
+impl LoadedGroup {
+    /// Returns `None` if a slot is unreadable, or the leaves do not hash to `expected_hash`.
+    pub fn from_slots(
+        geometry: Geometry,
+        slots: &[Slot],
+        contents: &BTreeMap<Extent, Bytes>,
+        expected_hash: Hash,
+    ) -> Option<Self> {
+        let (level, (hashes, records)) = (geometry.get_group_level(), Default::default());
+        let mut group = Self { level, hashes, records };
+        for (index, slot) in slots.iter().enumerate().filter(|(_, slot)| !slot.is_hole()) {
+            let content = slot.read_content(geometry, index, contents);
+            (group.hashes[slots.len() + index], group.records[index]) =
+                content.filter(|(hash, _)| !hash.is_hole())?;
+        }
+        for row_start in (0..level).rev().map(|depth| 1usize << depth) {
+            let (upper, lower) = group.hashes.split_at_mut(2 * row_start);
+            hash_level(&lower[..2 * row_start], &mut upper[row_start..]);
+        }
+        (group.hashes[1] == expected_hash).then_some(group)
+    }
+
+    /// Returns the hash of a node within the group.
+    pub fn get_hash(&self, node: NodeId) -> Hash {
+        let width = 1 << (self.level - node.level);
+        self.hashes[width + node.index as usize % width]
+    }
+
+    pub fn get_record(&self, segment: u64) -> &[u8] {
+        &self.records[segment as usize % (1 << self.level)]
+    }
+}
