@@ -10,7 +10,8 @@ use crate::{Result, StoreError};
 
 /// The version of a frame's content. Every version keeps the checksum, the length and this byte, so
 /// that any release can tell a newer frame from a corrupt one.
-pub(crate) type FrameVersion = VersionByte<2>;
+pub(crate) type FrameVersion = VersionByte<FRAME_VERSION>;
+const FRAME_VERSION: u8 = 2;
 
 /// The bytes that a frame adds to its content.
 pub(crate) const FRAME_OVERHEAD_BYTES: usize = 13;
@@ -21,7 +22,7 @@ pub(crate) fn compute_checksum(bytes: &[u8], seed: u64) -> u64 {
 
 /// Frames `content`. The checksum covers everything after itself.
 pub(crate) fn encode_frame(content: &impl BorshSerialize, seed: u64) -> Vec<u8> {
-    let mut frame = truckee_format::encode_to_vec(&(0u64, 0u32, FrameVersion::default(), content));
+    let mut frame = truckee_format::encode_to_vec(&(0u64, 0u32, FRAME_VERSION, content));
     let length = frame.len() as u32;
     frame[8..12].copy_from_slice(&length.to_le_bytes());
     let checksum = compute_checksum(&frame[8..], seed);
@@ -46,8 +47,17 @@ pub(crate) fn decode_frame<T: BorshDeserialize>(
     seed: u64,
     structure: impl Display,
 ) -> Result<Option<T>> {
+    decode_versioned_frame::<FRAME_VERSION, T>(bytes, seed, structure)
+}
+
+/// Like [`decode_frame`], for a frame of `VERSION`.
+pub(crate) fn decode_versioned_frame<const VERSION: u8, T: BorshDeserialize>(
+    bytes: &[u8],
+    seed: u64,
+    structure: impl Display,
+) -> Result<Option<T>> {
     let Some(versioned_content) = verify_frame(bytes, seed) else { return Ok(None) };
-    match borsh::from_slice::<(FrameVersion, T)>(versioned_content) {
+    match borsh::from_slice::<(VersionByte<VERSION>, T)>(versioned_content) {
         Ok((_, content)) => Ok(Some(content)),
         Err(cause) => Err(StoreError::from_decode_error(structure, cause)),
     }

@@ -16,6 +16,7 @@ mod disk;
 mod error;
 mod log;
 mod maintenance;
+mod migration;
 mod options;
 mod position;
 mod reader;

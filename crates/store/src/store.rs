@@ -53,9 +53,10 @@ pub struct Store(Arc<Maintenance>);
 impl Store {
     /// Opens or creates a store and replays its log. Blocks.
     ///
-    /// The work follows the log size, not the bytes or the shares stored.
+    /// The work follows the log size, not the bytes or the shares stored. The exception is the
+    /// first open of a store of format 1, which rewrites it.
     pub fn open(disk: Arc<dyn Disk>, options: StoreOptions) -> Result<Self> {
-        Self::open_current(disk, options, 0)
+        crate::migration::open_store(disk, options)
     }
 
     /// Opens a store of the current format. A new one assigns positions above `first_position`.

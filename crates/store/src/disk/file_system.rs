@@ -86,6 +86,9 @@ impl Disk for FileSystemDisk {
     fn remove_file(&self, path: &str) -> io::Result<()> {
         match fs::remove_file(self.root.join(path)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::IsADirectory => {
+                fs::remove_dir(self.root.join(path))
+            }
             result => result,
         }
     }

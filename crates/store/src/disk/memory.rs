@@ -329,7 +329,9 @@ impl Disk for MemoryDisk {
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
         let change = NameChange { removed: Some(path.into()), added: None };
-        self.begin_operation()?.content.change_names(change);
+        let content = &mut self.begin_operation()?.content;
+        content.directories.remove(path);
+        content.change_names(change);
         Ok(())
     }
 

@@ -67,7 +67,7 @@ pub trait Disk: Send + Sync + 'static {
     }
     /// Creates an empty file, replacing any file at `path`.
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>>;
-    /// Removes a file. A missing file is not an error.
+    /// Removes a file or an empty directory. A missing one is not an error.
     fn remove_file(&self, path: &str) -> io::Result<()>;
     /// Renames a file within its directory, atomically replacing `destination`.
     fn rename_file(&self, source: &str, destination: &str) -> io::Result<()>;

@@ -47,6 +47,12 @@ impl ShareGuard<'_> {
         Ok(self.build_view(tree, IoMode::Async(priority)))
     }
 
+    /// Returns the hash of `node` in a staging. Blocks.
+    pub(crate) fn get_staged_hash(&self, staging_id: StagingId, node: NodeId) -> Result<Hash> {
+        let tree = self.core.state.get_staging(staging_id)?.tree.clone();
+        Ok(run_inline(self.build_view(tree, IoMode::Blocking).get_node_hashes(&[node]))?[0])
+    }
+
     /// Like [`TreeView::read_range`], but it blocks on a cache miss.
     pub fn read_range(
         &self,

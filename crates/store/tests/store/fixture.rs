@@ -28,10 +28,15 @@ pub const fn build_file_id(number: u8) -> FileId {
     FileId(PublicKey([number; 32]))
 }
 
+/// Returns the default encoding as a stored file has it: not adaptive.
+fn build_encoding() -> Encoding {
+    Encoding::new(3, 10, 2, 4096).unwrap()
+}
+
 /// Any bytes are a valid record: they determine the segment hash.
 fn build_record(tag: u64, segment: u64) -> Vec<u8> {
     let pattern = [(!tag).to_le_bytes(), segment.to_le_bytes()].concat();
-    pattern.repeat(Encoding::default().record_bytes() / pattern.len())
+    pattern.repeat(build_encoding().record_bytes() / pattern.len())
 }
 
 /// One version of a share: the tag and hash of each segment that is not a hole.
@@ -112,7 +117,7 @@ impl Content {
         written: impl IntoIterator<Item = u64>,
         tag: u64,
     ) -> Candidate {
-        let encoding = Encoding::default();
+        let encoding = build_encoding();
         let mut content = self.clone();
         content.segments.retain(|segment, _| !(replaced.start..replaced.end).contains(segment));
         for segment in written {
@@ -224,7 +229,7 @@ impl RunningStore {
     }
 
     pub fn create_share(&self, file_id: FileId) -> Arc<Share> {
-        self.store.create_share(file_id, Encoding::default(), SHARE_INDEX, Bytes::new()).unwrap()
+        self.store.create_share(file_id, build_encoding(), SHARE_INDEX, Bytes::new()).unwrap()
     }
 
     pub fn get_share(&self) -> Arc<Share> {

@@ -5,6 +5,7 @@ mod corruption;
 mod descriptors;
 mod file_system;
 mod fixture;
+mod migration;
 mod model;
 mod space;
 mod unknown_formats;
