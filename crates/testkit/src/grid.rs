@@ -19,7 +19,7 @@ use truckee_transport::{Link, Pool, PoolOptions, RosterCell, ServeBudget, serve_
 use crate::disk::Fenced;
 use crate::interceptor::limit_wire_version;
 use crate::rot::RotTracker;
-use crate::{Interceptor, InterceptorSlot, Latency, Node, Process, Random, SimulatedNetwork};
+use crate::{Interceptor, InterceptorSlot, Latency, Liar, Node, Process, Random, SimulatedNetwork};
 
 /// The shape of a [`SimulatedGrid`].
 #[derive(Clone, Debug)]
@@ -352,6 +352,13 @@ impl SimulatedGrid {
     /// Sets or removes the interceptor of `server`. It sees only the links that are opened later.
     pub fn set_interceptor(&self, server: usize, interceptor: Option<Arc<dyn Interceptor>>) {
         self.get_machine(server).interceptor.set_interceptor(interceptor);
+    }
+
+    /// Makes `server` lie. Until the server restarts, the liar can also call its peers.
+    pub fn install_liar(&self, server: usize, liar: Arc<Liar>) {
+        let Machine { key, pool, interceptor, .. } = self.get_machine(server);
+        liar.set_server(key, pool.expect("every server has been started"));
+        interceptor.set_interceptor(Some(liar));
     }
 
     /// Returns each server that has stopped by itself since the last call, with its error.

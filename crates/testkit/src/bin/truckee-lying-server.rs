@@ -39,6 +39,7 @@ async fn serve_as_liar(config_path: PathBuf, liar: Arc<Liar>) -> anyhow::Result<
     let pool = config.connect_pool()?;
     let (roster, address) =
         (pool.get_roster_cell(), config.get_listen_address(&pool.get_roster())?);
+    liar.set_server(config.private_key.clone(), pool.clone());
     let disk = Arc::new(FileSystemDisk::open(&config.data_directory)?);
     let (entropy, options) = (Entropy::from_system(), ServerOptions::default());
     let server = Server::open(config.private_key.clone(), disk, pool, entropy, options)?;

@@ -7,7 +7,10 @@ use parking_lot::{Mutex, MutexGuard};
 use truckee_format::{
     Encoding, FileId, RangeData, SegmentRange, ShareIndex, SignedBallot, SignedProposal, SignedRoot,
 };
-use truckee_protocol::{FileRequest, SignedPlacement};
+use truckee_protocol::{
+    Confirmation, Epoch, FastVotes, FileRequest, LeaseClaim, LeaseRequest, RecoveryRequest,
+    RecoveryStep, SignedPlacement,
+};
 
 /// The most records of each kind that are kept. The oldest half is never evicted.
 const MAX_RECORD_COUNT: usize = 32;
@@ -27,6 +30,11 @@ pub(super) struct FileRecords {
     pub(super) roots: Vec<Arc<SignedRoot>>,
     pub(super) ballots: Vec<SignedBallot>,
     pub(super) proposals: Vec<Arc<SignedProposal>>,
+    /// Confirmations and recovery ballots, as a report would carry them.
+    pub(super) votes: Vec<FastVotes>,
+    /// The results of the coalition's own recoveries. Their certificates may be invalid.
+    pub(super) certified_roots: Vec<Arc<SignedRoot>>,
+    pub(super) claims: Vec<Arc<LeaseClaim>>,
     pub(super) ranges: Vec<RangeRecord>,
 }
 
@@ -34,6 +42,24 @@ impl FileRecords {
     pub(super) fn get_encoding(&self) -> Option<Encoding> {
         let root_encoding = self.roots.first().map(|root| root.encoding);
         root_encoding.or(self.placement.as_ref().map(|placement| placement.encoding))
+    }
+
+    pub(super) fn get_epoch(&self) -> Epoch {
+        self.placement.as_ref().map_or(Epoch(0), |placement| placement.epoch)
+    }
+
+    fn record_recovery(&mut self, request: &RecoveryRequest) {
+        let mut votes =
+            FastVotes { recovery_promise: Some(request.ballot.clone()), ..FastVotes::default() };
+        match request.step.clone() {
+            RecoveryStep::Promise => {}
+            RecoveryStep::Accept(promises) => votes.recovery_proposal = Some(promises),
+            RecoveryStep::Confirm(acceptances) => {
+                votes.confirmation = Some(Confirmation::Servers(acceptances))
+            }
+        }
+        push_distinct(&mut self.proposals, &request.ballot.origin);
+        push_distinct(&mut self.votes, &votes);
     }
 
     pub(super) fn get_newest_root(&self) -> Option<Arc<SignedRoot>> {
@@ -103,13 +129,31 @@ impl Coalition {
         let mut memory = self.0.lock();
         let records = memory.files.entry(file_id).or_default();
         match request {
-            FileRequest::Create(placement) => records.placement = Some(placement.clone()),
+            FileRequest::Create(placement) | FileRequest::InstallPlacement { placement, .. } => {
+                records.placement = Some(placement.clone())
+            }
             FileRequest::Promise { ballot, .. } => push_distinct(&mut records.ballots, ballot),
             FileRequest::Propose { parent, proposal, .. } => {
                 parent.iter().for_each(|root| push_distinct(&mut records.roots, root));
                 push_distinct(&mut records.proposals, proposal);
             }
+            FileRequest::PromiseWithLease { ballot, claim, .. } => {
+                push_distinct(&mut records.ballots, ballot);
+                push_distinct(&mut records.claims, claim);
+            }
+            FileRequest::Lease { request: LeaseRequest::Acquire(claim), .. } => {
+                push_distinct(&mut records.claims, claim)
+            }
+            FileRequest::Confirm(subject) => {
+                let confirmation = Some(Confirmation::Writer(subject.clone()));
+                push_distinct(
+                    &mut records.votes,
+                    &FastVotes { confirmation, ..Default::default() },
+                );
+            }
+            FileRequest::Recover(request) => records.record_recovery(request),
             FileRequest::Commit { root, .. }
+            | FileRequest::PublishRoot { root, .. }
             | FileRequest::Pin { root, .. }
             | FileRequest::ReadRange { root: Some(root), .. }
             | FileRequest::GetNodes { root: Some(root), .. } => {

@@ -6,7 +6,10 @@ use truckee_format::{
     Ballot, FileId, Hash, RangeData, SEGMENT_LIMIT, SegmentRange, Signable, Signed, SignedBallot,
     SignedRoot, SigningKey, Version, compute_segment_hashes,
 };
-use truckee_protocol::{AcceptorReport, FileRequest, Refusal, Reply, Response, get_root_version};
+use truckee_protocol::{
+    AcceptorReport, FileRequest, HeadReply, LeaseRequest, Refusal, Reply, Response,
+    get_root_version,
+};
 
 use super::coalition::{FileRecords, RangeRecord, push_distinct, push_record};
 use super::{Coalition, Lie};
@@ -18,6 +21,7 @@ pub(super) struct Forgery {
     pub(super) random: Random,
     pub(super) coalition: Coalition,
     pub(super) member_index: usize,
+    pub(super) server_key: Option<Arc<SigningKey>>,
     pub(super) file_id: FileId,
     pub(super) request: FileRequest,
 }
@@ -30,7 +34,7 @@ fn get_range_data(reply: &mut Reply) -> Option<&mut RangeData> {
     }
 }
 
-fn get_report(reply: &mut Reply) -> Option<&mut AcceptorReport> {
+pub(super) fn get_report(reply: &mut Reply) -> Option<&mut AcceptorReport> {
     match reply {
         Reply::Promised { report, .. } => Some(report),
         Reply::Head(head) => Some(&mut head.report),
@@ -74,11 +78,20 @@ fn replace_root(response: &mut Response, replacement: Option<Arc<SignedRoot>>) {
 
 impl Forgery {
     fn build_acknowledgement(&self) -> Option<Reply> {
-        match self.request {
+        match &self.request {
             FileRequest::Propose { .. } => Some(Reply::Accepted { proof: None, has_space: true }),
-            FileRequest::Commit { .. } | FileRequest::Stage { .. } | FileRequest::Pin { .. } => {
-                Some(Reply::Done)
+            FileRequest::Commit { .. }
+            | FileRequest::PublishRoot { .. }
+            | FileRequest::Confirm(_)
+            | FileRequest::Stage { .. }
+            | FileRequest::Pin { .. } => Some(Reply::Done),
+            FileRequest::Recover(request) => Some(Reply::Vote(
+                self.server_key.as_ref()?.sign_record(request.build_vote()).signature,
+            )),
+            FileRequest::Lease { request: LeaseRequest::List, .. } => {
+                Some(Reply::Leases(Vec::new()))
             }
+            FileRequest::Lease { .. } => Some(Reply::LeaseUpdated { latest_version: Version(0) }),
             _ => None,
         }
     }
@@ -167,7 +180,8 @@ impl Forgery {
                     }
                     Ok(reply) => {
                         if let Some(report) = get_report(reply) {
-                            report.accepted = self.random.find_item(&records.proposals);
+                            let proposal = self.random.find_item(&records.proposals);
+                            self.replace_proposal(records, report, proposal);
                         }
                     }
                     Err(_) => {}
@@ -185,7 +199,18 @@ impl Forgery {
             Lie::InventBallots => self.invent_ballot(records, response),
             Lie::ClaimProposals => self.claim_proposal(records, response),
             Lie::RefuseArbitrarily => *response = self.invent_refusal(records),
+            Lie::ForgeVotes => self.forge_votes(records, response),
+            Lie::InventLeases => self.invent_lease(records, response),
+            Lie::CoordinateRecoveries => {
+                if let Some(root) = records.certified_roots.last() {
+                    replace_root(response, Some(root.clone()));
+                    if matches!(response, Ok(Reply::Accepted { .. })) {
+                        *response = Err(Refusal::Superseded(root.clone()));
+                    }
+                }
+            }
             Lie::SwapPositions
+            | Lie::ClaimOldWireVersion
             | Lie::AcknowledgeWithoutStoring
             | Lie::WithholdReplies
             | Lie::StaySilent
@@ -313,20 +338,22 @@ impl Forgery {
     }
 
     fn promise_ballot(&mut self, records: &FileRecords, response: &mut Response) {
-        if let FileRequest::Promise { ballot, .. } = &self.request {
+        if let FileRequest::Promise { ballot, .. } | FileRequest::PromiseWithLease { ballot, .. } =
+            &self.request
+        {
             let latest_root = self.random.find_item(&records.roots);
             let (promised, applied_version) = (Some(ballot.clone()), Version(u64::MAX));
             let report =
                 AcceptorReport { promised, latest_root, applied_version, ..Default::default() };
             *response = Ok(Reply::Promised { report, has_space: true });
         } else if let Some(report) = response.as_mut().ok().and_then(get_report) {
-            (report.promised, report.accepted) = (None, None);
+            (report.promised, report.accepted, report.fast_votes) = Default::default();
         } else if let (Err(_), Some(reply)) = (&response, self.build_acknowledgement()) {
             *response = Ok(reply);
         }
     }
 
-    fn forge_ballot(&mut self, original: Option<&SignedBallot>) -> SignedBallot {
+    pub(super) fn forge_ballot(&mut self, original: Option<&SignedBallot>) -> SignedBallot {
         let next_counter = original.map_or(1, |ballot| ballot.counter.saturating_add(1));
         let counter = self.random.choose_item(&[next_counter, u64::MAX]);
         self.forge_signature(Ballot { counter, writer_id: u128::MAX }, original)
@@ -341,7 +368,11 @@ impl Forgery {
             Some(report) if self.random.generate_bool(50) => report.promised = Some(ballot),
             _ if matches!(
                 self.request,
-                FileRequest::Promise { .. } | FileRequest::Propose { .. }
+                FileRequest::Promise { .. }
+                    | FileRequest::PromiseWithLease { .. }
+                    | FileRequest::Propose { .. }
+                    | FileRequest::Confirm(_)
+                    | FileRequest::Recover(_)
             ) =>
             {
                 *response = Err(Refusal::Preempted(ballot));
@@ -351,11 +382,15 @@ impl Forgery {
     }
 
     fn claim_proposal(&mut self, records: &FileRecords, response: &mut Response) {
+        let head_version =
+            if let Ok(Reply::Head(head)) = response { head.version } else { Version(0) };
         let Some(report) = response.as_mut().ok().and_then(get_report) else { return };
-        let open_version = get_root_version(report.latest_root.as_ref()).get_next();
+        let open_version =
+            get_root_version(report.latest_root.as_ref()).max(head_version).get_next();
         let mut proposals = records.proposals.clone();
         proposals.retain(|proposal| proposal.body.version >= open_version);
-        report.accepted = self.random.find_item(&proposals);
+        let proposal = self.random.find_item(&proposals);
+        self.replace_proposal(records, report, proposal);
         if let Some(original) = records.proposals.last().filter(|_| self.random.generate_bool(20)) {
             let mut proposal = original.content.clone();
             proposal.ballot = report.promised.clone().unwrap_or(proposal.ballot);
@@ -366,7 +401,15 @@ impl Forgery {
 
     fn invent_refusal(&mut self, records: &FileRecords) -> Response {
         let root = self.random.find_item(&records.roots);
+        let build_head = |version| {
+            let (report, data) = (AcceptorReport::default(), Some(RangeData::default()));
+            Reply::Head(Box::new(HeadReply { version, is_root_durable: true, report, data }))
+        };
         let responses = [
+            Ok(build_head(Version(0))),
+            Ok(build_head(Version(u64::MAX))),
+            Err(Refusal::Recovering),
+            Err(Refusal::LeaseRevoked),
             Err(Refusal::NoSuchShare),
             Err(Refusal::Syncing),
             Err(Refusal::Behind),

@@ -1,20 +1,25 @@
 //! Servers that lie. Each wraps the production handler and holds no file's key.
 
 mod coalition;
+mod coordinator;
 mod forgery;
+mod votes;
 mod wire;
 
 use std::sync::Arc;
 
 pub use coalition::Coalition;
+use coordinator::LyingCoordinator;
 use forgery::Forgery;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use truckee_format::PublicKey;
-use truckee_protocol::Request;
-use truckee_transport::{Caller, Handler, Link, Outcome};
+use tokio::task::JoinHandle;
+use truckee_format::{FileId, PublicKey, SigningKey};
+use truckee_protocol::{Request, Role};
+use truckee_transport::{Caller, Handler, Link, Outcome, Pool};
 use wire::LyingStream;
 
+use crate::interceptor::limit_wire_version;
 use crate::{Interceptor, Random};
 
 /// One way to deviate from the protocol.
@@ -38,7 +43,8 @@ pub enum Lie {
     ReplayVersions,
     /// Returns the newest root that its coalition has seen, however few servers have it.
     LeakRoots,
-    /// Acknowledges proposals, commits, stagings and pins without storing them.
+    /// Acknowledges proposals, confirmations, recovery steps, roots, stagings, pins and leases without
+    /// storing them.
     AcknowledgeWithoutStoring,
     /// Promises and accepts every ballot, and hides the proposal that it holds.
     PromiseEveryWriter,
@@ -61,6 +67,16 @@ pub enum Lie {
     SendMalformedFrames,
     /// Announces frames, or lists within frames, of up to 4 GiB.
     SendHugeFrames,
+    /// Reports confirmations and recovery ballots that it forged or took from another proposal, and
+    /// signs other votes than those requested.
+    ForgeVotes,
+    /// Coordinates recoveries of any proposal, with or without enough votes, and reports their roots.
+    /// It needs [`Liar::set_server`].
+    CoordinateRecoveries,
+    /// Refuses writers with leases that it forged or replayed, and reports leases as revoked.
+    InventLeases,
+    /// Negotiates wire version 1.
+    ClaimOldWireVersion,
 }
 
 impl Lie {
@@ -101,13 +117,31 @@ pub struct Liar {
     coalition: Coalition,
     member_index: usize,
     random: Mutex<Random>,
+    server: Mutex<Option<(Arc<SigningKey>, Pool)>>,
+    recovery_task: Mutex<Option<JoinHandle<Option<()>>>>,
 }
 
 impl Liar {
     /// Creates a member of `coalition`. A liar that acts alone has a coalition of its own.
     pub fn new(strategy: Strategy, coalition: &Coalition, random: Random) -> Arc<Self> {
         let (coalition, member_index) = (coalition.clone(), coalition.add_member());
-        Arc::new(Self { strategy, coalition, member_index, random: Mutex::new(random) })
+        let (random, server, recovery_task) =
+            (Mutex::new(random), Mutex::default(), Mutex::default());
+        Arc::new(Self { strategy, coalition, member_index, random, server, recovery_task })
+    }
+
+    /// Lets the liar sign recovery votes with its server's `key`, and call its peers through `pool`.
+    pub fn set_server(&self, key: Arc<SigningKey>, pool: Pool) {
+        *self.server.lock() = Some((key, pool));
+    }
+
+    /// Starts a recovery of `file_id`, unless the last one is still running.
+    fn start_recovery(&self, file_id: FileId, pool: Pool, random: Random) {
+        let (mut task, coalition) = (self.recovery_task.lock(), self.coalition.clone());
+        if task.as_ref().is_none_or(JoinHandle::is_finished) {
+            let coordinator = LyingCoordinator { pool, coalition, file_id, random };
+            *task = Some(tokio::spawn(coordinator.run_attempt()));
+        }
     }
 
     /// Returns the lie for `caller_key`, if any, and a generator for its details.
@@ -134,13 +168,20 @@ impl Interceptor for Liar {
             return handler.handle_request(caller, request);
         };
         self.coalition.observe_request(file_id, &request);
-        let (lie, random) = self.choose_lie(caller.key);
+        let (lie, mut random) = self.choose_lie(caller.key);
+        let (server_key, pool) = self.server.lock().clone().unzip();
+        if let (Some(Lie::CoordinateRecoveries), Role::Client, Some(pool)) =
+            (lie, caller.role, pool)
+        {
+            self.start_recovery(file_id, pool, random.fork_generator());
+        }
         if lie == Some(Lie::WithholdReplies) {
             self.coalition.count_lie();
             return Outcome::Pending(std::future::pending().boxed());
         }
         let (coalition, member_index) = (self.coalition.clone(), self.member_index);
-        let mut forgery = Forgery { lie, random, coalition, member_index, file_id, request };
+        let mut forgery =
+            Forgery { lie, random, coalition, member_index, server_key, file_id, request };
         if let Some(response) = forgery.answer_without_storing() {
             return Outcome::Ready(response);
         }
@@ -157,6 +198,10 @@ impl Interceptor for Liar {
             (Some(lie), random) if lie.affects_stream() => {
                 self.coalition.count_lie();
                 Link { stream: Box::new(LyingStream::new(link.stream, lie, random)), ..link }
+            }
+            (Some(Lie::ClaimOldWireVersion), _) => {
+                self.coalition.count_lie();
+                limit_wire_version(link)
             }
             _ => link,
         }

@@ -38,6 +38,22 @@ pub enum Event {
     ProposalRecovered,
     /// That other writer was dead.
     DeadWriterRecovered,
+    /// A share was asked to accept a fast proposal.
+    FastProposal,
+    /// A share was asked to record a writer's confirmation.
+    ProposalConfirmed,
+    /// A writer was killed at the moment of an acknowledgement.
+    KilledAtAcknowledgement,
+    /// A reader waited for a pending proposal's root.
+    RootAwaited,
+    /// The first root of a version was a certified one.
+    RootCertified,
+    /// A share refused a ballot below its recovery ballot.
+    RefusedRecovering,
+    /// A client acquired a lease.
+    LeaseAcquired,
+    /// A write was refused because of another client's lease.
+    WriteLeased,
     /// A share was asked for the blocks of an uncommitted proposal.
     CandidateFetched,
     /// A share was asked to accept staged blocks.

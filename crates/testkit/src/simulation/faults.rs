@@ -30,6 +30,7 @@ pub(super) enum Fault {
     DenyQuorum,
     InterruptPhase,
     KillClient,
+    KillAtAcknowledgement,
     PauseClient,
     Lie,
     RollBackDisk,
@@ -52,7 +53,9 @@ pub(super) fn trigger_fault(world: &Arc<World>, client: (u64, Node), random: &mu
         let latency = injection.world.plan.grid.latency;
         let delay =
             injection.random.generate_delay(8 * (latency.base + latency.jitter).as_millis() as u64);
-        if !delay.is_zero() && fault != Fault::InterruptPhase {
+        if !delay.is_zero()
+            && !matches!(fault, Fault::InterruptPhase | Fault::KillAtAcknowledgement)
+        {
             sleep(delay).await;
         }
         injection.inject_fault(fault).await;
@@ -167,6 +170,7 @@ impl Injection {
             Fault::KillClient => {
                 network.kill_after_writes(self.client.1, self.random.generate_in(0..=30))
             }
+            Fault::KillAtAcknowledgement => self.kill_at_acknowledgement(&servers, duration).await,
             Fault::Lie => install_liars(&world, &mut self.random),
             Fault::RollBackDisk => self.roll_back_disk(servers[0], duration).await,
             Fault::RollBackDisks => roll_back_disks(&world, &mut self.random, duration).await,
@@ -258,6 +262,7 @@ impl Injection {
             Phase::Promise,
             Phase::Propose,
             Phase::Propose,
+            Phase::Confirm,
             Phase::Commit,
             Phase::Commit,
         ]);
@@ -279,10 +284,24 @@ impl Injection {
             sleep(duration).await;
             network.unblock_direction(&[node], &blocked_nodes);
         };
-        if phase == Phase::Commit && self.random.generate_bool(50) {
+        if phase != Phase::Promise && self.random.generate_bool(50) {
             futures::future::join(unblock, probe_version(&self.world)).await;
         } else {
             unblock.await;
+        }
+    }
+
+    /// Kills the client before it can publish its next acknowledged version. Then `servers` may fail.
+    async fn kill_at_acknowledgement(&mut self, servers: &[usize], duration: Duration) {
+        let (world, (sender, receiver)) = (self.world.clone(), oneshot::channel());
+        world.state.lock().acknowledgement_triggers.insert(self.client.0, sender);
+        let Ok(()) = receiver.await else { return };
+        let crashed_servers = self.random.choose_item(&[servers, &[]]);
+        let crash = self.crash_servers(Fault::CutPower, crashed_servers, duration);
+        if world.plan.profile == Profile::Tolerable {
+            crash.await;
+        } else {
+            futures::future::join(crash, probe_version(&world)).await;
         }
     }
 
@@ -319,12 +338,15 @@ pub(super) fn install_liars(world: &World, random: &mut Random) {
     if world.plan.profile == Profile::MinimalQuorums && random.generate_bool(70) {
         strategy = Strategy::from_lie(Lie::DenyHistory);
     }
+    if random.generate_bool(25) {
+        strategy.lies.push(Lie::CoordinateRecoveries);
+    }
     let colludes = random.generate_bool(70);
     tracing::info!(servers = ?world.unreliable_servers, ?strategy, colludes);
     for server in &world.unreliable_servers {
         let coalition = if colludes { world.coalition.clone() } else { Coalition::default() };
         let liar = Liar::new(strategy.clone(), &coalition, random.fork_generator());
-        world.grid.set_interceptor(*server, Some(world.observer.wrap_interceptor(Some(liar))));
+        world.observer.observe_server(&world.grid, *server, Some(liar));
         world.grid.get_network().reset_connections(world.grid.get_node(*server), 30);
     }
 }

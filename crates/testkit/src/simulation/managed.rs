@@ -97,7 +97,7 @@ impl Operator {
     fn replace_server(&mut self, server: usize) {
         let rack = self.world.grid.get_rack(server);
         let added = self.world.grid.add_server(0);
-        self.world.grid.set_interceptor(added, Some(self.world.observer.wrap_interceptor(None)));
+        self.world.observer.observe_server(&self.world.grid, added, None);
         self.update_roster(|roster| {
             (roster.servers[server].state, roster.servers[added].rack) = (ServerState::Lost, rack)
         });
@@ -223,7 +223,7 @@ impl Operator {
         let world = self.world.clone();
         heal_grid(&world)?;
         for server in &world.unreliable_servers {
-            world.grid.set_interceptor(*server, Some(world.observer.wrap_interceptor(None)));
+            world.observer.observe_server(&world.grid, *server, None);
             world.grid.get_network().reset_connections(world.grid.get_node(*server), 100);
         }
         // A restart clears the quarantines of the liars, which some files need as members.
@@ -309,16 +309,15 @@ async fn run_plan(plan: Plan) -> Result<Report> {
         Err(error) => Err(error),
     };
     // A safety violation is reported first, because it can explain a loss of liveness.
-    let placements = world.observer.list_placements();
+    let mut placements = world.observer.list_placements();
+    placements.retain(|placement| placement.epoch.0 > 0);
     let is_reduced = placements.iter().any(|placement| {
         usize::from(placement.quorums.write + placement.quorums.two_rack_shares)
             > placement.members.len()
     });
     let level = if is_reduced { Level::Promises } else { world.get_level() };
     check_history(&world.recorder.take_history(), level)?;
-    world.observer.check_roots(level)?;
-    let epochs: BTreeSet<_> = placements.iter().map(|it| (it.file_id, it.epoch)).collect();
-    ensure!(epochs.len() == placements.len(), "two placements were signed for one epoch");
+    world.observer.check_invariants(level)?;
     liveness?;
     let mut coverage = world.coverage.lock().clone();
     coverage.add_events(Event::PlacementChanged, placements.len() as u64);

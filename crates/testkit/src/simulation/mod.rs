@@ -5,6 +5,7 @@
 
 mod coverage;
 mod faults;
+mod ledger;
 mod losses;
 mod managed;
 mod observer;
@@ -51,7 +52,7 @@ async fn run_plan(plan: Plan) -> anyhow::Result<Report> {
     };
     // A safety violation is reported first, because it can explain a loss of liveness.
     check_history(&world.recorder.take_history(), world.get_level())?;
-    world.observer.check_roots(world.get_level())?;
+    world.observer.check_invariants(world.get_level())?;
     liveness?;
     let coverage = Arc::as_ref(&world.coverage).lock().clone();
     Ok(Report { trace_digest: world.grid.get_network().get_trace_digest(), coverage })

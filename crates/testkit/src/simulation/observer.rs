@@ -1,23 +1,28 @@
-//! Watches the requests that reach the servers, to count rare branches and to detect forks.
+//! Watches the requests that reach the servers, to count rare branches and to fill the ledger.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::ensure;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use truckee_checker::Level;
 use truckee_format::{FileId, PublicKey, SignedRoot, Version, View, WriteId};
-use truckee_protocol::{FileRequest, Placement, Refusal, Request, Role};
+use truckee_protocol::{
+    FileRequest, Placement, Rank, Refusal, Request, Response, Role, ServerId, ServerVote,
+    VerifiedRoster, VotePhase, VoteSubject,
+};
 use truckee_transport::{Caller, Handler, Link, Outcome};
 
+use super::ledger::Ledger;
 use super::{Coverage, Event};
-use crate::{Interceptor, Node, Process};
+use crate::{Interceptor, Liar, Node, Process, SimulatedGrid};
 
 /// A step of the write protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
     Promise,
     Propose,
+    Confirm,
     Commit,
 }
 
@@ -34,21 +39,21 @@ struct Observations {
     processes: BTreeMap<PublicKey, Process>,
     /// Everyone who has proposed each candidate, its author first.
     proposers: BTreeMap<WriteId, Vec<PublicKey>>,
-    roots: BTreeMap<(FileId, Version), Arc<SignedRoot>>,
-    forked_version: Option<Version>,
-    /// The distinct placements that managers have asked servers to install.
-    placements: Vec<Placement>,
+    ledger: Ledger,
 }
 
 #[derive(Clone)]
 pub(super) struct Observer {
     coverage: Arc<Mutex<Coverage>>,
     observations: Arc<Mutex<Observations>>,
+    roster: Arc<VerifiedRoster>,
 }
 
 impl Observer {
-    pub(super) fn new(coverage: Arc<Mutex<Coverage>>) -> Self {
-        Self { coverage, observations: Arc::default() }
+    pub(super) fn new(grid: &SimulatedGrid, coverage: Arc<Mutex<Coverage>>) -> Self {
+        let roster = VerifiedRoster::new(grid.get_authority().get_public_key(), grid.get_roster());
+        let roster = Arc::new(roster.expect("the roster is valid"));
+        Self { coverage, observations: Arc::default(), roster }
     }
 
     pub(super) fn add_client(&self, key: PublicKey, process: Process) {
@@ -76,34 +81,53 @@ impl Observer {
         observations.triggers.extract_if(.., is_due).for_each(|trigger| (trigger.action)());
     }
 
-    pub(super) fn wrap_interceptor(
+    /// Watches `server`, which from now on is honest or `liar`.
+    pub(super) fn observe_server(
         &self,
-        inner: Option<Arc<dyn Interceptor>>,
-    ) -> Arc<dyn Interceptor> {
-        Arc::new(ObservedServer { observer: self.clone(), inner })
+        grid: &SimulatedGrid,
+        server: usize,
+        liar: Option<Arc<Liar>>,
+    ) {
+        let id = grid.get_server_id(server);
+        if let Some(liar) = &liar {
+            self.observations.lock().ledger.liars.insert(id);
+            grid.install_liar(server, liar.clone());
+        }
+        let observed = ObservedServer { observer: self.clone(), id, inner: liar };
+        grid.set_interceptor(server, Some(Arc::new(observed)));
     }
 
-    /// Fails if two roots were signed for one version, even if no client saw both.
-    pub(super) fn check_roots(&self, level: Level) -> anyhow::Result<()> {
-        let version = self.observations.lock().forked_version.filter(|_| level != Level::Integrity);
-        ensure!(version.is_none(), "two roots were signed for {version:?}");
-        Ok(())
+    /// Fails if the ledger has seen an invariant broken, even if no client has.
+    pub(super) fn check_invariants(&self, level: Level) -> anyhow::Result<()> {
+        match &self.observations.lock().ledger.violation {
+            Some(violation) if level != Level::Integrity => anyhow::bail!("{violation}"),
+            _ => Ok(()),
+        }
     }
 
+    pub(super) fn observe_acknowledgement(&self, file_id: FileId, version: Version) {
+        self.observations.lock().ledger.check_decision(file_id, version, None);
+    }
+
+    /// Returns the placements that creators and managers have sent to any server.
     pub(super) fn list_placements(&self) -> Vec<Placement> {
-        self.observations.lock().placements.clone()
+        self.observations.lock().ledger.list_placements().cloned().collect()
     }
 
     fn count_event(&self, event: Event) {
         self.coverage.lock().add_events(event, 1);
     }
 
-    fn observe_root(&self, root: &Arc<SignedRoot>) {
-        let mut observations = self.observations.lock();
-        if observations.roots.entry((root.file_id, root.version)).or_insert(root.clone()).content
-            != root.content
+    fn observe_root(&self, caller: &Caller, root: &SignedRoot) {
+        let ledger = &mut self.observations.lock().ledger;
+        if ledger.has_root(&root.content)
+            || (caller.role == Role::Server && !self.roster.is_valid_root(&root.file_id, root))
         {
-            observations.forked_version = Some(root.version);
+            return;
+        }
+        ledger.record_root(&root.content);
+        if root.is_certified() {
+            self.count_event(Event::RootCertified);
         }
     }
 
@@ -122,33 +146,65 @@ impl Observer {
         proposers.push(key);
     }
 
-    fn observe_request(&self, caller: &Caller, request: &FileRequest) {
+    /// Returns the vote that a successful reply to `request` casts.
+    fn observe_request(&self, caller: &Caller, request: &FileRequest) -> Option<ServerVote> {
         match request {
-            FileRequest::Promise { .. } => self.fire_triggers(caller, Phase::Promise),
-            FileRequest::Propose { parent, proposal, payload, .. } => {
+            FileRequest::Promise { .. } | FileRequest::PromiseWithLease { .. } => {
+                self.fire_triggers(caller, Phase::Promise)
+            }
+            FileRequest::Propose { epoch, parent, proposal, payload, .. } => {
                 self.fire_triggers(caller, Phase::Propose);
-                parent.iter().for_each(|root| self.observe_root(root));
+                parent.iter().for_each(|root| self.observe_root(caller, root));
                 self.observe_proposer(proposal.body.write_id, caller.key);
                 if payload.staging.is_some() {
                     self.count_event(Event::StagedProposal);
                 }
+                if proposal.body.is_fast() {
+                    self.count_event(Event::FastProposal);
+                }
+                let subject =
+                    VoteSubject::new(*epoch, Rank::from(&proposal.ballot), &proposal.body);
+                self.observations.lock().ledger.record_proposal(&subject, proposal);
+                return Some(ServerVote { phase: VotePhase::Accept, subject });
             }
-            FileRequest::Confirm(_) => self.fire_triggers(caller, Phase::Commit),
+            FileRequest::Confirm(subject) => {
+                self.fire_triggers(caller, Phase::Confirm);
+                self.count_event(Event::ProposalConfirmed);
+                self.observations.lock().ledger.check_confirmation(subject);
+                return Some(ServerVote { phase: VotePhase::Confirm, subject: subject.content });
+            }
+            FileRequest::Recover(request) => return Some(request.build_vote()),
+            FileRequest::ReadHead(request) if request.awaited_version.is_some() => {
+                self.count_event(Event::RootAwaited)
+            }
             FileRequest::Commit { root, .. } | FileRequest::PublishRoot { root, .. } => {
                 self.fire_triggers(caller, Phase::Commit);
-                self.observe_root(root);
+                self.observe_root(caller, root);
             }
-            FileRequest::InstallPlacement { placement, .. } if placement.manager.is_some() => {
-                let placements = &mut self.observations.lock().placements;
-                if !placements.contains(&placement.placement) {
-                    placements.push(placement.placement.clone());
-                }
+            FileRequest::Create(placement) | FileRequest::InstallPlacement { placement, .. } => {
+                self.observations.lock().ledger.record_placement(placement)
             }
             FileRequest::ReadRange { view: View::Accepted(_), .. } => {
                 self.count_event(Event::CandidateFetched);
             }
             FileRequest::ReadRange { .. } if caller.role == Role::Server => {
                 self.count_event(Event::CatchUpFetch);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Counts `vote` if the honest `server` has granted it.
+    fn observe_vote(&self, server: ServerId, vote: ServerVote, response: &Response) {
+        let ledger = &mut self.observations.lock().ledger;
+        match (response, vote.phase) {
+            (Ok(_), VotePhase::Accept) => {
+                _ = ledger.get_tally(&vote.subject).acceptors.insert(server)
+            }
+            (Ok(_), VotePhase::Confirm) => {
+                ledger.check_confirmation(&vote.subject);
+                ledger.get_tally(&vote.subject).confirmers.insert(server);
             }
             _ => {}
         }
@@ -159,6 +215,7 @@ impl Observer {
             Refusal::Syncing => Event::RefusedSyncing,
             Refusal::Behind => Event::RefusedBehind,
             Refusal::Preempted(_) => Event::RefusedPreempted,
+            Refusal::Recovering => Event::RefusedRecovering,
             Refusal::Damaged => Event::RefusedDamaged,
             _ => return,
         });
@@ -167,7 +224,8 @@ impl Observer {
 
 struct ObservedServer {
     observer: Observer,
-    inner: Option<Arc<dyn Interceptor>>,
+    id: ServerId,
+    inner: Option<Arc<Liar>>,
 }
 
 impl Interceptor for ObservedServer {
@@ -177,10 +235,11 @@ impl Interceptor for ObservedServer {
         caller: &Caller,
         request: Request,
     ) -> Outcome {
-        if let Request::File(_, request) = &request {
-            self.observer.observe_request(caller, request);
-        }
-        tracing::trace!(caller = ?caller.key, is_liar = self.inner.is_some(), ?request);
+        let vote = match &request {
+            Request::File(_, request) => self.observer.observe_request(caller, request),
+            _ => None,
+        };
+        tracing::trace!(server = ?self.id, caller = ?caller.key, is_liar = self.inner.is_some(), ?request);
         if let Some(inner) = &self.inner {
             return inner.intercept_request(handler, caller, request);
         }
@@ -189,7 +248,16 @@ impl Interceptor for ObservedServer {
             tracing::trace!(%refusal);
             self.observer.observe_refusal(refusal);
         }
-        outcome
+        let Some(vote) = vote else { return outcome };
+        let (observer, id) = (self.observer.clone(), self.id);
+        let observe_vote = move |response: &Response| observer.observe_vote(id, vote, response);
+        match outcome {
+            Outcome::Ready(response) => {
+                observe_vote(&response);
+                Outcome::Ready(response)
+            }
+            Outcome::Pending(response) => Outcome::Pending(response.inspect(observe_vote).boxed()),
+        }
     }
 
     fn intercept_link(&self, link: Link) -> Link {

@@ -46,6 +46,8 @@ pub(super) struct Plan {
     /// The number of writes that are large enough to be staged.
     pub(super) staged_write_count: u64,
     pub(super) allows_deletion: bool,
+    /// Whether some writes take a lease, which may refuse other clients.
+    pub(super) uses_leases: bool,
     pub(super) faults: Vec<Fault>,
     /// The percentage of operations whose start triggers a fault.
     pub(super) fault_percent: u64,
@@ -136,6 +138,9 @@ impl Plan {
                 store.pin_quota_bytes = defaults.pin_quota_bytes;
             }
         }
+        if random.generate_bool(40) {
+            faults.push(Fault::KillAtAcknowledgement);
+        }
         Self {
             profile,
             grid,
@@ -148,6 +153,7 @@ impl Plan {
             write_percent: random.choose_item(&[30, 60, 85]),
             staged_write_count,
             allows_deletion: random.generate_bool(5),
+            uses_leases: random.generate_bool(15),
             faults,
             fault_percent,
             max_fault_ms: random.choose_item(&[50, 2000, 20_000, 20_000]),

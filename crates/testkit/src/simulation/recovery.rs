@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::time::{Instant, sleep};
 use truckee_checker::{Level, Step, generate_bytes};
 use truckee_client::{ClientOptions, Edit, Error, ShareState};
-use truckee_protocol::{FileRequest, Refusal, Request};
+use truckee_protocol::{FileRequest, LEASE_LIFETIME, Refusal, Request};
 use truckee_transport::Lane;
 
 use super::faults::{Fault, rot_disk};
@@ -71,6 +71,9 @@ pub(super) async fn check_progress(
     file: &RecordedFile<'_>,
 ) -> Result<()> {
     ignore_deletion(file.read_range(0, 8192).await?).context("reading after the faults")?;
+    if world.plan.uses_leases {
+        sleep(LEASE_LIFETIME).await;
+    }
     let (length, seed) = (100, world.advance_clock());
     let edit = Edit::new().append(generate_bytes(seed, length)).retry_on_conflict();
     let result =
@@ -181,7 +184,7 @@ pub(super) async fn check_recovery(world: &Arc<World>) -> Result<()> {
     let remove_liars = || {
         tracing::info!("removing the liars");
         for server in &world.unreliable_servers {
-            world.grid.set_interceptor(*server, Some(world.observer.wrap_interceptor(None)));
+            world.observer.observe_server(&world.grid, *server, None);
             world.grid.get_network().reset_connections(world.grid.get_node(*server), 100);
         }
     };

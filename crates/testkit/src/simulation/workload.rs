@@ -8,7 +8,7 @@ use futures::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 use truckee_checker::{ReadOutcome, Resolution, Step, WriteOutcome, generate_bytes};
 use truckee_client::{
-    ClientOptions, Edit, Error, File, ReadResult, StreamPosition, Version, WriteReceipt,
+    ClientOptions, Edit, Error, File, LeaseMode, ReadResult, StreamPosition, Version, WriteReceipt,
 };
 use truckee_protocol::Role;
 
@@ -202,6 +202,9 @@ impl RecordedFile<'_> {
         }
         let steps = self.generate_steps(random);
         let edit = build_edit(&steps);
+        if world.plan.uses_leases && random.generate_bool(30) {
+            return self.write_under_lease(steps, random).await;
+        }
         match random.generate_index(10) {
             0..3 => self.record_write(steps, None, self.file.commit(edit)).await.map(drop),
             3..5 => self
@@ -217,6 +220,28 @@ impl RecordedFile<'_> {
             7 => self.write_exclusively(random).await,
             _ => self.write_stream(random).await,
         }
+    }
+
+    async fn write_under_lease(&self, steps: Vec<Step>, random: &mut Random) -> Result<()> {
+        let world = &self.actor.world;
+        let mode =
+            random.choose_item(&[LeaseMode::Exclusive, LeaseMode::Exclusive, LeaseMode::Shared]);
+        let lease = match self.file.acquire_lease(mode).await {
+            Ok(lease) => lease,
+            Err(Error::Leased { .. } | Error::Deleted) => return Ok(()),
+            Err(_) if world.get_level() == truckee_checker::Level::Integrity => return Ok(()),
+            result @ Err(Error::Unavailable(_) | Error::DiskFull { .. }) => {
+                return world.check_availability(&result);
+            }
+            Err(error) => bail!("unexpected lease error: {error}"),
+        };
+        world.count_event(Event::LeaseAcquired);
+        let (base, edit) = (lease.get_status().version, build_edit(&steps));
+        sleep(random.generate_delay(world.plan.max_think_ms.max(1))).await;
+        let _outcome =
+            self.record_write(steps, Some(base), self.file.commit(edit.if_version(base))).await?;
+        lease.release().await;
+        Ok(())
     }
 
     async fn write_exclusively(&self, random: &mut Random) -> Result<()> {
@@ -280,6 +305,13 @@ impl RecordedFile<'_> {
             Err(Error::Conflict { .. }) => (Event::WriteConflict, WriteOutcome::Conflict),
             Err(Error::Unavailable(_)) => (Event::WriteUnavailable, WriteOutcome::Refused),
             Err(Error::DiskFull { .. }) => (Event::WriteDiskFull, WriteOutcome::Refused),
+            // Over f liars can invent a lease.
+            Err(Error::Leased { .. })
+                if world.plan.uses_leases
+                    || world.get_level() == truckee_checker::Level::Integrity =>
+            {
+                (Event::WriteLeased, WriteOutcome::Refused)
+            }
             Err(Error::Deleted) => (Event::FileDeleted, WriteOutcome::Deleted),
             Err(Error::Indeterminate { pending, .. }) => {
                 let open_write =
@@ -299,8 +331,22 @@ impl RecordedFile<'_> {
         };
         world.count_event(event);
         world.recorder.finish_write(handle, end_time, outcome);
+        if let Ok(receipt) = &result {
+            self.observe_acknowledgement(receipt.version);
+        }
         world.check_availability(&result)?;
         Ok(result)
+    }
+
+    fn observe_acknowledgement(&self, version: Version) {
+        let Actor { world, number, client } = self.actor;
+        world.observer.observe_acknowledgement(self.file.get_capability().get_file_id(), version);
+        let trigger = world.state.lock().acknowledgement_triggers.remove(number);
+        if trigger.is_some_and(|trigger| trigger.send(()).is_ok()) {
+            tracing::info!(client = number, "killed at an acknowledgement");
+            world.count_event(Event::KilledAtAcknowledgement);
+            client.process.kill_process();
+        }
     }
 
     pub(super) async fn resolve_write(&self, write: OpenWrite) -> Result<Result<(), Error>> {

@@ -1,12 +1,13 @@
 //! The state that the workload, the faults and the checks of one seed share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 use truckee_checker::{Level, Recorder, Step, WriteHandle, WriteOutcome};
@@ -66,6 +67,8 @@ pub(super) struct State {
     /// The files that were created amid the faults, with their sizes.
     pub(super) side_files: Vec<(SimulatedFile, u64)>,
     pub(super) fault_tasks: Vec<AbortHandle>,
+    /// The clients that die at their next acknowledgement, each with the fault that waits for it.
+    pub(super) acknowledgement_triggers: BTreeMap<u64, oneshot::Sender<()>>,
     pub(super) snapshots: Vec<TimedSnapshot>,
     pub(super) restorations: Vec<Restoration>,
     /// The servers whose disks were told to return errors.
@@ -96,9 +99,9 @@ impl World {
     pub(super) async fn create(plan: Plan) -> anyhow::Result<Arc<Self>> {
         let grid = SimulatedGrid::start(plan.grid.clone());
         let (coverage, recorder) = (Arc::<Mutex<Coverage>>::default(), Recorder::default());
-        let observer = Observer::new(coverage.clone());
+        let observer = Observer::new(&grid, coverage.clone());
         for server in grid.list_servers() {
-            grid.set_interceptor(server, Some(observer.wrap_interceptor(None)));
+            observer.observe_server(&grid, server, None);
         }
         let (creator, mut random, mut files) =
             (grid.create_client(), grid.fork_generator(), Vec::new());

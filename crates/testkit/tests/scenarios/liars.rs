@@ -18,7 +18,7 @@ fn install_liars(grid: &SimulatedGrid, servers: &[usize], strategy: &Strategy) -
     let coalition = Coalition::default();
     for server in servers {
         let liar = Liar::new(strategy.clone(), &coalition, grid.fork_generator());
-        grid.set_interceptor(*server, Some(liar));
+        grid.install_liar(*server, liar);
         grid.get_network().reset_connections(grid.get_node(*server), 100);
     }
     coalition

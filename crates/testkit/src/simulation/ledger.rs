@@ -1,0 +1,127 @@
+//! Counts the votes that servers have sent, and checks each decision of a writer or a coordinator.
+//!
+//! A decision with too few votes fails the seed at once, even if no fault then loses the version. The
+//! thresholds are computed here, apart from the code that they judge.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use truckee_format::{FileId, Hash, Root, SignedProposal, Version};
+use truckee_protocol::{Epoch, Placement, Rank, ServerId, VoteSubject};
+
+/// The honest servers that have voted on one body under one ballot in one epoch.
+#[derive(Debug, Default)]
+pub(super) struct Tally {
+    is_fast: bool,
+    pub(super) acceptors: BTreeSet<ServerId>,
+    pub(super) confirmers: BTreeSet<ServerId>,
+}
+
+#[derive(Default)]
+struct VersionRecord {
+    tallies: BTreeMap<(Epoch, Rank, Hash), Tally>,
+    root: Option<Root>,
+}
+
+#[derive(Default)]
+pub(super) struct Ledger {
+    placements: BTreeMap<(FileId, Epoch), Placement>,
+    versions: BTreeMap<(FileId, Version), VersionRecord>,
+    /// Each counts as a voter for everything.
+    pub(super) liars: BTreeSet<ServerId>,
+    /// The first broken invariant that holds with at most f liars.
+    pub(super) violation: Option<String>,
+}
+
+impl Ledger {
+    fn record_violation(&mut self, message: String) {
+        tracing::error!(message, "an invariant is broken");
+        self.violation.get_or_insert(message);
+    }
+
+    pub(super) fn list_placements(&self) -> impl Iterator<Item = &Placement> {
+        self.placements.values()
+    }
+
+    pub(super) fn record_placement(&mut self, placement: &Placement) {
+        let entry = self.placements.entry((placement.file_id, placement.epoch));
+        if entry.or_insert_with(|| placement.clone()) != placement {
+            self.record_violation(format!(
+                "two placements were signed for epoch {}",
+                placement.epoch
+            ));
+        }
+    }
+
+    pub(super) fn get_tally(&mut self, subject: &VoteSubject) -> &mut Tally {
+        let record = self.versions.entry((subject.file_id, subject.version)).or_default();
+        let tally = record.tallies.entry((subject.epoch, subject.rank, subject.digest));
+        tally.or_insert(Tally { is_fast: true, ..Tally::default() })
+    }
+
+    pub(super) fn record_proposal(&mut self, subject: &VoteSubject, proposal: &SignedProposal) {
+        self.get_tally(subject).is_fast = proposal.body.is_fast();
+        let mut keys = self.versions[&(subject.file_id, subject.version)].tallies.keys();
+        if keys.any(|(_, rank, digest)| *rank == subject.rank && *digest != subject.digest) {
+            self.record_violation(format!("one ballot proposed two bodies: {subject:?}"));
+        }
+    }
+
+    fn count_votes(&self, placement: &Placement, voters: &BTreeSet<ServerId>) -> usize {
+        let servers = placement.members.iter().map(|member| &member.server);
+        servers.filter(|server| voters.contains(server) || self.liars.contains(server)).count()
+    }
+
+    /// Checks that W servers have accepted what a confirmation names.
+    pub(super) fn check_confirmation(&mut self, subject: &VoteSubject) {
+        let acceptors = self.get_tally(subject).acceptors.clone();
+        let placement = &self.placements[&(subject.file_id, subject.epoch)];
+        let count = self.count_votes(placement, &acceptors);
+        if count < placement.quorums.write.into() {
+            self.record_violation(format!("confirmed after {count} acceptances: {subject:?}"));
+        }
+    }
+
+    fn is_decisive(&self, placement: &Placement, tally: &Tally) -> bool {
+        let (encoding, write) = (placement.encoding, usize::from(placement.quorums.write));
+        let fast =
+            encoding.total_shares() - write + encoding.tolerated_liars() + encoding.needed_shares();
+        let needed_count = if tally.is_fast { fast.max(write) } else { write };
+        self.count_votes(placement, &tally.acceptors) >= needed_count
+            || (tally.is_fast && self.count_votes(placement, &tally.confirmers) >= write)
+    }
+
+    /// Checks that `version` is decided, for the body with `digest` if there is one.
+    pub(super) fn check_decision(
+        &mut self,
+        file_id: FileId,
+        version: Version,
+        digest: Option<Hash>,
+    ) {
+        let tallies = self.versions.get(&(file_id, version)).map(|record| &record.tallies);
+        let is_decided = tallies.into_iter().flatten().any(|((epoch, _, voted_digest), tally)| {
+            let placement = self.placements.get(&(file_id, *epoch));
+            digest.is_none_or(|digest| digest == *voted_digest)
+                && placement.is_some_and(|placement| self.is_decisive(placement, tally))
+        });
+        if !is_decided {
+            let state = if digest.is_some() { "has a root" } else { "is acknowledged" };
+            self.record_violation(format!(
+                "version {version} {state} before its decision: {tallies:?}"
+            ));
+        }
+    }
+
+    pub(super) fn has_root(&self, root: &Root) -> bool {
+        let record = self.versions.get(&(root.file_id, root.version));
+        record.is_some_and(|record| record.root.as_ref() == Some(root))
+    }
+
+    /// Records the content of a writer-signed or certified root.
+    pub(super) fn record_root(&mut self, root: &Root) {
+        self.check_decision(root.file_id, root.version, Some(root.proposal_digest));
+        let record = self.versions.entry((root.file_id, root.version)).or_default();
+        if record.root.get_or_insert_with(|| root.clone()) != root {
+            self.record_violation(format!("version {} has two roots", root.version));
+        }
+    }
+}
