@@ -117,10 +117,20 @@ impl Takeover {
             .collect()
     }
 
+    /// Returns whether enough members have reported or abstained for the rule to apply.
+    pub fn has_quorum(&self) -> bool {
+        self.quorums.is_handover_quorum(
+            &self.encoding,
+            self.get_reporters(),
+            self.abstainers,
+            self.live,
+        )
+    }
+
     /// Applies the rule to the reports so far.
     pub fn decide_step(&self) -> TakeoverStep {
         let reporters = self.get_reporters();
-        if !self.quorums.is_handover_quorum(&self.encoding, reporters, self.abstainers, self.live) {
+        if !self.has_quorum() {
             return TakeoverStep::Wait;
         }
         let evidence = self.get_evidence();

@@ -204,7 +204,7 @@ fn downgrade_refusal_to_v1(refusal: Refusal) -> Refusal {
         Refusal::ViewUnavailable(Some(root)) if root.is_certified() => {
             Refusal::ViewUnavailable(None)
         }
-        Refusal::Recovering => Refusal::Syncing,
+        Refusal::Recovering | Refusal::ReadOnly => Refusal::Syncing,
         Refusal::Forked(fork) => {
             Refusal::Invalid(format!("version {} has two signed roots", fork.get_version()))
         }

@@ -132,6 +132,9 @@ impl RemoteFile {
                 let event = match round.receive_event(timer).await {
                     Event::Reply(index, _) => WriteBackEvent::Committed(index),
                     Event::Failed(_, Failure::Refused(Refusal::Syncing)) => continue,
+                    Event::Failed(index, Failure::Refused(Refusal::ReadOnly)) => {
+                        WriteBackEvent::Recorded(index)
+                    }
                     Event::Failed(index, _) => WriteBackEvent::Failure(index),
                     Event::Timer => {
                         timer = None;

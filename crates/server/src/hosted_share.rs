@@ -6,7 +6,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use truckee_format::{FileId, NodeId, SignedRoot};
-use truckee_protocol::machine::share::{Control, ShareHost};
+use truckee_protocol::machine::share::{Control, ReadGrant, ShareHost};
 use truckee_protocol::{Refusal, ShareSet, SignedPlacement, SignedTombstone};
 use truckee_store::{Share, ShareGuard, StoreError};
 
@@ -31,6 +31,7 @@ pub(crate) struct HostedShare {
 pub(crate) struct State {
     /// Always equal to the record in the store.
     pub(crate) control: Control,
+    pub(crate) read_grant: Option<ReadGrant>,
     pub(crate) backlog: Backlog,
     pub(crate) recovery: RecoveryState,
     /// The subtrees to fetch again although their hashes match.
@@ -66,6 +67,7 @@ impl HostedShare {
         }
         let state = State {
             control,
+            read_grant: None,
             backlog: Backlog::default(),
             recovery: RecoveryState::default(),
             damaged_nodes: Vec::new(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use truckee_format::{Ballot, Payload, ShareIndex, SignedProposal, SignedRoot, encode_to_vec};
-use truckee_protocol::machine::share::{Control, ShareHost};
+use truckee_protocol::machine::share::{Control, ReadGrant, ShareHost};
 use truckee_protocol::{Acceptor, Refusal, ServerId, SyncState};
 use truckee_store::{Share, StoreError};
 
@@ -58,6 +58,14 @@ impl ShareHost for LockedShare<'_> {
 
     fn is_healing(&self) -> bool {
         self.state.is_healing
+    }
+
+    fn get_read_grant(&self) -> Option<ReadGrant> {
+        self.state.read_grant
+    }
+
+    fn set_read_grant(&mut self, grant: ReadGrant) {
+        self.state.read_grant = Some(grant);
     }
 
     fn log_control(&mut self, control: Control) -> Result<(), StoreError> {

@@ -19,6 +19,7 @@ pub(crate) use scrub::run_scrubber;
 pub(crate) use sweep::run_sweeps;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
+use truckee_format::ShareIndex;
 use truckee_protocol::machine::repair::{
     HandoverMachine, ReleaseMachine, RepairOutcome, SyncMachine,
 };
@@ -96,6 +97,7 @@ struct Repair<'a> {
 enum Step {
     Sync,
     Join,
+    ChangeIndex(ShareIndex),
     CatchUp,
     Release,
     ReportFork(Fork),
@@ -126,6 +128,7 @@ async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, give_up_time: 
         let result = match step {
             Step::Sync => Box::pin(repair.sync_with_peers()).await,
             Step::Join => Box::pin(repair.join_placement()).await,
+            Step::ChangeIndex(index) => repair.change_share_index(index),
             Step::CatchUp => Box::pin(repair.catch_up_on_own_branch()).await,
             Step::Release => Box::pin(repair.release_if_replaced()).await,
             Step::ReportFork(fork) => {
@@ -179,6 +182,11 @@ impl Repair<'_> {
             MembershipState::Released => None,
             MembershipState::Retired => Some(Step::Release),
             MembershipState::Joining => Some(Step::Join),
+            MembershipState::Target
+                if let Some(index) = share.get_control().find_joining_index(self.server.id) =>
+            {
+                Some(Step::ChangeIndex(index))
+            }
             _ if share.state.needs_resync || !share.is_synced() => Some(Step::Sync),
             _ if share.is_behind() || !share.state.damaged_nodes.is_empty() => Some(Step::CatchUp),
             MembershipState::Voting | MembershipState::Target => None,
@@ -208,7 +216,24 @@ impl Repair<'_> {
         let (_, outcome) = attempt.await?;
         let epoch = self.hosted.lock(self.server).get_control().placement.epoch;
         tracing::debug!(file_id = %self.hosted.get_file_id(), epoch = epoch.0, ?outcome, "a handover ended");
+        let needs_blocks = {
+            let mut share = self.hosted.lock(self.server);
+            share.is_behind() && share.get_machine().check_read(epoch).is_ok()
+        };
+        if outcome == RepairOutcome::TooFewPeers && needs_blocks {
+            self.catch_up_on_own_branch().await?;
+        }
         check_outcome(outcome)
+    }
+
+    /// Replaces a target with an empty copy of the share `index`, for which the placement names it.
+    fn change_share_index(&self, index: ShareIndex) -> RepairResult {
+        let control = self.hosted.lock(self.server).get_control().clone();
+        self.server
+            .replace_share(Some(self.hosted), index, &control)?
+            .lock(self.server)
+            .start_repair();
+        Ok(())
     }
 
     async fn release_if_replaced(&self) -> RepairResult {

@@ -182,6 +182,11 @@ impl Sweep<'_> {
         });
         let (inspection, RepairOutcome::Done) = attempt.await? else { return Ok(false) };
         let peers = inspection.get_round();
+        // The next manager must complete an accepted candidate, however long it has waited.
+        let incarnation = hosted.lock(server).get_control().incarnation;
+        if peers.has_candidate_member(server.id, incarnation) {
+            return Ok(false);
+        }
         if has_root(hosted) {
             return Ok(server.is_share_redundant(placement).await);
         }

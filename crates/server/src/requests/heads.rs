@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 use truckee_format::{SegmentRange, Version, View};
 use truckee_protocol::machine::Timer;
-use truckee_protocol::machine::share::ShareHost;
+use truckee_protocol::machine::share::{ReadAccess, ShareHost};
 use truckee_protocol::{Epoch, HeadReply, HeadRequest, Refusal, Reply, Response, get_root_version};
 
 use super::{Answered, DelayedRequest};
@@ -53,7 +53,7 @@ impl LockedShare<'_> {
 
     /// Needs no sync: a root or a proposal that a crash takes back is still authentic evidence.
     fn read_head(&mut self, request: &HeadRequest) -> Result<HeadReply, Refusal> {
-        self.get_machine().check_vote(request.epoch)?;
+        let access = self.get_machine().check_read(request.epoch)?;
         if self.is_behind() {
             self.start_repair();
         }
@@ -66,7 +66,8 @@ impl LockedShare<'_> {
         report.latest_root.take_if(|_| version <= request.known_version);
         let store = &self.server.store;
         report.fast_votes.acceptance.take_if(|_| !store.is_durable(self.store.get_log_position()));
-        let is_root_durable = store.is_durable(self.store.get_root_log_position());
+        let is_root_durable =
+            access == ReadAccess::Full && store.is_durable(self.store.get_root_log_position());
         Ok(HeadReply { version, is_root_durable, report, data })
     }
 }

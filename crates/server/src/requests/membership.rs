@@ -111,7 +111,7 @@ impl Server {
         if index.as_usize() >= placement.members.len() {
             return Err(Refusal::Invalid(format!("the file has no share {index}")));
         }
-        let mut is_reusable = false;
+        let (mut is_reusable, mut kept_control) = (false, None);
         if let Some(hosted) = &existing {
             let mut share = hosted.lock(self);
             share.offer_placement(&placement, None).map_err(convert_store_error)?;
@@ -134,7 +134,9 @@ impl Server {
                 {
                     return Ok(share.answer_with_report());
                 }
-                MembershipState::Target => {}
+                // The other manager's placement may yet be decided, and it names this incarnation. A copy
+                // that has never voted has no vote to lose, so it can join under any index.
+                MembershipState::Target => kept_control = Some(share.get_control().clone()),
                 // `check_replaceable` has found a retired share redundant. Its release may never
                 // come, if its successor is the one that died.
                 MembershipState::Retired | MembershipState::Released => {}
@@ -143,11 +145,13 @@ impl Server {
         let hosted = match existing {
             Some(hosted) if is_reusable => hosted,
             replaced => {
-                let control = Control::new(
-                    placement,
-                    Incarnation(self.entropy.generate_u128().max(1)),
-                    self.rollback_detector.get_boot_id(),
-                );
+                let control = kept_control.unwrap_or_else(|| {
+                    Control::new(
+                        placement,
+                        Incarnation(self.entropy.generate_u128().max(1)),
+                        self.rollback_detector.get_boot_id(),
+                    )
+                });
                 self.add_share(replaced.as_ref(), index, &control)?
             }
         };

@@ -278,7 +278,7 @@ impl Server {
             FileRequest::Commit { epoch, root } => {
                 share.compare_with_history(&root)?;
                 share.receive_root(caller, Some(&root))?;
-                share.get_machine().check_vote(epoch)?;
+                share.get_machine().check_commit(epoch)?;
                 Ok(share.answer_after_root_sync(Reply::Done))
             }
             FileRequest::PublishRoot { root, .. } => {

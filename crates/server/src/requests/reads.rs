@@ -37,7 +37,7 @@ impl LockedShare<'_> {
         known_version: Version,
         range: Option<SegmentRange>,
     ) -> Answered {
-        self.get_machine().check_vote(epoch)?;
+        self.get_machine().check_commit(epoch)?;
         if self.is_behind() {
             self.start_repair();
         }

@@ -409,6 +409,7 @@ impl Forgery {
             Ok(build_head(Version(0))),
             Ok(build_head(Version(u64::MAX))),
             Err(Refusal::Recovering),
+            Err(Refusal::ReadOnly),
             Err(Refusal::LeaseRevoked),
             Err(Refusal::NoSuchShare),
             Err(Refusal::Syncing),

@@ -11,6 +11,7 @@ mod edit_cost;
 mod fast_votes;
 mod forks;
 mod handover;
+mod interrupted_moves;
 mod keyless_recovery;
 mod leases;
 mod liars;

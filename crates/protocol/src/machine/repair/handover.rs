@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use truckee_format::SignedProposal;
 
+use super::read_access::{has_synced_roots, judge_current_members, judge_previous_members};
 use super::sync::SyncAdoption;
 use super::{PeerRound, RepairAction, RepairEvent, RepairMachine, RepairOutcome};
 use crate::machine::Timer;
-use crate::machine::share::ShareHost;
+use crate::machine::share::{ReadAccess, ReadGrant, ShareHost};
 use crate::{FileRequest, Placement, ShareReport, ShareSet, Takeover, TakeoverStep};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -33,6 +34,9 @@ enum Phase {
 pub struct HandoverMachine {
     /// The share's report at the start.
     own_report: ShareReport,
+    boot_id: u128,
+    /// What the rounds so far allow, provided that the share has lost no root of its own epoch.
+    read_access: Option<ReadAccess>,
     /// The members whose state the share adopts.
     round: PeerRound,
     /// A late joiner may find the previous members gone. Those that vote now have their state.
@@ -53,6 +57,8 @@ impl HandoverMachine {
         actions.push(RepairAction::WaitUntilDurable);
         Self {
             own_report: host.build_report(),
+            boot_id: host.get_boot_id(),
+            read_access: None,
             round: rounds.next().expect("the installed placement is a source"),
             fallback_round: rounds.next(),
             phase: Phase::AwaitingDurability,
@@ -120,7 +126,24 @@ impl HandoverMachine {
                 TakeoverStep::Proceed | TakeoverStep::Recover { .. } => self.round.close_round(),
             }
         }
-        self.apply_takeover(host, self.build_takeover(host), actions)
+        let takeover = self.build_takeover(host);
+        self.grant_reads(host, &takeover);
+        self.apply_takeover(host, takeover, actions)
+    }
+
+    /// Lets the share answer reads if the closed round allows it, whether or not the handover succeeds.
+    fn grant_reads(&mut self, host: &mut impl ShareHost, takeover: &Takeover) {
+        let epoch = self.own_report.placement.epoch;
+        let is_current = self.round.placement.epoch == epoch;
+        self.read_access = self.read_access.max(match is_current {
+            true => judge_current_members(&self.round, takeover),
+            false => judge_previous_members(host, &self.round, takeover),
+        });
+        if let Some(access) = self.read_access
+            && (host.is_synced() || (is_current && has_synced_roots(host, &self.round)))
+        {
+            host.set_read_grant(ReadGrant { epoch, boot_id: self.boot_id, access });
+        }
     }
 
     fn apply_takeover<H: ShareHost>(

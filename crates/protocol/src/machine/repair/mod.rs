@@ -7,6 +7,7 @@
 mod handover;
 mod inspection;
 mod peers;
+mod read_access;
 mod release;
 mod sync;
 

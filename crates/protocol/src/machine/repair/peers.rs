@@ -8,7 +8,10 @@ use truckee_format::ShareIndex;
 use super::{RepairAction, RepairEvent};
 use crate::machine::Timer;
 use crate::machine::share::ShareHost;
-use crate::{FileRequest, Placement, ShareReport, ShareSet, SignedPlacement, SyncRound, SyncState};
+use crate::{
+    FileRequest, Incarnation, Placement, ServerId, ShareReport, ShareSet, SignedPlacement,
+    SyncRound, SyncState,
+};
 
 /// What the other members of one placement have answered so far.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -88,6 +91,13 @@ impl PeerRound {
     /// Returns the peers that have sent a report or have no share.
     pub fn get_answered_shares(&self) -> ShareSet {
         self.select_shares(|_| true).union(self.absent_shares)
+    }
+
+    /// Returns whether a peer has accepted a next placement with the copy `incarnation` on `server`.
+    pub fn has_candidate_member(&self, server: ServerId, incarnation: Incarnation) -> bool {
+        let candidates = self.list_reports().flat_map(|(_, report)| &report.register.accepted);
+        let mut members = candidates.flat_map(|candidate| &candidate.placement.members);
+        members.any(|member| (member.server, member.incarnation) == (server, incarnation))
     }
 
     pub(super) fn select_shares(&self, predicate: impl Fn(&ShareReport) -> bool) -> ShareSet {

@@ -81,6 +81,16 @@ impl Control {
         }
     }
 
+    /// Returns the index under which the placement names this copy on `server`, if it has never voted.
+    ///
+    /// That differs from the index of its data if a second manager has restarted the copy.
+    pub fn find_joining_index(&self, server: ServerId) -> Option<ShareIndex> {
+        self.placement.find_share_index(&server).filter(|index| {
+            self.voted_epoch.is_none()
+                && self.get_membership_state(server, *index) == MembershipState::Joining
+        })
+    }
+
     /// Raises `promised` to the authenticated `ballot`, unless it is higher already.
     pub fn raise_promised(&mut self, ballot: &SignedBallot) {
         if self.promised.as_ref().is_none_or(|promised| promised.content < ballot.content) {

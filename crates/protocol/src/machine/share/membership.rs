@@ -37,7 +37,8 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         if matches!(
             self.host.get_membership_state(),
             MembershipState::Joining | MembershipState::Retired
-        ) {
+        ) || self.host.get_control().find_joining_index(self.host.get_identity().0).is_some()
+        {
             self.host.request_repair(false);
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use truckee_format::{Ballot, DataEffect, RootEffect, ShareIndex, SignedProposal, SignedRoot};
 
-use super::{Control, ShareHost};
+use super::{Control, ReadGrant, ShareHost};
 use crate::{Acceptor, Epoch, Refusal, ServerId, SignedPlacement, SyncState, get_root_version};
 
 /// A share's whole state as a value. To model a crash or a rollback, restore an earlier clone and
@@ -21,6 +21,8 @@ pub struct MemoryShare {
     pub boot_state: SyncState,
     /// The control record.
     pub control: Control,
+    /// The last grant of a handover.
+    pub read_grant: Option<ReadGrant>,
     /// The proposal for the version after `applied_root`.
     pub accepted: Option<Arc<SignedProposal>>,
     /// The highest recorded root.
@@ -42,6 +44,7 @@ impl MemoryShare {
             boot_id: 0,
             boot_state: SyncState::Restarted,
             control,
+            read_grant: None,
             accepted,
             latest_root,
             applied_root,
@@ -88,6 +91,14 @@ impl ShareHost for MemoryShare {
 
     fn is_healing(&self) -> bool {
         false
+    }
+
+    fn get_read_grant(&self) -> Option<ReadGrant> {
+        self.read_grant
+    }
+
+    fn set_read_grant(&mut self, grant: ReadGrant) {
+        self.read_grant = Some(grant);
     }
 
     fn log_control(&mut self, control: Control) -> Result<(), Refusal> {

@@ -6,6 +6,7 @@
 mod control;
 mod membership;
 mod memory;
+mod reads;
 mod recovery_votes;
 mod writer_votes;
 
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 pub use control::Control;
 pub use memory::MemoryShare;
+pub use reads::{ReadAccess, ReadGrant};
 use truckee_format::{Ballot, ShareIndex, SignedProposal, SignedRoot};
 
 use crate::{
@@ -43,7 +45,11 @@ pub trait ShareHost: Sized {
     fn admit_writer(&self, ballot: &Ballot) -> Result<(), Refusal>;
     /// Returns whether damage is being replaced, for which the applied version must not change.
     fn is_healing(&self) -> bool;
+    /// Returns the last grant of a handover.
+    fn get_read_grant(&self) -> Option<ReadGrant>;
 
+    /// Keeps `grant` in memory.
+    fn set_read_grant(&mut self, grant: ReadGrant);
     /// Replaces the control record.
     fn log_control(&mut self, control: Control) -> Result<(), Self::Error>;
     /// Replaces the accepted proposal. If the body stays the same, `payload` is ignored.
@@ -137,7 +143,7 @@ pub struct ShareMachine<'a, H> {
 }
 
 impl<H: ShareHost> ShareMachine<'_, H> {
-    /// Fails unless the share may vote in `epoch`. An answer to a read is a vote too.
+    /// Fails unless the share may vote in `epoch`.
     pub fn check_vote(&mut self, epoch: Epoch) -> Result<(), Refusal> {
         self.host.check_fork()?;
         let placement = &self.host.get_control().placement;

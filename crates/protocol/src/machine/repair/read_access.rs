@@ -1,0 +1,59 @@
+//! The rule by which a joining share answers reads before it can vote.
+//!
+//! Two racks can leave fewer than the W members that a handover needs. A read needs less: only the
+//! versions that the previous placement has made visible. docs/moves.md has the argument.
+
+use truckee_format::ShareIndex;
+
+use super::PeerRound;
+use crate::machine::share::{ReadAccess, ShareHost};
+use crate::{Placement, ShareReport, ShareSet, Takeover, get_root_version};
+
+/// Returns the peers that claim a fast proposal without a root.
+fn select_pending_holders(round: &PeerRound) -> ShareSet {
+    round.select_shares(|ShareReport { acceptor, .. }| {
+        let version = get_root_version(acceptor.latest_root.as_ref());
+        acceptor.accepted.iter().any(|held| held.body.is_fast() && held.body.version > version)
+    })
+}
+
+/// Returns what the previous members' reports allow. `takeover` has those that follow an installation.
+pub(super) fn judge_previous_members(
+    host: &impl ShareHost,
+    round: &PeerRound,
+    takeover: &Takeover,
+) -> Option<ReadAccess> {
+    let Placement { quorums, encoding, .. } = round.placement.placement;
+    // These R members vote no more, and every write quorum has an honest one of them.
+    let has_visible_versions = quorums.is_read_quorum(takeover.get_reporters())
+        && takeover.get_evidence().find_pending().is_none()
+        && (!round.has_unsynced_share(host)
+            || (round.build_sync_round(host).has_quorum()
+                && select_pending_holders(round).is_empty()));
+    if !has_visible_versions {
+        None
+    } else if takeover.has_quorum() {
+        Some(ReadAccess::Full)
+    } else {
+        // Elsewhere two racks leave W members, and reads are linearizable.
+        let keeps_quorum = quorums.is_writable_without(&encoding, quorums.two_rack_shares.into());
+        (!keeps_quorum).then_some(ReadAccess::Reduced)
+    }
+}
+
+/// Returns what the reports of the share's own placement allow. Over f voters include an honest one,
+/// which has seen W installations and holds every earlier version.
+pub(super) fn judge_current_members(round: &PeerRound, takeover: &Takeover) -> Option<ReadAccess> {
+    let voters = takeover.get_reporters().difference(select_pending_holders(round));
+    (voters.count_shares() > round.placement.encoding.tolerated_liars()).then_some(ReadAccess::Full)
+}
+
+/// Returns whether an unsynced share has every root that it may have lost in its own placement.
+/// Joining members record roots too, so here they count like voters.
+pub(super) fn has_synced_roots(host: &impl ShareHost, round: &PeerRound) -> bool {
+    let is_intact = |report: &ShareReport, placement: &Placement, index: ShareIndex| {
+        report.has_voted_in(placement, index) || report.is_non_voter_in(placement, index)
+    };
+    round.build_sync_round_with(host, is_intact).has_quorum()
+        && select_pending_holders(round).is_empty()
+}

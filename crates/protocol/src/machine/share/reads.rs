@@ -1,0 +1,47 @@
+//! Which shares may answer a read or a commit.
+
+use super::{ShareHost, ShareMachine};
+use crate::{Epoch, Refusal};
+
+/// What a share's answers to reads and commits count for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum ReadAccess {
+    /// They count toward R. The previous placement may still serve reads, so they never count
+    /// toward the W holders that make a root final.
+    Reduced,
+    /// They count like those of a voter.
+    Full,
+}
+
+/// A joining share's permission to answer reads. It is not durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ReadGrant {
+    /// The epoch that the share is joining.
+    pub epoch: Epoch,
+    /// The boot in which it collected the reports.
+    pub boot_id: u128,
+    /// What those reports allow.
+    pub access: ReadAccess,
+}
+
+impl<H: ShareHost> ShareMachine<'_, H> {
+    /// Fails unless the share may answer a read in `epoch`.
+    pub fn check_read(&mut self, epoch: Epoch) -> Result<ReadAccess, Refusal> {
+        match (self.check_vote(epoch), self.host.get_read_grant()) {
+            (Err(Refusal::Syncing), Some(grant))
+                if (grant.epoch, grant.boot_id) == (epoch, self.host.get_boot_id()) =>
+            {
+                Ok(grant.access)
+            }
+            (result, _) => result.map(|()| ReadAccess::Full),
+        }
+    }
+
+    /// Fails unless the share may count in `epoch` as one of the W holders of its latest root.
+    pub fn check_commit(&mut self, epoch: Epoch) -> Result<(), Refusal> {
+        match self.check_read(epoch)? {
+            ReadAccess::Full => Ok(()),
+            ReadAccess::Reduced => Err(Refusal::ReadOnly),
+        }
+    }
+}
