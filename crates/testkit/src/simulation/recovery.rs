@@ -16,7 +16,7 @@ use super::world::SimulatedFile;
 use super::{Event, Profile, World};
 
 /// The time that servers get after the faults, in which stalled connections time out.
-const SETTLING_TIME: Duration = Duration::from_secs(6);
+pub(super) const SETTLING_TIME: Duration = Duration::from_secs(6);
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The most bytes of a file that the final read covers from its start.
 const MAX_FINAL_READ_BYTES: u64 = 6 << 20;
@@ -36,6 +36,14 @@ pub(super) fn heal_grid(world: &World) -> Result<()> {
     }
     drop(state);
     restart_stopped_servers(world)
+}
+
+pub(super) fn remove_liars(world: &World) {
+    tracing::info!("removing the liars");
+    for server in &world.unreliable_servers {
+        world.observer.observe_server(&world.grid, *server, None);
+        world.grid.get_network().reset_connections(world.grid.get_node(*server), 100);
+    }
 }
 
 /// Restarts the servers that a fault has stopped, and fails if one has stopped for another reason.
@@ -181,15 +189,8 @@ pub(super) async fn check_recovery(world: &Arc<World>) -> Result<()> {
     }
     // Liars keep lying at first, unless their silence alone could deny a write quorum.
     let keeps_liars = world.unreliable_servers.len() <= world.count_spare_servers();
-    let remove_liars = || {
-        tracing::info!("removing the liars");
-        for server in &world.unreliable_servers {
-            world.observer.observe_server(&world.grid, *server, None);
-            world.grid.get_network().reset_connections(world.grid.get_node(*server), 100);
-        }
-    };
     if !keeps_liars {
-        remove_liars();
+        remove_liars(world);
     }
     sleep(SETTLING_TIME).await;
     restart_stopped_servers(world)?;
@@ -201,7 +202,7 @@ pub(super) async fn check_recovery(world: &Arc<World>) -> Result<()> {
     for index in 0..world.files.len() {
         check_progress(world, index, &actor.open_file(index).await?).await?;
     }
-    remove_liars();
+    remove_liars(world);
     for index in 0..world.files.len() {
         let file = actor.open_file(index).await?;
         check_convergence(world, index, &file).await.context("converging after the faults")?;

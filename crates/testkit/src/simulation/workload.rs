@@ -10,6 +10,7 @@ use truckee_checker::{ReadOutcome, Resolution, Step, WriteOutcome, generate_byte
 use truckee_client::{
     ClientOptions, Edit, Error, File, LeaseMode, ReadResult, StreamPosition, Version, WriteReceipt,
 };
+use truckee_format::FileId;
 use truckee_protocol::Role;
 
 use super::faults::{Fault, restrict_client, trigger_fault};
@@ -107,7 +108,7 @@ impl Actor {
                 Ok(())
             }
             result @ Err(Error::Unavailable(_) | Error::DiskFull { .. }) => {
-                self.world.check_availability(&result)
+                self.world.check_write_availability(None, &result)
             }
             Err(error) => bail!("unexpected creation error: {error}"),
         }
@@ -145,6 +146,10 @@ impl Actor {
 }
 
 impl RecordedFile<'_> {
+    fn get_file_id(&self) -> FileId {
+        self.file.get_capability().get_file_id()
+    }
+
     fn generate_offset(&self, random: &mut Random) -> u64 {
         let offset = random.generate_skewed(self.actor.world.plan.hot_bytes);
         match random.generate_index(20) {
@@ -231,7 +236,7 @@ impl RecordedFile<'_> {
             Err(Error::Leased { .. } | Error::Deleted) => return Ok(()),
             Err(_) if world.get_level() == truckee_checker::Level::Integrity => return Ok(()),
             result @ Err(Error::Unavailable(_) | Error::DiskFull { .. }) => {
-                return world.check_availability(&result);
+                return world.check_write_availability(Some(self.get_file_id()), &result);
             }
             Err(error) => bail!("unexpected lease error: {error}"),
         };
@@ -334,13 +339,13 @@ impl RecordedFile<'_> {
         if let Ok(receipt) = &result {
             self.observe_acknowledgement(receipt.version);
         }
-        world.check_availability(&result)?;
+        world.check_write_availability(Some(self.get_file_id()), &result)?;
         Ok(result)
     }
 
     fn observe_acknowledgement(&self, version: Version) {
         let Actor { world, number, client } = self.actor;
-        world.observer.observe_acknowledgement(self.file.get_capability().get_file_id(), version);
+        world.observer.observe_acknowledgement(self.get_file_id(), version);
         let trigger = world.state.lock().acknowledgement_triggers.remove(number);
         if trigger.is_some_and(|trigger| trigger.send(()).is_ok()) {
             tracing::info!(client = number, "killed at an acknowledgement");

@@ -12,6 +12,7 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 use truckee_checker::{Level, Recorder, Step, WriteHandle, WriteOutcome};
 use truckee_client::{Capability, ClientOptions, Error, File, PendingWrite, WriteReceipt};
+use truckee_format::FileId;
 use truckee_protocol::Quorums;
 
 use super::losses::Restoration;
@@ -200,6 +201,33 @@ impl World {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Like [`Self::check_availability`], for an operation that needs W servers of `file_id`, or of a
+    /// new file. Drains can leave so few racks that W no longer spares the unreliable servers.
+    pub(super) fn check_write_availability<T>(
+        &self,
+        file_id: Option<FileId>,
+        result: &Result<T, Error>,
+    ) -> anyhow::Result<()> {
+        match self.check_availability(result) {
+            Err(_) if !self.can_spare_servers(file_id, self.unreliable_servers.clone()) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Returns whether each placement so far of `file_id`, or of any file, has W members outside `servers`.
+    pub(super) fn can_spare_servers(
+        &self,
+        file_id: Option<FileId>,
+        servers: impl IntoIterator<Item = usize>,
+    ) -> bool {
+        let ids: Vec<_> = servers.into_iter().map(|it| self.grid.get_server_id(it)).collect();
+        self.observer.list_placements().iter().all(|placement| {
+            let others = placement.members.iter().filter(|member| !ids.contains(&member.server));
+            file_id.is_some_and(|file_id| file_id != placement.file_id)
+                || others.count() >= placement.quorums.write.into()
+        })
     }
 
     /// Returns a client's timeout. Its range stands for client clocks that run fast or slow.

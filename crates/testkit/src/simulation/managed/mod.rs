@@ -1,31 +1,27 @@
 //! The randomized simulation with managers: the same clients and faults, while shares move.
 //!
-//! An operator also kills and pauses managers, and drains, re-racks, wipes and loses servers. After
-//! the faults, every file must return to N sound shares, by a recovery if it has lost its quorum.
+//! An operator also kills and pauses managers, and drains, re-racks, wipes and loses servers.
+
+mod healing;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use truckee_checker::{Level, check_history};
-use truckee_client::{ClientOptions, Error};
-use truckee_manager::{Manager, ManagerOptions, MoveError};
+use truckee_manager::{Manager, ManagerOptions};
 use truckee_protocol::{Quorums, Role, Roster, ServerState, select_servers};
 
 use super::faults::Fault;
-use super::recovery::{check_progress, heal_grid, restart_stopped_servers};
-use super::workload::{Actor, run_clients};
+use super::workload::run_clients;
 use super::{Event, Plan, Profile, Report, World};
 use crate::{Random, SimulatedClient, run_simulation};
 
 /// The servers beyond those of the plan, which give moves their targets.
 const SPARE_SERVER_COUNT: usize = 5;
-/// How long files may lack a quorum after the faults before the operator starts a recovery.
-const RECOVERY_DELAY: Duration = Duration::from_secs(60);
-const REPAIR_TIMEOUT: Duration = Duration::from_secs(400);
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 enum Action {
@@ -122,22 +118,14 @@ impl Operator {
     }
 
     /// Returns whether clients can still place new files without `server`.
-    ///
-    /// Fewer racks raise W, and under tolerable faults it must still spare the unreliable servers.
     fn may_drain_server(&self, server: usize) -> bool {
         let (roster, encoding) = (self.world.grid.get_roster(), self.world.plan.encoding);
         let mut active: Vec<_> = roster.servers.iter().collect();
         active.remove(server);
         active.retain(|entry| entry.state == ServerState::Active);
         let selected = select_servers(&active, &[], encoding.total_shares());
-        let spares_unreliable = |quorums: Quorums| {
-            self.world.plan.profile != Profile::Tolerable
-                || usize::from(quorums.write) + self.world.unreliable_servers.len()
-                    <= selected.len()
-        };
         selected.len() == encoding.total_shares()
-            && Quorums::compute(&encoding, selected.iter().map(|entry| &*entry.rack))
-                .is_ok_and(spares_unreliable)
+            && Quorums::compute(&encoding, selected.iter().map(|entry| &*entry.rack)).is_ok()
     }
 
     async fn run_actions(&mut self) -> std::convert::Infallible {
@@ -187,94 +175,6 @@ impl Operator {
         }
         self.start_managers();
         std::future::pending().await
-    }
-
-    /// Marks lost the holders that a recovery waits for, which must all have lost their data.
-    async fn recover_files(&mut self) {
-        let (client, manager) = self.create_manager();
-        let report = manager.recover_files().await;
-        client.process.kill_process();
-        tracing::info!(?report, "recovered");
-        if report.changed_count > 0 {
-            self.world.count_event(Event::FileRecovered);
-        }
-        for (_, error) in report.failures {
-            let (MoveError::NoQuorum { absent_servers, .. }
-            | MoveError::UndecidedWrite { absent_servers }) = error
-            else {
-                continue;
-            };
-            let roster = self.world.grid.get_roster();
-            for (server, entry) in roster.servers.iter().enumerate() {
-                let has_failed = self.destroyed_servers.contains(&server)
-                    || self.world.unreliable_servers.contains(&server);
-                if has_failed
-                    && entry.state != ServerState::Lost
-                    && absent_servers.contains(&entry.name)
-                {
-                    self.replace_server(server);
-                }
-            }
-        }
-    }
-
-    /// Ends the faults, and waits until every file of the workload has N sound shares.
-    async fn repair_grid(&mut self) -> Result<()> {
-        let world = self.world.clone();
-        heal_grid(&world)?;
-        for server in &world.unreliable_servers {
-            world.observer.observe_server(&world.grid, *server, None);
-            world.grid.get_network().reset_connections(world.grid.get_node(*server), 100);
-        }
-        // A restart clears the quarantines of the liars, which some files need as members.
-        self.check_quarantines()?;
-        self.list_live_managers().iter().for_each(|client| client.process.kill_process());
-        self.undrain_servers();
-        self.manager_count = 1;
-        self.options.repair_delay = Duration::from_secs(8);
-        self.options.repair_window = ManagerOptions::default().repair_window;
-        self.start_managers();
-        let (start_time, actor) = (Instant::now(), Actor::create(&world, ClientOptions::default()));
-        for index in 0..world.files.len() {
-            loop {
-                let verify = async {
-                    let file = actor.open_file(index).await?.file;
-                    // It needs a write quorum, also to learn that the file is deleted.
-                    file.settle_writes().await?;
-                    file.verify(|_, _| {}).await
-                };
-                let result = verify.await;
-                if result.as_ref().is_ok_and(|report| report.is_healthy())
-                    || matches!(result, Err(Error::Deleted))
-                {
-                    break;
-                }
-                if start_time.elapsed() >= REPAIR_TIMEOUT {
-                    bail!("file {index} is not repaired: {result:?}");
-                }
-                if start_time.elapsed() >= RECOVERY_DELAY {
-                    self.recover_files().await;
-                }
-                sleep(Duration::from_secs(4)).await;
-                restart_stopped_servers(&world)?;
-            }
-            let file = actor.open_file(index).await?;
-            let _ = file.read_range(0, 2 * world.plan.hot_bytes).await?;
-            check_progress(&world, index, &file).await?;
-        }
-        self.check_quarantines()
-    }
-
-    fn check_quarantines(&self) -> Result<()> {
-        for (_, manager) in &self.managers {
-            for (server, summary) in manager.get_status().servers.into_iter().enumerate() {
-                let Some(evidence) = summary.evidence else { continue };
-                let is_unreliable = self.world.unreliable_servers.contains(&server);
-                ensure!(is_unreliable, "the honest server {server} is quarantined: {evidence}");
-                self.world.count_event(Event::ServerQuarantined);
-            }
-        }
-        Ok(())
     }
 }
 
