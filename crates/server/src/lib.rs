@@ -23,3 +23,4 @@ pub use error::ServerError;
 pub use options::ServerOptions;
 pub use process::run_server;
 pub use server::Server;
+pub use truckee_store::{DirectIo, IoEngine, IoOptions};

@@ -1,12 +1,11 @@
 //! Runs a server on a real disk and a TLS listener.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use truckee_config::ServerConfig;
 use truckee_format::Entropy;
 use truckee_metrics::MetricsListener;
-use truckee_store::FileSystemDisk;
+use truckee_store::{FileSystemDisk, IoOptions};
 use truckee_transport::TlsListener;
 
 use crate::{Server, ServerError, ServerOptions};
@@ -16,18 +15,19 @@ use crate::{Server, ServerError, ServerOptions};
 /// Every reply was durable when it was sent, so stopping needs no flush.
 pub async fn run_server(
     config: ServerConfig,
-    inline_sync_limit: Duration,
+    io_options: IoOptions,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServerError> {
     let pool = config.connect_pool()?;
     let address = config.get_listen_address(&pool.get_roster())?;
     let path = &config.data_directory;
     let disk = FileSystemDisk::open(path)
+        .and_then(|disk| disk.with_io_options(io_options))
         .map_err(|cause| ServerError::DataDirectory { path: path.clone(), cause })?;
     let options = ServerOptions::from_config(&config);
     let server = Server::open(
         config.private_key.clone(),
-        Arc::new(disk.with_inline_sync_limit(inline_sync_limit)),
+        Arc::new(disk),
         pool.clone(),
         Entropy::from_system(),
         options,

@@ -28,7 +28,8 @@ mod tree;
 
 pub use block::{BlockKind, FoundBlock, find_blocks};
 pub use disk::{
-    DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, FileSystemDisk, IoPriority,
+    DirectIo, DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, FileSystemDisk, IoEngine,
+    IoOptions, IoPriority,
 };
 #[cfg(feature = "memory-disk")]
 pub use disk::{DiskCounters, DiskSnapshot, MemoryDisk, PowerLoss};

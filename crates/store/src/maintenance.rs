@@ -1,7 +1,6 @@
 //! The store's three background loops: group commit, checkpoints and expiry.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -55,14 +54,10 @@ impl Maintenance {
     async fn commit_batches(&self, mode: IoMode) -> Result<()> {
         let context = &self.registry.context;
         DirectWrite::write_all(context, context.log.take_direct_writes(), mode).await?;
-        let commit = |context: &Arc<Context>| {
-            context.log.commit_batches(|| request_checkpoint_if_needed(context))
-        };
-        if context.log.is_commit_short() {
-            commit(context)
-        } else {
-            mode.run_job(context, commit).await
-        }
+        context
+            .log
+            .commit_batches(&*context.disk, mode, || request_checkpoint_if_needed(context))
+            .await
     }
 
     pub async fn run_group_commit(&self) -> Result<Infallible> {

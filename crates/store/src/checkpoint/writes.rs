@@ -9,11 +9,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
 
-use crate::Result;
 use crate::context::Context;
 use crate::reader::{IoMode, Reader};
 use crate::space::Extent;
 use crate::tree::{Geometry, Location, Slot, list_source_extents};
+use crate::{IoPriority, Result};
 
 /// Adjacent writes are merged until they are this long.
 const MERGED_WRITE_BYTES: usize = 256 << 10;
@@ -154,8 +154,11 @@ impl Writes {
                 result = write_request(&reader, request, mode).await;
                 continue;
             }
+            // Writers wait for an urgent checkpoint, so it gets a larger part of the disk.
+            let is_urgent = (pacing.is_urgent)();
+            let mode = if is_urgent { IoMode::Async(IoPriority::Bulk) } else { mode };
             in_flight.push(write_request(&reader, request, mode));
-            next_time = if (pacing.is_urgent)() { Instant::now() } else { next_time + interval };
+            next_time = if is_urgent { Instant::now() } else { next_time + interval };
             while in_flight.len() >= MAX_CONCURRENT_WRITES || Instant::now() < next_time {
                 tokio::select! {
                     biased;

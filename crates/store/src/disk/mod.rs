@@ -1,18 +1,18 @@
 //! The boundary between the store and a file system.
 
 mod file_system;
-mod log_file;
 #[cfg(feature = "memory-disk")]
 mod memory;
 #[cfg(feature = "memory-disk")]
 mod memory_file;
 
+use std::any::Any;
 use std::io;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-pub use file_system::FileSystemDisk;
+pub use file_system::{DirectIo, FileSystemDisk, IoEngine, IoOptions};
 use futures::future::BoxFuture;
 #[cfg(feature = "memory-disk")]
 pub use memory::{DiskCounters, DiskSnapshot, MemoryDisk, PowerLoss};
@@ -110,6 +110,16 @@ pub trait Disk: Send + Sync + 'static {
     ) -> BoxFuture<'static, io::Result<()>> {
         submit_job(self, move || file.write_at(offset, &bytes))
     }
+    /// Writes `bytes` to the log `file` at `offset` and makes them durable, before all queued
+    /// requests and without blocking the caller. Other writes to `file` may stay volatile.
+    fn submit_durable_write(
+        &self,
+        file: Arc<dyn DiskFile>,
+        offset: u64,
+        bytes: Bytes,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        submit_job(self, move || file.write_at(offset, &bytes).and_then(|()| file.sync_data()))
+    }
 }
 
 fn submit_job<T: Send + 'static>(
@@ -131,21 +141,13 @@ pub trait DiskDirectory: Send + Sync + 'static {
 }
 
 /// An open sparse file.
-pub trait DiskFile: Send + Sync + 'static {
+pub trait DiskFile: Any + Send + Sync {
     /// Fills `buffer` from `offset`. Holes and bytes past the end read as zeros.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes all of `bytes` at `offset`.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Makes the file's bytes and length durable.
     fn sync_data(&self) -> io::Result<()>;
-    /// Returns whether recent syncs were so short that the event loop may wait for the next.
-    fn is_sync_fast(&self) -> bool {
-        false
-    }
-    /// Starts writing a range to the device. It does not wait and makes nothing durable.
-    fn start_writeback(&self, _offset: u64, _length: u64) -> io::Result<()> {
-        Ok(())
-    }
     /// Zeroes a range and frees its whole pages. The length does not change.
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()>;
     /// Fills an empty file with `length` zeros, so that overwriting them allocates nothing.

@@ -4,12 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use truckee_format::FileId;
 
 use super::superblock::SUPERBLOCK_BYTES;
 use super::{LogPosition, MAX_STORED_COUNTER};
 use crate::checksum::{FRAME_OVERHEAD_BYTES, compute_checksum, encode_frame};
-use crate::disk::{DiskFile, SECTOR_BYTES};
+use crate::disk::{Disk, DiskFile, SECTOR_BYTES};
+use crate::reader::IoMode;
 use crate::share::{DirectWrite, LoggedEntry};
 
 pub(super) const HEADER_BYTES: usize = FRAME_OVERHEAD_BYTES + 44;
@@ -133,7 +135,26 @@ impl Ring {
         Ok(())
     }
 
-    pub fn write_end_mark(&self, offset: u64, next_position: LogPosition) -> io::Result<()> {
-        self.write_at(offset, &Batch::new(next_position).encode_at(offset, self.salt).1)
+    /// Writes `bytes` at `offset` and makes them durable.
+    pub async fn commit_bytes(
+        &self,
+        disk: &dyn Disk,
+        offset: u64,
+        mut bytes: Bytes,
+        mode: IoMode,
+    ) -> io::Result<()> {
+        if mode == IoMode::Blocking {
+            return self.write_at(offset, &bytes).and_then(|()| self.file.sync_data());
+        }
+        let (file_offset, count) = self.locate_bytes(offset, bytes.len());
+        disk.submit_durable_write(self.file.clone(), file_offset, bytes.split_to(count)).await?;
+        if !bytes.is_empty() {
+            disk.submit_durable_write(self.file.clone(), SUPERBLOCK_BYTES, bytes).await?;
+        }
+        Ok(())
+    }
+
+    pub fn encode_end_mark(&self, offset: u64, next_position: LogPosition) -> Bytes {
+        Batch::new(next_position).encode_at(offset, self.salt).1.into()
     }
 }

@@ -18,15 +18,14 @@ use tokio::sync::Notify;
 use truckee_format::FileId;
 
 use crate::block::BlockPointer;
-use crate::disk::{DiskFile, SECTOR_BYTES};
+use crate::disk::{Disk, DiskFile, SECTOR_BYTES};
 use crate::error::check_limit;
+use crate::reader::IoMode;
 use crate::share::{DirectWrite, LoggedEntry};
 use crate::{Result, StoreError};
 
 /// A batch takes no further entry once that would grow it past this size.
 const TARGET_BATCH_BYTES: usize = 4 << 20;
-/// A larger batch takes too long to commit on the event loop.
-const MAX_INLINE_COMMIT_BYTES: usize = 256 << 10;
 
 /// No log reaches this offset or position. Recovery rejects more, so that no sum overflows.
 const MAX_STORED_COUNTER: u64 = 1 << 63;
@@ -195,54 +194,61 @@ impl Log {
         state.can_write_batch() || state.is_mark_requested
     }
 
-    /// Returns whether the pending entries can be committed without blocking for long.
-    pub fn is_commit_short(&self) -> bool {
-        let pending_bytes: usize = self.state.lock().pending.iter().map(Batch::get_max_bytes).sum();
-        pending_bytes <= MAX_INLINE_COMMIT_BYTES && self.ring.file.is_sync_fast()
+    /// Removes the next batch if it can be written now. Returns it with its stream offset.
+    fn take_batch(&self) -> Option<(Batch, u64)> {
+        let mut state = self.state.lock();
+        if !state.can_write_batch() || !state.pending[0].direct_writes.is_empty() {
+            return None;
+        }
+        Some((state.pending.pop_front()?, state.end_offset))
+    }
+
+    fn record_commit(&self, batch: WrittenBatch) {
+        let mut state = self.state.lock();
+        self.written_bytes.fetch_add(batch.end_offset - state.end_offset, Ordering::Relaxed);
+        self.commit_count.fetch_add(1, Ordering::Relaxed);
+        state.end_offset = batch.end_offset;
+        state.written.push_back(batch);
+        state.lacks_mark = true;
+        state.is_mark_requested = false;
+    }
+
+    /// Returns the stream offset and the position of the end mark, if one is requested.
+    fn take_mark_request(&self) -> Option<(u64, LogPosition)> {
+        let mut state = self.state.lock();
+        if !std::mem::take(&mut state.is_mark_requested) {
+            return None;
+        }
+        state.lacks_mark = false;
+        let position =
+            state.pending.front().map_or(state.next_position, |next| next.first_position);
+        Some((state.end_offset, position))
     }
 
     /// Writes and syncs batches until none is requested, the ring is full or the next has direct
-    /// writes. Blocks.
+    /// writes.
     ///
     /// Only one call runs at a time. `on_commit` runs after each batch has become durable.
-    pub fn commit_batches(&self, on_commit: impl Fn()) -> Result<()> {
-        loop {
-            self.check_health()?;
-            let mut state = self.state.lock();
-            if !state.can_write_batch() || !state.pending[0].direct_writes.is_empty() {
-                break;
-            }
-            let batch = state.pending.pop_front().expect("can_write_batch found a batch");
-            let offset = state.end_offset;
-            drop(state);
+    pub async fn commit_batches(
+        &self,
+        disk: &dyn Disk,
+        mode: IoMode,
+        on_commit: impl Fn(),
+    ) -> Result<()> {
+        self.check_health()?;
+        while let Some((batch, offset)) = self.take_batch() {
             let (header, bytes) = batch.encode_at(offset, self.ring.salt);
-            self.require_success(self.ring.write_at(offset, &bytes))?;
-            self.require_success(self.ring.file.sync_data())?;
             let (end_offset, end_position) =
                 (offset + bytes.len() as u64, header.get_end_position());
-            let mut state = self.state.lock();
-            state.end_offset = end_offset;
-            state.written.push_back(WrittenBatch { end_offset, end_position });
-            state.lacks_mark = true;
-            state.is_mark_requested = false;
-            drop(state);
-            self.written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-            self.commit_count.fetch_add(1, Ordering::Relaxed);
+            self.require_success(self.ring.commit_bytes(disk, offset, bytes.into(), mode).await)?;
+            self.record_commit(WrittenBatch { end_offset, end_position });
             self.check_health()?;
             self.publish_durable(end_position.get_previous());
             on_commit();
         }
-        let mut state = self.state.lock();
-        if !std::mem::take(&mut state.is_mark_requested) {
-            return Ok(());
-        }
-        state.lacks_mark = false;
-        let offset = state.end_offset;
-        let position =
-            state.pending.front().map_or(state.next_position, |next| next.first_position);
-        drop(state);
-        self.require_success(self.ring.write_end_mark(offset, position))?;
-        self.require_success(self.ring.file.sync_data())
+        let Some((offset, position)) = self.take_mark_request() else { return Ok(()) };
+        let end_mark = self.ring.encode_end_mark(offset, position);
+        self.require_success(self.ring.commit_bytes(disk, offset, end_mark, mode).await)
     }
 
     /// Has the pending entries committed, or else the end mark written. Returns whether either was

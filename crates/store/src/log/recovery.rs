@@ -75,7 +75,7 @@ impl Log {
             return Err(StoreError::Corrupt("the length of the log file is wrong"));
         }
         let ring = Ring { file, capacity_bytes: superblock.ring_bytes, salt: superblock.salt };
-        Ok(Self::new(ring, disk.open_file(LOG_PATH)?, superblock))
+        Ok(Self::new(ring, disk.open_log_file(LOG_PATH)?, superblock))
     }
 
     /// Returns the last position that `replay_entries` found.
@@ -155,7 +155,8 @@ impl Log {
         state.next_position.0 += POSITION_GAP;
         state.open_position = state.next_position;
         superblock.min_next_position = state.next_position;
-        self.ring.write_end_mark(state.end_offset, state.next_position)?;
+        let end_mark = self.ring.encode_end_mark(state.end_offset, state.next_position);
+        self.ring.write_at(state.end_offset, &end_mark)?;
         superblock.write_to(&*self.ring.file)?;
         state.superblock = superblock;
         self.publish_durable(state.next_position.get_previous());

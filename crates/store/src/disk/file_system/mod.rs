@@ -1,20 +1,34 @@
 //! The production disk: a locked directory on a Linux file system.
 
+mod buffer;
+mod engine;
+mod kernel;
+mod options;
+mod plain_file;
+mod ring_driver;
+mod scheduler;
+mod sector_file;
+
+use std::any::Any;
+use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use engine::Engine;
 use futures::future::BoxFuture;
+pub use options::{DirectIo, IoEngine, IoOptions};
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
+use ring_driver::RingDriver;
+use rustix::fs::fstatvfs;
+use sector_file::{FileRole, SectorFile};
 use truckee_format::Entropy;
 
-use super::log_file::LogFile;
-use super::{DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, PAGE_BYTES};
+use super::{DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, IoPriority};
 
 /// `st_blocks` counts units of this size on every Linux file system.
 const STAT_BLOCK_BYTES: u64 = 512;
@@ -27,13 +41,18 @@ const AMPLE_FREE_BYTES: u64 = 4 << 30;
 #[derive(Debug)]
 pub struct FileSystemDisk {
     root: PathBuf,
-    locked_directory: File,
+    locked_directory: Arc<File>,
     space_sample: Mutex<Option<(Instant, DiskSpace)>>,
-    inline_sync_limit: Duration,
+    engine: Arc<Engine>,
+    direct_io: DirectIo,
+    /// The inodes of the files that `lock_file` has locked.
+    locked_inodes: Mutex<BTreeSet<u64>>,
 }
 
 impl FileSystemDisk {
     /// Creates the directory at `path` if it is missing, and locks it until the disk is dropped.
+    ///
+    /// The disk uses [`IoEngine::Threads`], which is not bound to one runtime.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let root = std::path::absolute(path)?;
         let missing_count = root.ancestors().take_while(|ancestor| !ancestor.exists()).count();
@@ -45,9 +64,11 @@ impl FileSystemDisk {
         match locked_directory.try_lock() {
             Ok(()) => Ok(Self {
                 root,
-                locked_directory,
+                locked_directory: Arc::new(locked_directory),
                 space_sample: Mutex::default(),
-                inline_sync_limit: Duration::ZERO,
+                engine: Engine::new(None),
+                direct_io: DirectIo::default(),
+                locked_inodes: Mutex::default(),
             }),
             Err(TryLockError::Error(error)) => Err(error),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
@@ -57,16 +78,44 @@ impl FileSystemDisk {
         }
     }
 
-    /// Commits small batches on the event loop while the log's syncs average less than
-    /// `inline_sync_limit`. That saves two thread wake-ups: see journal/threading-model.md.
-    pub fn with_inline_sync_limit(self, inline_sync_limit: Duration) -> Self {
-        Self { inline_sync_limit, ..self }
+    /// Applies `options`. Call it on the runtime that will use the disk, before opening any file.
+    pub fn with_io_options(self, options: IoOptions) -> io::Result<Self> {
+        let ring = match options.engine {
+            IoEngine::Threads => None,
+            IoEngine::Auto => RingDriver::spawn_task()
+                .inspect_err(
+                    |error| tracing::info!(%error, "io_uring is unavailable; using threads"),
+                )
+                .ok(),
+            IoEngine::IoUring => Some(RingDriver::spawn_task().map_err(|error| {
+                let message = format!("io_uring is unavailable: {error}; use --io-engine threads");
+                io::Error::new(error.kind(), message)
+            })?),
+        };
+        Ok(Self { engine: Engine::new(ring), direct_io: options.direct_io, ..self })
+    }
+
+    /// Waits for the writes of a killed process, which io_uring completes after that process has
+    /// released the directory. Each such write keeps its descriptor open, and so its shared lock.
+    fn lock_file(&self, writer: &File) -> io::Result<()> {
+        let mut locked_inodes = self.locked_inodes.lock();
+        if locked_inodes.insert(writer.metadata()?.ino()) {
+            writer.lock()?;
+        }
+        writer.lock_shared()
+    }
+
+    fn open_sector_file(&self, path: &str, role: FileRole) -> io::Result<Arc<dyn DiskFile>> {
+        let (path, locked_directory) = (self.root.join(path), self.locked_directory.clone());
+        let file = SectorFile::open(&path, role, self.direct_io, locked_directory)?;
+        self.lock_file(&file.writer)?;
+        Ok(Arc::new(file))
     }
 
     fn open_with(&self, path: &str, creates: bool) -> io::Result<Arc<dyn DiskFile>> {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(creates).truncate(creates);
-        Ok(Arc::new(FileSystemFile(options.open(self.root.join(path))?)))
+        Ok(Arc::new(options.open(self.root.join(path))?))
     }
 }
 
@@ -76,7 +125,11 @@ impl Disk for FileSystemDisk {
     }
 
     fn open_log_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(LogFile::new(self.open_file(path)?, self.inline_sync_limit)))
+        self.open_sector_file(path, FileRole::Log)
+    }
+
+    fn open_data_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_sector_file(path, FileRole::Data)
     }
 
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
@@ -119,7 +172,7 @@ impl Disk for FileSystemDisk {
     }
 
     fn open_directory(&self, path: &str) -> io::Result<Arc<dyn DiskDirectory>> {
-        Ok(Arc::new(FileSystemFile(File::open(self.root.join(path))?)))
+        Ok(Arc::new(File::open(self.root.join(path))?))
     }
 
     fn get_space(&self) -> io::Result<DiskSpace> {
@@ -146,81 +199,47 @@ impl Disk for FileSystemDisk {
         // A job that panics or is cancelled drops its result channel, which the caller reports.
         Box::pin(async move { drop(tokio::task::spawn_blocking(job).await) })
     }
-}
 
-struct FileSystemFile(File);
+    fn submit_read(
+        &self,
+        file: Arc<dyn DiskFile>,
+        offset: u64,
+        length: usize,
+        priority: IoPriority,
+    ) -> BoxFuture<'static, io::Result<Bytes>> {
+        let engine = self.engine.clone();
+        Box::pin(
+            async move { engine.read_bytes(downcast_file(file)?, offset, length, priority).await },
+        )
+    }
 
-impl DiskDirectory for FileSystemFile {
-    fn sync_names(&self) -> io::Result<()> {
-        self.0.sync_all()
+    fn submit_write(
+        &self,
+        file: Arc<dyn DiskFile>,
+        offset: u64,
+        bytes: Bytes,
+        priority: IoPriority,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        let engine = self.engine.clone();
+        Box::pin(
+            async move { engine.write_bytes(downcast_file(file)?, offset, bytes, priority).await },
+        )
+    }
+
+    fn submit_durable_write(
+        &self,
+        file: Arc<dyn DiskFile>,
+        offset: u64,
+        bytes: Bytes,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        let engine = self.engine.clone();
+        Box::pin(async move { engine.commit_bytes(downcast_file(file)?, offset, bytes).await })
     }
 }
 
-impl DiskFile for FileSystemFile {
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let mut filled = 0;
-        while filled < buffer.len() {
-            match self.0.read_at(&mut buffer[filled..], offset + filled as u64) {
-                Ok(0) => break,
-                Ok(count) => filled += count,
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-            }
-        }
-        buffer[filled..].fill(0);
-        Ok(())
-    }
-
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
-    }
-
-    fn sync_data(&self) -> io::Result<()> {
-        self.0.sync_data()
-    }
-
-    #[expect(unsafe_code, reason = "rustix has no sync_file_range")]
-    fn start_writeback(&self, offset: u64, length: u64) -> io::Result<()> {
-        // Without a wait flag, the call consumes no writeback error that `sync_data` must see.
-        let (offset, length) = (offset.cast_signed(), length.cast_signed());
-        let flags = libc::SYNC_FILE_RANGE_WRITE;
-        // SAFETY: the call takes no pointer, and `self` keeps the descriptor open.
-        match unsafe { libc::sync_file_range(self.0.as_raw_fd(), offset, length, flags) } {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
-        }
-    }
-
-    fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {
-        // fallocate rejects an empty range and one that ends past the largest file size.
-        let end = self.get_length()?.next_multiple_of(PAGE_BYTES as u64);
-        let length = length.min(end.saturating_sub(offset));
-        if length > 0 {
-            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            fallocate(&self.0, flags, offset, length)?;
-        }
-        Ok(())
-    }
-
-    fn preallocate_zeros(&self, length: u64) -> io::Result<()> {
-        // fallocate would leave unwritten extents, whose first write needs a metadata commit.
-        // Page-sized writes keep the page cache from using large folios, which a later small write
-        // would dirty whole.
-        let zeros = [0; PAGE_BYTES];
-        (0..length).step_by(PAGE_BYTES).try_for_each(|offset| {
-            self.write_at(offset, &zeros[..PAGE_BYTES.min((length - offset) as usize)])
-        })
-    }
-
-    fn get_creation_time(&self) -> Option<std::time::SystemTime> {
-        self.0.metadata().ok()?.created().ok()
-    }
-
-    fn get_length(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
-    }
-
-    fn get_allocated_bytes(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.blocks() * STAT_BLOCK_BYTES)
-    }
+/// Returns `file` if `open_log_file` or `open_data_file` has opened it.
+fn downcast_file(file: Arc<dyn DiskFile>) -> io::Result<Arc<SectorFile>> {
+    (file as Arc<dyn Any + Send + Sync>).downcast().map_err(|_| {
+        io::Error::new(io::ErrorKind::InvalidInput, "file is neither a log nor a data file")
+    })
 }

@@ -1,0 +1,128 @@
+//! Safe interfaces to io_uring and `sync_file_range`. All unsafe code of the store is here.
+
+#![expect(unsafe_code, reason = "the kernel uses a request's buffer after the submission returns")]
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::Arc;
+
+use io_uring::{IoUring, opcode, squeue, types};
+use slab::Slab;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use super::buffer::AlignedBuffer;
+use super::sector_file::SectorFile;
+
+/// More than the scheduler admits.
+const RING_ENTRY_COUNT: u32 = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Operation {
+    Read,
+    Write,
+    DurableWrite,
+}
+
+pub(super) struct Request {
+    pub operation: Operation,
+    pub file: Arc<SectorFile>,
+    pub offset: u64,
+    pub buffer: AlignedBuffer,
+}
+
+/// An io_uring that owns each request, and a `T` for it, until the kernel has completed it.
+pub(super) struct Ring<T> {
+    ring: IoUring,
+    in_flight: Slab<(Request, T)>,
+}
+
+impl<T> Ring<T> {
+    /// Creates a ring that is readable while it has completions. It needs Linux 5.19.
+    pub fn create_registered() -> io::Result<AsyncFd<Self>> {
+        let ring = IoUring::builder().setup_coop_taskrun().build(RING_ENTRY_COUNT)?;
+        let ring = Self { ring, in_flight: Slab::new() };
+        // SAFETY: a `Ring` owns one descriptor until it is dropped, and its driver never replaces it.
+        Ok(unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.in_flight.len() == RING_ENTRY_COUNT as usize
+    }
+
+    /// Queues `request` for `submit_requests`. The ring must not be full.
+    pub fn push_request(&mut self, request: Request, attachment: T) {
+        let key = self.in_flight.insert((request, attachment));
+        let Request { operation, file, offset, buffer } = &mut self.in_flight[key].0;
+        let (pointer, length) = (buffer.as_mut_ptr(), buffer.len() as u32);
+        let [reader, writer] = [&file.reader, &file.writer].map(|file| types::Fd(file.as_raw_fd()));
+        let write = opcode::Write::new(writer, pointer, length).offset(*offset);
+        let entry = match operation {
+            Operation::Read => opcode::Read::new(reader, pointer, length).offset(*offset).build(),
+            // Allocating blocks can read the disk, so a kernel thread starts this write.
+            Operation::Write => write.build().flags(squeue::Flags::ASYNC),
+            Operation::DurableWrite => write.rw_flags(libc::RWF_DSYNC).build(),
+        };
+        // SAFETY: `in_flight` owns the descriptor and the heap buffer, and nothing accesses or drops
+        // them until `pop_completion` has seen this entry's completion. `drop` waits for that too.
+        let result = unsafe { self.ring.submission().push(&entry.user_data(key as u64)) };
+        result.expect("the submission queue has an entry for each request in flight");
+    }
+
+    /// Starts queued requests without waiting for them. Returns whether the kernel took them all.
+    pub fn submit_requests(&mut self) -> io::Result<bool> {
+        if !self.ring.submission().is_empty() {
+            ignore_transient_error(self.ring.submit())?;
+        }
+        Ok(self.ring.submission().is_empty())
+    }
+
+    /// Returns a completed request and the number of bytes that it transferred.
+    pub fn pop_completion(&mut self) -> Option<(Request, T, io::Result<usize>)> {
+        let entry = self.ring.completion().next()?;
+        let (request, attachment) = self.in_flight.remove(entry.user_data() as usize);
+        let result = usize::try_from(entry.result());
+        Some((
+            request,
+            attachment,
+            result.map_err(|_| io::Error::from_raw_os_error(-entry.result())),
+        ))
+    }
+}
+
+fn ignore_transient_error(result: io::Result<usize>) -> io::Result<()> {
+    match result.as_ref().map_err(io::Error::raw_os_error) {
+        Err(Some(libc::EINTR | libc::EAGAIN | libc::EBUSY)) => Ok(()),
+        _ => result.map(drop),
+    }
+}
+
+impl<T> AsRawFd for Ring<T> {
+    fn as_raw_fd(&self) -> RawFd {
+        self.ring.as_raw_fd()
+    }
+}
+
+impl<T> Drop for Ring<T> {
+    fn drop(&mut self) {
+        while !self.in_flight.is_empty() {
+            if self.pop_completion().is_none()
+                && ignore_transient_error(self.ring.submit_and_wait(1)).is_err()
+            {
+                // The kernel may still use the buffers.
+                std::mem::forget(std::mem::take(&mut self.in_flight));
+            }
+        }
+    }
+}
+
+/// Writes the dirty pages of a range to the device and waits for them. It makes nothing durable.
+pub(super) fn write_back_range(file: &File, offset: u64, length: usize) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, length as i64, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}

@@ -1,0 +1,181 @@
+//! The log and the data files, which are read and written in whole sectors.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, IoSliceMut};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
+
+use parking_lot::Mutex;
+use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, statx};
+use rustix::io::{ReadWriteFlags, preadv2};
+
+use super::DirectIo;
+use super::buffer::AlignedBuffer;
+use super::kernel::write_back_range;
+use crate::disk::{DiskFile, SECTOR_BYTES};
+
+/// A file of at least this length grows by multiples of it.
+const GROWTH_BYTES: u64 = 32 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FileRole {
+    Log,
+    Data,
+}
+
+pub(super) struct SectorFile {
+    pub reader: File,
+    pub writer: File,
+    role: FileRole,
+    has_direct_reads: bool,
+    has_direct_writes: bool,
+    /// A lower bound on the file's length.
+    known_length: AtomicU64,
+    growth_lock: Mutex<()>,
+    /// Keeps the directory locked while a request is in flight.
+    _locked_directory: Arc<File>,
+}
+
+/// Returns false for tmpfs, for disks with 4 KiB logical sectors, and before Linux 6.1.
+fn supports_direct_sectors(path: &Path) -> bool {
+    statx(rustix::fs::CWD, path, AtFlags::empty(), StatxFlags::DIOALIGN).is_ok_and(|status| {
+        [status.stx_dio_offset_align, status.stx_dio_mem_align]
+            .iter()
+            .all(|alignment| (1..=SECTOR_BYTES as u32).contains(alignment))
+    })
+}
+
+impl SectorFile {
+    pub fn open(
+        path: &Path,
+        role: FileRole,
+        direct_io: DirectIo,
+        locked_directory: Arc<File>,
+    ) -> io::Result<Self> {
+        let direct_io = if supports_direct_sectors(path) { direct_io } else { DirectIo::Off };
+        let (has_direct_reads, has_direct_writes) = match role {
+            // Only replay reads the log, and it needs readahead.
+            FileRole::Log => (false, direct_io >= DirectIo::Log),
+            FileRole::Data => (direct_io == DirectIo::All, direct_io >= DirectIo::Writes),
+        };
+        let get_flags = |is_direct| if is_direct { libc::O_DIRECT } else { 0 };
+        let reader =
+            OpenOptions::new().read(true).custom_flags(get_flags(has_direct_reads)).open(path)?;
+        let writer =
+            OpenOptions::new().write(true).custom_flags(get_flags(has_direct_writes)).open(path)?;
+        // Updating the access time can wait for the journal. Only the file's owner may disable it.
+        let flags = rustix::fs::fcntl_getfl(&reader)? | rustix::fs::OFlags::NOATIME;
+        let _ = rustix::fs::fcntl_setfl(&reader, flags);
+        if role == FileRole::Data {
+            fadvise(&reader, 0, None, Advice::Random)?;
+        }
+        Ok(Self {
+            known_length: AtomicU64::new(writer.get_length()?),
+            reader,
+            writer,
+            role,
+            has_direct_reads,
+            has_direct_writes,
+            growth_lock: Mutex::default(),
+            _locked_directory: locked_directory,
+        })
+    }
+
+    /// Returns whether the page cache has filled all of `buffer`. It does not wait for the device.
+    pub fn try_read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        let length = buffer.len();
+        !self.has_direct_reads
+            && preadv2(&self.reader, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)
+                == Ok(length)
+    }
+
+    /// Blocks.
+    pub fn read_sectors(&self, offset: u64, buffer: &mut AlignedBuffer) -> io::Result<()> {
+        DiskFile::read_at(&self.reader, offset, buffer)
+    }
+
+    /// Returns whether `write_to_device` up to the offset `end` is a single write call.
+    pub fn is_write_one_call(&self, end: u64) -> bool {
+        self.has_direct_writes && end <= self.known_length.load(Ordering::Acquire)
+    }
+
+    /// Extends the file with a hole. A direct write past the end would lock out all other requests
+    /// for the file until the device has completed it.
+    fn grow_file(&self, end: u64) -> io::Result<()> {
+        let _growth_lock = self.growth_lock.lock();
+        let mut length = self.get_length()?;
+        if length < end {
+            length = if end < GROWTH_BYTES { end } else { end.next_multiple_of(GROWTH_BYTES) };
+            self.writer.set_len(length)?;
+        }
+        self.known_length.store(length, Ordering::Release);
+        Ok(())
+    }
+
+    fn write_sectors(&self, offset: u64, buffer: &AlignedBuffer) -> io::Result<()> {
+        let end = offset + buffer.len() as u64;
+        if self.has_direct_writes && !self.is_write_one_call(end) {
+            self.grow_file(end)?;
+        }
+        self.writer.write_all_at(buffer, offset)
+    }
+
+    /// Leaves no dirty page, so that the next sync does not flood the device queue. Blocks.
+    pub fn write_to_device(&self, offset: u64, buffer: &AlignedBuffer) -> io::Result<()> {
+        self.write_sectors(offset, buffer)?;
+        if self.has_direct_writes {
+            return Ok(());
+        }
+        // Linux reports a writeback error once to each descriptor, and `writer` must still see it.
+        write_back_range(&self.reader, offset, buffer.len())
+    }
+
+    /// Blocks.
+    pub fn write_and_sync(&self, offset: u64, buffer: &AlignedBuffer) -> io::Result<()> {
+        self.write_sectors(offset, buffer)?;
+        self.writer.sync_data()
+    }
+}
+
+impl DiskFile for SectorFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let mut aligned = AlignedBuffer::from_zeros(buffer.len());
+        self.read_sectors(offset, &mut aligned).map(|()| buffer.copy_from_slice(&aligned))
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_sectors(offset, &AlignedBuffer::from_slice(bytes))
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.writer.sync_data()?;
+        if self.role == FileRole::Log && self.has_direct_writes {
+            // Replay ends with a sync. A commit over pages that it cached would need a thread.
+            fadvise(&self.reader, 0, None, Advice::DontNeed)?;
+        }
+        Ok(())
+    }
+
+    fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {
+        self.writer.punch_hole(offset, length)
+    }
+
+    fn preallocate_zeros(&self, _length: u64) -> io::Result<()> {
+        Err(io::Error::new(io::ErrorKind::Unsupported, "only a new file can be preallocated"))
+    }
+
+    fn get_creation_time(&self) -> Option<SystemTime> {
+        self.writer.get_creation_time()
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.writer.get_length()
+    }
+
+    fn get_allocated_bytes(&self) -> io::Result<u64> {
+        self.writer.get_allocated_bytes()
+    }
+}
