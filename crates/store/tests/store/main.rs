@@ -5,6 +5,7 @@ mod corruption;
 mod descriptors;
 mod file_system;
 mod fixture;
+mod io_engines;
 mod migration;
 mod model;
 mod space;
