@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use truckee_format::{SEGMENT_LIMIT, SegmentRange, StagingId, View};
-use truckee_store::{FileSystemDisk, Store, StoreError, StoreOptions};
+use truckee_store::{FileSystemDisk, IoOptions, Store, StoreError, StoreOptions};
 
 use crate::fixture::*;
 
@@ -16,7 +16,8 @@ use crate::fixture::*;
 async fn open_store(directory: &Path) -> RunningStore {
     let options = StoreOptions { overlay_bytes: 200_000, ..StoreOptions::build_small() };
     loop {
-        match FileSystemDisk::open(directory) {
+        let disk = FileSystemDisk::open(directory);
+        match disk.and_then(|disk| disk.with_io_options(IoOptions::default())) {
             Err(error) if error.kind() == ErrorKind::ResourceBusy => {
                 tokio::time::sleep(Duration::from_millis(5)).await;
             }
