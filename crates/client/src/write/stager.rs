@@ -20,6 +20,8 @@ const WINDOW_BYTES: usize = 4 << 20;
 const MAX_WINDOW_REQUESTS: usize = 256;
 /// How long a server may take to sync a staging.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(60);
+/// What each separate run of segments adds to that sync: a seek of a hard disk.
+const SEAL_TIME_PER_RUN: Duration = Duration::from_millis(15);
 /// The time that each slow share may add to an upload, plus as much as the upload has taken otherwise.
 /// A share that is dropped must rebuild the whole write from k others, so it is worth a wait.
 const BASE_STRAGGLER_ALLOWANCE: Duration = Duration::from_secs(1);
@@ -89,6 +91,9 @@ pub(crate) struct Stager {
     /// The part of it for which each share was late. One slow share must not use up another's wait.
     late_times: Vec<Duration>,
     max_straggler_wait: Duration,
+    /// The segment after the last one sent, and the gaps before it.
+    next_segment: u64,
+    gap_count: u32,
 }
 
 impl Stager {
@@ -119,6 +124,8 @@ impl Stager {
                 straggler_time: Duration::ZERO,
                 late_times: vec![Duration::ZERO; remote.get_encoding().total_shares()],
                 max_straggler_wait: MAX_STRAGGLER_WAIT,
+                next_segment: 0,
+                gap_count: 0,
             };
             stager.send_step(0, |_| StagingStep::Begin);
             let retry_time = Instant::now() + BASE_STRAGGLER_ALLOWANCE / 4;
@@ -140,6 +147,9 @@ impl Stager {
         first_segment: u64,
         encoded: &EncodedSegments,
     ) -> Result<()> {
+        self.gap_count += u32::from(first_segment > self.next_segment);
+        let record_bytes = self.staged.placement.encoding.record_bytes();
+        self.next_segment = first_segment + (encoded.shares[0].len() / record_bytes) as u64;
         self.send_step(encoded.shares[0].len(), |index| {
             StagingStep::Append(RecordRun {
                 first_segment,
@@ -165,7 +175,8 @@ impl Stager {
     /// Waits until a write quorum has all records durably.
     pub(crate) async fn seal_staging(mut self) -> Result<StagedBlocks> {
         self.wait_for_all_steps().await?;
-        self.timeout = self.timeout.max(SEAL_TIMEOUT.min(self.start_time.elapsed()));
+        let sync_time = self.start_time.elapsed() + self.gap_count * SEAL_TIME_PER_RUN;
+        self.timeout = self.timeout.max(SEAL_TIMEOUT.min(sync_time));
         // A share that has every record is worth the whole allowance, however slow its sync.
         self.max_straggler_wait = self.timeout;
         self.send_step(0, |_| StagingStep::Seal);

@@ -1,5 +1,7 @@
 //! Replacing a file with sparse contents, and comparing ranges of two versions.
 
+use std::time::Duration;
+
 use futures::stream;
 use truckee_client::{Edit, Error};
 use truckee_testkit::run_simulation;
@@ -58,5 +60,18 @@ fn range_differs_only_if_it_has_a_changed_byte() {
                 assert_eq!(is_same, !bytes.contains(&20_000), "{bytes:?}");
             }
         }
+    });
+}
+
+#[test]
+fn upload_of_many_ranges_allows_for_a_slow_sync() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let file = grid.create_client().create_file(Default::default(), 0).await.unwrap();
+        for server in grid.list_servers() {
+            grid.get_disk(server).set_max_delay(Duration::from_secs(15));
+        }
+        let extents = stream::iter((0..3000).map(|index| Ok((index << 24, "extent".into()))));
+        drop(file.stage_replacement(3000 << 24, extents, Edit::new()).await.unwrap());
     });
 }
