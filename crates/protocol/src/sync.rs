@@ -131,6 +131,13 @@ impl<'a> SyncRound<'a> {
         self.silent_shares = self.silent_shares.difference(shares);
     }
 
+    /// Makes the share as suspect as the most suspect member that has answered. A joining share's
+    /// votes come from those members, so it lacks whatever their old disks have lost.
+    pub fn inherit_sync_state(&mut self) {
+        let states = self.reports.values().map(|(state, _)| *state);
+        self.own_state = states.fold(self.own_state, SyncState::max);
+    }
+
     /// Records that the blocks of `candidate` could not be fetched.
     pub fn reject_candidate(&mut self, candidate: Arc<SignedProposal>) {
         self.rejected_candidates.push(candidate);
@@ -205,7 +212,11 @@ impl<'a> SyncRound<'a> {
             ShareSet::default()
         } else if self.silent_shares.is_empty() {
             // A proposal with fewer than k holders among all members can never be fetched.
-            uncovered.intersection(self.select_holders(|held| self.is_rejected(held)))
+            let holders =
+                uncovered.intersection(self.select_holders(|held| self.is_rejected(held)));
+            // Any other may be decided, and a share on an old disk is no evidence against it.
+            let old_disks = restarted.difference(self.select_by_state(SyncState::Restarted));
+            if holders.is_empty() { holders } else { holders.union(old_disks) }
         } else {
             uncovered
         };

@@ -73,6 +73,36 @@ fn share_adopts_a_proposal_that_it_may_have_lost() {
     assert_eq!(round.decide_step(&holder), SyncStep::Vote);
 }
 
+/// Four honest holders, two liars and the share itself may have been the W acceptors.
+#[test]
+fn share_on_an_old_disk_does_not_vote_after_a_failed_fetch() {
+    let (placement, candidate) = (build_default_placement(), sign_proposal(1, build_body(None, 1)));
+    for (first_holder, expected) in [(6, SyncStep::Wait), (7, SyncStep::Vote)] {
+        for own_state in [Copied, RolledBack] {
+            let mut round = build_round(&placement, own_state, &[(9, Synced)]);
+            for index in collect_shares(first_holder..10).iter() {
+                round.add_report(index, Synced, Some(candidate.clone()));
+            }
+            round.reject_candidate(candidate.clone());
+            assert_eq!(round.decide_step(&AcceptorReport::default()), expected);
+        }
+    }
+}
+
+/// Three honest holders, two silent members, two liars and the old disk may have been the F acceptors.
+#[test]
+fn joiner_does_not_skip_a_proposal_that_an_old_disk_may_have_lost() {
+    let (placement, candidate) = (build_default_placement(), sign_proposal(1, build_body(None, 1)));
+    let mut round = build_round(&placement, Synced, &[(3, Synced), (1, RolledBack)]);
+    for index in collect_shares(5..8).iter() {
+        round.add_report(index, Synced, Some(candidate.clone()));
+    }
+    round.reject_candidate(candidate);
+    assert_eq!(round.decide_step(&AcceptorReport::default()), SyncStep::Vote);
+    round.inherit_sync_state();
+    assert_eq!(round.decide_step(&AcceptorReport::default()), SyncStep::Wait);
+}
+
 #[test]
 fn lost_positions_stay_lost_after_further_boots() {
     let mut history = BootHistory::new(1);

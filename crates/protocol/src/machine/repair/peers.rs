@@ -9,8 +9,8 @@ use super::{RepairAction, RepairEvent};
 use crate::machine::Timer;
 use crate::machine::share::ShareHost;
 use crate::{
-    FileRequest, Incarnation, Placement, ServerId, ShareReport, ShareSet, SignedPlacement,
-    SyncRound, SyncState,
+    FileRequest, Incarnation, MembershipState, Placement, ServerId, ShareReport, ShareSet,
+    SignedPlacement, SyncRound, SyncState,
 };
 
 /// What the other members of one placement have answered so far.
@@ -142,6 +142,9 @@ impl PeerRound {
                 round.add_report(*index, *state, report.acceptor.accepted.clone());
                 round.add_fast_votes(*index, report.acceptor.fast_votes.clone());
             }
+        }
+        if host.get_membership_state() == MembershipState::Joining {
+            round.inherit_sync_state();
         }
         round
     }
