@@ -42,6 +42,8 @@ pub struct Takeover {
     non_voters: ShareSet,
     /// For each proposal digest, the shares that claimed it and failed to prove it.
     false_holders: BTreeMap<Hash, ShareSet>,
+    /// Whether only the decisions of earlier epochs matter.
+    is_late_join: bool,
 }
 
 impl Takeover {
@@ -56,6 +58,7 @@ impl Takeover {
             abstainers: ShareSet::default(),
             non_voters: ShareSet::default(),
             false_holders: BTreeMap::new(),
+            is_late_join: false,
         }
     }
 
@@ -71,6 +74,12 @@ impl Takeover {
     pub fn set_abstainers(&mut self, shares: ShareSet, non_voters: ShareSet) {
         self.abstainers = shares.intersection(self.live);
         self.non_voters = non_voters.intersection(self.abstainers);
+    }
+
+    /// Restricts the rule to what earlier epochs have decided, which is all that a share needs to join
+    /// this one. Every honest voter holds that, so over f reports suffice.
+    pub fn allow_late_join(&mut self) {
+        self.is_late_join = true;
     }
 
     /// Records that `shares` answered a request for the candidate's blocks with invalid ones.
@@ -130,7 +139,10 @@ impl Takeover {
     /// Applies the rule to the reports so far.
     pub fn decide_step(&self) -> TakeoverStep {
         let reporters = self.get_reporters();
-        if !self.has_quorum() {
+        let suffices_for_late_join = |shares: ShareSet| {
+            self.is_late_join && shares.count_shares() > self.encoding.tolerated_liars()
+        };
+        if !self.has_quorum() && !suffices_for_late_join(reporters) {
             return TakeoverStep::Wait;
         }
         let evidence = self.get_evidence();
@@ -148,7 +160,9 @@ impl Takeover {
         }
         if holders.count_shares() >= self.encoding.needed_shares() {
             TakeoverStep::Recover { candidate: candidate.clone(), holders }
-        } else if self.live.difference(heard_shares).is_empty() {
+        } else if suffices_for_late_join(reporters.difference(holders)) {
+            TakeoverStep::Proceed
+        } else if self.has_quorum() && self.live.difference(heard_shares).is_empty() {
             // A decided proposal keeps k holders while lost plus lying servers are at most W - k.
             TakeoverStep::Proceed
         } else {

@@ -150,3 +150,22 @@ fn non_voters_and_two_liars_do_not_discard_a_proposal() {
     takeover.set_abstainers(collect_shares(6..10), collect_shares(6..10));
     assert_eq!(takeover.decide_step(), build_recovery(&proposal, 0..4));
 }
+
+#[test]
+fn late_joiner_needs_only_over_f_voters_of_its_own_epoch() {
+    let proposal = sign_proposal(1, build_body(None, 1));
+    for (report_count, holder_count, expected) in [
+        (2, 0, TakeoverStep::Wait),
+        (3, 0, TakeoverStep::Proceed),
+        (4, 2, TakeoverStep::Wait),
+        (5, 2, TakeoverStep::Proceed),
+        (5, 4, build_recovery(&proposal, 0..4)),
+    ] {
+        let mut takeover = start_takeover(0..10);
+        add_reports(&mut takeover, 0..holder_count, Some(&proposal));
+        add_reports(&mut takeover, holder_count..report_count, None);
+        assert_eq!(takeover.decide_step(), TakeoverStep::Wait);
+        takeover.allow_late_join();
+        assert_eq!(takeover.decide_step(), expected, "{holder_count} of {report_count} hold it");
+    }
+}

@@ -12,7 +12,7 @@ use super::sync::SyncAdoption;
 use super::{PeerRound, RepairAction, RepairEvent, RepairMachine, RepairOutcome};
 use crate::machine::Timer;
 use crate::machine::share::{ReadAccess, ReadGrant, ShareHost};
-use crate::{FileRequest, Placement, ShareReport, ShareSet, Takeover, TakeoverStep};
+use crate::{FileRequest, Placement, ShareReport, ShareSet, SyncStep, Takeover, TakeoverStep};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Phase {
@@ -96,6 +96,9 @@ impl HandoverMachine {
         // Abstainers count only at the end, so that every voter that answers in time is heard.
         if self.round.is_closed() {
             takeover.set_abstainers(abstainers, non_voters);
+            if source.epoch == self.own_report.placement.epoch {
+                takeover.allow_late_join();
+            }
         }
         takeover
     }
@@ -107,7 +110,8 @@ impl HandoverMachine {
     ) -> Result<Option<RepairOutcome>, H::Error> {
         if !self.round.is_closed() {
             if self.round.has_unsynced_share(host)
-                && !self.round.build_sync_round(host).has_quorum()
+                && self.round.build_sync_round(host).decide_step(&host.build_acceptor_report())
+                    == SyncStep::Wait
             {
                 return Ok(None);
             }
