@@ -1,81 +1,129 @@
-//! Visits every reachable state, depth-first on all cores, up to permutations of servers.
+//! Visits every reachable state depth-first, up to permutations of servers.
+//!
+//! Three bounds keep the search finite and small: a lie quotes one request, a repair excludes all other
+//! tasks and servers while it runs, and only refusals that carry information are delivered.
 
 use std::collections::HashSet;
-use std::sync::OnceLock;
 
 use foldhash::fast::FixedState;
-use parking_lot::Mutex;
+use truckee_protocol::FileRequest;
 
-use crate::scenario::Model;
+use crate::drivers::Channel;
+use crate::liars::EMPTY_LIE;
+use crate::model::Model;
 use crate::state::State;
-use crate::transition::Action;
+use crate::step::{ServerStep, Step, TaskStep};
+use crate::symmetry::Symmetry;
 use crate::{Counterexample, Coverage, Scenario};
 
-const SHARD_COUNT: usize = 1024;
-/// The states that a task expands before it offers half of its stack to other threads.
-const STATES_PER_SPLIT: u64 = 512;
-
-/// An unexpanded state, and the actions that lead to it.
-type Entry = (State, Vec<Action>);
-
-struct Exploration {
-    model: Model,
-    fingerprints: Vec<Mutex<HashSet<u64, FixedState>>>,
-    coverage: Mutex<Coverage>,
-    counterexample: OnceLock<Counterexample>,
+fn add_task_steps(model: &Model, state: &State, task: usize, steps: &mut Vec<Step>) {
+    let mut task_steps = Vec::new();
+    model.list_task_steps(state, task, &mut task_steps);
+    for step in task_steps {
+        steps.push(Step::Task(task, step));
+        for (position, request) in state.history.list_requests() {
+            let mut variant = step;
+            match (&mut variant, request) {
+                (TaskStep::Exchange { server, lie, .. }, _) if model.servers[*server].is_liar => {
+                    lie[0] = Some(position)
+                }
+                (TaskStep::StartForged(_, lie), FileRequest::Promise { .. }) => {
+                    lie[0] = Some(position)
+                }
+                (TaskStep::StartForged(..), _) => continue,
+                _ => break,
+            }
+            steps.push(Step::Task(task, variant));
+        }
+    }
 }
 
-impl Exploration {
-    /// Returns whether `state` is new.
-    fn insert_state(&self, state: &State) -> bool {
-        let fingerprint = state.compute_fingerprint(&self.model);
-        self.fingerprints[fingerprint as usize % SHARD_COUNT].lock().insert(fingerprint)
-    }
-
-    fn expand_states<'a>(&'a self, scope: &rayon::Scope<'a>, mut stack: Vec<Entry>) {
-        let (mut coverage, mut actions) = (Coverage::default(), Vec::new());
-        while let Some((state, path)) = stack.pop().filter(|_| self.counterexample.get().is_none())
-        {
-            coverage.state_count += 1;
-            self.model.list_actions(&state, &mut actions);
-            for action in actions.drain(..) {
-                let Some(next) = self.model.apply_action(&state, action) else { continue };
-                coverage.milestones |= next.milestones;
-                if !self.insert_state(&next.state) && next.violation.is_none() {
-                    continue;
-                }
-                let path = [&path[..], &[action]].concat();
-                match next.find_violation() {
-                    Some(property) => drop(self.counterexample.set(Counterexample {
-                        property,
-                        seed: None,
-                        actions: path,
-                    })),
-                    None => stack.push((next.state, path)),
-                }
-            }
-            if coverage.state_count % STATES_PER_SPLIT == 0
-                && rayon_core::current_thread_has_pending_tasks() == Some(false)
+/// Returns a step in which a liar grants a vote without a report. Taking it first loses no behaviour:
+/// the honest vote that it replaces in a quorum can still arrive with a lost reply.
+fn find_liar_vote(model: &Model, state: &State) -> Option<Step> {
+    for (task_index, task) in state.tasks.iter().enumerate() {
+        for channel in [Channel::Main, Channel::WriteBack] {
+            let round = task.get_round(channel);
+            for (link, &server) in
+                round.links.iter().zip(&model.placements[round.placement].members)
             {
-                let offered = stack.drain(..stack.len() / 2).collect();
-                scope.spawn(|scope| self.expand_states(scope, offered));
+                if model.servers[server].is_liar
+                    && let Some(
+                        FileRequest::Propose { .. }
+                        | FileRequest::Confirm(_)
+                        | FileRequest::Commit { .. }
+                        | FileRequest::Recover(_)
+                        | FileRequest::ProposePlacement(_),
+                    ) = link.request.as_ref().map(|request| request.get_content())
+                {
+                    let (lie, delivers_refusal) = (EMPTY_LIE, false);
+                    let step = TaskStep::Exchange { channel, server, lie, delivers_refusal };
+                    return Some(Step::Task(task_index, step));
+                }
             }
         }
-        let mut total = self.coverage.lock();
-        *total = total.merge(coverage);
     }
+    None
 }
 
-/// Checks every property in every state of `scenario`.
+/// Lists a superset of the enabled steps.
+fn list_steps(model: &Model, state: &State) -> Vec<Step> {
+    if let Some(step) = find_liar_vote(model, state) {
+        return vec![step];
+    }
+    let mut steps = Vec::new();
+    if let Some((task, server)) =
+        state.tasks.iter().enumerate().find_map(|(index, task)| Some((index, task.server?)))
+    {
+        add_task_steps(model, state, task, &mut steps);
+        steps.extend(
+            state.tasks[task].fetch.as_ref().map(|_| Step::Server(server, ServerStep::CatchUp)),
+        );
+        return steps;
+    }
+    // A promise whose reply is lost only makes its share refuse more.
+    let requests = state.history.list_requests();
+    let requests = requests.filter(|(_, request)| !matches!(request, FileRequest::Promise { .. }));
+    for step in requests
+        .map(|(position, _)| ServerStep::Receive(position))
+        .chain(model.list_own_steps(state))
+    {
+        let servers = (0..model.servers.len()).filter(|server| state.get_share(*server).is_some());
+        steps.extend(servers.map(|server| Step::Server(server, step)));
+    }
+    (0..state.tasks.len()).for_each(|task| add_task_steps(model, state, task, &mut steps));
+    steps
+}
+
+/// Checks every property except progress in every state of `scenario`, on the calling thread.
 pub fn explore_all_states(scenario: &Scenario) -> Result<Coverage, Counterexample> {
-    let exploration = Exploration {
-        model: Model::new(scenario),
-        fingerprints: (0..SHARD_COUNT).map(|_| Mutex::default()).collect(),
-        coverage: Mutex::default(),
-        counterexample: OnceLock::new(),
-    };
-    let initial = State::new(&exploration.model);
-    exploration.insert_state(&initial);
-    rayon::scope(|scope| exploration.expand_states(scope, vec![(initial, Vec::new())]));
-    exploration.counterexample.into_inner().map_or(Ok(exploration.coverage.into_inner()), Err)
+    let model = Model::new(scenario, true);
+    let (symmetry, initial) = (Symmetry::new(&model), State::new(&model));
+    let mut fingerprints =
+        HashSet::<_, FixedState>::from_iter([symmetry.compute_fingerprint(&initial)]);
+    // Each entry has a state, the length of its parent's path, and the step from that parent.
+    let (mut stack, mut path, mut coverage) =
+        (vec![(initial, 0, None)], Vec::new(), Coverage::default());
+    while let Some((state, depth, last_step)) = stack.pop() {
+        coverage.state_count += 1;
+        path.truncate(depth);
+        path.extend(last_step);
+        let mut copy = state.clone();
+        for step in list_steps(&model, &state) {
+            let Some(effects) = model.apply_step(&mut copy, step) else { continue };
+            let next = std::mem::replace(&mut copy, state.clone());
+            coverage.milestones |= effects.milestones;
+            if effects.violation.is_none()
+                && !fingerprints.insert(symmetry.compute_fingerprint(&next))
+            {
+                continue;
+            }
+            if let Some(property) = model.find_violation(&next, &effects) {
+                path.push(step);
+                return Err(Counterexample::new(&model, property, None, &path));
+            }
+            stack.push((next, path.len(), Some(step)));
+        }
+    }
+    Ok(coverage)
 }

@@ -1,19 +1,31 @@
 //! The properties that must hold in every state.
 
-use arrayvec::ArrayVec;
+use std::sync::Arc;
 
-use crate::state::{MAX_SERVERS, PlacementId};
-use crate::transition::Transition;
+use truckee_format::SignedRoot;
+use truckee_protocol::machine::reader::ReadGoal;
+use truckee_protocol::{FileRequest, HeadRequest, Reply, get_root_version};
+
+use crate::drivers::reader::{ClientKnowledge, ReaderDriver};
+use crate::drivers::{Channel, Context, Input, Output, Process};
+use crate::fetches::holds_version;
+use crate::hashed::Message;
+use crate::liars::{EMPTY_LIE, Lie};
+use crate::model::Model;
+use crate::records::{PlacementId, get_placement_id, is_deletion};
+use crate::state::{History, State, Visibility};
+use crate::transition::Effects;
 
 /// A property of the protocol.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Property {
-    /// Promise 1: W - L shares of an acknowledged version remain after any two racks fail. Servers
-    /// that lie, were wiped or rolled back, or are lost count against that margin.
+    /// Promise 1: W - L shares of an acknowledged or returned version remain after a power loss and
+    /// the failure of any two racks. Servers that
+    /// lie, were wiped or rolled back, or are lost count against that margin.
     Durability,
-    /// Promise 1: no read quorum of any epoch misses an acknowledged version.
+    /// Promise 1: no read in any epoch misses a version from which a writer may report an outcome.
     Freshness,
-    /// No read quorum misses a version that a reader returned after a full write-back.
+    /// No read misses a version that a reader has returned, except after a reduced write-back.
     Linearizability,
     /// Promises 2 and 3: a version has one root.
     SingleWinner,
@@ -23,104 +35,179 @@ pub enum Property {
     DeletionIsFinal,
     /// An epoch has one placement.
     SinglePlacement,
-    /// A decided move can finish once faults stop. Only the last state of a random run is checked.
-    Progress,
+    /// Once faults stop, a decided move finishes. Progress is checked at the end of a random run.
+    MoveProgress,
+    /// Once faults stop, a read returns without any writer.
+    ReadProgress,
+    /// Once faults stop, a new writer's write is acknowledged without any recovery by the servers.
+    WriteProgress,
+    /// No assertion of a machine fails.
+    Assertions,
 }
 
-impl Property {
-    /// Checks a read of `version` against the versions acknowledged and returned before it began.
-    pub(crate) fn check_read(version: u8, (acknowledged, returned): (u8, u8)) -> Option<Self> {
-        if version < acknowledged {
-            Some(Self::Freshness)
-        } else {
-            (version < returned).then_some(Self::Linearizability)
-        }
+impl History {
+    /// Checks a read that began when `required` was visible, and has found `root`.
+    pub(crate) fn check_read(
+        &self,
+        root: Option<&Arc<SignedRoot>>,
+        required: Visibility,
+        goal: ReadGoal,
+    ) -> Option<Property> {
+        let get_size = |root: &Arc<SignedRoot>| (root.size, root.deleted);
+        let has_required_size = goal == ReadGoal::Bytes
+            && root.map(get_size) == self.find_root(required.version).map(get_size);
+        (get_root_version(root) < required.version && !has_required_size)
+            .then_some(required.property)
+    }
+
+    fn check_roots(&self) -> Option<Property> {
+        self.roots.iter().find_map(|root| {
+            let mut others = self.roots.iter();
+            if others
+                .clone()
+                .any(|other| other.version == root.version && other.write_id != root.write_id)
+            {
+                Some(Property::SingleWinner)
+            } else if self.rejected_writes.contains(&root.write_id) {
+                Some(Property::RejectionIsFinal)
+            } else {
+                (is_deletion(root.write_id) && others.any(|other| other.version > root.version))
+                    .then_some(Property::DeletionIsFinal)
+            }
+        })
     }
 }
 
-impl Transition<'_> {
-    pub(crate) fn find_violation(&self) -> Option<Property> {
-        let (mut versions, mut epochs) = (0u32, 0u32);
-        for record in self.state.writes.iter().filter(|record| record.has_root) {
-            if versions & 1 << record.version != 0 {
-                return Some(Property::SingleWinner);
-            } else if record.is_rejected {
-                return Some(Property::RejectionIsFinal);
-            } else if self.state.get_write(record.parent).is_deletion {
-                return Some(Property::DeletionIsFinal);
-            }
-            versions |= 1 << record.version;
+impl Model {
+    /// Returns a property that the step with `effects`, or the resulting `state`, violates.
+    pub(crate) fn find_violation(&self, state: &State, effects: &Effects) -> Option<Property> {
+        if effects.violation.is_some() || !effects.affects_invariants {
+            return effects.violation;
         }
-        for id in self.state.list_decided_placements() {
-            if epochs & 1 << self.get_epoch(id) != 0 {
-                return Some(Property::SinglePlacement);
-            }
-            epochs |= 1 << self.get_epoch(id);
+        let history = &state.history;
+        if (0..)
+            .zip(&history.placements)
+            .any(|(epoch, id)| self.get_placement(*id).epoch.0 != epoch)
+        {
+            return Some(Property::SinglePlacement);
         }
-        self.violation
-            .or_else(|| {
-                self.state.list_decided_placements().find_map(|id| self.check_read_quorums(id))
-            })
-            .or_else(|| (!self.is_durable()).then_some(Property::Durability))
-    }
-
-    /// Checks the oldest version that a read in the placement `id` could find now.
-    fn check_read_quorums(&self, id: PlacementId) -> Option<Property> {
-        let min_versions = (self.state.acknowledged_version, self.state.returned_version);
-        (0..min_versions.0.max(min_versions.1)).find_map(|version| {
-            let stale_shares = self.select_members(id, |server| {
-                self.model.servers[server].is_liar
-                    || (self.state.get_version(self.state.nodes[server].share.latest_root)
-                        <= version
-                        && self.state.is_voting(self.model, server, id))
-            });
-            Property::check_read(version, min_versions)
-                .filter(|_| self.get_quorums(id).is_read_quorum(stale_shares))
+        history.check_roots().or_else(|| {
+            let root = history.find_root(state.visibility.version)?;
+            if history.placements.iter().any(|id| self.can_read_miss_root(state, *id, root)) {
+                return Some(state.visibility.property);
+            }
+            (!self.is_durable(state)).then_some(Property::Durability)
         })
     }
 
-    /// Returns whether the acknowledged version, or a later one with a root, has enough holders.
-    fn is_durable(&self) -> bool {
-        let version = self.state.acknowledged_version;
-        let counts = self
-            .state
-            .list_decided_placements()
-            .map(|id| self.model.get_placement(id).durable_share_count);
-        let required_count = counts.min().unwrap_or(0);
-        let mut roots =
-            self.state.list_roots().filter(|root| self.state.get_version(*root) >= version);
-        version == 0
-            || roots.any(|root| {
-                self.state.get_write(root).is_deletion
-                    || self.count_durable_shares(root) >= required_count
-            })
+    /// Returns whether a read in the placement `id` that runs now can miss the visible `root`.
+    ///
+    /// Liars report nothing, or the highest rival of its body. The reader is a new client, or one whose
+    /// own proposal is for that version.
+    fn can_read_miss_root(&self, state: &State, id: PlacementId, root: &SignedRoot) -> bool {
+        let is_stale = |server: &usize| {
+            self.servers[*server].is_liar
+                || state.get_share(*server).is_some_and(|share| {
+                    get_root_version(share.latest_root.as_ref()) < root.version
+                        && get_placement_id(&share.control.placement) == id
+                })
+        };
+        let servers: Vec<_> =
+            self.placements[id].members.iter().copied().filter(is_stale).collect();
+        // Even a mutated reader needs R - 1 answers.
+        let min_count =
+            self.placements[id].quorums.read - u8::from(self.scenario.mutation.is_some());
+        if servers.len() < min_count.into() {
+            return false;
+        }
+        let rivals = state.history.list_proposals().filter(|(_, proposal)| {
+            proposal.body.version == root.version && proposal.body.write_id != root.write_id
+        });
+        let rival = rivals.max_by_key(|(_, proposal)| proposal.ballot.content);
+        let mut lies =
+            rival.map(|(position, _)| [Some(position), None, None]).into_iter().chain([EMPTY_LIE]);
+        let writers = state.tasks.iter().filter_map(|task| match &*task.process {
+            Process::Writer(writer) => writer.knowledge.clone(),
+            _ => None,
+        });
+        let clients = writers
+            .filter(|client| client.own_proposal.iter().any(|own| own.body.version == root.version))
+            .chain([ClientKnowledge::default()]);
+        lies.any(|lie| {
+            clients.clone().any(|client| self.is_read_stale(state, id, &servers, lie, client))
+        })
     }
 
-    /// Counts the share indexes of `root` that outlive the worst pair of racks.
-    fn count_durable_shares(&self, root: u8) -> usize {
-        let mut index_racks = [0u64; MAX_SERVERS];
-        for (node, server) in self.state.nodes.iter().zip(&self.model.servers) {
-            if server.is_liar
-                || node.was_wiped
-                || node.was_rolled_back
-                || node.is_lost
-                || self.state.holds_blocks(&node.share, root)
+    /// Runs the reader machine on the answers of `servers`, those with the least evidence first.
+    fn is_read_stale(
+        &self,
+        state: &State,
+        id: PlacementId,
+        servers: &[usize],
+        lie: Lie,
+        client: ClientKnowledge,
+    ) -> bool {
+        let (placement, history) = (self.get_placement(id), &state.history);
+        let request = HeadRequest { epoch: placement.epoch, ..HeadRequest::default() };
+        let request = Message::from_content(FileRequest::ReadHead(request));
+        let winner = history.find_root(state.visibility.version).map(|root| root.write_id);
+        let mut answers = Vec::new();
+        for &server in servers {
+            let response = self.answer_member(state, id, server, &request, lie).response;
+            let Ok(Reply::Head(head)) = response.get_content() else { continue };
+            let is_holder = head.report.accepted.as_ref().map(|held| held.body.write_id) == winner;
+            let is_confirmer = head.report.fast_votes.confirmation.is_some();
+            answers.push((
+                (is_holder, is_confirmer, head.report.get_held_rank()),
+                server,
+                response,
+            ));
+        }
+        answers.sort_by_key(|(evidence, ..)| *evidence);
+        let (mut reader, mut context) = (ReaderDriver::new(1, None), Context::new(self));
+        reader.handle_input(&Input::Placement(id), &mut context);
+        reader.handle_input(&Input::StartRead(state.visibility, client), &mut context);
+        for (_, server, response) in answers {
+            context.sender = Some(self.servers[server].index);
+            reader.handle_input(&Input::Response(Channel::Main, response), &mut context);
+        }
+        context.outputs.iter().any(|output| {
+            matches!(output, Output::CheckRead { root, required, goal }
+                if history.check_read(root.as_ref(), *required, *goal).is_some())
+        })
+    }
+
+    /// Returns whether the visible version, or a later one with a root, has enough holders.
+    fn is_durable(&self, state: &State) -> bool {
+        let quorums = state.history.placements.iter().map(|id| self.placements[*id].quorums);
+        let required_count = quorums.map(|quorums| quorums.write - quorums.two_rack_shares).min();
+        let mut roots =
+            state.history.roots.iter().filter(|root| root.version >= state.visibility.version);
+        roots.any(|root| {
+            root.deleted || Some(self.count_durable_shares(state, root) as u8) >= required_count
+        })
+    }
+
+    /// Counts the share indexes of `root` that outlive a power loss and the worst pair of racks.
+    fn count_durable_shares(&self, state: &State, root: &SignedRoot) -> usize {
+        let mut index_racks = vec![0u64; self.encoding.total_shares()];
+        for (node, server) in state.nodes.iter().zip(&self.servers) {
+            let mut shares = node.get_durable_share().into_iter();
+            if server.is_liar || node.is_faulty() || shares.any(|share| holds_version(share, root))
             {
                 index_racks[server.index.as_usize()] |= 1 << server.rack;
             }
         }
-        let held: ArrayVec<u64, MAX_SERVERS> =
-            index_racks.into_iter().filter(|racks| *racks != 0).collect();
-        let pairs = held
-            .iter()
-            .enumerate()
-            .flat_map(|(index, first)| held[index..].iter().map(move |second| first | second));
+        index_racks.retain(|racks| *racks != 0);
+        if self.scenario.quorums.is_some() {
+            return index_racks.len();
+        }
+        let pairs = index_racks.iter().enumerate().flat_map(|(index, first)| {
+            index_racks[index..].iter().map(move |second| first | second)
+        });
         let count_survivors =
-            |failed: u64| held.iter().filter(|racks| *racks & !failed != 0).count();
-        pairs
-            .filter(|failed| failed.count_ones() <= 2)
-            .map(count_survivors)
-            .min()
-            .unwrap_or(held.len())
+            |failed: u64| index_racks.iter().filter(|racks| *racks & !failed != 0).count();
+        let counts = pairs.filter(|failed| failed.count_ones() <= 2).map(count_survivors);
+        counts.min().unwrap_or(index_racks.len())
     }
 }

@@ -4,27 +4,31 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Parser, ValueEnum};
+use rayon::prelude::*;
 use truckee_model::{
-    Counterexample, Coverage, Milestone, Mutation, Scenario, build_default_scenario,
-    build_mutated_scenario, build_restart_scenario, build_small_scenario, explore_all_states,
-    explore_random_runs, list_exhaustive_scenarios, list_large_exhaustive_scenarios,
+    Counterexample, Coverage, Milestone, Mutation, RANDOM_FAMILIES, Scenario,
+    build_mutated_scenario, explore_all_states, explore_random_runs, list_exhaustive_scenarios,
+    list_large_exhaustive_scenarios,
 };
 
-/// Checks the protocol on more and larger scenarios than the tests do.
+/// Checks the protocol on more and larger scenarios than the tests do. RAYON_NUM_THREADS limits the
+/// threads.
 #[derive(Parser)]
 enum Command {
-    /// Visits every state of the small scenarios.
+    /// Visits every state of the small scenarios, each on one thread.
     Exhaustive {
         /// The scenarios to run. The default is all of them.
         names: Vec<String>,
     },
-    /// Runs restarts, small grids, and 3-of-10 in 4, 5 and 10 racks, on random schedules.
+    /// Runs families of scenarios with up to ten shares on random schedules.
     Random {
+        /// The families to run. The default is all of them.
+        names: Vec<String>,
         /// The first seed.
         #[arg(long, default_value_t = 0)]
         first_seed: u64,
-        /// The number of seeds for each grid.
-        #[arg(long, default_value_t = 1_000_000)]
+        /// The number of seeds for each family.
+        #[arg(long, default_value_t = 100_000)]
         seed_count: u64,
         /// An unsafe variant to run in place of the protocol.
         #[arg(long)]
@@ -34,7 +38,23 @@ enum Command {
     Mutations {
         /// Prints the counterexample of this variant.
         mutation: Option<Mutation>,
+        /// The most seeds for each variant.
+        #[arg(long, default_value_t = 200_000)]
+        seed_count: u64,
     },
+}
+
+/// Returns the entries with the given `names`, or all of them if there are no names.
+fn select_entries<T>(
+    mut entries: Vec<(&'static str, T)>,
+    names: &[String],
+) -> Result<Vec<(&'static str, T)>, String> {
+    let known_names: Vec<_> = entries.iter().map(|(name, _)| *name).collect();
+    if let Some(name) = names.iter().find(|name| !known_names.contains(&name.as_str())) {
+        return Err(format!("unknown scenario {name:?}: expected one of {known_names:?}"));
+    }
+    entries.retain(|(name, _)| names.is_empty() || names.iter().any(|selected| selected == name));
+    Ok(entries)
 }
 
 /// Prints the result of `explore`, and returns whether every property held.
@@ -43,28 +63,22 @@ fn report_exploration(
     explore: impl FnOnce() -> Result<Coverage, Counterexample>,
 ) -> bool {
     let start_time = Instant::now();
-    match explore() {
+    let result = explore();
+    match &result {
         Ok(coverage) => {
-            let milestones: Vec<_> = Milestone::value_variants()
-                .iter()
-                .filter(|milestone| coverage.has_reached(**milestone))
-                .collect();
-            println!(
-                "{name}: {} states in {:.1?}, reaching {milestones:?}",
-                coverage.state_count,
-                start_time.elapsed()
-            );
-            true
+            let milestones = Milestone::value_variants().iter();
+            let reached: Vec<_> = milestones.filter(|it| coverage.has_reached(**it)).collect();
+            let (count, duration) = (coverage.state_count, start_time.elapsed());
+            println!("{name}: {count} states in {duration:.1?}, reaching {reached:?}");
         }
-        Err(counterexample) => {
-            println!("{name}: {counterexample:?}");
-            false
-        }
+        Err(counterexample) => println!("{name}: {counterexample:?}"),
     }
+    result.is_ok()
 }
 
-fn report_mutation(mutation: Mutation, prints_steps: bool) -> bool {
-    let result = explore_random_runs(|_| build_mutated_scenario(mutation), 0..1_000_000);
+/// Prints how `mutation` is caught, and returns whether it is.
+fn report_mutation(mutation: Mutation, seed_count: u64, prints_steps: bool) -> bool {
+    let result = explore_random_runs(|_| build_mutated_scenario(mutation), 0..seed_count);
     match &result {
         Ok(_) => println!("{mutation:?}: not caught"),
         Err(found) if prints_steps => println!("{mutation:?}: {found:?}"),
@@ -75,44 +89,40 @@ fn report_mutation(mutation: Mutation, prints_steps: bool) -> bool {
     result.is_err()
 }
 
-fn main() -> ExitCode {
-    let results: Vec<bool> = match Command::parse() {
+/// Returns whether each check of `command` passed.
+fn run_command(command: Command) -> Result<Vec<bool>, String> {
+    Ok(match command {
         Command::Exhaustive { names } => {
-            let mut scenarios =
+            let scenarios =
                 [list_exhaustive_scenarios(), list_large_exhaustive_scenarios()].concat();
-            let known_names: Vec<_> = scenarios.iter().map(|(name, _)| *name).collect();
-            if let Some(name) = names.iter().find(|name| !known_names.contains(&name.as_str())) {
-                eprintln!("unknown scenario {name:?}: expected one of {known_names:?}");
-                return ExitCode::FAILURE;
-            }
-            scenarios.retain(|(name, _)| {
-                names.is_empty() || names.iter().any(|selected| selected == name)
-            });
+            let scenarios = select_entries(scenarios, &names)?.into_iter().par_bridge();
             scenarios
-                .iter()
-                .map(|(name, scenario)| report_exploration(name, || explore_all_states(scenario)))
+                .map(|(name, scenario)| report_exploration(name, || explore_all_states(&scenario)))
                 .collect()
         }
-        Command::Random { first_seed, seed_count, mutation } => {
-            let check_grid = |name: &str, build_scenario: fn(u64) -> Scenario| {
-                let seeds = first_seed..first_seed.saturating_add(seed_count);
-                report_exploration(name, || {
-                    explore_random_runs(|seed| Scenario { mutation, ..build_scenario(seed) }, seeds)
+        Command::Random { names, first_seed, seed_count, mutation } => {
+            let seeds = first_seed..first_seed.saturating_add(seed_count);
+            let families = select_entries(RANDOM_FAMILIES.into(), &names)?.into_iter();
+            families
+                .map(|(name, build_scenario)| {
+                    let build_mutated = |seed| Scenario { mutation, ..build_scenario(seed) };
+                    report_exploration(name, || explore_random_runs(build_mutated, seeds.clone()))
                 })
-            };
-            vec![
-                check_grid("restarts", build_restart_scenario),
-                check_grid("small grids", build_small_scenario),
-                check_grid("4 racks", |seed| build_default_scenario(4, seed)),
-                check_grid("5 racks", |seed| build_default_scenario(5, seed)),
-                check_grid("10 racks", |seed| build_default_scenario(10, seed)),
-            ]
+                .collect()
         }
-        Command::Mutations { mutation: Some(mutation) } => vec![report_mutation(mutation, true)],
-        Command::Mutations { mutation: None } => Mutation::value_variants()
-            .iter()
-            .map(|mutation| report_mutation(*mutation, false))
-            .collect(),
-    };
-    if results.contains(&false) { ExitCode::FAILURE } else { ExitCode::SUCCESS }
+        Command::Mutations { mutation: Some(mutation), seed_count } => {
+            vec![report_mutation(mutation, seed_count, true)]
+        }
+        Command::Mutations { mutation: None, seed_count } => {
+            let mutations = Mutation::value_variants().iter();
+            mutations.map(|mutation| report_mutation(*mutation, seed_count, false)).collect()
+        }
+    })
+}
+
+fn main() -> ExitCode {
+    match run_command(Command::parse()).inspect_err(|message| eprintln!("{message}")) {
+        Ok(results) if !results.contains(&false) => ExitCode::SUCCESS,
+        _ => ExitCode::FAILURE,
+    }
 }

@@ -1,4 +1,4 @@
-//! Unsafe variants of the protocol. They exist only in the model.
+//! Unsafe variants of the protocol. Each alters a machine's inputs or outputs in the model's drivers.
 
 /// A change to the protocol that some property must catch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -84,4 +84,31 @@ pub enum Mutation {
     HandoverSkipsSyncRule,
     /// A share that was rolled back to before its handover votes after repeating only that.
     HandoverCountsAsSync,
+    /// F - 1 acceptances decide a fast proposal.
+    SmallerFastQuorum,
+    /// R - 1 answers exclude a fast proposal for a reader.
+    SmallerFastReadQuorum,
+    /// A writer adds the acceptances of one body under an earlier ballot to those under its current
+    /// one.
+    AcceptancesAcrossBallots,
+    /// A share that has adopted a proposal answers as if it had accepted it.
+    AdoptionCountsAsAcceptance,
+    /// A share promises a recovery ballot although it holds a proposal above the ballot's origin.
+    RecoveryIgnoresOrigin,
+    /// A reader returns a certified root without writing it back.
+    NoCertifiedWriteBack,
+    /// A reader ignores proposals, and returns the highest root.
+    ReaderIgnoresProposals,
+    /// A client's reads also ignore a proposal with which its writer repeats another's body.
+    OwnReadsIgnoreRepeatedBody,
+    /// A takeover decides a fast body at W acceptances, as if its ballot chose the rules.
+    BallotChoosesRules,
+    /// A root that is not synced counts toward its write-back.
+    UnsyncedRootCounts,
+    /// A sync does not adopt confirmations.
+    SyncSkipsConfirmation,
+    /// A joining share that has seen fewer than W installations counts toward a full write-back.
+    ReadOnlyShareCommits,
+    /// A joining share answers reads after the reports of R - 1 previous members.
+    ReadAccessBelowReadQuorum,
 }

@@ -1,122 +1,279 @@
-//! Checks that a move can always finish: from a given state, with no further fault, every intact
-//! member of the newest placement gets to vote and to hold the acknowledged version.
+//! Checks that the file is usable once faults stop: moves finish, a read returns, and a write commits.
 //!
-//! Liars answer with empty reports and supply no blocks. A silent one is one more failed server.
+//! All clients and managers die, the scenario's silent servers stay silent, and every other message
+//! arrives before any timeout. Liars grant votes, report nothing and supply no blocks.
 
-use crate::actors::ActorStep;
-use crate::scenario::{Model, Role};
-use crate::servers::ServerStep;
-use crate::state::{Phase, PlacementId, State};
-use crate::transition::{Action, Transition};
+use std::time::Duration;
+
+use truckee_protocol::machine::share::ShareHost;
+use truckee_protocol::{FileRequest, ShareSet};
+
+use crate::drivers::Process;
+use crate::drivers::reader::ReaderDriver;
+use crate::drivers::recovery::RecoveryDriver;
+use crate::drivers::writer::WriterDriver;
+use crate::records::PlacementId;
+use crate::run::Run;
+use crate::state::Task;
+use crate::step::{ServerStep, Step, TaskStep};
+use crate::transition::Transition;
+use crate::{Availability, Milestone, Property};
+
+const WRITER_TASK: usize = 0;
+const READER_TASK: usize = 1;
+const RECOVERY_TASK: usize = 2;
+const REPAIR_TASK: usize = 3;
+/// No writer of a scenario has this id.
+const WRITER_ID: u8 = 15;
+/// How often a repair, a recovery or a takeover may be repeated.
+const MAX_ATTEMPT_COUNT: usize = 6;
+/// The batches of replies, the fetches and the timers of one task before the others run.
+const MAX_PASS_COUNT: usize = 24;
 
 impl Transition<'_> {
-    fn try_action(&mut self, action: Action) {
-        if let Some(next) = self.model.apply_action(&self.state, action) {
-            self.state = next.state;
-        }
-    }
-
-    fn is_intact(&self, server: usize, id: PlacementId) -> bool {
-        let share = &self.state.nodes[server].share;
-        !share.is_released && self.model.find_incarnation(id, server) == Some(share.incarnation)
-    }
-
-    /// Returns whether the design promises that the move from `previous` finishes.
-    fn has_enough_survivors(&self, previous: PlacementId) -> bool {
-        let quorums = self.get_quorums(previous);
-        let voters = self.select_members(previous, |server| {
-            self.model.servers[server].is_liar || self.has_voted_in(server, previous)
-        });
-        let live = self.get_live_shares(previous);
-        let lost_count = self.model.encoding.total_shares() - live.count_shares();
-        let nodes = self.state.nodes.iter().zip(&self.model.servers);
-        let fault_count =
-            nodes.filter(|(node, server)| server.is_liar || node.was_wiped || node.is_lost).count();
-        let installers = self.select_members(previous, |server| {
-            self.model.servers[server].is_liar || self.state.nodes[server].share.incarnation != 0
-        });
-        let installers = installers.intersection(live);
-        let has_quorum = quorums.is_write_quorum(voters)
-            || (quorums.is_read_quorum(voters) && quorums.is_write_quorum(installers))
-            || (!quorums.is_write_quorum(live)
-                && quorums.is_read_quorum(voters)
-                && installers.count_shares() + lost_count >= quorums.write.into());
-        let write_quorums =
-            self.state.list_decided_placements().map(|id| usize::from(self.get_quorums(id).write));
-        // Fewer than R + k - 1 reports may be unable to settle an unfinished write.
-        let can_settle = voters == live
-            || voters.count_shares() + 1
-                >= usize::from(quorums.read) + self.model.encoding.needed_shares()
-            || self.state.nodes.iter().all(|node| node.share.accepted.ballot == 0);
-        has_quorum
-            && can_settle
-            && Some(fault_count + self.model.encoding.needed_shares()) <= write_quorums.min()
-    }
-
-    /// Runs one handover in which every server answers.
-    fn run_handover(&mut self, actor: usize, server: usize, source: PlacementId) {
-        self.try_action(Action::Actor(actor, ActorStep::BeginHandover(server, source)));
-        for &(peer, _) in &self.model.get_placement(source).members {
-            self.try_action(Action::Actor(actor, ActorStep::Ask(peer, None)));
-        }
-        self.try_action(Action::Actor(actor, ActorStep::Decide));
-        self.try_action(Action::Actor(actor, ActorStep::Abort));
-    }
-
-    fn catch_up(&mut self, server: usize) {
-        let share = self.state.nodes[server].share;
-        let mut peers =
-            self.state.nodes.iter().zip(&self.model.servers).filter(|(_, peer)| !peer.is_liar);
-        let is_newer =
-            |root| self.state.get_version(root) > self.state.get_version(share.latest_root);
-        if let Some((peer, _)) = peers.find(|(peer, _)| is_newer(peer.share.latest_root)) {
-            self.record_root(server, peer.share.latest_root);
-        }
-        let share = self.state.nodes[server].share;
-        if share.latest_root != share.applied_root && self.can_catch_up(server, false) {
-            self.try_action(Action::Server(server, ServerStep::CatchUp));
+    pub(crate) fn stop_faults(&mut self) {
+        let processes = [
+            Process::Writer(WriterDriver::new(self.model, WRITER_ID, 8, 32)),
+            Process::Reader(ReaderDriver::new(1, None)),
+            Process::Recovery(RecoveryDriver::new(u8::MAX, false)),
+            Process::Repair(Box::default()),
+        ];
+        self.state.tasks = processes.map(Task::new).into();
+        self.state.have_faults_stopped = true;
+        for &server in &self.model.scenario.silent_servers {
+            let node = self.state.get_node_mut(server);
+            (node.share, node.synced_share, node.is_silent) = (None, None, true);
         }
     }
 }
 
-/// Returns `None` if no move is decided, a server has restarted or too many have failed, and else
-/// whether the newest move finishes.
-pub(crate) fn check_progress(model: &Model, state: &State) -> Option<bool> {
-    let mut run = Transition { model, state: state.clone(), milestones: 0, violation: None };
-    let mut decided: Vec<_> = state.list_decided_placements().collect();
-    let (newest, previous) = (decided.pop()?, decided.pop()?);
-    let joiner = model.roles.iter().position(|role| *role == Role::Joiner)?;
-    (state.restart_count == 0 && run.has_enough_survivors(previous)).then_some(())?;
-    for actor in
-        (joiner..model.roles.len()).filter(|actor| state.actors[*actor].phase != Phase::Idle)
-    {
-        run.try_action(Action::Actor(actor, ActorStep::Abort));
+/// The conditions under which the documents promise progress.
+impl Run<'_> {
+    /// Returns the members of the placement `id` that answer, and are liars or satisfy `predicate`.
+    fn select_available(&self, id: PlacementId, predicate: impl Fn(usize) -> bool) -> ShareSet {
+        self.model.select_members(id, |server| {
+            !self.state.nodes[server].is_silent
+                && (self.model.servers[server].is_liar || predicate(server))
+        })
     }
-    let honest_servers =
-        || (0..model.servers.len()).filter(|server| !model.servers[*server].is_liar);
-    for server in honest_servers().filter(|server| state.nodes[*server].share.incarnation != 0) {
-        if state.nodes[server].share.placement != newest {
-            run.try_action(Action::Server(server, ServerStep::InstallPlacement(newest)));
-        }
+
+    fn is_intact(&self, id: PlacementId, server: usize) -> bool {
+        let member = self.model.get_placement(id).get_member(self.model.servers[server].index);
+        self.state.get_share(server).is_some_and(|share| {
+            share.control.incarnation == member.incarnation && !share.control.is_released
+        })
     }
-    let members: Vec<_> =
-        honest_servers().filter(|server| run.is_intact(*server, newest)).collect();
-    loop {
-        let previous_state = run.state.clone();
-        for &server in &members {
-            run.catch_up(server);
-            for source in [previous, newest] {
-                if !run.state.is_voting(model, server, newest) {
-                    run.run_handover(joiner, server, source);
-                }
+
+    /// Returns whether k honest holders of each version remain, and restarted shares can sync.
+    fn is_within_fault_model(&self) -> bool {
+        let (model, state) = (self.model, &self.state);
+        let servers = || state.nodes.iter().zip(&model.servers);
+        let fault_count =
+            servers().filter(|(node, server)| server.is_liar || node.is_faulty()).count();
+        let quorums = state.history.placements.iter().map(|id| model.placements[*id].quorums);
+        let min_write_quorum = quorums.map(|quorums| usize::from(quorums.write)).min();
+        let absent_count = servers().filter(|(node, _)| node.is_faulty()).count();
+        state.rollback_count == 0
+            && (state.power_loss_count == 0 || absent_count <= 2)
+            && Some(fault_count + model.encoding.needed_shares()) <= min_write_quorum
+    }
+
+    /// Returns whether the reports of `voters` decide a takeover in the placement `id`.
+    fn can_decide_takeover(&self, id: PlacementId, voters: ShareSet) -> bool {
+        let quorums = self.model.placements[id].quorums;
+        let shares = self.state.nodes.iter().filter_map(|node| node.share.as_ref());
+        voters == self.model.select_members(id, |server| !self.state.nodes[server].is_lost)
+            || quorums.is_decisive_quorum(&self.model.encoding, voters)
+            || shares
+                .filter_map(|share| share.accepted.as_ref())
+                .all(|held| held.body.is_fast() && quorums.is_write_quorum(voters))
+    }
+
+    fn can_hand_over(&self, id: PlacementId) -> bool {
+        let (model, state, placement) = (self.model, &self.state, self.model.get_placement(id));
+        let voters = self.select_available(id, |server| {
+            let mut reports = state.get_share(server).map(ShareHost::build_report).into_iter();
+            reports.any(|report| report.has_voted_in(placement, model.servers[server].index))
+        });
+        let installers = self.select_available(id, |server| state.get_share(server).is_some());
+        let live = model.select_members(id, |server| !state.nodes[server].is_lost);
+        let quorums = model.placements[id].quorums;
+        let lost_count = if quorums.is_write_quorum(live) {
+            0
+        } else {
+            placement.members.len() - live.count_shares()
+        };
+        quorums.is_read_quorum(voters)
+            && installers.count_shares() + lost_count >= quorums.write.into()
+            && self.can_decide_takeover(id, voters)
+    }
+
+    /// Returns whether a second move was decided before k members of the first had the newest blocks.
+    /// A catch-up asks only the members of the last two placements.
+    fn has_premature_move(&self) -> bool {
+        let (placements, roots) = (&self.state.history.placements, &self.state.history.roots);
+        placements.len() > 2
+            && roots.iter().any(|root| {
+                !placements[1..]
+                    .iter()
+                    .any(|id| self.model.can_fetch_version(&self.state, *id, root))
+            })
+    }
+
+    fn find_promised_availability(&self, id: PlacementId) -> Option<Availability> {
+        let members = self.select_available(id, |server| self.is_intact(id, server));
+        let is_writable = self.can_decide_takeover(id, members) && !self.has_premature_move();
+        let availability =
+            if is_writable { Availability::Writable } else { Availability::Readable };
+        self.model.placements[id].quorums.is_write_quorum(members).then_some(availability)
+    }
+}
+
+/// The fair schedule.
+impl Run<'_> {
+    /// Delivers the requests of a task, and lets its shortest timer expire whenever it only waits.
+    fn run_task(&mut self, task: usize) -> Result<(), Property> {
+        let mut steps = Vec::new();
+        for _ in 0..MAX_PASS_COUNT {
+            let mut has_advanced = false;
+            self.model.list_task_steps(&self.state, task, &mut steps);
+            steps.sort_by_key(|step| *step == TaskStep::FailFetch(None));
+            for step in steps.drain(..) {
+                let current = &self.state.tasks[task];
+                has_advanced |= match step {
+                    TaskStep::Exchange { channel, server, lie, .. } if current.fetch.is_none() => {
+                        let index = self.model.servers[server].index.as_usize();
+                        let link = current.get_round(channel).links.get(index);
+                        let is_poll = link.is_some_and(|link| link.response_count > 1);
+                        let step =
+                            TaskStep::Exchange { channel, server, lie, delivers_refusal: true };
+                        self.try_step(Step::Task(task, step))? && !is_poll
+                    }
+                    TaskStep::FinishFetch | TaskStep::FailFetch(_)
+                        if current.fetch.is_some() && !has_advanced =>
+                    {
+                        self.catch_up_all()?;
+                        self.try_step(Step::Task(task, step))?
+                    }
+                    _ => false,
+                };
+            }
+            if !has_advanced {
+                self.catch_up_all()?;
+                let timers = self.state.tasks[task].timers.iter().copied();
+                let timer = timers.min_by_key(|timer| timer.get_duration(Duration::ZERO, 0));
+                let Some(timer) = timer else { break };
+                self.try_step(Step::Task(task, TaskStep::ExpireTimer(timer)))?;
             }
         }
-        if run.state == previous_state {
-            return Some(members.iter().all(|&server| {
-                run.state.is_voting(model, server, newest)
-                    && run.state.get_version(run.state.nodes[server].share.applied_root)
-                        >= state.acknowledged_version
-            }));
+        Ok(())
+    }
+
+    fn run_on_all_servers(&mut self, step: ServerStep) -> Result<(), Property> {
+        (0..self.model.servers.len())
+            .try_for_each(|server| self.try_step(Step::Server(server, step)).map(drop))
+    }
+
+    fn catch_up_all(&mut self) -> Result<(), Property> {
+        self.run_on_all_servers(ServerStep::CatchUp)
+    }
+
+    /// Starts a task with `step` if it offers that step, and runs it.
+    fn start_task(&mut self, task: usize, step: TaskStep) -> Result<(), Property> {
+        let mut steps = Vec::new();
+        self.model.list_task_steps(&self.state, task, &mut steps);
+        if steps.contains(&step) {
+            self.try_step(Step::Task(task, step))?;
+        }
+        self.run_task(task)
+    }
+
+    /// Runs handovers and syncs, and returns whether all intact members of the placement `id` vote.
+    fn repair_members(&mut self, id: PlacementId) -> Result<bool, Property> {
+        let requests = self.state.history.list_requests();
+        let installations =
+            requests.filter(|(_, it)| matches!(it, FileRequest::InstallPlacement { .. }));
+        if let Some((position, _)) = installations.last() {
+            self.run_on_all_servers(ServerStep::Receive(position))?;
+        }
+        let mut waiting = self.model.placements[id].members.clone();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            for &server in &waiting {
+                self.start_task(REPAIR_TASK, TaskStep::StartOn(server))?;
+            }
+            waiting.retain(|server| {
+                self.is_intact(id, *server) && !self.model.is_voting(&self.state, *server)
+            });
+        }
+        Ok(waiting.is_empty())
+    }
+
+    fn check_read(&mut self, id: PlacementId) -> Result<(), Property> {
+        self.try_step(Step::Task(READER_TASK, TaskStep::LearnPlacement(id)))?;
+        let members = self.model.placements[id].members.iter().copied();
+        let voters: Vec<_> =
+            members.filter(|server| self.model.is_voting(&self.state, *server)).collect();
+        let mut coordinators = voters.into_iter().cycle().take(MAX_ATTEMPT_COUNT);
+        loop {
+            self.start_task(READER_TASK, TaskStep::Start)?;
+            if self.coverage.has_reached(Milestone::Read) {
+                return Ok(());
+            }
+            let server = coordinators.next().ok_or(Property::ReadProgress)?;
+            self.start_task(RECOVERY_TASK, TaskStep::StartOn(server))?;
+            self.coverage.add_milestone(Milestone::ReadNeededRecovery);
         }
     }
+
+    fn check_write(&mut self, id: PlacementId) -> Result<(), Property> {
+        self.try_step(Step::Task(WRITER_TASK, TaskStep::LearnPlacement(id)))?;
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            self.start_task(WRITER_TASK, TaskStep::Start)?;
+            if [Milestone::Acknowledgement, Milestone::Deletion]
+                .iter()
+                .any(|it| self.coverage.has_reached(*it))
+            {
+                self.coverage.add_milestone(Milestone::FinalWrite);
+                return Ok(());
+            }
+        }
+        Err(Property::WriteProgress)
+    }
+
+    fn check_availability(&mut self) -> Result<(), Property> {
+        let mut placements = self.state.history.placements.iter().rev().copied();
+        let (newest, previous) = (placements.next().unwrap_or(0), placements.next());
+        let expected = self.model.scenario.expected_availability;
+        let is_promised =
+            self.is_within_fault_model() && previous.is_none_or(|id| self.can_hand_over(id));
+        if !is_promised && expected.is_none() {
+            return Ok(());
+        }
+        let are_all_voting = self.repair_members(newest)?;
+        let promised = self.find_promised_availability(newest);
+        if are_all_voting && previous.is_some() {
+            self.coverage.add_milestone(Milestone::FinishedMove);
+        } else if !are_all_voting
+            && is_promised
+            && (self.state.power_loss_count == 0 || promised.is_some())
+        {
+            return Err(Property::MoveProgress);
+        }
+        let Some(availability) = expected.or(promised) else { return Ok(()) };
+        // The write starts from the state before the read, so that neither helps the other.
+        let (state, step_count) = (self.state.clone(), self.steps.len());
+        self.check_read(newest)?;
+        self.state = state;
+        self.steps.truncate(step_count);
+        if availability == Availability::Writable { self.check_write(newest) } else { Ok(()) }
+    }
+}
+
+/// Continues `run` without faults, and fails if a promised operation does not finish.
+pub(crate) fn check_progress(run: &mut Run) -> Result<(), Property> {
+    run.try_step(Step::StopFaults)?;
+    let earlier_coverage = std::mem::take(&mut run.coverage);
+    run.check_availability()?;
+    run.coverage = run.coverage.merge(earlier_coverage);
+    Ok(())
 }

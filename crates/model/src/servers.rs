@@ -1,305 +1,214 @@
-//! What a server does by itself or on a message whose reply is lost, and its faults.
+//! An honest server's log, the steps that it takes by itself, and its faults.
 
-use truckee_protocol::{ShareSet, SyncState};
+use std::collections::BTreeSet;
 
-use crate::scenario::Model;
-use crate::state::{Actor, PlacementId, Reply, Share, State, Vote, WriteId};
-use crate::transition::{Action, Transition, require};
-use crate::{Milestone, Mutation, Rollbacks};
+use truckee_protocol::machine::share::{MemoryShare, ShareHost};
+use truckee_protocol::{FileRequest, Refusal, SyncState, get_root_version};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum ServerStep {
-    ReceiveProposal(Vote),
-    ReceiveRoot(WriteId),
-    ReceivePlacementProposal(Vote),
-    InstallPlacement(PlacementId),
-    CatchUp,
-    Release,
-    /// Loses the share: an empty disk, an expired creation, or one that never arrived.
-    Wipe,
-    /// Dies, and is marked lost in the roster.
-    Die,
-    TakeSnapshot,
-    Restart,
-    /// Restarts on the snapshot, or on the initial share if it has taken none.
-    RollBack,
+use crate::drivers::share::{Answer, StorageState, store_share};
+use crate::drivers::{Channel, Process};
+use crate::hashed::{Hashed, Message};
+use crate::model::Model;
+use crate::records::get_placement_id;
+use crate::state::{Node, State, Task};
+use crate::step::ServerStep;
+use crate::transition::{Transition, require};
+use crate::{Bodies, Milestone, Mutation, Rollbacks};
+
+impl Node {
+    fn is_root_durable(&self) -> bool {
+        let mut shares = self.synced_share.iter().zip(&self.share);
+        shares.all(|(synced, current)| synced.latest_root == current.latest_root)
+    }
 }
 
 impl Model {
-    pub(crate) fn list_server_actions(&self, state: &State, actions: &mut Vec<Action>) {
-        let can_wipe = state.nodes.iter().filter(|node| node.was_wiped).count()
-            < self.scenario.wipe_count.into();
-        let can_die = state.nodes.iter().filter(|node| node.is_lost).count()
-            < self.scenario.loss_count.into();
-        let can_restart = state.restart_count < self.scenario.restart_count;
-        for (server, node) in state.nodes.iter().enumerate() {
-            let share = &node.share;
-            if self.servers[server].is_liar || share.incarnation == 0 {
-                continue;
+    /// Returns the answer of the honest `server` to `request`, without changing `state`.
+    pub(crate) fn answer_request(
+        &self,
+        state: &State,
+        server: usize,
+        request: &Message<FileRequest>,
+    ) -> Answer {
+        let node = &state.nodes[server];
+        let Some(share) = &node.share else {
+            return Answer {
+                response: Message::from_content(Err(Refusal::NoSuchShare)),
+                share: None,
+            };
+        };
+        let has_blocks = match request.get_content() {
+            FileRequest::Propose { payload, .. } => payload.staging.is_some(),
+            FileRequest::Recover(request) => {
+                let placement = &share.control.placement;
+                let (id, peers) = (get_placement_id(placement), placement.get_all_shares());
+                self.can_fetch_proposal(state, id, peers, &request.ballot.origin.body)
             }
-            let mut add_step = |step| actions.push(Action::Server(server, step));
-            if can_restart && node.replies.iter().all(|reply| !reply.is_present) {
-                add_step(ServerStep::RollBack);
-            }
-            if share.is_released {
-                continue;
-            }
-            let (epoch, latest_version) =
-                (self.get_placement(share.placement).epoch, state.get_version(share.latest_root));
-            let is_unapplied =
-                |write| state.get_version(write) > state.get_version(share.applied_root);
-            if state.is_voting(self, server, share.placement) {
-                let proposals = state
-                    .list_proposals()
-                    .filter(|vote| *vote != share.accepted && is_unapplied(vote.value));
-                proposals.map(ServerStep::ReceiveProposal).for_each(&mut add_step);
-                let is_open = |vote: &Vote| {
-                    *vote != share.register_accepted
-                        && self.get_placement(vote.value).epoch == epoch + 1
-                };
-                state
-                    .list_placement_proposals()
-                    .filter(is_open)
-                    .map(ServerStep::ReceivePlacementProposal)
-                    .for_each(&mut add_step);
-            }
-            state
-                .list_roots()
-                .filter(|root| is_unapplied(*root))
-                .map(ServerStep::ReceiveRoot)
-                .for_each(&mut add_step);
-            let placements =
-                state.list_decided_placements().filter(|id| self.get_placement(*id).epoch > epoch);
-            placements.map(ServerStep::InstallPlacement).for_each(&mut add_step);
-            let is_retired = share.voted_epoch_end > 0 && !state.is_member(self, server);
-            let optional_steps = [
-                (latest_version > state.get_version(share.applied_root), ServerStep::CatchUp),
-                (self.scenario.has_release && is_retired, ServerStep::Release),
-                (can_wipe && !node.was_wiped, ServerStep::Wipe),
-                (can_die, ServerStep::Die),
-                (can_restart && self.scenario.has_snapshots, ServerStep::TakeSnapshot),
-                (can_restart, ServerStep::Restart),
-            ];
-            optional_steps
-                .into_iter()
-                .filter(|(is_enabled, _)| *is_enabled)
-                .for_each(|(_, step)| add_step(step));
-        }
-    }
-}
-
-impl State {
-    /// Returns whether the placement that `server` has installed lists its share.
-    pub(crate) fn is_member(&self, model: &Model, server: usize) -> bool {
-        let share = &self.nodes[server].share;
-        !share.is_released
-            && model.find_incarnation(share.placement, server) == Some(share.incarnation)
-    }
-
-    /// Returns whether the honest `server` answers a vote in the placement `id`.
-    pub(crate) fn is_voting(&self, model: &Model, server: usize, id: PlacementId) -> bool {
-        self.has_joined(model, server, id) && self.nodes[server].sync_state == SyncState::Synced
-    }
-
-    /// Returns whether `server` has finished the handover to its installed placement `id`.
-    pub(crate) fn has_joined(&self, model: &Model, server: usize, id: PlacementId) -> bool {
-        let share = &self.nodes[server].share;
-        share.placement == id
-            && share.voted_epoch_end == model.get_placement(id).epoch + 1
-            && self.is_member(model, server)
-    }
-
-    /// Returns whether `share` has the blocks of `write`, or of a later version.
-    pub(crate) fn holds_blocks(&self, share: &Share, write: WriteId) -> bool {
-        let record = self.get_write(write);
-        (record.has_root && self.get_version(share.applied_root) >= record.version)
-            || (share.accepted.value == write && share.applied_root == record.parent)
+            _ => false,
+        };
+        let storage = StorageState { is_root_durable: node.is_root_durable(), has_blocks };
+        self.compute_answer(server, share, request, storage)
     }
 }
 
 impl Transition<'_> {
-    pub(crate) fn get_share(&mut self, server: usize) -> &mut Share {
-        &mut self.state.nodes[server].share
+    /// Changes the share of `server`. A power loss takes the change back until the log is synced.
+    pub(crate) fn log_share(&mut self, server: usize, share: Hashed<MemoryShare>) {
+        let can_lose_power = self.state.power_loss_count < self.model.scenario.power_loss_count;
+        let node = self.state.get_node_mut(server);
+        let replaced = node.share.replace(share);
+        node.synced_share = node.synced_share.take().or(replaced).filter(|_| can_lose_power);
+        self.effects.affects_invariants = true;
     }
 
-    /// Returns whether k members of the placement `id` may supply the blocks of `write`.
-    pub(crate) fn can_fetch_blocks(&self, id: PlacementId, write: WriteId) -> bool {
-        let can_supply = |server: usize| {
-            self.model.servers[server].is_liar
-                || self.state.holds_blocks(&self.state.nodes[server].share, write)
-        };
-        self.select_members(id, can_supply).count_shares() >= self.model.encoding.needed_shares()
-    }
-
-    /// Returns whether k members or former members may supply the latest root of `server`.
-    pub(crate) fn can_catch_up(&self, server: usize, do_liars_supply: bool) -> bool {
-        let own = &self.state.nodes[server].share;
-        let is_source = |peer: &usize| {
-            let is_asked = self.model.find_incarnation(own.placement, *peer).is_some()
-                || !self.model.has_mutation(Mutation::CatchUpIgnoresFormerMembers);
-            is_asked
-                && if self.model.servers[*peer].is_liar {
-                    do_liars_supply
-                } else {
-                    self.state.holds_blocks(&self.state.nodes[*peer].share, own.latest_root)
-                }
-        };
-        let sources = (0..self.model.servers.len()).filter(is_source);
-        let shares: ShareSet = sources.map(|peer| self.model.servers[peer].index).collect();
-        shares.count_shares() >= self.model.encoding.needed_shares()
-    }
-
-    pub(crate) fn record_root(&mut self, server: usize, root: WriteId) {
-        let (record, mut share) = (*self.state.get_write(root), self.state.nodes[server].share);
-        if record.version > self.state.get_version(share.latest_root) {
-            share.latest_root = root;
+    pub(crate) fn sync_log(&mut self, server: usize) {
+        if self.state.nodes[server].synced_share.is_some() {
+            self.state.get_node_mut(server).synced_share = None;
+            self.effects.affects_invariants = true;
         }
-        let is_accepted = share.accepted.value == root && share.applied_root == record.parent;
-        if record.version > self.state.get_version(share.applied_root)
-            && (is_accepted || record.is_deletion)
-        {
-            (share.applied_root, share.accepted) = (root, Vote::default());
-        }
-        *self.get_share(server) = share;
     }
 
-    /// Commits the parent and accepts `vote`. A refusal has only the effect of the parent's root.
-    pub(crate) fn accept_proposal(&mut self, server: usize, vote: Vote) -> Option<()> {
-        self.record_root(server, self.state.get_write(vote.value).parent);
-        if self.check_proposal(&self.state.nodes[server].share, vote)? {
-            self.get_share(server).promised = vote.ballot;
+    pub(crate) fn sync_before_reply(&mut self, server: usize, request: &FileRequest) {
+        match request {
+            FileRequest::ReadHead(_) => {}
+            FileRequest::Commit { .. } if self.state.nodes[server].is_root_durable() => {}
+            _ => self.sync_log(server),
         }
-        self.get_share(server).accepted = vote;
-        Some(())
     }
 
     pub(crate) fn run_server_step(&mut self, server: usize, step: ServerStep) -> Option<()> {
-        let share = self.state.nodes[server].share;
+        let (scenario, nodes) = (&self.model.scenario, &self.state.nodes);
+        let (node, share) = (&nodes[server], self.state.get_share(server)?);
+        let is_delivery = matches!(step, ServerStep::Receive(_));
+        require(
+            is_delivery || self.model.list_own_steps(self.state).any(|offered| offered == step),
+        )?;
         match step {
-            ServerStep::ReceiveProposal(vote) => self.accept_proposal(server, vote)?,
-            ServerStep::ReceiveRoot(root) => self.record_root(server, root),
-            ServerStep::ReceivePlacementProposal(vote) => {
-                self.update_register(server, vote.ballot, Some(vote.value))?
+            ServerStep::Receive(position) => {
+                let request = &self.state.history.requests[position];
+                self.log_share(
+                    server,
+                    self.model.answer_request(self.state, server, request).share?,
+                );
             }
-            ServerStep::InstallPlacement(id) => {
-                *self.get_share(server) = Share {
-                    placement: id,
-                    register_promised: 0,
-                    register_accepted: Vote::default(),
-                    ..share
-                };
-                if self.model.has_mutation(Mutation::ContinuingMemberSkipsHandover)
-                    && share.voted_epoch_end > 0
-                    && self.state.is_member(self.model, server)
-                {
-                    self.get_share(server).voted_epoch_end = self.get_epoch(id) + 1;
-                }
-            }
-            ServerStep::CatchUp => {
-                require(self.can_catch_up(server, true))?;
-                *self.get_share(server) =
-                    Share { applied_root: share.latest_root, accepted: Vote::default(), ..share };
-            }
-            ServerStep::Release => {
-                require(self.is_replaced(server))?;
-                let tombstone = Share {
-                    incarnation: share.incarnation,
-                    placement: share.placement,
-                    is_released: true,
-                    ..Share::default()
-                };
-                self.replace_share(server, tombstone);
-                self.mark_milestone(Milestone::Release, true);
+            ServerStep::CatchUp => self.catch_up(server)?,
+            ServerStep::SyncLog => {
+                require(node.synced_share.is_some())?;
+                self.sync_log(server);
             }
             ServerStep::Wipe => {
-                self.state.nodes[server].was_wiped = true;
-                let resynced = self
-                    .model
-                    .has_mutation(Mutation::WipedShareVotes)
-                    .then(|| self.copy_peer_state(server));
-                self.replace_share(server, resynced.unwrap_or_default());
+                require(!node.was_wiped)?;
+                let keeps_voting = self.model.has_mutation(Mutation::WipedShareVotes);
+                self.replace_share(server, keeps_voting.then(|| self.copy_peer_state(server)));
+                self.state.get_node_mut(server).was_wiped = true;
             }
             ServerStep::Die => {
-                self.state.nodes[server].is_lost = true;
-                self.replace_share(server, Share::default());
+                self.replace_share(server, None);
+                let node = self.state.get_node_mut(server);
+                (node.is_lost, node.is_silent) = (true, true);
             }
-            ServerStep::TakeSnapshot => self.state.nodes[server].snapshot = share,
-            ServerStep::Restart => self.restart_server(server, share, SyncState::Restarted),
+            ServerStep::TakeSnapshot => {
+                self.state.get_node_mut(server).snapshot = node.share.clone();
+            }
+            ServerStep::LosePower => {
+                let durable = node.get_durable_share()?;
+                let restarted = restart_share(durable, durable.get_sync_state());
+                self.mark_milestone(Milestone::LostRoot, !node.is_root_durable());
+                self.replace_share(server, Some(restarted));
+                self.state.power_loss_count += 1;
+                if self.state.power_loss_count == scenario.power_loss_count {
+                    (0..self.model.servers.len()).for_each(|server| self.sync_log(server));
+                }
+            }
             ServerStep::RollBack => {
-                let snapshot = self.state.nodes[server].snapshot;
-                require(snapshot != share)?;
-                self.state.nodes[server].was_rolled_back = true;
-                let is_detected = self.model.scenario.rollbacks == Rollbacks::Detected;
-                let state = if is_detected { SyncState::RolledBack } else { SyncState::Restarted };
-                self.restart_server(server, snapshot, state);
+                require(
+                    node.snapshot.as_deref() != Some(share) && !self.has_counted_reply(server),
+                )?;
+                let sync_state = match scenario.rollbacks {
+                    _ if self.model.has_mutation(Mutation::RolledBackShareCounts) => {
+                        SyncState::Restarted
+                    }
+                    Rollbacks::Detected => SyncState::RolledBack,
+                    Rollbacks::Undetected | Rollbacks::UndetectedInLargeOutage => {
+                        SyncState::Restarted
+                    }
+                };
+                let restored = node.snapshot.as_ref().map(|share| restart_share(share, sync_state));
+                self.replace_share(server, restored);
+                self.state.get_node_mut(server).was_rolled_back = true;
+                self.state.rollback_count += 1;
             }
         }
         Some(())
     }
 
-    fn restart_server(&mut self, server: usize, share: Share, min_state: SyncState) {
-        let sync_state = &mut self.state.nodes[server].sync_state;
-        *sync_state = min_state.max(*sync_state);
-        self.state.restart_count += 1;
-        self.replace_share(server, share);
-    }
-
-    /// Replaces the share of `server`, and ends its handover or sync.
-    fn replace_share(&mut self, server: usize, share: Share) {
-        *self.get_share(server) = share;
-        self.end_repair(server);
-    }
-
-    /// Frees the actor that runs the handover or the sync of `server`, if there is one.
-    pub(crate) fn end_repair(&mut self, server: usize) {
-        if let Some(actor) = std::mem::take(&mut self.state.nodes[server].joiner).checked_sub(1) {
-            self.state.actors[usize::from(actor)] = Actor::default();
-            self.state
-                .nodes
-                .iter_mut()
-                .for_each(|node| node.replies[usize::from(actor)] = Reply::default());
+    /// Replaces the disk of `server`, and ends its repair.
+    fn replace_share(&mut self, server: usize, share: Option<MemoryShare>) {
+        let node = self.state.get_node_mut(server);
+        (node.share, node.synced_share) = (share.map(store_share), None);
+        self.effects.affects_invariants = true;
+        for task in self.state.tasks.iter_mut().filter(|task| task.server == Some(server)) {
+            *task = Task::new(Process::Repair(Box::default()));
         }
     }
 
-    fn copy_peer_state(&self, server: usize) -> Share {
-        let peers = || {
-            self.state
-                .nodes
-                .iter()
-                .enumerate()
-                .filter(|(peer, _)| *peer != server)
-                .map(|(_, node)| node.share)
-        };
-        Share {
-            promised: peers().map(|peer| peer.promised).max().unwrap_or(0),
-            latest_root: peers()
-                .map(|peer| peer.latest_root)
-                .max_by_key(|root| self.state.get_version(*root))
-                .unwrap_or(0),
-            applied_root: 0,
-            accepted: Vote::default(),
-            ..self.state.nodes[server].share
+    /// Returns an empty share of epoch 0 with the highest ballot and root of the peers of `server`.
+    fn copy_peer_state(&self, server: usize) -> MemoryShare {
+        let mut share =
+            MemoryShare::new(self.model.get_placement(0), self.model.servers[server].index);
+        let peers = (0..self.model.servers.len()).filter(|peer| *peer != server);
+        for peer in peers.filter_map(|peer| self.state.get_share(peer)) {
+            peer.control.promised.iter().for_each(|ballot| share.control.raise_promised(ballot));
+            if get_root_version(peer.latest_root.as_ref())
+                > get_root_version(share.latest_root.as_ref())
+            {
+                share.latest_root = peer.latest_root.clone();
+            }
         }
+        share
     }
 
-    /// Returns whether W voters, among them the successor of `server`, report data that is as new
-    /// as every root that they and `server` know.
-    fn is_replaced(&self, server: usize) -> bool {
-        let own = &self.state.nodes[server].share;
-        let ignores_roots = self.model.has_mutation(Mutation::ReleaseAtAppliedVersion);
-        let own_version =
-            self.state.get_version(if ignores_roots { own.applied_root } else { own.latest_root });
-        let last_version = self.state.writes.iter().map(|record| record.version).max().unwrap_or(0);
-        (own_version..=last_version).any(|version| {
-            let holders = self.select_members(own.placement, |peer| {
-                let share = &self.state.nodes[peer].share;
-                self.model.servers[peer].is_liar
-                    || (self.state.get_version(share.applied_root) >= version
-                        && (ignores_roots || self.state.get_version(share.latest_root) == version)
-                        && self.has_voted_in(peer, own.placement))
-            });
-            self.get_quorums(own.placement).is_write_quorum(holders)
-                && holders.contains(self.model.servers[server].index)
+    /// A server that is rolled back while a round counts its reply is one more liar in that round.
+    fn has_counted_reply(&self, server: usize) -> bool {
+        let index = self.model.servers[server].index.as_usize();
+        self.state.tasks.iter().flat_map(|task| &task.rounds).any(|round| {
+            self.model.placements[round.placement].members[index] == server
+                && round.links.get(index).is_some_and(|link| link.last_response.is_some())
         })
     }
+
+    /// Returns whether the answer of `peer` would take the repair `task` to a limit of
+    /// `docs/rollbacks.md` that the scenario excludes.
+    pub(crate) fn exceeds_rollback_limits(&self, task: &Task, peer: usize) -> bool {
+        let Some(server) = task.server.filter(|_| self.state.rollback_count > 0) else {
+            return false;
+        };
+        let (round, scenario) = (task.get_round(Channel::Main), &self.model.scenario);
+        let placement = &self.model.placements[round.placement];
+        let (mut silent_racks, mut has_old_disk, mut fault_count) = (BTreeSet::new(), false, 0);
+        for (link, &member) in round.links.iter().zip(&placement.members) {
+            let node = &self.state.nodes[member];
+            has_old_disk |=
+                node.was_rolled_back && node.share.iter().any(|share| !share.is_synced());
+            fault_count += u8::from(self.model.servers[member].is_liar || node.is_faulty());
+            if ![server, peer].contains(&member) && link.last_response.is_none() && !node.is_lost {
+                silent_racks.insert(self.model.servers[member].rack);
+            }
+        }
+        // With every member's answer, a sync assumes that a decided proposal has k holders.
+        let lacks_holders = silent_racks.is_empty()
+            && fault_count + scenario.needed_shares > placement.quorums.write;
+        let needs_proposals = scenario.writers.len() > 1 || scenario.bodies != Bodies::Classic;
+        let is_large_outage = scenario.rollbacks == Rollbacks::UndetectedInLargeOutage;
+        (lacks_holders && needs_proposals)
+            || (is_large_outage && has_old_disk && silent_racks.len() <= 2)
+    }
+}
+
+/// Returns `share` after a start. The boot id stays the same, so that states do not count the boots.
+fn restart_share(share: &MemoryShare, sync_state: SyncState) -> MemoryShare {
+    let mut share = share.clone();
+    share.boot_state = sync_state.max(SyncState::Restarted);
+    (share.control.synced_boot_id, share.read_grant) = (!share.boot_id, None);
+    share
 }

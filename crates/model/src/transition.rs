@@ -1,189 +1,203 @@
-//! The steps of the model, and what an exploration reports.
+//! Applies one step: gives a driver its input, and carries out its outputs.
 
-use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
 
-use truckee_protocol::{Quorums, ShareSet};
+use truckee_format::ShareIndex;
+use truckee_protocol::FileRequest;
+use truckee_protocol::machine::Timer;
 
-use crate::Property;
-use crate::actors::ActorStep;
-use crate::scenario::{Model, Role};
-use crate::servers::ServerStep;
-use crate::state::{Phase, PlacementId, State};
+use crate::drivers::{Channel, Input, Output, Stimulus};
+use crate::hashed::{Hashed, Message};
+use crate::model::Model;
+use crate::records::get_placement_id;
+use crate::state::{Link, Round, State};
+use crate::step::{ServerStep, Step};
+use crate::{Milestone, Property};
 
-/// One step of the actor or server with the given index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Action {
-    Actor(usize, ActorStep),
-    Server(usize, ServerStep),
+/// The exhaustive search lets these expire at once. They only send requests, which may be delayed.
+const IMMEDIATE_TIMERS: [Timer; 4] =
+    [Timer::Confirm, Timer::Commit, Timer::PromisePoll, Timer::PendingProposal];
+/// The exhaustive search omits these, because other steps have the same effects.
+const REDUNDANT_TIMERS: [Timer; 3] =
+    [Timer::PublishRoot, Timer::Reacceptance, Timer::PeerStraggler];
+/// These outlast the round in which they are set.
+const LASTING_TIMERS: [Timer; 3] = [Timer::PublishRoot, Timer::Commit, Timer::RecoveryRound];
+
+/// What a step did besides changing the state.
+#[derive(Default)]
+pub(crate) struct Effects {
+    pub(crate) milestones: u64,
+    pub(crate) violation: Option<Property>,
+    /// Whether a share, a root, a placement or an outcome has changed.
+    pub(crate) affects_invariants: bool,
+    /// The deliveries of the requests whose replies the sender ignores.
+    pub(crate) notifications: Vec<Step>,
 }
 
-/// A branch of the protocol that an exploration can prove that it has reached.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Milestone {
-    /// A write was acknowledged.
-    Acknowledgement,
-    /// A write was acknowledged in an epoch after the first.
-    AcknowledgementAfterMove,
-    /// A writer reported a conflict.
-    Conflict,
-    /// A writer proposed another writer's unfinished write.
-    Recovery,
-    /// A deletion got a root.
-    Deletion,
-    /// A reader returned a version after writing it back.
-    WriteBack,
-    /// A manager had to propose a rival's placement.
-    RegisterRecovery,
-    /// A handover adopted an unfinished write.
-    HandoverRecovery,
-    /// A handover used the members of the new epoch.
-    LateHandover,
-    /// A handover used fewer than W survivors.
-    SurvivorHandover,
-    /// A handover reached W only with members that had no vote to report.
-    AbstainerHandover,
-    /// A share voted in the third epoch.
-    SecondMove,
-    /// A wiped server voted with a new incarnation.
-    Reincarnation,
-    /// A former member freed its data.
-    Release,
-    /// A move was shown to finish from the last state of a run.
-    FinishedMove,
-    /// A share voted again after a rollback.
-    SyncAfterRollback,
-    /// A restarted share adopted an unfinished write.
-    SyncRecovery,
-}
-
-impl Milestone {
-    /// Returns whether only a scenario with restarts reaches the milestone.
-    pub fn needs_restart(self) -> bool {
-        matches!(self, Self::SyncAfterRollback | Self::SyncRecovery)
-    }
-}
-
-/// What an exploration that found no violation has visited.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Coverage {
-    /// Distinct states up to symmetry in an exhaustive exploration, or steps in a random one.
-    pub state_count: u64,
-    pub(crate) milestones: u32,
-}
-
-impl Coverage {
-    /// Returns whether some step reached `milestone`.
-    pub fn has_reached(&self, milestone: Milestone) -> bool {
-        self.milestones & 1 << milestone as u32 != 0
-    }
-
-    /// Adds the counts and milestones of two explorations.
-    pub fn merge(self, other: Self) -> Self {
-        Self {
-            state_count: self.state_count + other.state_count,
-            milestones: self.milestones | other.milestones,
-        }
-    }
-}
-
-/// The steps from the initial state to a violation.
-#[derive(Clone)]
-pub struct Counterexample {
-    /// The property that does not hold.
-    pub property: Property,
-    /// The seed, if a random run found it.
-    pub seed: Option<u64>,
-    pub(crate) actions: Vec<Action>,
-}
-
-impl fmt::Debug for Counterexample {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:?} is violated (seed {:?}) after:", self.property, self.seed)?;
-        self.actions.iter().try_for_each(|action| write!(formatter, "\n  {action:?}"))
-    }
-}
-
-/// A state while one action changes it. A method that returns `None` disables the action.
+/// A state while one step changes it. A method that returns `None` disables the step, and must not
+/// have changed anything.
 pub(crate) struct Transition<'a> {
     pub(crate) model: &'a Model,
-    pub(crate) state: State,
-    pub(crate) milestones: u32,
-    pub(crate) violation: Option<Property>,
+    pub(crate) state: &'a mut State,
+    pub(crate) effects: Effects,
 }
 
-impl Model {
-    /// Returns the actor that excludes all other steps, if there is one.
-    pub(crate) fn find_exclusive_actor(&self, state: &State) -> Option<usize> {
-        let actor = self.roles.len() - 1;
-        let is_joining =
-            self.roles[actor] == Role::Joiner && state.actors[actor].phase != Phase::Idle;
-        (self.scenario.has_atomic_handover && is_joining).then_some(actor)
-    }
-
-    /// Lists a superset of the enabled actions.
-    pub(crate) fn list_actions(&self, state: &State, actions: &mut Vec<Action>) {
-        if let Some(actor) = self.find_exclusive_actor(state) {
-            return self.list_actor_actions(state, actor, actions);
-        }
-        (0..self.roles.len()).for_each(|actor| self.list_actor_actions(state, actor, actions));
-        self.list_server_actions(state, actions);
-    }
-
-    /// Returns the result of `action`, or `None` if it is not enabled.
-    pub(crate) fn apply_action(&self, state: &State, action: Action) -> Option<Transition<'_>> {
-        let mut transition =
-            Transition { model: self, state: state.clone(), milestones: 0, violation: None };
-        match action {
-            Action::Actor(actor, step) => transition.run_actor_step(actor, step)?,
-            Action::Server(server, step) => {
-                transition.run_server_step(server, step)?;
-                require(transition.state.nodes[server] != state.nodes[server])?;
-            }
-        }
-        Some(transition)
-    }
-}
-
-/// Disables the current action unless `condition` holds.
+/// Disables the current step unless `condition` holds.
 pub(crate) fn require(condition: bool) -> Option<()> {
     condition.then_some(())
 }
 
+impl Model {
+    /// Applies `step` to `state`, or returns `None` if it is not enabled.
+    pub(crate) fn apply_step(&self, state: &mut State, step: Step) -> Option<Effects> {
+        let mut transition = Transition { model: self, state, effects: Effects::default() };
+        let run_step = || match step {
+            Step::Task(task, step) => transition.run_task_step(task, step),
+            Step::Server(server, step) => transition.run_server_step(server, step),
+            Step::StopFaults => {
+                transition.stop_faults();
+                Some(())
+            }
+        };
+        match catch_unwind(AssertUnwindSafe(run_step)) {
+            Ok(result) => result?,
+            Err(_) => transition.effects.violation = Some(Property::Assertions),
+        }
+        Some(transition.effects)
+    }
+}
+
 impl Transition<'_> {
     pub(crate) fn mark_milestone(&mut self, milestone: Milestone, is_reached: bool) {
-        self.milestones |= u32::from(is_reached) << milestone as u32;
+        self.effects.milestones |= u64::from(is_reached) << milestone as u32;
     }
 
-    pub(crate) fn get_quorums(&self, id: PlacementId) -> Quorums {
-        self.model.get_placement(id).signed.quorums
+    pub(crate) fn deliver_input(
+        &mut self,
+        task_index: usize,
+        input: Input,
+        sender: Option<ShareIndex>,
+    ) {
+        let (task, nodes) = (&self.state.tasks[task_index], &self.state.nodes);
+        let server = task.server;
+        let stimulus = Stimulus {
+            input: Hashed::new(input),
+            sender,
+            host: server.and_then(|server| Some((server, nodes[server].share.clone()?))),
+            lost_servers: nodes.iter().rfold(0, |bits, node| bits << 1 | u32::from(node.is_lost)),
+        };
+        let reaction = self.model.compute_reaction(&task.process, &stimulus);
+        if let Some((server, share)) = server.zip(reaction.share.clone()) {
+            self.log_share(server, share);
+        }
+        self.state.get_task_mut(task_index).process = reaction.process.clone();
+        reaction.outputs.iter().for_each(|output| self.apply_output(task_index, output));
+        if !self.model.is_exhaustive {
+            return;
+        }
+        let task = self.state.get_task_mut(task_index);
+        task.extend_trace(stimulus);
+        task.timers.retain(|timer| !REDUNDANT_TIMERS.contains(timer));
+        if let Some(position) = task.timers.iter().position(|it| IMMEDIATE_TIMERS.contains(it)) {
+            let timer = task.timers.remove(position);
+            self.deliver_input(task_index, Input::Timer(timer), None);
+        }
     }
 
-    pub(crate) fn get_epoch(&self, id: PlacementId) -> u8 {
-        self.model.get_placement(id).epoch
+    fn apply_output(&mut self, task_index: usize, output: &Output) {
+        let (model, task) = (self.model, self.state.get_task_mut(task_index));
+        if let Output::StartRound(Channel::Main, _)
+        | Output::EndRound(Channel::Main)
+        | Output::CancelRequests = output
+        {
+            task.timers.retain(|timer| LASTING_TIMERS.contains(timer));
+        }
+        match output {
+            Output::StartRound(channel, placement) => {
+                let links = vec![Link::default(); model.encoding.total_shares()];
+                task.rounds[*channel as usize] = Round { placement: *placement, links };
+            }
+            Output::Send(channel, shares, request) => {
+                let links = &mut task.rounds[*channel as usize].links;
+                for index in shares.iter() {
+                    links[index.as_usize()].request = Some(request.clone());
+                }
+                if let FileRequest::Promise { .. }
+                | FileRequest::Propose { .. }
+                | FileRequest::Confirm(_)
+                | FileRequest::Recover(_)
+                | FileRequest::ProposePlacement(_) = request.get_content()
+                {
+                    self.record_request(request);
+                }
+            }
+            Output::Notify(shares, request) => {
+                let members = &model.placements[task.get_round(Channel::Main).placement].members;
+                let step = ServerStep::Receive(self.record_request(request));
+                let steps =
+                    shares.iter().map(|index| Step::Server(members[index.as_usize()], step));
+                self.effects.notifications.extend(steps);
+            }
+            Output::CancelRequests => {
+                let links = &mut task.rounds[Channel::Main as usize].links;
+                links.iter_mut().for_each(|link| link.request = None);
+            }
+            Output::EndRound(channel) => task.rounds[*channel as usize] = Round::default(),
+            Output::SetTimer(timer) => {
+                if let Err(position) = task.timers.binary_search(timer) {
+                    task.timers.insert(position, *timer);
+                }
+            }
+            Output::StartFetch(fetch) => task.fetch = Some(fetch.clone()),
+            Output::SyncLog => {
+                let server = task.server.expect("only a repair syncs a log");
+                self.sync_log(server);
+            }
+            Output::Finish => {
+                (task.server, task.rounds, task.timers, task.fetch) = Default::default()
+            }
+            Output::Publish(request) => _ = self.record_request(request),
+            Output::CheckRead { root, required, goal } => {
+                let violation = self.state.history.check_read(root.as_ref(), *required, *goal);
+                self.effects.violation = self.effects.violation.or(violation);
+            }
+            Output::MarkVisible(visibility) => {
+                if visibility.version > self.state.visibility.version {
+                    self.state.visibility = *visibility;
+                    self.effects.affects_invariants = true;
+                }
+            }
+            Output::RejectWrite(write_id) => {
+                Rc::make_mut(&mut self.state.history).rejected_writes.push(*write_id);
+                self.effects.affects_invariants = true;
+            }
+            Output::Reach(milestone) => {
+                self.mark_milestone(*milestone, true);
+                if *milestone == Milestone::Handover {
+                    self.classify_handover(task_index);
+                }
+            }
+        }
     }
 
-    /// Returns the shares of the placement `id` whose servers satisfy `predicate`.
-    pub(crate) fn select_members(
-        &self,
-        id: PlacementId,
-        predicate: impl Fn(usize) -> bool,
-    ) -> ShareSet {
-        let servers = self.model.get_placement(id).members.iter().map(|(server, _)| *server);
-        servers
-            .filter(|server| predicate(*server))
-            .map(|server| self.model.servers[server].index)
-            .collect()
-    }
-
-    pub(crate) fn get_live_shares(&self, id: PlacementId) -> ShareSet {
-        self.select_members(id, |server| !self.state.nodes[server].is_lost)
-    }
-
-    pub(crate) fn select_repliers(&self, actor: usize) -> ShareSet {
-        let nodes = self.state.nodes.iter().zip(&self.model.servers);
-        nodes
-            .filter(|(node, _)| node.replies[actor].is_present)
-            .map(|(_, server)| server.index)
-            .collect()
+    /// Adds `request` to the history unless it is there, and returns its position.
+    fn record_request(&mut self, request: &Message<FileRequest>) -> usize {
+        let content = request.get_content();
+        if let Some(position) = self.state.history.list_requests().position(|(_, it)| it == content)
+        {
+            return position;
+        }
+        let history = Rc::make_mut(&mut self.state.history);
+        match content {
+            FileRequest::PublishRoot { root, .. } => history.roots.push(root.clone()),
+            FileRequest::InstallPlacement { placement, .. } => {
+                history.placements.push(get_placement_id(placement))
+            }
+            _ => {}
+        }
+        self.effects.affects_invariants = true;
+        history.requests.push(request.clone());
+        history.requests.len() - 1
     }
 }

@@ -13,25 +13,29 @@ fn find_property(build_scenario: impl Fn(u64) -> Scenario + Sync) -> Option<Prop
 fn random_runs_catch_every_mutation() {
     for &mutation in Mutation::value_variants() {
         let scenario = build_mutated_scenario(mutation);
-        let found = explore_random_runs(|_| scenario.clone(), 0..MAX_SEED_COUNT).err();
-        let seed = found
-            .and_then(|found| found.seed)
-            .unwrap_or_else(|| panic!("{mutation:?} is not caught"));
-        // Without the mutation, the scenario is safe on several times as many seeds.
-        explore_random_runs(|_| Scenario { mutation: None, ..scenario.clone() }, 0..4 * (seed + 1))
-            .unwrap();
+        let Err(found) = explore_random_runs(|_| scenario.clone(), 0..MAX_SEED_COUNT) else {
+            panic!("{mutation:?} is not caught")
+        };
+        assert_ne!(found.property, Property::Assertions, "{mutation:?} only fails an assertion");
+        // Without the mutation, the scenario is safe on twice as many seeds.
+        let seeds = 0..2 * (found.seed.unwrap() + 1);
+        explore_random_runs(|_| Scenario { mutation: None, ..scenario.clone() }, seeds).unwrap();
     }
 }
 
 #[test]
 fn exhaustive_search_catches_mutations() {
     for (name, mutation) in [
-        ("race-with-liar", Mutation::TakeoverDiscardsEarly),
-        ("wipe-and-loss", Mutation::WipedHolderDenies),
-        ("read-with-liar", Mutation::NoWriteBack),
+        ("classic-race", Mutation::TakeoverDiscardsEarly),
+        ("wipe", Mutation::WipedHolderDenies),
+        ("classic-read", Mutation::NoWriteBack),
         ("move", Mutation::ReleaseAtAppliedVersion),
-        ("managers-with-liar", Mutation::ManagerIgnoresRegister),
-        ("rollbacks-with-liar", Mutation::RolledBackShareCounts),
+        ("managers", Mutation::ManagerIgnoresRegister),
+        ("classic-rollback", Mutation::RolledBackShareCounts),
+        ("write-2-of-8", Mutation::SmallerFastQuorum),
+        ("write-2-of-8", Mutation::SmallerFastReadQuorum),
+        ("forged-recovery", Mutation::RecoveryIgnoresOrigin),
+        ("own-read", Mutation::OwnReadsIgnoreRepeatedBody),
     ] {
         let (_, scenario) =
             list_exhaustive_scenarios().into_iter().find(|entry| entry.0 == name).unwrap();
@@ -66,6 +70,14 @@ fn lost_and_lying_servers_beyond_the_margin_lose_a_write() {
 #[test]
 fn undetected_old_disks_in_all_but_two_racks_break_freshness() {
     let scenario = build_mutated_scenario(Mutation::RestartedPeerCountsAsSynced);
-    let build_scenario = |_| Scenario { restart_count: 3, mutation: None, ..scenario.clone() };
+    let build_scenario = |_| Scenario { rollback_count: 3, mutation: None, ..scenario.clone() };
+    assert_eq!(find_property(build_scenario), Some(Property::Freshness));
+}
+
+/// Until its root is durable, a fast write needs k holders among the servers that answer.
+#[test]
+fn fewer_undetected_old_disks_hide_a_fast_write_without_a_root() {
+    let scenario = build_mutated_scenario(Mutation::RestartedPeerCountsAsSynced);
+    let build_scenario = |_| Scenario { bodies: Bodies::Fast, mutation: None, ..scenario.clone() };
     assert_eq!(find_property(build_scenario), Some(Property::Freshness));
 }

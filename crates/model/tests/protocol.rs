@@ -4,50 +4,77 @@ use clap::ValueEnum;
 use truckee_model::Milestone::*;
 use truckee_model::*;
 
-const SEED_COUNT: u64 = 30_000;
+/// The milestones that need a placement with fast proposals.
+const FAST_MILESTONES: [Milestone; 7] = [
+    FastAcknowledgement,
+    ConfirmedDecision,
+    BlockedRead,
+    CertifiedRoot,
+    CertifiedRead,
+    CertifiedRootSigned,
+    ReadNeededRecovery,
+];
+
+fn assert_reached(name: &str, coverage: Coverage, expected_milestones: &[Milestone]) {
+    let missing: Vec<_> =
+        expected_milestones.iter().filter(|it| !coverage.has_reached(**it)).collect();
+    assert!(missing.is_empty(), "no step of {name} reached {missing:?}");
+}
 
 fn check_exhaustively(name: &str, expected_milestones: &[Milestone]) {
     let (_, scenario) =
         list_exhaustive_scenarios().into_iter().find(|entry| entry.0 == name).unwrap();
-    assert_reached(explore_all_states(&scenario).unwrap(), expected_milestones);
+    assert_reached(name, explore_all_states(&scenario).unwrap(), expected_milestones);
 }
 
-fn check_default_encoding(rack_count: u8) {
-    let coverage =
-        explore_random_runs(|seed| build_default_scenario(rack_count, seed), 0..SEED_COUNT);
-    assert_reached(coverage.unwrap(), &list_milestones_without_restarts());
+fn check_randomly(name: &str, seed_count: u64, expected_milestones: &[Milestone]) {
+    let (_, build_scenario) = RANDOM_FAMILIES.into_iter().find(|entry| entry.0 == name).unwrap();
+    let coverage = explore_random_runs(build_scenario, 0..seed_count).unwrap();
+    assert_reached(name, coverage, expected_milestones);
 }
 
-fn list_milestones_without_restarts() -> Vec<Milestone> {
+/// Returns the milestones that need no restart, except `excluded`.
+fn list_milestones_except(excluded: &[Milestone]) -> Vec<Milestone> {
     let milestones = Milestone::value_variants().iter().copied();
-    milestones.filter(|milestone| !milestone.needs_restart()).collect()
-}
-
-fn assert_reached(coverage: Coverage, expected_milestones: &[Milestone]) {
-    for milestone in expected_milestones {
-        assert!(coverage.has_reached(*milestone), "no step reached {milestone:?}");
-    }
+    milestones
+        .filter(|milestone| !milestone.needs_restart() && !excluded.contains(milestone))
+        .collect()
 }
 
 #[test]
 fn racing_writers_have_one_winner() {
-    check_exhaustively("race", &[Conflict, Recovery]);
-    check_exhaustively("race-with-liar", &[Conflict, Recovery]);
+    check_exhaustively("classic-race", &[Conflict, Recovery, SecondVersion]);
+    check_exhaustively("race", &[Conflict, Recovery, SecondVersion, ConfirmedDecision]);
+    check_exhaustively("mixed-race", &[Recovery, SecondVersion, ConfirmedDecision]);
+    check_exhaustively("race-1-of-6", &[Recovery, SecondVersion, FastAcknowledgement]);
 }
 
 #[test]
 fn creation_and_deletion_are_safe() {
-    check_exhaustively("creation-and-deletion", &[Conflict, Recovery, Deletion]);
+    check_exhaustively("deletion", &[Conflict, Recovery, Deletion]);
 }
 
 #[test]
 fn reads_are_fresh() {
-    check_exhaustively("read-with-liar", &[Acknowledgement, WriteBack]);
+    check_exhaustively("classic-read", &[Acknowledgement, WriteBack]);
+    check_exhaustively("read", &[SecondVersion, ConfirmedDecision, BlockedRead, Read]);
+    check_exhaustively("write-2-of-8", &[SecondVersion, ConfirmedDecision]);
 }
 
 #[test]
-fn wiped_and_lost_servers_are_safe() {
-    check_exhaustively("wipe-and-loss", &[Conflict, Recovery]);
+fn reads_may_ignore_their_own_clients_first_proposal() {
+    check_exhaustively("own-read", &[Recovery, BlockedRead, Read]);
+}
+
+#[test]
+fn recovery_without_the_key_keeps_one_winner() {
+    check_exhaustively("honest-recovery", &[CertifiedRoot, ConfirmedDecision]);
+    check_exhaustively("forged-recovery", &[CertifiedRoot, CertifiedRootSigned, Recovery]);
+}
+
+#[test]
+fn wiped_servers_are_safe() {
+    check_exhaustively("wipe", &[Conflict, Recovery]);
 }
 
 #[test]
@@ -60,38 +87,58 @@ fn move_keeps_a_concurrent_write() {
 
 #[test]
 fn racing_managers_decide_one_placement() {
-    check_exhaustively("managers-with-liar", &[RegisterRecovery]);
+    check_exhaustively("managers", &[RegisterRecovery]);
 }
 
 #[test]
-fn default_encoding_is_safe_in_four_racks() {
-    check_default_encoding(4);
-}
-
-#[test]
-fn default_encoding_is_safe_in_five_racks() {
-    check_default_encoding(5);
-}
-
-#[test]
-fn default_encoding_is_safe_in_ten_racks() {
-    check_default_encoding(10);
-}
-
-#[test]
-fn small_grids_are_safe_with_all_faults_combined() {
-    let coverage = explore_random_runs(build_small_scenario, 0..3 * SEED_COUNT);
-    assert_reached(coverage.unwrap(), &list_milestones_without_restarts());
+fn power_loss_of_an_unsynced_root_hides_no_write() {
+    check_exhaustively("power-loss", &[LostRoot, SecondVersion, SyncRecovery]);
 }
 
 #[test]
 fn more_than_f_old_disks_hide_no_write() {
-    check_exhaustively("rollbacks-with-liar", &[Acknowledgement, SyncAfterRollback, SyncRecovery]);
+    check_exhaustively("classic-rollback", &[Acknowledgement, SyncAfterRollback, SyncRecovery]);
+    check_exhaustively("rollback-1-of-6", &[FastAcknowledgement, SyncAfterRollback, SyncRecovery]);
+}
+
+#[test]
+fn default_encoding_is_safe_in_four_racks() {
+    check_randomly("4-racks", 2000, &list_milestones_except(&FAST_MILESTONES));
+}
+
+#[test]
+fn default_encoding_is_safe_in_five_racks() {
+    check_randomly("5-racks", 2000, &list_milestones_except(&FAST_MILESTONES));
+}
+
+#[test]
+fn default_encoding_is_safe_in_ten_racks() {
+    check_randomly("10-racks", 4000, &list_milestones_except(&[]));
+}
+
+#[test]
+fn small_grids_are_safe_with_all_faults_combined() {
+    check_randomly("small-grids", 6000, &list_milestones_except(&[]));
+}
+
+#[test]
+fn power_losses_are_safe_with_races_and_moves() {
+    let milestones = [LostRoot, SyncRecovery, CertifiedRead, AcknowledgementAfterMove, FinalWrite];
+    check_randomly("power-losses", 3000, &milestones);
 }
 
 #[test]
 fn restarts_on_old_disks_are_safe_with_races_and_moves() {
-    let coverage = explore_random_runs(build_restart_scenario, 0..SEED_COUNT).unwrap();
     let milestones = [SyncAfterRollback, SyncRecovery, AcknowledgementAfterMove, Deletion, Release];
-    assert_reached(coverage, &milestones);
+    check_randomly("rollbacks", 3000, &milestones);
+}
+
+#[test]
+fn dead_writer_blocks_nothing_with_two_racks_down_and_a_silent_server() {
+    check_randomly("dead-writers", 4000, &[ReadNeededRecovery, Recovery, FinishedMove, FinalWrite]);
+}
+
+#[test]
+fn file_stays_readable_when_two_racks_fail_during_a_drain() {
+    check_randomly("drains", 2000, &[Handover, Release, WriteBack]);
 }

@@ -1,0 +1,112 @@
+//! For each mutation, a small scenario in which it can break a property.
+
+use super::*;
+use crate::{Mutation, Rollbacks};
+
+fn add_race(grid: Scenario) -> Scenario {
+    Scenario { writers: vec![(2, 4), (2, 4), (1, 4)], ..grid }
+}
+
+fn add_racing_managers(grid: Scenario) -> Scenario {
+    let moves = vec![build_move(1, &[0]), build_move(1, &[1])];
+    Scenario { moves, manager_ballot_count: 3, ..grid }
+}
+
+fn add_rollbacks(rollback_count: u8, grid: Scenario) -> Scenario {
+    Scenario { rollback_count, has_snapshots: true, ..grid }
+}
+
+/// Returns a scenario that is safe without `mutation`, and unsafe with it.
+pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
+    use Mutation::*;
+    let (majority, fast) = (build_majority_grid(), build_fast_grid());
+    let scenario = match mutation {
+        SmallerWriteQuorum
+        | SmallerReadQuorum
+        | EarlyAcknowledgement
+        | EqualBallots
+        | AcceptWithoutPromise
+        | AcceptWithoutParent
+        | TakeoverPicksLowestBallot
+        | TakeoverDiscardsEarly
+        | SilentHolderDenies
+        | ConflictOnPreemption
+        | RefusalAfterProposal => add_race(majority),
+        SecondProposalInBallot | AppliedHolderDenies => {
+            Scenario { writers: vec![(8, 4); 2], ..add_fast_bodies(majority) }
+        }
+        NoWriteBack => Scenario { read_count: 8, ..add_creator(2, majority) },
+        TakeoverDiscardsMissingBlocks => {
+            add_creator_and_rival(Scenario { bodies: Bodies::Classic, ..fast })
+        }
+        WipedShareVotes | WipedHolderDenies => {
+            Scenario { wipe_count: 1, ..add_creator_and_rival(add_fast_bodies(majority)) }
+        }
+        SecondWriterSkipsPromise => add_creator_and_rival(majority),
+        WriteAfterDeletion => Scenario { has_deletion: true, ..add_race(majority) },
+
+        ManagerIgnoresRegister => add_racing_managers(majority),
+        // The target shares a rack, so W rises from 3 to 4 and R falls from 3 to 2.
+        ContinuingMemberSkipsHandover => Scenario {
+            moves: vec![Move { targets: vec![(0, 1)], ..build_move(1, &[]) }],
+            ..add_creator(1, build_grid(1, 5, 0))
+        },
+        ReadOnlyShareCommits => Scenario {
+            read_count: 40,
+            ..add_move(&[0, 1, 2], add_creator(12, build_grid(1, 4, 0)))
+        },
+        HandoverAtReadQuorum | ReadAccessBelowReadQuorum => {
+            add_move(&[0, 1], add_creator(6, build_grid(1, 4, 0)))
+        }
+        ReleaseAtAppliedVersion | AbstainerCountsAsVoter => Scenario {
+            has_release: true,
+            ..add_move(&[0, 1], add_creator(1, add_fast_bodies(majority)))
+        },
+        TargetCountsItself
+        | TargetCountsOtherTarget
+        | HandoverBeforeInstallation
+        | CatchUpIgnoresFormerMembers
+        | QuorumMixesEpochs => add_move(&[0, 1], add_creator(6, add_fast_bodies(majority))),
+        HandoverSkipsProposal | HandoverSkipsBallot | SuccessorDenies => {
+            add_move(&[0, 1], add_creator_and_rival(add_fast_bodies(majority)))
+        }
+
+        // 2-of-7 is the smallest placement in which R shares remain without three racks.
+        RestartedPeerCountsAsSynced => Scenario {
+            liars: Vec::new(),
+            rollback_count: 2,
+            rollbacks: Rollbacks::Undetected,
+            ..add_creator(1, build_grid(2, 7, 1))
+        },
+        RolledBackShareCounts => add_rollbacks(1, add_creator(1, majority)),
+        SyncSkipsBallot | SyncSkipsProposal => {
+            add_rollbacks(1, add_creator_and_rival(add_fast_bodies(majority)))
+        }
+        SyncSkipsRegister => add_rollbacks(1, add_racing_managers(majority)),
+        SyncSkipsPlacement | HandoverSkipsSyncRule | HandoverCountsAsSync => {
+            add_rollbacks(2, add_move(&[0, 1], add_creator(3, majority)))
+        }
+
+        SmallerFastQuorum | SmallerFastReadQuorum | ReaderIgnoresProposals => {
+            add_creator(2, add_fast_bodies(build_grid(3, 10, 2)))
+        }
+        AcceptancesAcrossBallots | BallotChoosesRules => add_race(fast),
+        AdoptionCountsAsAcceptance => {
+            add_move(&[0, 1], add_creator_and_rival(add_fast_bodies(majority)))
+        }
+        RecoveryIgnoresOrigin => {
+            Scenario { forged_recovery_count: 4, ..add_creator_and_rival(fast) }
+        }
+        NoCertifiedWriteBack => {
+            Scenario { forged_recovery_count: 4, read_count: 20, ..add_creator_and_rival(fast) }
+        }
+        OwnReadsIgnoreRepeatedBody => Scenario { own_read_count: 1, ..add_creator_and_rival(fast) },
+        UnsyncedRootCounts => {
+            Scenario { read_count: 8, power_loss_count: 3, ..add_creator(2, majority) }
+        }
+        SyncSkipsConfirmation => {
+            add_rollbacks(1, add_creator(1, add_fast_bodies(build_grid(2, 8, 1))))
+        }
+    };
+    Scenario { mutation: Some(mutation), ..scenario }
+}

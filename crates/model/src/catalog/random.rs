@@ -1,0 +1,184 @@
+//! Families of scenarios whose processes and faults are drawn from the seed of each run.
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::{build_grid, build_move};
+use crate::model::Model;
+use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
+
+/// Builds the scenario of a seed.
+pub type ScenarioBuilder = fn(u64) -> Scenario;
+
+/// The named families of random scenarios.
+pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 8] = [
+    ("small-grids", build_small_scenario),
+    ("4-racks", |seed| build_default_scenario(4, seed)),
+    ("5-racks", |seed| build_default_scenario(5, seed)),
+    ("10-racks", |seed| build_default_scenario(10, seed)),
+    ("power-losses", build_power_loss_scenario),
+    ("rollbacks", build_rollback_scenario),
+    ("dead-writers", build_dead_writer_scenario),
+    ("drains", build_drain_scenario),
+];
+
+fn draw_servers(
+    generator: &mut Xoshiro256PlusPlus,
+    server_count: usize,
+    count: usize,
+) -> Vec<usize> {
+    rand::seq::index::sample(generator, server_count, count).into_vec()
+}
+
+/// Returns 3-of-10 with two liars in `rack_count` racks, with processes and faults drawn from `seed`.
+pub fn build_default_scenario(rack_count: u8, seed: u64) -> Scenario {
+    let racks = (0..10).map(|index| index % rack_count).collect();
+    draw_scenario(Scenario { racks, ..build_grid(3, 10, 2) }, seed)
+}
+
+/// Returns a grid of four to eight shares, with processes and faults drawn from `seed`.
+///
+/// A run is far more likely to meet minimal quorum overlaps here than among ten shares.
+fn build_small_scenario(seed: u64) -> Scenario {
+    let grids = [(1, 4, 0), (1, 5, 0), (2, 5, 1), (1, 6, 1), (2, 7, 1), (2, 8, 1)];
+    let (needed_shares, share_count, tolerated_liars) = grids[seed as usize % grids.len()];
+    draw_scenario(build_grid(needed_shares, share_count, tolerated_liars), seed)
+}
+
+/// Lost plus lying servers number at most W - k, which the takeover's last rule assumes.
+fn draw_scenario(grid: Scenario, seed: u64) -> Scenario {
+    let mut generator = Xoshiro256PlusPlus::seed_from_u64(!seed);
+    let share_count = grid.racks.len();
+    let epochs: &[u8] =
+        [&[][..], &[1], &[1], &[1, 1], &[1, 2], &[1, 1, 2]][generator.random_range(0..6)];
+    let (mut moves, mut target_count) = (Vec::new(), 0);
+    for &epoch in epochs {
+        let mut indexes: Vec<u8> = (0..share_count as u8).collect();
+        indexes.shuffle(&mut generator);
+        // A new rack changes W and R on the smaller grids.
+        let mut planned = build_move(
+            epoch,
+            &indexes[..generator.random_range(1..=8 / epochs.len()).min(4).min(share_count - 1)],
+        );
+        if generator.random_bool(0.5) {
+            planned
+                .targets
+                .iter_mut()
+                .for_each(|(index, rack)| *rack = grid.racks[usize::from(*index)]);
+        }
+        planned
+            .reincarnated_indexes
+            .extend(generator.random_bool(0.15).then_some(indexes[share_count - 1]));
+        target_count += planned.targets.len();
+        moves.push(planned);
+    }
+    let server_count = share_count + if generator.random_bool(0.3) { target_count } else { 0 };
+    let liar_count = [0, 1, 2, 2, 2, 2][generator.random_range(0..6)].min(grid.tolerated_liars);
+    let liars = draw_servers(&mut generator, server_count, liar_count.into());
+    let mut scenario = Scenario {
+        liars,
+        writers: (0..generator.random_range(2..=3))
+            .map(|_| (generator.random_range(1..=3), 6))
+            .collect(),
+        has_creator: generator.random_bool(0.5),
+        has_deletion: generator.random_bool(0.2),
+        bodies: [Bodies::Classic, Bodies::Mixed, Bodies::Fast, Bodies::Fast]
+            [generator.random_range(0..4)],
+        read_count: 4,
+        own_read_count: generator.random_range(0..=1) * 3,
+        recovery_count: generator.random_range(0..=1) * 3,
+        forged_recovery_count: generator.random_range(0..=1) * 3,
+        moves,
+        manager_ballot_count: 6,
+        has_release: true,
+        max_step_count: generator
+            .random_bool(0.25)
+            .then(|| generator.random_range(1..30 * share_count)),
+        wipe_count: generator.random_range(0..=3),
+        ..grid
+    };
+    let write_quorum = Model::new(&scenario, false)
+        .placements
+        .iter()
+        .map(|placement| placement.signed.quorums.write)
+        .min();
+    let max_loss_count =
+        write_quorum.unwrap_or(0) - scenario.needed_shares - scenario.liars.len() as u8;
+    scenario.loss_count =
+        if generator.random_bool(0.4) { generator.random_range(1..=max_loss_count) } else { 0 };
+    let silent_count = generator.random_range(0..=1) * generator.random_range(1..=3);
+    scenario.silent_servers = draw_servers(&mut generator, share_count, silent_count);
+    scenario
+}
+
+fn draw_any_scenario(seed: u64) -> Scenario {
+    match seed % 7 {
+        0 => build_default_scenario(4, seed),
+        1 => build_default_scenario(5, seed),
+        2 | 3 => build_default_scenario(10, seed),
+        _ => build_small_scenario(seed),
+    }
+}
+
+/// Returns a scenario with enough power losses for the whole grid to restart.
+fn build_power_loss_scenario(seed: u64) -> Scenario {
+    Scenario { power_loss_count: 2 + (seed / 7 % 19) as u8, ..draw_any_scenario(seed) }
+}
+
+/// Returns a scenario in which up to seven servers restart on old disks.
+///
+/// It has up to f liars and detected rollbacks, or no liar and undetected ones.
+fn build_rollback_scenario(seed: u64) -> Scenario {
+    let mut scenario = draw_any_scenario(seed);
+    // A rollback can destroy a share's data, which lost servers leave no margin for.
+    (scenario.rollback_count, scenario.loss_count) = (2 + (seed / 7 % 6) as u8, 0);
+    (scenario.has_snapshots, scenario.power_loss_count) = (true, (seed / 42 % 3) as u8);
+    if scenario.liars.is_empty() && scenario.tolerated_liars > 0 {
+        scenario.rollbacks = Rollbacks::UndetectedInLargeOutage;
+    }
+    scenario
+}
+
+/// Writers die at any step on ten racks, also during a move. The file must then be writable with two
+/// racks down and one silent server.
+fn build_dead_writer_scenario(seed: u64) -> Scenario {
+    let mut generator = Xoshiro256PlusPlus::seed_from_u64(!seed);
+    let moved_indexes = &[0, 1, 2][..generator.random_range(1..=3)];
+    Scenario {
+        liars: Vec::new(),
+        writers: vec![(3, 2); generator.random_range(1..=2)],
+        bodies: Bodies::Fast,
+        has_creator: true,
+        recovery_count: generator.random_range(0..=1),
+        moves: Vec::from_iter(generator.random_bool(0.5).then(|| build_move(1, moved_indexes))),
+        max_step_count: Some(generator.random_range(2..150)),
+        silent_servers: draw_servers(&mut generator, 10, 3),
+        expected_availability: Some(Availability::Writable),
+        ..build_grid(3, 10, 2)
+    }
+}
+
+/// Two of 4 to 9 racks fail at any step of a drain. The file must stay readable.
+fn build_drain_scenario(seed: u64) -> Scenario {
+    let mut generator = Xoshiro256PlusPlus::seed_from_u64(!seed);
+    let rack_count = generator.random_range(4..=9);
+    let racks: Vec<u8> = (0..10).map(|index| index % rack_count).collect();
+    let index = generator.random_range(0..10);
+    let target_rack = racks[usize::from(index)];
+    let failed_racks = draw_servers(&mut generator, rack_count.into(), 2);
+    let servers = racks.iter().chain([&target_rack]).enumerate();
+    let failed_servers = servers.filter(|(_, rack)| failed_racks.contains(&usize::from(**rack)));
+    Scenario {
+        liars: Vec::new(),
+        writers: vec![(3, 2)],
+        has_creator: true,
+        moves: vec![Move { targets: vec![(index, target_rack)], ..build_move(1, &[]) }],
+        has_release: true,
+        max_step_count: Some(generator.random_range(20..250)),
+        silent_servers: failed_servers.map(|(server, _)| server).collect(),
+        expected_availability: Some(Availability::Readable),
+        racks,
+        ..build_grid(3, 10, 2)
+    }
+}

@@ -1,0 +1,222 @@
+//! Drives the reader machine through a freshness round and any write-back.
+
+use std::sync::Arc;
+
+use truckee_format::{SignedProposal, SignedRoot};
+use truckee_protocol::machine::Timer;
+use truckee_protocol::machine::reader::{
+    HeadAnswer, ReadGoal, ReadPlan, Reader, ReaderAction, ReaderEvent, WriteBackEvent,
+};
+use truckee_protocol::{
+    FastVotes, FileRequest, HeadReply, HeadRequest, Reply, Response, ShareSet, get_root_version,
+};
+
+use super::write_back::WriteBackDriver;
+use super::{Channel, Context, Input, Output};
+use crate::records::{PlacementId, replace_quorums};
+use crate::state::Visibility;
+use crate::{Milestone, Mutation, Property};
+
+/// What a client's writer tells its reads.
+#[derive(Clone, Default, Hash)]
+pub(crate) struct ClientKnowledge {
+    pub(crate) known_root: Option<Arc<SignedRoot>>,
+    pub(crate) own_proposal: Option<Arc<SignedProposal>>,
+}
+
+#[derive(Clone, Hash)]
+enum Phase {
+    Idle,
+    Surveying { machine: Reader, required: Visibility, knowledge: ClientKnowledge },
+    WritingBack(WriteBackDriver),
+}
+
+#[derive(Clone, Hash)]
+pub(crate) struct ReaderDriver {
+    /// The task of the same client's writer.
+    pub(crate) writer: Option<usize>,
+    /// It includes the running read.
+    remaining_read_count: u8,
+    placement: PlacementId,
+    phase: Phase,
+}
+
+impl ReaderDriver {
+    pub(crate) fn new(read_count: u8, writer: Option<usize>) -> Box<Self> {
+        Box::new(Self {
+            writer,
+            remaining_read_count: read_count,
+            placement: 0,
+            phase: Phase::Idle,
+        })
+    }
+
+    pub(crate) fn can_start(&self) -> bool {
+        self.remaining_read_count > 0 && matches!(self.phase, Phase::Idle)
+    }
+
+    pub(super) fn get_placement(&self) -> Option<PlacementId> {
+        (!matches!(self.phase, Phase::Idle)).then_some(self.placement)
+    }
+
+    /// Every third read needs only the file's size.
+    fn get_goal(&self) -> ReadGoal {
+        if self.remaining_read_count.is_multiple_of(3) {
+            ReadGoal::Bytes
+        } else {
+            ReadGoal::Version
+        }
+    }
+
+    pub(crate) fn handle_input(&mut self, input: &Input, context: &mut Context) {
+        if let Input::Placement(id) = input {
+            self.placement = *id;
+        }
+        match (input, &mut self.phase) {
+            (Input::StartRead(required, knowledge), _) => {
+                self.start_survey(*required, knowledge.clone(), context)
+            }
+            (_, Phase::Idle) => {}
+            (Input::Placement(_), Phase::Surveying { required, knowledge, .. }) => {
+                let (required, knowledge) = (*required, knowledge.clone());
+                self.start_survey(required, knowledge, context);
+            }
+            (Input::Response(_, response), Phase::Surveying { .. }) => {
+                self.apply_events([convert_response(response.get_content(), context)], context)
+            }
+            (Input::Timer(timer), Phase::Surveying { .. }) => {
+                self.apply_events([ReaderEvent::Timer(*timer)], context)
+            }
+            (Input::Placement(_), Phase::WritingBack(write_back)) => {
+                let root = write_back.root.clone();
+                context.outputs.push(Output::EndRound(Channel::Main));
+                self.start_write_back(root, ShareSet::default(), context);
+            }
+            (Input::Response(_, response), Phase::WritingBack(write_back)) => {
+                write_back.receive_response(response.get_content(), context)
+            }
+            (Input::Timer(_), Phase::WritingBack(write_back)) => {
+                write_back.apply_event(WriteBackEvent::Timer, context)
+            }
+            _ => unreachable!("the input is not a reader's"),
+        }
+        if let Phase::WritingBack(write_back) = &self.phase
+            && write_back.is_readable
+        {
+            // A reduced quorum promises nothing to other clients.
+            if write_back.is_confirmed {
+                context.mark_visible(write_back.root.version, Property::Linearizability);
+            }
+            context.mark_milestone(Milestone::WriteBack, true);
+            context.mark_milestone(Milestone::CertifiedRead, write_back.root.is_certified());
+            self.finish_read(context);
+        }
+    }
+
+    /// The hedge timer expires until all shares are asked, so that any R of them may answer first.
+    fn start_survey(
+        &mut self,
+        required: Visibility,
+        knowledge: ClientKnowledge,
+        context: &mut Context,
+    ) {
+        let mut placement = context.model.get_placement(self.placement).clone();
+        if context.model.has_mutation(Mutation::SmallerFastReadQuorum) {
+            placement = replace_quorums(&placement, |quorums| quorums.read -= 1);
+        }
+        context.start_round(Channel::Main, &placement);
+        let hedge_count = placement.members.len().div_ceil(placement.quorums.read.into());
+        let machine = Reader::new(ReadPlan {
+            share_order: placement.encoding.list_share_indexes().collect(),
+            placement,
+            known_root: knowledge.known_root.clone(),
+            own_proposal: knowledge.own_proposal.clone(),
+            is_active_writer: false,
+            range: None,
+            goal: self.get_goal(),
+        });
+        self.phase = Phase::Surveying { machine, required, knowledge };
+        let expiries = std::iter::repeat_n(ReaderEvent::Timer(Timer::Hedge), hedge_count);
+        self.apply_events([ReaderEvent::Start].into_iter().chain(expiries), context);
+    }
+
+    fn apply_events(
+        &mut self,
+        events: impl IntoIterator<Item = ReaderEvent>,
+        context: &mut Context,
+    ) {
+        let goal = self.get_goal();
+        let Phase::Surveying { machine, required, .. } = &mut self.phase else { return };
+        let (mut actions, mut asked_shares, required) =
+            (Vec::new(), ShareSet::default(), *required);
+        events.into_iter().for_each(|event| machine.handle_event(event, &mut actions));
+        context.mark_milestone(Milestone::BlockedRead, machine.get_pending_version().is_some());
+        for action in actions {
+            match mutate_action(action, context.model.scenario.mutation) {
+                ReaderAction::Ask { index, .. } => asked_shares.insert(index),
+                ReaderAction::SetTimer(Timer::Hedge) => {}
+                ReaderAction::SetTimer(timer) => context.outputs.push(Output::SetTimer(timer)),
+                ReaderAction::Return(root) => {
+                    context
+                        .mark_visible(get_root_version(root.as_ref()), Property::Linearizability);
+                    context.outputs.push(Output::CheckRead { root, required, goal });
+                    return self.finish_read(context);
+                }
+                ReaderAction::WriteBack { root, holders } => {
+                    let check = Output::CheckRead { root: Some(root.clone()), required, goal };
+                    context.outputs.extend([check, Output::CancelRequests]);
+                    return self.start_write_back(root, holders, context);
+                }
+            }
+        }
+        // A long poll is a request that the share answers later.
+        if !asked_shares.is_empty() {
+            let epoch = context.model.get_placement(self.placement).epoch;
+            let request = FileRequest::ReadHead(HeadRequest { epoch, ..HeadRequest::default() });
+            context.send_request(Channel::Main, asked_shares, request);
+        }
+    }
+
+    fn start_write_back(
+        &mut self,
+        root: Arc<SignedRoot>,
+        holders: ShareSet,
+        context: &mut Context,
+    ) {
+        let placement = context.model.get_placement(self.placement).clone();
+        self.phase =
+            Phase::WritingBack(WriteBackDriver::start(root, placement, Some(holders), context));
+    }
+
+    fn finish_read(&mut self, context: &mut Context) {
+        self.remaining_read_count -= 1;
+        self.phase = Phase::Idle;
+        context.outputs.extend([Output::Reach(Milestone::Read), Output::Finish]);
+    }
+}
+
+fn convert_response(response: &Response, context: &Context) -> ReaderEvent {
+    let Ok(Reply::Head(reply)) = response else {
+        return ReaderEvent::Failure(context.get_sender());
+    };
+    let HeadReply { version, is_root_durable, mut report, .. } = HeadReply::clone(reply);
+    if context.model.has_mutation(Mutation::ReaderIgnoresProposals) {
+        (report.accepted, report.fast_votes) = (None, FastVotes::default());
+    }
+    let answer = HeadAnswer { version, is_root_durable, report, has_data: false };
+    ReaderEvent::Answer(context.get_sender(), Box::new(answer))
+}
+
+fn mutate_action(action: ReaderAction, mutation: Option<Mutation>) -> ReaderAction {
+    match (action, mutation) {
+        (ReaderAction::WriteBack { root, .. }, Some(Mutation::NoWriteBack)) => {
+            ReaderAction::Return(Some(root))
+        }
+        (ReaderAction::WriteBack { root, .. }, Some(Mutation::NoCertifiedWriteBack))
+            if root.is_certified() =>
+        {
+            ReaderAction::Return(Some(root))
+        }
+        (action, _) => action,
+    }
+}

@@ -1,0 +1,189 @@
+//! Dispatches a request to an honest server's share machine.
+
+use std::sync::Arc;
+
+use truckee_format::{ShareIndex, SignedProposal};
+use truckee_protocol::machine::share::{MemoryShare, ReadAccess, ShareHost};
+use truckee_protocol::{
+    Confirmation, Epoch, FileRequest, HeadReply, RecoveryRequest, RecoveryStep, Refusal, Reply,
+    Response, SyncState, get_root_version,
+};
+
+use crate::Mutation;
+use crate::hashed::{Hashed, Message};
+use crate::model::Model;
+use crate::records::{SIGNATURE, build_server_id};
+
+#[derive(Clone)]
+pub(crate) struct Answer {
+    pub(crate) response: Message<Response>,
+    /// The share after the request, if it has changed.
+    pub(crate) share: Option<Hashed<MemoryShare>>,
+}
+
+/// What a server's store and peers contribute to an answer.
+#[derive(Clone, Copy, Hash)]
+pub(crate) struct StorageState {
+    pub(crate) is_root_durable: bool,
+    /// Whether the request carries the blocks of its proposal, or k peers can supply them.
+    pub(crate) has_blocks: bool,
+}
+
+/// Removes the identity of `share` and the fields that no longer apply, so that equivalent shares of
+/// two servers have the same hash.
+pub(crate) fn store_share(mut share: MemoryShare) -> Hashed<MemoryShare> {
+    (share.server, share.index) = (build_server_id(0), ShareIndex(0));
+    if share.is_synced() {
+        share.boot_state = SyncState::Restarted;
+        share.read_grant.take_if(|grant| Some(grant.epoch) <= share.control.voted_epoch);
+    }
+    Hashed::new(share)
+}
+
+impl Model {
+    /// Runs `update` on a copy of the share of `server`, and also returns that copy if it has changed.
+    pub(crate) fn update_share<T>(
+        &self,
+        server: usize,
+        stored: &MemoryShare,
+        update: impl FnOnce(&mut MemoryShare) -> T,
+    ) -> (T, Option<Hashed<MemoryShare>>) {
+        let mut share = stored.clone();
+        (share.server, share.index) = (build_server_id(server), self.servers[server].index);
+        let result = update(&mut share);
+        (share.server, share.index) = (stored.server, stored.index);
+        (result, (share != *stored).then(|| store_share(share)))
+    }
+
+    pub(crate) fn compute_answer(
+        &self,
+        server: usize,
+        stored: &Hashed<MemoryShare>,
+        request: &Message<FileRequest>,
+        storage: StorageState,
+    ) -> Answer {
+        self.answers.get_or_compute((server, stored, request, storage), || {
+            let (response, share) = self.update_share(server, stored, |share| {
+                self.dispatch_request(share, request.get_content(), storage)
+            });
+            Answer { response: Message::from_content(response), share }
+        })
+    }
+
+    fn dispatch_request(
+        &self,
+        share: &mut MemoryShare,
+        request: &FileRequest,
+        storage: StorageState,
+    ) -> Response {
+        match request {
+            FileRequest::Inspect => Ok(build_inspection_reply(share)),
+            FileRequest::InstallPlacement { placement, previous } => {
+                share.get_machine().install_placement(placement, previous.as_ref())?;
+                Ok(build_inspection_reply(share))
+            }
+            FileRequest::Promise { epoch, ballot } => {
+                let report = share.get_machine().promise_ballot(*epoch, ballot)?;
+                Ok(Reply::Promised { report, has_space: true })
+            }
+            FileRequest::Propose { epoch, parent, proposal, .. } => {
+                parent.iter().try_for_each(|root| share.get_machine().record_root(root))?;
+                self.accept_proposal(share, *epoch, proposal, storage.has_blocks)?;
+                Ok(Reply::Accepted { proof: None, has_space: true })
+            }
+            FileRequest::Confirm(subject) => {
+                let confirmation = Confirmation::Writer(subject.clone());
+                share.get_machine().confirm_proposal(&confirmation).map(|()| Reply::Done)
+            }
+            FileRequest::PublishRoot { root, .. } => {
+                share.get_machine().record_root(root).map(|()| Reply::Done)
+            }
+            FileRequest::Commit { epoch, root } => {
+                share.get_machine().record_root(root)?;
+                share.get_machine().check_commit(*epoch).map(|()| Reply::Done)
+            }
+            FileRequest::ReadHead(request) => {
+                let access = share.get_machine().check_read(request.epoch)?;
+                let mut report = share.build_acceptor_report();
+                // No reader uses these, so they would only multiply the states.
+                (report.promised, report.fast_votes.acceptance, report.applied_version) =
+                    Default::default();
+                let version = get_root_version(report.latest_root.as_ref());
+                let is_root_durable = access == ReadAccess::Full
+                    && (storage.is_root_durable || self.has_mutation(Mutation::UnsyncedRootCounts));
+                Ok(Reply::Head(Box::new(HeadReply {
+                    version,
+                    is_root_durable,
+                    report,
+                    data: None,
+                })))
+            }
+            FileRequest::Recover(request) => {
+                request.parent.iter().try_for_each(|root| share.get_machine().record_root(root))?;
+                self.vote_in_recovery(share, request, storage.has_blocks)
+            }
+            FileRequest::PromisePlacement(ballot) => {
+                Ok(Reply::Register(Box::new(share.get_machine().promise_placement(ballot)?)))
+            }
+            FileRequest::ProposePlacement(proposal) => {
+                Ok(Reply::Register(Box::new(share.get_machine().accept_placement(proposal)?)))
+            }
+            _ => unreachable!("no driver of the model sends {request:?}"),
+        }
+    }
+
+    fn accept_proposal(
+        &self,
+        share: &mut MemoryShare,
+        epoch: Epoch,
+        proposal: &Arc<SignedProposal>,
+        has_blocks: bool,
+    ) -> Result<(), Refusal> {
+        let (held, promised) = (share.accepted.clone(), share.control.promised.clone());
+        let result = share.get_machine().accept_proposal(epoch, proposal, &());
+        match (self.scenario.mutation, &result) {
+            (Some(Mutation::AcceptWithoutPromise), Ok(())) => share.control.promised = promised,
+            (Some(Mutation::AcceptWithoutParent), Err(Refusal::Behind)) => return Ok(()),
+            (Some(Mutation::AdoptionCountsAsAcceptance), Err(Refusal::Preempted(_)))
+                if held.as_ref() == Some(proposal)
+                    && share.control.fast_votes.acceptance.is_none() =>
+            {
+                return Ok(());
+            }
+            _ => result?,
+        }
+        // The store refuses a body without its blocks after the machine has logged the control record.
+        if !has_blocks && held.as_ref().is_none_or(|held| held.body != proposal.body) {
+            share.accepted = held;
+            return Err(Refusal::StagingUnavailable);
+        }
+        Ok(())
+    }
+
+    fn vote_in_recovery(
+        &self,
+        share: &mut MemoryShare,
+        request: &RecoveryRequest,
+        has_blocks: bool,
+    ) -> Response {
+        let holds_body = share.accepted.iter().any(|held| held.body == request.ballot.origin.body);
+        if matches!(request.step, RecoveryStep::Accept(_)) && !holds_body && !has_blocks {
+            share.get_machine().check_recovery(request)?;
+            return Err(Refusal::Behind);
+        }
+        let hidden_proposal = share.accepted.take_if(|_| {
+            request.step == RecoveryStep::Promise
+                && self.has_mutation(Mutation::RecoveryIgnoresOrigin)
+        });
+        let result = share.get_machine().vote_in_recovery(request, &());
+        share.accepted = hidden_proposal.or(share.accepted.take());
+        result.map(|_| Reply::Vote(SIGNATURE))
+    }
+}
+
+/// The reply names no share index, so that equal replies of two servers have the same hash.
+fn build_inspection_reply(share: &MemoryShare) -> Reply {
+    let mut report = Box::new(share.build_report());
+    report.share_index = ShareIndex(0);
+    Reply::PeerShare { report, sync_state: share.get_sync_state(), caller_position: None }
+}

@@ -1,0 +1,315 @@
+//! Drives the writer machine through a client's writes.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use truckee_format::{Payload, SignedProposal, SignedRoot, StagingId, WriteId};
+use truckee_protocol::machine::writer::{
+    Action, Event, Job, LeasePolicy, Outcome, RecordSource, Write, WriterMachine,
+};
+use truckee_protocol::{FileRequest, Refusal, Reply, Response, get_root_version};
+
+use super::reader::ClientKnowledge;
+use super::write_back::WriteBackDriver;
+use super::writer_host::{Client, Host};
+use super::writer_mutations::EventMutator;
+use super::{Channel, Context, Fetch, Input, Output, build_root_request};
+use crate::hashed::Hashed;
+use crate::model::Model;
+use crate::records::{PlacementId, get_writer_id, replace_quorums};
+use crate::{Milestone, Mutation, Property};
+
+/// The default is a writer that has finished or died.
+#[derive(Clone, Default, Hash)]
+pub(crate) struct WriterDriver {
+    machine: WriterMachine,
+    client: Client,
+    has_operation: bool,
+    /// The running operation's write.
+    write_id: Option<WriteId>,
+    write_back: Option<WriteBackDriver>,
+    /// `None` unless the client also reads.
+    pub(crate) knowledge: Option<ClientKnowledge>,
+    mutator: EventMutator,
+}
+
+impl WriterDriver {
+    pub(crate) fn new(model: &Model, id: u8, write_count: u8, ballot_count: u8) -> Box<Self> {
+        let (scenario, mut driver) = (&model.scenario, Box::<Self>::default());
+        driver.client = Client {
+            id,
+            remaining_write_count: write_count,
+            remaining_ballot_count: Some(ballot_count),
+            ..Client::default()
+        };
+        if scenario.own_read_count > 0 {
+            driver.knowledge = Some(ClientKnowledge::default());
+        }
+        if (id == 0 && scenario.has_creator)
+            || (id == 1 && model.has_mutation(Mutation::SecondWriterSkipsPromise))
+        {
+            let context = &mut Context::new(model);
+            driver.machine =
+                WriterMachine::for_new_file(&mut Host::new(&mut driver.client, context));
+        }
+        driver
+    }
+
+    pub(crate) fn can_start(&self) -> bool {
+        let session = self.machine.get_session();
+        !self.has_operation
+            && self.client.remaining_write_count > 0
+            && session.map_or(self.has_ballots(), |session| !session.is_deleted())
+    }
+
+    fn has_ballots(&self) -> bool {
+        self.client.remaining_ballot_count > Some(0)
+    }
+
+    /// Returns whether the writer would do more after a timeout than a dead one does.
+    pub(crate) fn can_time_out(&self) -> bool {
+        self.has_operation && self.has_ballots()
+    }
+
+    pub(super) fn get_placement(&self) -> Option<PlacementId> {
+        (self.has_operation || self.write_back.is_some()).then_some(self.client.placement)
+    }
+
+    pub(super) fn handle_input(&mut self, input: &Input, context: &mut Context) {
+        if let Some(event) = self.convert_input(input, context) {
+            self.apply_events(VecDeque::from([event]), Vec::new(), context);
+        }
+        if let Some(write_back) = self.write_back.take_if(|write_back| write_back.is_confirmed) {
+            let mut actions = Vec::new();
+            context.outputs.push(Output::EndRound(Channel::WriteBack));
+            self.machine.finish_write_back(&write_back.root, true, &mut actions);
+            self.apply_events(VecDeque::new(), actions, context);
+        }
+        let is_committed = self.machine.get_committed_version()
+            >= get_root_version(self.client.highest_root.as_ref());
+        if self.client.remaining_ballot_count.is_none()
+            || (is_committed && !self.has_operation && !self.can_start())
+        {
+            *self = Self { knowledge: self.knowledge.take(), ..Self::default() };
+            context.outputs.push(Output::Finish);
+        }
+    }
+
+    fn convert_input(&mut self, input: &Input, context: &mut Context) -> Option<Event> {
+        match input {
+            Input::StartWrite => Some(self.start_operation(context)),
+            Input::Response(Channel::Main, response) => {
+                Some(self.convert_response(response.get_content(), context))
+            }
+            Input::Response(Channel::WriteBack, response) => {
+                self.write_back.as_mut()?.receive_response(response.get_content(), context);
+                None
+            }
+            Input::Timer(timer) => Some(Event::Timer(*timer)),
+            Input::Fetched(None) => Some(Event::RecordsFetched),
+            Input::Fetched(Some(root)) => Some(Event::RootFetched(root.clone())),
+            Input::FetchFailed(root) => {
+                root.iter().for_each(|root| self.client.remember_root(root));
+                Some(Event::FetchFailed { denying_shares: context.sender.into_iter().collect() })
+            }
+            Input::RoundEnded => {
+                let Some(machine) = self.mutator.reused_machine.take() else {
+                    return Some(Event::RoundEnded);
+                };
+                (self.machine, self.has_operation, self.write_back) = (*machine, false, None);
+                context.outputs.push(Output::Finish);
+                None
+            }
+            Input::Root(root) => {
+                self.client.remember_root(root);
+                None
+            }
+            Input::Placement(id) => {
+                self.client.placement = *id;
+                if let Some(write_back) = self.write_back.take() {
+                    self.start_write_back(write_back.root, context);
+                }
+                Some(Event::RoundEnded)
+            }
+            _ => unreachable!("the input is not a writer's"),
+        }
+    }
+
+    fn start_operation(&mut self, context: &Context) -> Event {
+        self.has_operation = true;
+        let Some(session) = self.machine.get_session() else {
+            return Event::Prepare(LeasePolicy::Override);
+        };
+        if context.model.has_mutation(Mutation::SecondProposalInBallot) {
+            self.mutator.reused_machine = Some(Box::new(self.machine.clone()));
+        }
+        let body = self.client.generate_body(session.head.as_ref(), context);
+        self.write_id = Some(body.write_id);
+        Event::Propose(Arc::new(Write { body, needs_space: false, ignores_leases: false }))
+    }
+
+    fn convert_response(&mut self, response: &Response, context: &mut Context) -> Event {
+        let index = context.get_sender();
+        match response.clone() {
+            Ok(Reply::Promised { report, has_space }) => {
+                report.latest_root.iter().for_each(|root| self.client.remember_root(root));
+                Event::Promised { index, report: Box::new(report), has_space }
+            }
+            Ok(Reply::Accepted { has_space, .. }) => {
+                Event::Accepted { index, tree_root: None, has_space }
+            }
+            Ok(_) => Event::Confirmed(index),
+            Err(refusal) => {
+                match &refusal {
+                    Refusal::Superseded(root) => self.client.remember_root(root),
+                    Refusal::Preempted(_)
+                        if context.model.has_mutation(Mutation::ConflictOnPreemption) =>
+                    {
+                        self.reject_write(context)
+                    }
+                    _ => {}
+                }
+                Event::Refused(index, refusal)
+            }
+        }
+    }
+
+    /// Runs `actions`, and then applies `events` and those that follow from them without a wait.
+    fn apply_events(
+        &mut self,
+        mut events: VecDeque<Event>,
+        mut actions: Vec<Action>,
+        context: &mut Context,
+    ) {
+        loop {
+            for action in actions.drain(..) {
+                events.extend(self.run_action(action, context));
+            }
+            let Some(mut event) = events.pop_front() else { return };
+            self.mutator.mutate_event(&mut event, context.model);
+            let is_confirmation = matches!(event, Event::Confirmed(_));
+            self.machine.handle_event(
+                event,
+                &mut Host::new(&mut self.client, context),
+                &mut actions,
+            );
+            let is_commit = actions.iter().any(|action| matches!(action, Action::MarkCommitted(_)));
+            context.mark_milestone(Milestone::ConfirmedDecision, is_confirmation && is_commit);
+            events.extend(self.mutator.invent_events(&actions, &self.client, context.model));
+        }
+    }
+
+    fn run_action(&mut self, action: Action, context: &mut Context) -> Option<Event> {
+        match action {
+            Action::StartRound(placement) => context.start_round(Channel::Main, &placement),
+            Action::Send(..) if self.client.remaining_ballot_count.is_none() => {}
+            Action::Send(shares, request) => context.send_request(Channel::Main, shares, request),
+            Action::SendProposal { parent, proposal, records, is_new_body } => {
+                if let Some(knowledge) = &mut self.knowledge {
+                    let is_ignored = is_new_body
+                        || context.model.has_mutation(Mutation::OwnReadsIgnoreRepeatedBody);
+                    knowledge.own_proposal = is_ignored.then(|| proposal.clone());
+                }
+                self.send_proposal(parent, proposal, records, context);
+            }
+            Action::ForwardRoot(shares, root) => {
+                context.outputs.push(Output::Notify(shares, build_root_request(&root)))
+            }
+            Action::StartJob(job) => return self.start_job(job, context),
+            Action::SetTimer(timer, _) => context.outputs.push(Output::SetTimer(timer)),
+            Action::WriteBack(root) => self.start_write_back(root, context),
+            Action::MarkCommitted(root) => self.mark_committed(root, context),
+            Action::Finish(outcome) => self.finish_operation(outcome, context),
+            // The network may deliver a root to any share from the moment of its signature.
+            Action::PublishRoot(_) => {}
+            Action::RejectReply(_) | Action::AbandonRound { .. } => {}
+        }
+        None
+    }
+
+    /// A staging stands for the records of the proposal.
+    fn send_proposal(
+        &self,
+        parent: Option<Arc<SignedRoot>>,
+        proposal: Arc<SignedProposal>,
+        records: RecordSource,
+        context: &mut Context,
+    ) {
+        let is_foreign = get_writer_id(proposal.body.write_id) != self.client.id;
+        context.mark_milestone(Milestone::Recovery, is_foreign);
+        let placement = context.model.get_placement(self.client.placement);
+        let staging = (records != RecordSource::Omitted).then_some(StagingId(0));
+        let (epoch, payload) = (placement.epoch, Payload { staging, runs: Vec::new() });
+        let request =
+            FileRequest::Propose { epoch, parent, proposal, payload, include_proof: false };
+        context.send_request(Channel::Main, placement.get_all_shares(), request);
+    }
+
+    fn start_job(&self, job: Job, context: &mut Context) -> Option<Event> {
+        if !matches!(job, Job::FetchRecords { .. }) {
+            context.outputs.push(Output::EndRound(Channel::Main));
+        }
+        let fetch = match job {
+            Job::BackOff => return Some(Event::BackoffEnded),
+            Job::FetchRecords { proposal, holders, .. } => {
+                Fetch::Blocks { source: self.client.placement, proposal, holders }
+            }
+            Job::FetchRoot(version) => Fetch::Root(version),
+            Job::FetchTreeRoot => unreachable!("the model's bodies change no tree node"),
+        };
+        context.outputs.push(Output::StartFetch(Hashed::new(fetch)));
+        None
+    }
+
+    fn start_write_back(&mut self, root: Arc<SignedRoot>, context: &mut Context) {
+        let mut placement = context.model.get_placement(self.client.placement).clone();
+        if context.model.has_mutation(Mutation::EarlyAcknowledgement) {
+            placement = replace_quorums(&placement, |quorums| quorums.write -= 1);
+        }
+        self.write_back = Some(WriteBackDriver::start(root, placement, None, context));
+    }
+
+    /// Every outcome that a client reports follows this action, so it is what the properties check.
+    fn mark_committed(&mut self, root: Arc<SignedRoot>, context: &mut Context) {
+        let is_own = get_writer_id(root.write_id) == self.client.id;
+        context.mark_visible(root.version, Property::Freshness);
+        context.mark_milestone(Milestone::Acknowledgement, is_own);
+        context.mark_milestone(Milestone::FastAcknowledgement, is_own && root.write_id.is_fast());
+        context.mark_milestone(
+            Milestone::AcknowledgementAfterMove,
+            is_own && self.client.placement > 0,
+        );
+        context.mark_milestone(Milestone::SecondVersion, root.version.0 > 1);
+        if !self.machine.is_writing_back() && self.write_back.take().is_some() {
+            context.outputs.push(Output::EndRound(Channel::WriteBack));
+        }
+        if let Some(knowledge) = &mut self.knowledge {
+            knowledge.known_root = Some(root);
+        }
+    }
+
+    fn finish_operation(&mut self, outcome: Outcome, context: &mut Context) {
+        match outcome {
+            Outcome::Decided(root) if Some(root.write_id) != self.write_id => {
+                context.mark_milestone(Milestone::Conflict, true);
+                self.reject_write(context);
+            }
+            Outcome::Unavailable | Outcome::Leased(_) => self.reject_write(context),
+            Outcome::Indeterminate
+                if context.model.has_mutation(Mutation::RefusalAfterProposal) =>
+            {
+                self.reject_write(context)
+            }
+            Outcome::Prepared(head) => {
+                context.mark_milestone(Milestone::Deletion, head.is_some_and(|head| head.deleted))
+            }
+            Outcome::Decided(_) | Outcome::Indeterminate => {}
+        }
+        (self.has_operation, self.write_id, self.mutator) = Default::default();
+        context.outputs.push(Output::EndRound(Channel::Main));
+    }
+
+    fn reject_write(&self, context: &mut Context) {
+        context.outputs.extend(self.write_id.map(Output::RejectWrite));
+    }
+}

@@ -1,0 +1,117 @@
+//! The key, the ballots and the knowledge of the file that the writer machine uses.
+
+use std::sync::Arc;
+
+use truckee_format::{Ballot, Hash, ProposalBody, Root, Signable, Signed, SignedRoot};
+use truckee_protocol::machine::writer::WriterHost;
+use truckee_protocol::{Placement, ShareSet, SignedPlacement, get_root_version};
+
+use super::Context;
+use crate::records::{FILE_ID, PlacementId, build_write_id, replace_quorums, sign_record};
+use crate::{Bodies, Milestone, Mutation};
+
+#[derive(Clone, Default, Hash)]
+pub(super) struct Client {
+    pub(super) id: u8,
+    pub(super) placement: PlacementId,
+    pub(super) highest_root: Option<Arc<SignedRoot>>,
+    pub(super) remaining_write_count: u8,
+    /// `None` once the writer has exceeded the scenario's bound, and so has died.
+    pub(super) remaining_ballot_count: Option<u8>,
+}
+
+impl Client {
+    pub(super) fn remember_root(&mut self, root: &Arc<SignedRoot>) {
+        if root.supersedes_root(self.highest_root.as_deref()) {
+            self.highest_root = Some(root.clone());
+        }
+    }
+
+    /// Returns the client's next write. Every second one changes the file's size.
+    pub(super) fn generate_body(
+        &mut self,
+        head: Option<&Arc<SignedRoot>>,
+        context: &Context,
+    ) -> ProposalBody {
+        self.remaining_write_count -= 1;
+        let (model, number) = (context.model, self.remaining_write_count);
+        let is_fast =
+            match model.scenario.bodies {
+                Bodies::Classic => false,
+                Bodies::Fast => true,
+                Bodies::Mixed => (self.id + number).is_multiple_of(2),
+            } && model.placements[self.placement].quorums.supports_fast_proposals(&model.encoding);
+        let is_deletion = model.scenario.has_deletion && (self.id, number) == (0, 0);
+        ProposalBody {
+            file_id: FILE_ID,
+            version: get_root_version(head).get_next(),
+            parent: head.map_or(Hash::HOLE, |root| root.compute_digest()),
+            write_id: build_write_id(self.id, number, is_deletion, is_fast),
+            size: head.map_or(0, |root| root.size) + u64::from(number % 2),
+            deleted: is_deletion && !model.has_mutation(Mutation::WriteAfterDeletion),
+            metadata: Default::default(),
+            changes: Vec::new(),
+        }
+    }
+}
+
+/// The host of the machine during one event.
+pub(super) struct Host<'a, 'b> {
+    client: &'a mut Client,
+    context: &'a mut Context<'b>,
+    is_starting_takeover: bool,
+}
+
+impl<'a, 'b> Host<'a, 'b> {
+    pub(super) fn new(client: &'a mut Client, context: &'a mut Context<'b>) -> Self {
+        Self { client, context, is_starting_takeover: false }
+    }
+}
+
+impl WriterHost for Host<'_, '_> {
+    fn get_placement(&self) -> Arc<SignedPlacement> {
+        let model = self.context.model;
+        let placement = model.get_placement(self.client.placement);
+        if self.is_starting_takeover && model.has_mutation(Mutation::TakeoverDiscardsEarly) {
+            return replace_quorums(placement, |quorums| quorums.read -= 1);
+        }
+        placement.clone()
+    }
+
+    fn get_live_shares(&self, placement: &Placement) -> ShareSet {
+        self.context.get_live_shares(placement)
+    }
+
+    fn get_highest_root(&self) -> Option<Arc<SignedRoot>> {
+        self.client.highest_root.clone()
+    }
+
+    fn generate_ballot(&mut self, counter: u64, _: bool) -> Ballot {
+        let remaining_count = &mut self.client.remaining_ballot_count;
+        *remaining_count =
+            remaining_count.and_then(|count| count.checked_sub((counter > 0).into()));
+        self.is_starting_takeover = true;
+        let has_id = !self.context.model.has_mutation(Mutation::EqualBallots);
+        Ballot { counter, writer_id: if has_id { self.client.id.into() } else { 0 } }
+    }
+
+    fn generate_empty_body(&mut self, _: Option<&Arc<SignedRoot>>) -> ProposalBody {
+        unreachable!("the model has no leases and no full disks")
+    }
+
+    fn sign_record<T: Signable>(&mut self, content: T) -> Signed<T> {
+        sign_record(content)
+    }
+
+    fn sign_root(&mut self, root: Root) -> Arc<SignedRoot> {
+        let root = Arc::new(SignedRoot::from(sign_record(root)));
+        let mut known_roots = self.client.highest_root.iter();
+        let was_certified =
+            known_roots.any(|known| known.is_certified() && known.content == root.content);
+        self.context.mark_milestone(Milestone::CertifiedRootSigned, was_certified);
+        self.context.mark_milestone(Milestone::Deletion, root.deleted);
+        self.context.publish_root(&root);
+        self.client.remember_root(&root);
+        root
+    }
+}

@@ -1,0 +1,138 @@
+//! Transfers of blocks. One succeeds if k shares hold them, and may fail at any time.
+
+use truckee_format::{ProposalBody, SignedRoot, WriteId};
+use truckee_protocol::machine::share::{MemoryShare, ShareHost};
+use truckee_protocol::{ShareSet, get_root_version};
+
+use crate::Mutation;
+use crate::drivers::share::store_share;
+use crate::drivers::{Fetch, Input};
+use crate::model::Model;
+use crate::records::{PlacementId, get_placement_id};
+use crate::state::State;
+use crate::transition::{Transition, require};
+
+fn holds_proposal(share: &MemoryShare, write_id: WriteId) -> bool {
+    share.accepted.as_ref().is_some_and(|held| held.body.write_id == write_id)
+}
+
+/// Returns whether `share` has the blocks of `root`, or of a later version.
+pub(crate) fn holds_version(share: &MemoryShare, root: &SignedRoot) -> bool {
+    get_root_version(share.applied_root.as_ref()) >= root.version
+        || holds_proposal(share, root.write_id)
+}
+
+impl Model {
+    /// Returns whether k of the `shares` of the placement `id` are liars or satisfy `is_holder`.
+    fn has_suppliers(
+        &self,
+        state: &State,
+        id: PlacementId,
+        shares: ShareSet,
+        is_holder: impl Fn(&MemoryShare) -> bool,
+    ) -> bool {
+        let suppliers = self.select_members(id, |server| {
+            (self.servers[server].is_liar && !state.have_faults_stopped)
+                || state.get_share(server).is_some_and(&is_holder)
+        });
+        suppliers.intersection(shares).count_shares() >= self.encoding.needed_shares()
+    }
+
+    pub(crate) fn can_fetch_version(
+        &self,
+        state: &State,
+        id: PlacementId,
+        root: &SignedRoot,
+    ) -> bool {
+        let shares = self.get_placement(id).get_all_shares();
+        self.has_suppliers(state, id, shares, |share| holds_version(share, root))
+    }
+
+    pub(crate) fn can_fetch_proposal(
+        &self,
+        state: &State,
+        id: PlacementId,
+        shares: ShareSet,
+        body: &ProposalBody,
+    ) -> bool {
+        self.has_suppliers(state, id, shares, |share| holds_proposal(share, body.write_id))
+    }
+}
+
+impl Transition<'_> {
+    /// Brings the data of `server` to its latest root, from members or from former members.
+    pub(crate) fn catch_up(&mut self, server: usize) -> Option<()> {
+        let share = self.state.get_share(server).filter(|share| share.is_behind())?;
+        let (control, root) = (&share.control, share.latest_root.clone()?);
+        let asks_former = !self.model.has_mutation(Mutation::CatchUpIgnoresFormerMembers);
+        let former = control.previous_placement.iter().filter(|_| asks_former);
+        let mut sources = former
+            .chain(std::iter::once(&control.placement))
+            .map(|source| get_placement_id(source));
+        require(sources.any(|id| self.model.can_fetch_version(self.state, id, &root)))?;
+        let share = MemoryShare { applied_root: Some(root), accepted: None, ..share.clone() };
+        self.log_share(server, store_share(share));
+        Some(())
+    }
+
+    pub(crate) fn finish_fetch(&mut self, task_index: usize) -> Option<()> {
+        let task = &self.state.tasks[task_index];
+        let root = match task.fetch.as_deref()? {
+            Fetch::Root(version) => Some(self.state.history.find_root(*version)?.clone()),
+            Fetch::Blocks { source, proposal, holders } => {
+                require(self.model.can_fetch_proposal(
+                    self.state,
+                    *source,
+                    *holders,
+                    &proposal.body,
+                ))?;
+                // A share catches up before it adopts a proposal.
+                let mut adopter =
+                    task.server.and_then(|server| self.state.get_share(server)).into_iter();
+                require(adopter.all(|share| {
+                    get_root_version(share.applied_root.as_ref()).get_next()
+                        >= proposal.body.version
+                }))?;
+                None
+            }
+        };
+        self.state.get_task_mut(task_index).fetch = None;
+        self.deliver_input(task_index, Input::Fetched(root), None);
+        Some(())
+    }
+
+    /// A share without the blocks denies them, and shows its root. A server without its share does not.
+    pub(crate) fn fail_fetch(&mut self, task_index: usize, denier: Option<usize>) -> Option<()> {
+        let (model, state, mut root) = (self.model, &*self.state, None);
+        if let Some(server) = denier
+            && let Fetch::Blocks { proposal, .. } = state.tasks[task_index].fetch.as_deref()?
+        {
+            let (node, index) = (&state.nodes[server], model.servers[server].index);
+            let find_denier = |server| {
+                state
+                    .get_share(server)
+                    .filter(|share| !holds_proposal(share, proposal.body.write_id))
+            };
+            require(!node.is_silent)?;
+            match model.scenario.mutation {
+                _ if model.servers[server].is_liar => {}
+                Some(Mutation::SilentHolderDenies) => {}
+                Some(Mutation::WipedHolderDenies) if node.was_wiped => {}
+                Some(Mutation::SuccessorDenies) => {
+                    let newest = &model.placements[*state.history.placements.last()?];
+                    root = find_denier(newest.members[index.as_usize()])?.latest_root.clone();
+                }
+                mutation => {
+                    let share = find_denier(server)?;
+                    require(!node.was_wiped && !share.control.is_released)?;
+                    let shows_root = mutation != Some(Mutation::AppliedHolderDenies);
+                    root = share.latest_root.clone().filter(|_| shows_root);
+                }
+            }
+        }
+        self.state.get_task_mut(task_index).fetch = None;
+        let sender = denier.map(|server| model.servers[server].index);
+        self.deliver_input(task_index, Input::FetchFailed(root), sender);
+        Some(())
+    }
+}
