@@ -1,6 +1,7 @@
 //! Tests of the store through its public API.
 
 mod basics;
+mod cold_data;
 mod corruption;
 mod descriptors;
 mod file_system;
