@@ -23,7 +23,7 @@ pub const MAX_PIN_COUNT: usize = 1024;
 /// The most stagings on one share.
 pub const MAX_SHARE_STAGING_COUNT: usize = 12;
 
-/// The store's configuration. The defaults use at most about 256 MiB of memory.
+/// The store's configuration. The defaults use at most about 280 MiB of memory.
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
     /// The size of the log file, at least 64 KiB. One mutation can use half of it. It is fixed
@@ -69,7 +69,7 @@ impl Default for StoreOptions {
     fn default() -> Self {
         Self {
             log_bytes: 64 * MIB,
-            overlay_bytes: 56 * MIB,
+            overlay_bytes: 80 * MIB,
             metadata_cache_bytes: 128 * MIB,
             record_cache_bytes: 64 * MIB,
             share_cache_bytes: 8 * MIB,
