@@ -7,7 +7,7 @@ scatters a file that is edited at random. Which costs less on a disk that is 80%
 
 ## Method
 
-`cargo run --release -p truckee-store --example compare_stores -- zipf` drives both with the same edits; the other traffic is
+In release 0.1.0 (commit d553b42), `cargo run --release -p truckee-store --example compare_stores -- zipf` drives both with the same edits; the other traffic is
 `uniform`, `small` and `sequential`. It fills 48 shares of 24.6 MB, overwrites that volume three times at 250 edits a simulated
 second with one sync each, and then verifies reads. The tables give the third pass. I/O is counted in whole 4 KiB pages, with no
 page cache, a 24 MiB tile cache, and no file system metadata except a page for each directory sync.
