@@ -9,5 +9,6 @@ mod fixture;
 mod io_engines;
 mod migration;
 mod model;
+mod overwrites;
 mod space;
 mod unknown_formats;
