@@ -137,11 +137,15 @@ impl Editor {
             }
             let derived =
                 link.derive_slots(context, geometry).ok_or(StoreError::Damaged { node })?;
-            let mut indexes = Vec::with_capacity(slot_count);
+            // The slots whose leaf hashes must be loaded.
+            let mut indexes = Vec::new();
             for (index, slot) in derived.into_iter().enumerate() {
                 if sides[index] == side && !slot.is_hole() {
+                    match &slot {
+                        Slot::Memory(content) => leaves[index] = content.0,
+                        _ => indexes.push(index),
+                    }
                     slots[index] = slot;
-                    indexes.push(index);
                 }
             }
             if self.group_hashes.is_computed() && !indexes.is_empty() {
