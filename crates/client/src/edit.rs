@@ -62,6 +62,7 @@ pub struct Edit {
     pub(crate) retries_conflicts: bool,
     pub(crate) deletes_file: bool,
     pub(crate) ignores_leases: bool,
+    pub(crate) uses_reserve: bool,
     pub(crate) staged: Option<std::sync::Arc<StagedBlocks>>,
 }
 
@@ -141,6 +142,13 @@ impl Edit {
     /// no effect on any other edit.
     pub fn ignore_leases(mut self) -> Self {
         self.ignores_leases = true;
+        self
+    }
+
+    /// Lets a small edit commit on servers that are full, from the space that they keep in reserve.
+    /// It is meant for edits that lead to freeing space, such as the removal of a directory entry.
+    pub fn use_reserve(mut self) -> Self {
+        self.uses_reserve = true;
         self
     }
 

@@ -12,6 +12,8 @@ use crate::Client;
 
 /// How long a server's answer about its capacity, or its silence, is trusted.
 const STATUS_LIFETIME: Duration = Duration::from_secs(5);
+/// A server with less free space could become full within [`STATUS_LIFETIME`].
+const AMPLE_FREE_BYTES: u64 = 4 << 30;
 /// How long a creation waits for one server before it picks another.
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause before a probe is sent again on a new connection.
@@ -21,18 +23,22 @@ impl Client {
     /// Returns the bytes that the grid's active servers can hold, and how many of them are free.
     ///
     /// They are raw bytes, before the expansion by the erasure code, of the servers that answer.
-    /// A server that refuses new data has no free bytes, and neither has a grid in which fewer than
-    /// a write quorum accept it.
+    /// A server's reserve is not free. A server that refuses new data has no free bytes, and neither
+    /// has a grid in which fewer than a write quorum accept it.
     pub async fn measure_capacity(&self) -> (u64, u64) {
         let (roster, deadline) = (self.0.pool.get_roster(), Instant::now() + PROBE_TIMEOUT);
         let servers = roster.servers.iter().filter(|entry| entry.state == ServerState::Active);
+        self.0.server_statuses.lock().retain(|_, (_, status)| {
+            status.is_none_or(|status| status.free_bytes >= AMPLE_FREE_BYTES)
+        });
         join_all(servers.clone().map(|entry| self.probe_server(entry.id, deadline))).await;
         let statuses = self.0.server_statuses.lock();
         let (mut capacity, mut free, mut accepting_count) = (0, 0, 0);
         for status in servers.filter_map(|entry| statuses.get(&entry.id)?.1) {
             capacity = status.capacity_bytes.saturating_add(capacity);
             if status.accepts_new_shares {
-                free = status.free_bytes.saturating_add(free);
+                let reserve_bytes = ServerStatus::compute_reserve(status.capacity_bytes);
+                free = status.free_bytes.saturating_sub(reserve_bytes).saturating_add(free);
                 accepting_count += 1;
             }
         }

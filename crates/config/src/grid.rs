@@ -132,6 +132,7 @@ impl GridDirectory {
             listen_address: parse_loopback_address(&entry.address),
             capacity_bytes: template.capacity_bytes,
             log_bytes: None,
+            metadata_cache_bytes: None,
             metrics_address: template.metrics_address,
             maintenance: MaintenanceConfig::default(),
         };

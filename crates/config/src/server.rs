@@ -36,6 +36,7 @@ struct ServerFile {
     listen_address: Option<SocketAddr>,
     capacity: Option<Size>,
     log_size: Option<Size>,
+    metadata_cache_size: Option<Size>,
     metrics_address: Option<SocketAddr>,
     sweep_interval: Option<Interval>,
     scrub_interval: Option<Interval>,
@@ -123,6 +124,8 @@ pub struct ServerConfig {
     pub capacity_bytes: Option<u64>,
     /// The size of the log of a new store.
     pub log_bytes: Option<u64>,
+    /// The memory for cached hashes and index pages.
+    pub metadata_cache_bytes: Option<u64>,
     /// The address at which to serve metrics.
     pub metrics_address: Option<SocketAddr>,
     /// The pace of background work.
@@ -142,6 +145,7 @@ impl ServerConfig {
             listen_address: file.listen_address,
             capacity_bytes: file.capacity.map(|size| size.0),
             log_bytes: file.log_size.map(|size| size.0),
+            metadata_cache_bytes: file.metadata_cache_size.map(|size| size.0),
             metrics_address: file.metrics_address,
             maintenance: MaintenanceConfig {
                 sweep_interval: file.sweep_interval.map(|interval| interval.0),
@@ -162,6 +166,7 @@ impl ServerConfig {
             listen_address: self.listen_address,
             capacity: self.capacity_bytes.map(Size),
             log_size: self.log_bytes.map(Size),
+            metadata_cache_size: self.metadata_cache_bytes.map(Size),
             metrics_address: self.metrics_address,
             sweep_interval: self.maintenance.sweep_interval.map(Interval),
             scrub_interval: self.maintenance.scrub_interval.map(Interval),

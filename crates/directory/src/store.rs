@@ -317,7 +317,8 @@ impl PageStore {
         plan: &BatchPlan,
         is_fresh: bool,
     ) -> Result<bool> {
-        let mut edit = Edit::new().if_version(snapshot.get_version());
+        // Space is freed by changing directories, so that must work on a full grid.
+        let mut edit = Edit::new().if_version(snapshot.get_version()).use_reserve();
         for (index, page) in &plan.changed_pages {
             edit = edit.write(get_page_offset(*index), page.encode());
         }

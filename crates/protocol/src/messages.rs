@@ -231,6 +231,8 @@ pub enum FileRequest {
     ReadHead(HeadRequest),
     /// Asks for [`Reply::Vote`]. Only a member of the file's placement may.
     Recover(RecoveryRequest),
+    /// Like [`FileRequest::Create`], and a full server takes the space from its reserve.
+    CreateInReserve(Arc<SignedPlacement>),
 }
 
 /// One step in the life of a staging.
@@ -343,6 +345,14 @@ pub struct ServerStatus {
     pub share_count: u64,
     /// Whether it has room for a new share.
     pub accepts_new_shares: bool,
+}
+
+impl ServerStatus {
+    /// Returns the free space below which a server of `capacity_bytes` says that it is full. It still
+    /// accepts proposals, so that one which has left its writer can finish, and files can be removed.
+    pub fn compute_reserve(capacity_bytes: u64) -> u64 {
+        (capacity_bytes / 16).min(256 << 20)
+    }
 }
 
 /// A share's relation to the highest placement that it has installed.

@@ -104,6 +104,7 @@ fn downgrade_file_request(request: FileRequest, version: WireVersion) -> Option<
         | FileRequest::ProposePlacement(_)
         | FileRequest::InstallPlacement { .. }
         | FileRequest::InstallTombstone(_) => Some(request),
+        FileRequest::CreateInReserve(placement) => Some(FileRequest::Create(placement)),
         FileRequest::PromiseWithLease { epoch, ballot, .. } => {
             Some(FileRequest::Promise { epoch, ballot })
         }

@@ -40,19 +40,34 @@ impl<'a> TreeWalk<'a> {
         mut prune: impl FnMut(&mut Vec<Change>),
     ) -> Result<Vec<Change>, FetchError> {
         loop {
-            let terminal_count =
-                self.stack.iter().rev().take_while(|subtree| is_terminal(subtree)).count();
-            if terminal_count > 0 || self.stack.is_empty() {
-                return Ok(self.stack.drain(self.stack.len() - terminal_count..).rev().collect());
+            if let Some(batch) = self.take_batch() {
+                return Ok(batch);
             }
-            let level = self.stack[self.stack.len() - 1].node.level;
-            let next = self.stack.iter().rev().take_while(|subtree| subtree.node.level <= level);
-            let count = next.take(MAX_NODE_COUNT >> STEP_DEPTH).count();
-            let parents: Vec<_> = self.stack.drain(self.stack.len() - count..).rev().collect();
-            let mut descendants = self.fetch_descendants(&parents).await?;
-            prune(&mut descendants);
-            self.stack.extend(descendants.into_iter().rev());
+            let mut subtrees = self.fetch_subtrees().await?;
+            prune(&mut subtrees);
+            self.resume_with(subtrees);
         }
+    }
+
+    /// Like [`Self::fetch_next_batch`], but returns `None` if [`Self::fetch_subtrees`] must come first.
+    pub fn take_batch(&mut self) -> Option<Vec<Change>> {
+        let count = self.stack.iter().rev().take_while(|subtree| is_terminal(subtree)).count();
+        (count > 0 || self.stack.is_empty())
+            .then(|| self.stack.drain(self.stack.len() - count..).rev().collect())
+    }
+
+    /// Fetches the next list of subtrees. Pass those of interest to [`Self::resume_with`].
+    pub async fn fetch_subtrees(&mut self) -> Result<Vec<Change>, FetchError> {
+        let level = self.stack.last().map_or(0, |subtree| subtree.node.level);
+        let next = self.stack.iter().rev().take_while(|subtree| subtree.node.level <= level);
+        let count = next.take(MAX_NODE_COUNT >> STEP_DEPTH).count();
+        let parents: Vec<_> = self.stack.drain(self.stack.len() - count..).rev().collect();
+        self.fetch_descendants(&parents).await
+    }
+
+    /// Makes the walk visit the ascending `subtrees` next.
+    pub fn resume_with(&mut self, subtrees: Vec<Change>) {
+        self.stack.extend(subtrees.into_iter().rev());
     }
 
     /// Replaces each of `parents` that is not terminal by its verified descendants.

@@ -14,6 +14,7 @@ use crate::Server;
 use crate::backlog::Backlog;
 use crate::error::convert_store_error;
 use crate::recovery::RecoveryState;
+use crate::repair::SpaceShortage;
 
 /// The damaged nodes that one share remembers. Scrubbing finds the rest again.
 const MAX_DAMAGED_NODES: usize = 4096;
@@ -36,6 +37,7 @@ pub(crate) struct State {
     pub(crate) recovery: RecoveryState,
     /// The subtrees to fetch again although their hashes match.
     pub(crate) damaged_nodes: Vec<NodeId>,
+    pub(crate) space_shortage: Option<SpaceShortage>,
     /// Whether a repair task exists for the share.
     pub(crate) is_repairing: bool,
     /// Whether damage is being replaced, for which the applied version must stand still.
@@ -71,6 +73,7 @@ impl HostedShare {
             backlog: Backlog::default(),
             recovery: RecoveryState::default(),
             damaged_nodes: Vec::new(),
+            space_shortage: None,
             is_repairing: false,
             is_healing: false,
             needs_resync: false,

@@ -11,6 +11,7 @@ mod health;
 mod hosted_share;
 mod metrics;
 mod options;
+mod prefetch;
 mod process;
 mod recovery;
 mod repair;

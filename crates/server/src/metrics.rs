@@ -142,6 +142,7 @@ impl Server {
             (Counter, "group_commits", "Syncs of the log", usage.commit_count),
             (Counter, "log_written_bytes", "Bytes written to the log", usage.log_written_bytes),
             (Counter, "data_written_bytes", "Bytes written to shares", usage.data_written_bytes),
+            (Counter, "blocking_reads", "Disk reads on the event loop", usage.blocking_read_count),
             (Gauge, "active_repairs", "Shares that sync or copy", repairs.active_repairs.get() as u64),
             (Counter, "failed_repair_steps", "Failed syncs and copies", repairs.failed_steps.get()),
             (Counter, "catch_ups", "Versions copied from peers", repairs.catch_ups.get()),

@@ -32,6 +32,9 @@ impl ServerOptions {
             store: StoreOptions {
                 capacity_bytes: config.capacity_bytes,
                 log_bytes: config.log_bytes.unwrap_or(DEFAULT_LOG_BYTES),
+                metadata_cache_bytes: config
+                    .metadata_cache_bytes
+                    .unwrap_or(defaults.store.metadata_cache_bytes),
                 ..defaults.store
             },
             sweep_interval: overrides.sweep_interval.unwrap_or(defaults.sweep_interval),

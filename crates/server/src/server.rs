@@ -10,7 +10,7 @@ use tokio::sync::{Semaphore, mpsc};
 use truckee_format::{Entropy, FileId, ShareIndex, SigningKey, encode_to_vec};
 use truckee_protocol::machine::share::{Control, ShareHost};
 use truckee_protocol::{ServerId, ServerStatus, SignedTombstone};
-use truckee_store::{Disk, Store, StoreError};
+use truckee_store::{Disk, Store, StoreError, StoreUsage};
 use truckee_transport::{Handler, Pool};
 
 use crate::backlog::BACKLOG_BYTES;
@@ -19,7 +19,7 @@ use crate::hosted_share::HostedShare;
 use crate::metrics::{RepairMetrics, RequestMetrics};
 use crate::recovery::{WatchList, run_recoveries};
 use crate::repair::{self, RepairLimits};
-use crate::requests::{Announcements, Leases, RequestHandler};
+use crate::requests::{Announcements, Leases, RequestHandler, RequestQueues};
 use crate::rollback::{BlockedFiles, RollbackDetector, WitnessTable, run_rollback_detection};
 use crate::share_host::read_control;
 use crate::{ServerError, ServerOptions};
@@ -28,9 +28,6 @@ use crate::{ServerError, ServerOptions};
 const MAX_IDLE_SHARES: usize = 2048;
 /// The shares that may wait for a repair task.
 const MAX_QUEUED_REPAIRS: usize = 1024;
-/// The space in which the server says that it is full and still accepts proposals, so that one
-/// which has left its writer can finish. It is at most a sixteenth of the capacity.
-const MAX_RESERVE_BYTES: u64 = 256 << 20;
 
 /// One storage server. Run it on a current-thread runtime: a request then crosses no thread, and the
 /// replacement of a share is atomic.
@@ -53,6 +50,7 @@ pub struct Server {
     pub(crate) repair_queue: mpsc::Sender<Arc<HostedShare>>,
     pub(crate) announcements: Mutex<Announcements>,
     pub(crate) leases: Leases,
+    pub(crate) request_queues: RequestQueues,
     repair_receiver: Mutex<Option<mpsc::Receiver<Arc<HostedShare>>>>,
     shares: Mutex<ShareTable>,
 }
@@ -108,7 +106,7 @@ impl Server {
             request_metrics: RequestMetrics::default(),
             repair_metrics: RepairMetrics::default(),
             catch_up_failures: CatchUpFailures::default(),
-
+            request_queues: RequestQueues::new(),
             repair_queue,
             repair_receiver: Mutex::new(Some(repair_receiver)),
             announcements: Mutex::default(),
@@ -129,13 +127,33 @@ impl Server {
             tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self));
             std::future::pending().await
         };
-        // Each half is polled only when it is woken, since group commit wakes the store very often.
-        let mut halves: FuturesUnordered<_> =
-            [self.store.run().boxed(), background.boxed()].into_iter().collect();
-        halves.next().await.expect("there are two futures").into()
+        let requests = self.request_queues.run_tasks().then(|()| std::future::pending());
+        // Each part is polled only when it is woken, since group commit wakes the store very often.
+        let mut parts: FuturesUnordered<_> =
+            [self.store.run().boxed(), requests.boxed(), background.boxed()].into_iter().collect();
+        parts.next().await.expect("there are three futures").into()
+    }
+
+    pub(crate) fn is_share_loaded(&self, file_id: FileId) -> bool {
+        self.shares.lock().entries.contains_key(&file_id)
+    }
+
+    /// Like [`Self::find_share`], without blocking.
+    pub(crate) async fn load_share(
+        &self,
+        file_id: FileId,
+    ) -> Result<Option<Arc<HostedShare>>, StoreError> {
+        if self.is_share_loaded(file_id) {
+            return self.find_share(file_id);
+        }
+        match Box::pin(self.store.load_share(file_id)).await {
+            Ok(_) | Err(StoreError::StateLost { .. }) => self.find_share(file_id),
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns the intact share of `file_id`. A share that has lost its state counts as absent.
+    /// It blocks unless the share, or its absence, is cached.
     pub(crate) fn find_share(
         &self,
         file_id: FileId,
@@ -222,7 +240,7 @@ impl Server {
     /// Returns the server's account of its capacity.
     pub fn get_status(&self) -> ServerStatus {
         let usage = self.store.get_usage();
-        // Without free inodes, more writes would fill the log, and then reads would fail too.
+        // Without checkpoints, more writes would fill the log, and then reads would fail too.
         let can_checkpoint =
             !matches!(self.store.get_checkpoint_error(), Some(StoreError::DiskFull));
         ServerStatus {
@@ -230,8 +248,13 @@ impl Server {
             free_bytes: usage.free_bytes,
             share_count: usage.share_count,
             accepts_new_shares: can_checkpoint
-                && usage.free_bytes > MAX_RESERVE_BYTES.min(usage.capacity_bytes / 16),
+                && usage.free_bytes > ServerStatus::compute_reserve(usage.capacity_bytes),
         }
+    }
+
+    /// Returns the store's space and counters.
+    pub fn get_store_usage(&self) -> StoreUsage {
+        self.store.get_usage()
     }
 
     pub(crate) fn has_space(&self) -> bool {

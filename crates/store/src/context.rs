@@ -30,6 +30,8 @@ const USABLE_LOG_FRACTION: f64 = 0.9;
 /// A writer's delay halfway between [`THROTTLE_FILL`] and a full log.
 const WRITE_DELAY_SCALE: Duration = Duration::from_millis(30);
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
+/// The most disk space that one write may take from the headroom.
+const MAX_OVERDRAFT_WRITE_BYTES: u64 = 1 << 20;
 
 /// When the mutations since the last cut began, and when their checkpoint is due.
 #[derive(Clone, Copy)]
@@ -143,11 +145,16 @@ impl Context {
 
     /// Returns the capacity and the space left for new records, within both disk and quota.
     pub fn get_space(&self) -> Result<DiskSpace> {
+        self.get_space_with_overdraft(0)
+    }
+
+    fn get_space_with_overdraft(&self, overdraft_bytes: u64) -> Result<DiskSpace> {
         let disk = self.disk.get_space()?;
         let quota_bytes = self.options.capacity_bytes.unwrap_or(u64::MAX);
-        let withheld_bytes = self.options.headroom_bytes + self.unwritten_bytes.get_total();
+        let withheld_bytes =
+            self.options.headroom_bytes - overdraft_bytes + self.unwritten_bytes.get_total();
         let free_bytes = (disk.free_bytes.saturating_sub(withheld_bytes))
-            .min(quota_bytes.saturating_sub(self.get_used_bytes()))
+            .min(quota_bytes.saturating_add(overdraft_bytes).saturating_sub(self.get_used_bytes()))
             .saturating_sub(self.reserved_bytes.get_total());
         Ok(DiskSpace { capacity_bytes: disk.capacity_bytes.min(quota_bytes), free_bytes })
     }
@@ -165,6 +172,17 @@ impl Context {
             self.expedite_checkpoint();
         }
         Ok(())
+    }
+
+    /// Like [`Context::check_space`], but a few bytes may take half of the headroom, also beyond the
+    /// quota. Removing a file from a directory takes such writes, and must work on a full store.
+    pub fn check_space_with_overdraft(&self, byte_count: u64) -> Result<()> {
+        let result = self.check_space(byte_count);
+        if !matches!(result, Err(StoreError::DiskFull)) || byte_count > MAX_OVERDRAFT_WRITE_BYTES {
+            return result;
+        }
+        let space = self.get_space_with_overdraft(self.options.headroom_bytes / 2)?;
+        if byte_count <= space.free_bytes { Ok(()) } else { result }
     }
 
     /// Returns whether `free_bytes` is less than what a checkpoint may free: the reservations, and

@@ -3,9 +3,10 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use truckee_store::{DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace};
+use truckee_store::{DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, IoPriority};
 
 use crate::Process;
 use crate::rot::RotTracker;
@@ -67,6 +68,16 @@ impl Disk for Fenced<dyn Disk> {
 
     fn generate_salt(&self) -> u64 {
         self.inner.generate_salt()
+    }
+
+    fn submit_read(
+        &self,
+        file: Arc<dyn DiskFile>,
+        offset: u64,
+        length: usize,
+        priority: IoPriority,
+    ) -> BoxFuture<'static, io::Result<Bytes>> {
+        self.process.guard_future(self.inner.submit_read(file, offset, length, priority)).boxed()
     }
 
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {

@@ -1,7 +1,7 @@
 //! A whole grid in one process.
 
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use truckee_protocol::{
     VerifiedRoster,
 };
 use truckee_server::{Server, ServerOptions};
-use truckee_store::{Disk, MemoryDisk, PowerLoss, StoreOptions};
+use truckee_store::{Disk, MemoryDisk, PowerLoss, StoreOptions, StoreUsage};
 use truckee_transport::{Link, Pool, PoolOptions, RosterCell, ServeBudget, serve_link};
 
 use crate::disk::Fenced;
@@ -91,6 +91,7 @@ struct Machine {
     interceptor: InterceptorSlot,
     /// The pool of its last process.
     pool: Option<Pool>,
+    instance: Weak<Server>,
     start_time: Instant,
     rot: RotTracker,
 }
@@ -146,6 +147,7 @@ impl SimulatedGrid {
             disk,
             interceptor: Default::default(),
             pool: None,
+            instance: Weak::new(),
             start_time: Instant::now(),
             rot: RotTracker::default(),
         });
@@ -277,6 +279,15 @@ impl SimulatedGrid {
         self.get_machine(server).pool.filter(|_| self.is_running(server))
     }
 
+    /// Returns the space and the counters of the store of `server`, which must be running.
+    pub fn get_store_usage(&self, server: usize) -> StoreUsage {
+        self.get_machine(server)
+            .instance
+            .upgrade()
+            .expect("the server is running")
+            .get_store_usage()
+    }
+
     /// Returns when `server` was last started.
     pub(crate) fn get_start_time(&self, server: usize) -> Instant {
         self.get_machine(server).start_time
@@ -323,6 +334,7 @@ impl SimulatedGrid {
             Ok(instance) => instance,
             Err(error) => return record_exit(error.to_string()),
         };
+        self.state.lock().machines[server].instance = Arc::downgrade(&instance);
         let (handler, budget) =
             (interceptor.wrap_handler(instance.get_handler()), ServeBudget::default());
         process.accept_links(move |link| {

@@ -5,12 +5,17 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use truckee_format::WriteKey;
-use truckee_protocol::{FileRequest, Placement, PlacementCertificate, Refusal, ServerId, ShareSet};
+use truckee_protocol::{
+    FileRequest, Placement, PlacementCertificate, Refusal, ServerId, ShareSet, SignedPlacement,
+};
 use truckee_quorum::{Event, Failure, RemoteFile, Round, Unavailable};
 use truckee_transport::{CallError, Lane};
 
 use crate::Client;
 use crate::server_status::PROBE_TIMEOUT;
+
+/// `FileRequest::Create` or `FileRequest::CreateInReserve`.
+pub(super) type RequestBuilder = fn(Arc<SignedPlacement>) -> FileRequest;
 
 /// The result of one attempt.
 pub(super) struct Attempt {
@@ -32,6 +37,7 @@ impl Client {
         &self,
         key: WriteKey,
         placement: Placement,
+        build_request: RequestBuilder,
         usable_servers: &BTreeSet<ServerId>,
         deadline: Instant,
     ) -> Attempt {
@@ -45,7 +51,7 @@ impl Client {
         let mut round = Round::new(&remote, Lane::Interactive, round_deadline)
             .with_writer_key(signing_key)
             .with_single_attempt(&placement);
-        round.send_to_shares(placement.get_all_shares(), &FileRequest::Create(placement.clone()));
+        round.send_to_shares(placement.get_all_shares(), &build_request(placement.clone()));
         let (mut created_shares, mut has_lost_connection) = (ShareSet::default(), false);
         loop {
             match round.receive_event(None).await {

@@ -9,9 +9,9 @@ use std::collections::BTreeSet;
 
 use tokio::time::{Instant, sleep};
 use truckee_format::{Capability, Encoding, MAX_FILE_BYTES, WriteKey};
-use truckee_protocol::RackLayout;
+use truckee_protocol::{FileRequest, RackLayout};
 
-use self::attempt::Attempt;
+use self::attempt::{Attempt, RequestBuilder};
 use self::policy::{NextStep, RetryPolicy};
 use crate::write::Writer;
 use crate::{Client, Edit, Error, File, Operation, Result};
@@ -48,24 +48,34 @@ impl Client {
     /// Places a file that has no version yet. Its first write becomes version 1, and servers
     /// discard it if none follows.
     pub async fn allocate_file(&self, encoding: Encoding) -> Result<File> {
-        self.allocate_file_with_keys(encoding, || WriteKey::generate(&self.0.entropy)).await
+        let (timer, generate_key) =
+            (self.0.observer.start_timer(), || WriteKey::generate(&self.0.entropy));
+        let result = self.place_file(encoding, generate_key, FileRequest::Create).await;
+        timer.record_result(Operation::Create, result)
     }
 
     /// Like [`Client::allocate_file`], but calls `generate_key` for each placement that it tries.
     /// Each key must be new. The file gets any one of them.
+    ///
+    /// It is meant for files that stay empty, and uses the servers' reserve on a full grid.
     pub async fn allocate_file_with_keys(
         &self,
         encoding: Encoding,
-        generate_key: impl FnMut() -> WriteKey,
+        mut generate_key: impl FnMut() -> WriteKey,
     ) -> Result<File> {
         let timer = self.0.observer.start_timer();
-        timer.record_result(Operation::Create, self.place_file(encoding, generate_key).await)
+        let mut result = self.place_file(encoding, &mut generate_key, FileRequest::Create).await;
+        if matches!(result, Err(Error::DiskFull { .. })) {
+            result = self.place_file(encoding, generate_key, FileRequest::CreateInReserve).await;
+        }
+        timer.record_result(Operation::Create, result)
     }
 
     async fn place_file(
         &self,
         requested: Encoding,
         mut generate_key: impl FnMut() -> WriteKey,
+        build_request: RequestBuilder,
     ) -> Result<File> {
         let deadline = Instant::now() + self.0.options.timeout;
         let (mut policy, mut usable_servers) = (RetryPolicy::new(deadline), BTreeSet::new());
@@ -75,7 +85,8 @@ impl Client {
             let placement = self.choose_placement(key.get_file_id(), requested, deadline).await?;
             let servers = placement.members.iter().map(|member| member.server);
             usable_servers.extend(servers.filter(|server| self.has_room(server)));
-            let attempt = self.create_shares(key, placement, &usable_servers, deadline).await;
+            let attempt =
+                self.create_shares(key, placement, build_request, &usable_servers, deadline).await;
             match policy.evaluate_attempt(attempt)? {
                 NextStep::Finish(attempt) => break *attempt,
                 NextStep::Retry => {}

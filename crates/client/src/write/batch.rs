@@ -312,7 +312,9 @@ impl<'a> Batch<'a> {
         if let Some(metadata) = &metadata {
             body.metadata = self.context.encrypt_metadata(metadata);
         }
-        let (needs_space, ignores_leases) = (records.needs_space(), first.is_lease_exempt());
+        let uses_reserve = self.edits.iter().all(|queued| queued.edit.uses_reserve);
+        let (needs_space, ignores_leases) =
+            (records.needs_space() && !uses_reserve, first.is_lease_exempt());
         let write = Arc::new(Write { body, needs_space, ignores_leases });
         let parent_tree_root = head.map_or(Hash::HOLE, |head| head.tree_root);
         Ok(Some(Candidate { write, records, sizes, parent_tree_root, cached_runs }))

@@ -4,6 +4,7 @@ mod creations;
 mod entries;
 mod faults;
 mod format_1;
+mod full_grid;
 mod round_trips;
 mod scale;
 mod support;

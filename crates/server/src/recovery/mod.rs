@@ -19,6 +19,7 @@ use truckee_protocol::{MembershipState, RecoveryBallot, get_root_version};
 
 use crate::Server;
 use crate::hosted_share::{HostedShare, LockedShare};
+use crate::prefetch::Prefetch;
 use coordinator::Coordinator;
 
 /// The recoveries that one server coordinates at once.
@@ -174,6 +175,9 @@ async fn run_attempt(server: &Server, hosted: Arc<HostedShare>) {
         (Coordinator::new(&share), is_forced, share.state.recovery.last_writer_time)
     };
     let outcome = Box::pin(coordinator.run_machine(is_forced)).await;
+    if let RecoveryOutcome::Root(root) = &outcome {
+        Box::pin(Prefetch::from_root(root).fill_caches(&hosted.store_share)).await;
+    }
     let mut share = hosted.lock(server);
     let has_failed = match &outcome {
         RecoveryOutcome::Root(root) => share.record_root(root).is_err(),

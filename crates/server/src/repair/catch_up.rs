@@ -6,15 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use truckee_format::{Change, NodeId, SignedRoot, Version, View};
+use truckee_format::{NodeId, SignedRoot, Version};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{MAX_ROOT_COUNT, MembershipState};
 use truckee_quorum::{RemoteFile, TreeSource, TreeWalk, VersionPin};
 use truckee_store::{StagingBase, StoreError};
 use truckee_transport::Lane;
 
+use super::difference::Difference;
 use super::sink::Sink;
-use super::{FETCH_TIMEOUT, Repair, RepairError, RepairResult};
+use super::{FETCH_TIMEOUT, Repair, RepairError, RepairResult, SpaceShortage};
 
 const MAX_PIN_ATTEMPT_COUNT: usize = 8;
 const PIN_TIMEOUT: Duration = Duration::from_millis(500);
@@ -51,6 +52,15 @@ impl Repair<'_> {
             if !share.is_behind() && share.state.damaged_nodes.is_empty() {
                 return Ok(());
             }
+            let free_bytes = self.server.get_status().free_bytes;
+            if share
+                .state
+                .space_shortage
+                .is_some_and(|last| last.is_persisting(free_bytes, root.size))
+            {
+                return Err(StoreError::DiskFull.into());
+            }
+            share.state.space_shortage = None;
             share.state.is_healing = !share.state.damaged_nodes.is_empty();
             (root, share.store.get_applied_version(), share.state.damaged_nodes.clone())
         };
@@ -126,42 +136,21 @@ impl Repair<'_> {
         source.excluded =
             remote.get_placement().find_share_index(&self.server.id).into_iter().collect();
         let store_share = &self.hosted.store_share;
-        if !damaged_nodes.is_empty() {
-            sink.start_staging().await?;
-            let staging_id = sink.staging_id.expect("the staging has started");
-            // An ancestor goes first, because punching a node reads the tiles above it.
-            let mut damaged_nodes = damaged_nodes.to_vec();
-            damaged_nodes.sort_unstable_by(|first, second| second.cmp(first));
-            damaged_nodes
-                .iter()
-                .try_for_each(|node| store_share.lock().stage_hole(staging_id, *node))?;
+        sink.superseded_version = (root.version > applied_version).then_some(applied_version);
+        let difference = Difference::new(&mut sink, applied_version, damaged_nodes).await?;
+        let walk = TreeWalk::from_root(remote, &source);
+        let result = sink.copy_tree(remote, &source, walk, Some(difference)).await;
+        if matches!(result, Err(RepairError::Store(StoreError::DiskFull))) && sink.staged_bytes > 0
+        {
+            let (time, staged_bytes) = (Instant::now(), sink.staged_bytes);
+            tracing::warn!(file_id = %root.file_id, staged_bytes, "no space to catch up; retrying when there is more");
+            self.hosted.lock(self.server).state.space_shortage =
+                Some(SpaceShortage { time, staged_bytes, file_bytes: root.size });
         }
-        let is_damaged = |subtree: &Change| {
-            damaged_nodes
-                .iter()
-                .any(|node| node.get_segments().intersect(subtree.node.get_segments()).is_some())
-        };
-        let remove_equal_subtrees = |subtrees: &mut Vec<Change>| {
-            let nodes: Vec<_> = subtrees
-                .iter()
-                .filter(|subtree| !is_damaged(subtree))
-                .map(|subtree| subtree.node)
-                .collect();
-            let mut own_hashes = store_share
-                .lock()
-                .get_node_hashes(View::Version(applied_version), &nodes)?
-                .into_iter();
-            subtrees
-                .retain(|subtree| is_damaged(subtree) || own_hashes.next() != Some(subtree.hash));
-            Ok(())
-        };
-        sink.copy_tree(
-            remote,
-            &source,
-            TreeWalk::from_root(remote, &source),
-            remove_equal_subtrees,
-        )
-        .await?;
+        result?;
+        let nodes = sink.changes.iter().map(|change| change.node).collect();
+        let prefetch = store_share.lock().prefetch_nodes(None, nodes);
+        prefetch.await;
         let mut share = store_share.lock();
         if share.get_applied_version() != applied_version {
             return Err(RepairError::Outdated);
@@ -175,6 +164,8 @@ impl Repair<'_> {
     /// Copies the roots that the share has missed, newest first.
     async fn fill_history(&self, mut before: Version) -> RepairResult {
         loop {
+            let prefetch = self.hosted.store_share.lock().prefetch_history(Version(0)..=before);
+            prefetch.await;
             let gap = self.hosted.store_share.lock().get_history_gap(before)?;
             let Some(gap) = gap else { return Ok(()) };
             let count = u64::from(MAX_ROOT_COUNT).min(gap.end().0 - gap.start().0 + 1);

@@ -16,6 +16,7 @@ use truckee_transport::Lane;
 
 use super::{Repair, RepairError, RepairResult};
 use crate::hosted_share::LockedShare;
+use crate::prefetch::Prefetch;
 
 /// The machine's last request, and the timers that it has set since.
 struct PeerRequest {
@@ -96,7 +97,13 @@ impl Repair<'_> {
     async fn receive_event(&self, request: &mut PeerRequest) -> RepairResult<RepairEvent> {
         let timers = request.expiry_times.iter().map(|(timer, time)| (*time, *timer));
         let (expiry_time, timer) = timers.min().expect("every request has a timeout");
-        Ok(match request.round.receive_event(Some(expiry_time)).await {
+        let event = request.round.receive_event(Some(expiry_time)).await;
+        if let Event::Reply(_, Reply::PeerShare { report, .. } | Reply::Share(report)) = &event
+            && let Some(root) = &report.acceptor.latest_root
+        {
+            Box::pin(Prefetch::from_root(root).fill_caches(&self.hosted.store_share)).await;
+        }
+        Ok(match event {
             Event::Reply(index, Reply::PeerShare { report, sync_state, caller_position }) => {
                 caller_position.inspect(|it| self.server.rollback_detector.check_position(it));
                 self.authenticate_report(index, report, sync_state)?

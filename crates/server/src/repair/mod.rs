@@ -1,12 +1,14 @@
 //! Background work that brings each share to the state that its placement requires.
 
 mod catch_up;
+mod difference;
 mod driver;
 mod pacer;
 mod proposal_fetch;
 mod redundancy;
 mod scrub;
 mod sink;
+mod space;
 mod sweep;
 
 use std::sync::Arc;
@@ -16,6 +18,7 @@ use futures::stream::{self, StreamExt};
 
 pub(crate) use proposal_fetch::fetch_proposal_blocks;
 pub(crate) use scrub::run_scrubber;
+pub(crate) use space::SpaceShortage;
 pub(crate) use sweep::run_sweeps;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
@@ -31,6 +34,7 @@ use truckee_store::StoreError;
 use crate::Server;
 use crate::backlog::Backlog;
 use crate::hosted_share::HostedShare;
+use crate::prefetch::Prefetch;
 use pacer::MovePacer;
 
 const MAX_REPAIR_TASKS: usize = 512;
@@ -136,6 +140,9 @@ async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, give_up_time: 
                 Ok(())
             }
         };
+        if let Some(root) = repair.remote.get_highest_root() {
+            Box::pin(Prefetch::from_root(&root).fill_caches(&hosted.store_share)).await;
+        }
         let result = result.and(repair.adopt_findings());
         let Err(error) = result else {
             (retry_delay, failing_since) = (FIRST_RETRY_DELAY, None);

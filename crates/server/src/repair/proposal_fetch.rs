@@ -79,7 +79,7 @@ impl Repair<'_> {
         let result = match remote.build_accepted_source(&parent, body, holders).await {
             Ok(source) => {
                 let walk = TreeWalk::new(remote, &source, body.changes.clone());
-                sink.copy_tree(remote, &source, walk, |_| Ok(())).await
+                sink.copy_tree(remote, &source, walk, None).await
             }
             Err(_) => Err(RepairError::TooFewPeers),
         };

@@ -8,7 +8,7 @@ use futures::{StreamExt, future};
 use tokio::time::sleep;
 use truckee_format::{FileId, NodeId, PublicKey, View};
 use truckee_protocol::get_max_range_segments;
-use truckee_store::StoreError;
+use truckee_store::{IoPriority, Share, StoreError, TreeView};
 
 use super::sweep::list_file_ids;
 use crate::Server;
@@ -16,8 +16,6 @@ use crate::hosted_share::HostedShare;
 
 /// The levels that the search for data descends at once.
 const STEP_DEPTH: u8 = 6;
-/// Data is counted in nodes of this level, whose hashes the store has without reading records.
-const COUNTED_LEVEL: u8 = 4;
 
 pub(crate) async fn run_scrubber(server: &Server) {
     loop {
@@ -28,7 +26,7 @@ pub(crate) async fn run_scrubber(server: &Server) {
             list_file_ids(server, None).take_while(|file_id| future::ready(*file_id <= start));
         let mut file_ids = pin!(list_file_ids(server, Some(start)).chain(wrapped));
         while let Some(file_id) = file_ids.next().await {
-            if let Ok(Some(hosted)) = server.find_share(file_id) {
+            if let Ok(Some(hosted)) = server.load_share(file_id).await {
                 scrub_share(server, &hosted).await;
             }
         }
@@ -36,48 +34,50 @@ pub(crate) async fn run_scrubber(server: &Server) {
     }
 }
 
+fn get_applied_view(share: &Share) -> Result<TreeView, StoreError> {
+    let guard = share.lock();
+    guard.get_view(View::Version(guard.get_applied_version()), IoPriority::Background)
+}
+
+/// Scrubs `node` if it is small, and otherwise pushes its descendants that have data onto `stack`.
+/// Returns the number of records that it has read, and the damaged nodes.
+async fn scrub_node(
+    share: &Share,
+    node: NodeId,
+    stack: &mut Vec<NodeId>,
+) -> Result<(usize, Vec<NodeId>), StoreError> {
+    let chunk_level = get_max_range_segments(&share.get_encoding()).ilog2() as u8;
+    if node.level <= chunk_level {
+        let record_count = get_applied_view(share)?.count_records(node).await?;
+        let damage = get_applied_view(share)?.find_damage(node.get_segments()).await?;
+        return Ok((record_count, damage));
+    }
+    let descendants: Vec<_> =
+        node.list_descendants(STEP_DEPTH.min(node.level - chunk_level)).collect();
+    let hashes = get_applied_view(share)?.get_node_hashes(&descendants).await?;
+    let data_nodes = descendants.into_iter().zip(hashes).filter(|(_, hash)| !hash.is_hole());
+    stack.extend(data_nodes.map(|(node, _)| node).rev());
+    Ok((0, Vec::new()))
+}
+
 async fn scrub_share(server: &Server, hosted: &Arc<HostedShare>) {
-    let encoding = hosted.store_share.get_encoding();
-    let chunk_level = get_max_range_segments(&encoding).ilog2() as u8;
+    let record_bytes = hosted.store_share.get_encoding().record_bytes();
+    let bytes_per_second = server.options.scrub_bytes_per_second.max(1) as f64;
     let mut stack = vec![NodeId::ROOT];
     while let Some(node) = stack.pop() {
-        let mut record_count = 1;
-        {
-            let mut share = hosted.lock(server);
-            let view = View::Version(share.store.get_applied_version());
-            let depth = if node.level > chunk_level {
-                STEP_DEPTH.min(node.level - chunk_level)
-            } else {
-                node.level.saturating_sub(COUNTED_LEVEL)
-            };
-            let descendants: Vec<_> = node.list_descendants(depth).collect();
-            let damage = share.store.get_node_hashes(view, &descendants).and_then(|hashes| {
-                let data_nodes = descendants
-                    .iter()
-                    .zip(hashes)
-                    .filter(|(_, hash)| !hash.is_hole())
-                    .map(|(node, _)| *node);
-                if node.level > chunk_level {
-                    stack.extend(data_nodes.rev());
-                    return Ok(Vec::new());
-                }
-                record_count += data_nodes.count() << (node.level - depth);
-                share.store.find_damage(node.get_segments())
-            });
-            match damage {
-                Ok(nodes) => share.report_damage(nodes),
-                Err(StoreError::Damaged { node }) => share.report_damage([node]),
-                Err(_) => return,
+        let (record_count, damage) = match scrub_node(&hosted.store_share, node, &mut stack).await {
+            Ok(result) => result,
+            Err(StoreError::Damaged { node }) => (0, vec![node]),
+            // Other requests kept the disk busy until a checkpoint ended the view.
+            Err(StoreError::Busy(_)) => {
+                stack.push(node);
+                (0, Vec::new())
             }
-        }
-        server
-            .repair_metrics
-            .scrubbed_bytes
-            .inc_by(((record_count - 1) * encoding.record_bytes()) as u64);
-        let byte_count = record_count * encoding.record_bytes();
-        sleep(Duration::from_secs_f64(
-            byte_count as f64 / server.options.scrub_bytes_per_second.max(1) as f64,
-        ))
-        .await;
+            Err(_) => return,
+        };
+        hosted.lock(server).report_damage(damage);
+        server.repair_metrics.scrubbed_bytes.inc_by((record_count * record_bytes) as u64);
+        let byte_count = (record_count + 1) * record_bytes;
+        sleep(Duration::from_secs_f64(byte_count as f64 / bytes_per_second)).await;
     }
 }

@@ -1,15 +1,28 @@
 //! Collects a share's rebuilt records: in memory while they are few, then in a staging.
 
+use std::time::Duration;
+
 use futures::TryStreamExt;
 use tokio::sync::SemaphorePermit;
-use tokio::time::{Instant, sleep_until};
-use truckee_format::{Blob, Change, Hash, RecordRun, StagingId, compute_changes};
+use tokio::time::{Instant, sleep_until, timeout};
+use truckee_format::{
+    Blob, Change, Hash, NodeId, RecordRun, SegmentRange, StagingId, Version, compute_changes,
+};
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{MAX_INLINE_BYTES, MAX_NODE_COUNT, MembershipState};
+use truckee_protocol::{MAX_INLINE_BYTES, MAX_NODE_COUNT, MembershipState, ServerStatus};
 use truckee_quorum::{Rebuilt, RemoteFile, TreeSource, TreeWalk};
-use truckee_store::{StagingBase, StoreError};
+use truckee_store::{Share, StagingBase, StoreError};
 
-use super::{Repair, RepairResult};
+use super::difference::Difference;
+use super::space::SupersededRanges;
+use super::{Repair, RepairError, RepairResult};
+
+/// Rebuilt pieces are joined into runs of about this size, which the store writes without logging them.
+const MIN_FLUSH_BYTES: usize = 740 << 10;
+/// How long a copy waits for the checkpoint that frees the ranges it has released.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The least time between two releases that are not needed yet. Each starts a checkpoint.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Sink<'a> {
     repair: &'a Repair<'a>,
@@ -21,6 +34,11 @@ pub(super) struct Sink<'a> {
     inline_bytes: usize,
     pub(super) staging_id: Option<StagingId>,
     permit: Option<SemaphorePermit<'a>>,
+    pub(super) staged_bytes: u64,
+    /// The applied version, if the copy is of a later one.
+    pub(super) superseded_version: Option<Version>,
+    superseded_ranges: SupersededRanges,
+    release_time: Option<Instant>,
 }
 
 impl<'a> Sink<'a> {
@@ -34,25 +52,34 @@ impl<'a> Sink<'a> {
             inline_bytes: 0,
             staging_id: None,
             permit,
+            staged_bytes: 0,
+            superseded_version: None,
+            superseded_ranges: SupersededRanges::default(),
+            release_time: None,
         }
     }
 
-    /// Fetches and rebuilds everything that `walk` yields.
+    pub(super) fn get_share(&self) -> &'a Share {
+        &self.repair.hosted.store_share
+    }
+
+    /// Fetches and rebuilds everything that `walk` yields, or only the `difference`.
     pub(super) async fn copy_tree(
         &mut self,
         remote: &RemoteFile,
         source: &TreeSource,
         mut walk: TreeWalk<'_>,
-        mut prune: impl FnMut(&mut Vec<Change>) -> Result<(), StoreError>,
+        mut difference: Option<Difference<'_>>,
     ) -> RepairResult {
         loop {
-            let mut pruned = Ok(());
-            let prune_or_stop = |subtrees: &mut Vec<Change>| {
-                pruned =
-                    pruned.clone().and_then(|()| prune(subtrees)).inspect_err(|_| subtrees.clear());
+            let Some(batch) = walk.take_batch() else {
+                let mut subtrees = walk.fetch_subtrees().await?;
+                if let Some(difference) = &mut difference {
+                    subtrees = difference.select_missing(self, &subtrees).await?;
+                }
+                walk.resume_with(subtrees);
+                continue;
             };
-            let batch = walk.fetch_next_batch(prune_or_stop).await?;
-            pruned?;
             if batch.is_empty() {
                 break;
             }
@@ -64,6 +91,7 @@ impl<'a> Sink<'a> {
                 self.add_piece(piece).await?;
             }
         }
+        self.flush_to_staging().await?;
         match self.staging_id {
             Some(staging_id) => Ok(self.repair.hosted.store_share.seal_staging(staging_id).await?),
             None => Ok(self.repair.server.store.wait_for_log_space().await?),
@@ -88,8 +116,10 @@ impl<'a> Sink<'a> {
         }
         if self.inline_bytes > MAX_INLINE_BYTES || self.changes.len() > MAX_NODE_COUNT / 2 {
             self.start_staging().await?;
+        } else if self.inline_bytes >= MIN_FLUSH_BYTES {
+            self.flush_to_staging().await?;
         }
-        self.flush_to_staging()
+        Ok(())
     }
 
     /// Paces the copy of a move's target. A member catches up at full speed, since quorums need it.
@@ -104,7 +134,7 @@ impl<'a> Sink<'a> {
         }
     }
 
-    pub(super) async fn start_staging(&mut self) -> RepairResult {
+    async fn start_staging(&mut self) -> RepairResult {
         if self.staging_id.is_none() {
             // Waiting for a long copy to end must not hold up the small ones.
             self.permit = None;
@@ -113,20 +143,98 @@ impl<'a> Sink<'a> {
             self.repair.hosted.store_share.lock().create_staging(staging_id, self.base)?;
             self.staging_id = Some(staging_id);
         }
-        self.flush_to_staging()
+        self.flush_to_staging().await
     }
 
-    fn flush_to_staging(&mut self) -> RepairResult {
+    /// Makes the damaged `node` a hole in the staging, so that it can be refilled in pieces.
+    pub(super) async fn clear_node(&mut self, node: NodeId) -> RepairResult {
+        self.changes.push(Change { node, hash: Hash::HOLE });
+        self.start_staging().await
+    }
+
+    /// Waits until replacing `range` in the staging neither blocks nor overfills the log.
+    async fn prepare_range(&self, range: SegmentRange) -> RepairResult {
+        self.repair.server.store.wait_for_log_space().await?;
+        let prefetch =
+            self.get_share().lock().prefetch_nodes(self.staging_id, range.list_covering_nodes());
+        Box::pin(prefetch).await;
+        Ok(())
+    }
+
+    async fn flush_to_staging(&mut self) -> RepairResult {
         let Some(staging_id) = self.staging_id else { return Ok(()) };
-        let mut share = self.repair.hosted.store_share.lock();
-        for change in self
-            .changes
-            .drain(..)
-            .filter(|change| change.hash.is_hole() && self.base == StagingBase::Applied)
-        {
-            share.stage_hole(staging_id, change.node)?;
+        for Change { node, hash } in std::mem::take(&mut self.changes) {
+            if hash.is_hole() && self.base == StagingBase::Applied {
+                self.prepare_range(node.get_segments()).await?;
+                self.get_share().lock().stage_hole(staging_id, node)?;
+                self.superseded_ranges.add_range(self.get_share(), node.get_segments());
+            }
         }
-        Ok(self.runs.drain(..).try_for_each(|run| share.stage_records(staging_id, &run))?)
+        let encoding = self.get_share().get_encoding();
+        let chunk_length = (MIN_FLUSH_BYTES / encoding.record_bytes()).next_power_of_two() as u64;
+        for adjacent in std::mem::take(&mut self.runs).chunk_by(|first, second| {
+            first.get_segments(&encoding).is_some_and(|range| range.end == second.first_segment)
+                && first.first_segment / chunk_length == second.first_segment / chunk_length
+        }) {
+            let parts: Vec<&[u8]> = adjacent.iter().map(|run| &run.records[..]).collect();
+            let run = RecordRun {
+                first_segment: adjacent[0].first_segment,
+                records: parts.concat().into(),
+            };
+            self.stage_run(staging_id, &run).await?;
+        }
+        self.inline_bytes = 0;
+        Ok(())
+    }
+
+    async fn stage_run(&mut self, staging_id: StagingId, run: &RecordRun) -> RepairResult {
+        let share = self.get_share();
+        let range = run.get_segments(&share.get_encoding()).expect("a rebuilt run is valid");
+        let ServerStatus { capacity_bytes, free_bytes, .. } = self.repair.server.get_status();
+        if free_bytes < 2 * ServerStatus::compute_reserve(capacity_bytes)
+            && self.release_time.is_none_or(|time| time.elapsed() >= RELEASE_INTERVAL)
+        {
+            self.release_superseded_ranges().await?;
+        }
+        loop {
+            self.prepare_range(range).await?;
+            let result = share.lock().stage_records(staging_id, run);
+            if matches!(result, Err(StoreError::DiskFull)) {
+                self.release_superseded_ranges().await?;
+                if self.release_time.is_some_and(|time| time.elapsed() < RELEASE_TIMEOUT) {
+                    let checkpoints = self.repair.server.store.wait_until_checkpointed();
+                    if timeout(RELEASE_INTERVAL, checkpoints).await.is_ok() {
+                        self.release_time = None;
+                    }
+                    continue;
+                }
+            }
+            result?;
+            self.staged_bytes += run.records.len() as u64;
+            self.superseded_ranges.add_range(share, range);
+            return Ok(());
+        }
+    }
+
+    /// Frees the applied records whose successors are staged. If the copy then fails, the next one
+    /// finds them damaged and fetches them again.
+    async fn release_superseded_ranges(&mut self) -> RepairResult {
+        let (share, ranges) = (self.get_share(), self.superseded_ranges.take_ranges());
+        let Some(version) = self.superseded_version.filter(|version| version.0 > 0) else {
+            return Ok(());
+        };
+        for range in ranges {
+            self.repair.server.store.wait_for_log_space().await?;
+            let prefetch = share.lock().prefetch_nodes(None, range.list_covering_nodes());
+            Box::pin(prefetch).await;
+            let mut guard = share.lock();
+            if guard.get_applied_version() != version {
+                return Err(RepairError::Outdated);
+            }
+            guard.release_range(range)?;
+            self.release_time = Some(Instant::now());
+        }
+        Ok(())
     }
 }
 

@@ -33,7 +33,8 @@ pub(super) fn list_file_ids(server: &Server, after: Option<FileId>) -> impl Stre
         tokio::task::yield_now().await;
         let page = server
             .store
-            .list_shares(after, PAGE_SHARES)
+            .load_share_list(after, PAGE_SHARES)
+            .await
             .inspect_err(|error| tracing::warn!(%error, "cannot list the shares"))
             .ok()?;
         let last = *page.last()?;
@@ -91,7 +92,7 @@ impl Sweep<'_> {
     /// Returns whether the share has nothing left to do.
     async fn visit_share(&self, file_id: FileId) -> bool {
         let server = self.server;
-        let hosted = match server.find_share(file_id) {
+        let hosted = match server.load_share(file_id).await {
             Ok(Some(hosted)) => hosted,
             Ok(None) => return self.remove_lost_share(file_id).await.is_ok(),
             Err(_) => return false,

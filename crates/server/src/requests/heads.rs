@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use truckee_format::{SegmentRange, Version, View};
+use truckee_format::{SegmentRange, Version};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::share::{ReadAccess, ShareHost};
 use truckee_protocol::{Epoch, HeadReply, HeadRequest, Refusal, Reply, Response, get_root_version};
 
-use super::{Answered, DelayedRequest};
+use super::{Answer, Answered, DelayedRequest};
 use crate::Server;
 use crate::hosted_share::{HostedShare, LockedShare};
 
@@ -26,7 +26,7 @@ pub(super) struct DelayedRead {
 impl LockedShare<'_> {
     pub(super) fn answer_head_request(&mut self, request: HeadRequest) -> Answered {
         if request.awaited_version <= Some(get_root_version(self.store.get_latest_root())) {
-            return Ok(Reply::Head(Box::new(self.read_head(&request)?)).into());
+            return self.read_head(&request);
         }
         self.get_machine().check_vote(request.epoch)?;
         self.request_recovery(true);
@@ -52,14 +52,13 @@ impl LockedShare<'_> {
     }
 
     /// Needs no sync: a root or a proposal that a crash takes back is still authentic evidence.
-    fn read_head(&mut self, request: &HeadRequest) -> Result<HeadReply, Refusal> {
+    fn read_head(&mut self, request: &HeadRequest) -> Answered {
         let access = self.get_machine().check_read(request.epoch)?;
         if self.is_behind() {
             self.start_repair();
         }
-        let view = View::Version(self.store.get_applied_version());
-        let mut data = request.range.and_then(|range| self.read_range(view, range).ok());
-        data.iter_mut().filter(|_| request.omits_proof).for_each(|data| data.siblings.clear());
+        let mut read = self.start_applied_read(request.range);
+        read.iter_mut().for_each(|read| read.omits_proof = request.omits_proof);
         let mut report = self.build_acceptor_report();
         let version = get_root_version(report.latest_root.as_ref());
         report.promised = None;
@@ -68,7 +67,8 @@ impl LockedShare<'_> {
         report.fast_votes.acceptance.take_if(|_| !store.is_durable(self.store.get_log_position()));
         let is_root_durable =
             access == ReadAccess::Full && store.is_durable(self.store.get_root_log_position());
-        Ok(HeadReply { version, is_root_durable, report, data })
+        let head = HeadReply { version, is_root_durable, report, data: None };
+        Ok(Answer { read, ..Reply::Head(Box::new(head)).into() })
     }
 }
 
@@ -103,7 +103,8 @@ impl Server {
                 || share.get_control().placement.epoch != request.epoch
         };
         self.wait_for_head(hosted, Timer::RootWait, is_ready).await;
-        Ok(Reply::Head(Box::new(hosted.lock(self).read_head(&request)?)))
+        let answer = hosted.lock(self).read_head(&request)?;
+        self.wait_for_durable_reply(answer).await
     }
 
     /// Answers a reader that sees only roots, once the proposal that was pending at its arrival has a

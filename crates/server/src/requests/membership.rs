@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 use truckee_format::{FileId, ShareIndex};
 use truckee_protocol::machine::share::{Control, ShareHost};
 use truckee_protocol::{
-    Epoch, Incarnation, MAX_LISTED_SHARES, MembershipState, Refusal, Reply, ShareSummary,
+    Epoch, Incarnation, MAX_LISTED_SHARES, MembershipState, Refusal, Reply, Response, ShareSummary,
     SignedManagerBallot, SignedPlacement, SignedPlacementProposal, SignedTombstone,
     get_root_version,
 };
@@ -19,6 +20,8 @@ use crate::hosted_share::{HostedShare, LockedShare};
 
 /// How long a copy belongs to the manager that last asked for it. Managers poll more often.
 const TARGET_CLAIM_TIME: Duration = Duration::from_secs(4);
+/// The shares that one listing loads at once.
+const CONCURRENT_LOAD_COUNT: usize = 8;
 
 impl Server {
     fn check_placement(&self, file_id: FileId, placement: &SignedPlacement) -> Result<(), Refusal> {
@@ -39,8 +42,9 @@ impl Server {
         replaced: Option<&Arc<HostedShare>>,
         index: ShareIndex,
         control: &Control,
+        uses_reserve: bool,
     ) -> Result<Arc<HostedShare>, Refusal> {
-        if !self.has_space() {
+        if !uses_reserve && !self.has_space() {
             return Err(Refusal::DiskFull);
         }
         self.replace_share(replaced, index, control).map_err(convert_store_error)
@@ -52,6 +56,7 @@ impl Server {
         file_id: FileId,
         existing: Option<Arc<HostedShare>>,
         placement: Arc<SignedPlacement>,
+        uses_reserve: bool,
     ) -> Answered {
         self.check_placement(file_id, &placement)?;
         let index = placement.find_share_index(&self.id).filter(|index| {
@@ -69,7 +74,10 @@ impl Server {
         let mut control =
             Control::new(placement, Incarnation::CREATED, self.rollback_detector.get_boot_id());
         control.voted_epoch = Some(Epoch(0));
-        Ok(self.add_share(None, index, &control)?.lock(self).answer_durably(Reply::Done))
+        Ok(self
+            .add_share(None, index, &control, uses_reserve)?
+            .lock(self)
+            .answer_durably(Reply::Done))
     }
 
     /// Fails if a target would replace a lost or retired share whose blocks may still be needed.
@@ -78,7 +86,7 @@ impl Server {
         file_id: FileId,
         placement: &Arc<SignedPlacement>,
     ) -> Result<(), Refusal> {
-        let has_blocks = match self.find_share(file_id).map_err(convert_store_error)? {
+        let has_blocks = match self.load_share(file_id).await.map_err(convert_store_error)? {
             Some(hosted) if hosted.get_tombstone().is_some() => false,
             Some(hosted) => {
                 self.check_placement(file_id, placement)?;
@@ -152,7 +160,7 @@ impl Server {
                         self.rollback_detector.get_boot_id(),
                     )
                 });
-                self.add_share(replaced.as_ref(), index, &control)?
+                self.add_share(replaced.as_ref(), index, &control, false)?
             }
         };
         let mut share = hosted.lock(self);
@@ -177,21 +185,23 @@ impl Server {
         Ok(replacement.lock(self).answer_durably(Reply::Done))
     }
 
-    pub(super) fn list_shares(&self, mut after: Option<FileId>) -> Answered {
+    pub(super) async fn list_shares(&self, mut after: Option<FileId>) -> Response {
         let mut summaries = Vec::new();
         while summaries.is_empty() {
             let file_ids = self
                 .store
-                .list_shares(after, MAX_LISTED_SHARES as usize)
+                .load_share_list(after, MAX_LISTED_SHARES as usize)
+                .await
                 .map_err(convert_store_error)?;
             let Some(last) = file_ids.last() else { break };
             after = Some(*last);
-            for file_id in file_ids {
-                let hosted = self.find_share(file_id).map_err(convert_store_error)?;
+            let loads = stream::iter(file_ids).map(|file_id| self.load_share(file_id));
+            let mut shares = loads.buffered(CONCURRENT_LOAD_COUNT);
+            while let Some(hosted) = shares.try_next().await.map_err(convert_store_error)? {
                 summaries.extend(hosted.map(|hosted| hosted.lock(self).build_summary()));
             }
         }
-        Ok(Reply::Shares(summaries).into())
+        Ok(Reply::Shares(summaries))
     }
 }
 

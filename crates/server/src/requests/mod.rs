@@ -1,10 +1,12 @@
 //! Dispatches requests, and delays each reply until the state that it reports is durable.
 
 mod announcements;
+mod answer;
 mod heads;
 mod leases;
 mod membership;
 mod positions;
+mod queue;
 mod reads;
 mod recovery_votes;
 mod votes;
@@ -12,47 +14,29 @@ mod votes;
 use std::sync::Arc;
 
 pub(crate) use announcements::Announcements;
+use answer::{Answer, Answered, DelayedRequest};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 pub(crate) use leases::Leases;
+pub(crate) use queue::RequestQueues;
 use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    FileRequest, HeadRequest, MembershipState, RecoveryRequest, Refusal, Reply, Request, Response,
-    Role, ServerId, StagingStep, WireVersion,
+    FileRequest, MembershipState, Refusal, Reply, Request, Role, ServerId, WireVersion,
 };
-use truckee_store::LogPosition;
 use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::Server;
 use crate::error::convert_store_error;
-use crate::hosted_share::{HostedShare, LockedShare};
+use crate::hosted_share::LockedShare;
 
 pub(crate) struct RequestHandler(pub(crate) Arc<Server>);
 
-/// A reply, and the log position that must be durable before it is sent.
-struct Answer {
-    reply: Reply,
-    position: Option<LogPosition>,
-    /// Work whose response replaces `reply`.
-    delayed: Option<Box<(Arc<HostedShare>, DelayedRequest)>>,
+/// Returns whether `request` logs nothing, so that it need not wait for a checkpoint.
+fn is_read_only(request: &FileRequest) -> bool {
+    matches!(request, FileRequest::ReadLatest { .. } | FileRequest::ReadHead(_))
 }
-
-/// An authenticated request whose reply waits for other servers.
-enum DelayedRequest {
-    Head(HeadRequest),
-    Latest(heads::DelayedRead),
-    Recovery(RecoveryRequest),
-}
-
-impl From<Reply> for Answer {
-    fn from(reply: Reply) -> Self {
-        Self { reply, position: None, delayed: None }
-    }
-}
-
-type Answered = Result<Answer, Refusal>;
 
 fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusal> {
     let is_permitted = match request {
@@ -62,6 +46,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         }
         FileRequest::Recover(_) => caller.role == Role::Server,
         FileRequest::Create(_)
+        | FileRequest::CreateInReserve(_)
         | FileRequest::Confirm(_)
         | FileRequest::Promise { .. }
         | FileRequest::PromiseWithLease { .. }
@@ -99,7 +84,7 @@ impl Handler for RequestHandler {
         let answered = match request {
             Request::GetStatus => Ok(Reply::Status(server.get_status()).into()),
             Request::ListShares { after } if caller.role == Role::Manager => {
-                server.list_shares(after)
+                return server.start_listing(after);
             }
             Request::GetHealth if caller.role == Role::Manager => {
                 Ok(Reply::Health(server.get_health()).into())
@@ -113,109 +98,61 @@ impl Handler for RequestHandler {
             Request::ExchangeAnnouncements(announcement) => {
                 server.exchange_announcements(caller, announcement)
             }
-            Request::File(file_id, FileRequest::Stage { staging_id, step: StagingStep::Seal })
-                if caller.is_writer =>
-            {
-                let share = server.find_share(file_id);
-                let seal = async move {
-                    let share = share.map_err(convert_store_error)?.ok_or(Refusal::NoSuchShare)?;
-                    share
-                        .store_share
-                        .seal_staging(staging_id)
-                        .await
-                        .map(|()| Reply::Done)
-                        .map_err(convert_store_error)
-                };
-                return server.defer_response(seal);
-            }
-            Request::File(file_id, FileRequest::PrepareTarget { placement, share_index })
-                if caller.role == Role::Manager =>
-            {
-                let (server, caller) = (server.clone(), *caller);
-                return self.0.defer_response(async move {
-                    server.check_replaceable(file_id, &placement).await?;
-                    let request = FileRequest::PrepareTarget { placement, share_index };
-                    let answer = server.answer_file_request(&caller, file_id, request)?;
-                    server.wait_for_durable_reply(answer).await
-                });
-            }
-            Request::File(file_id, request) => server.answer_file_request(caller, file_id, request),
+            Request::File(file_id, request) => match check_permission(caller, &request) {
+                Ok(()) => return server.submit_file_request(caller, file_id, request),
+                Err(refusal) => Err(refusal),
+            },
         };
-        match answered {
-            Ok(Answer { delayed: Some(delayed), .. }) => Outcome::Pending(
-                server.clone().answer_delayed_request(delayed.0, delayed.1).boxed(),
-            ),
-            Ok(Answer { reply, position: Some(position), .. })
-                if !server.store.is_durable(position) =>
-            {
-                let store = server.store.clone();
-                server.defer_response(async move {
-                    let result = store.wait_until_durable(position).await;
-                    if matches!(reply, Reply::Accepted { .. }) {
-                        store.throttle_writer().await;
-                    }
-                    result.map(|()| reply).map_err(convert_store_error)
-                })
-            }
-            answered => {
-                let response = answered.map(|answer| answer.reply);
-                server.request_metrics.count_response(&response);
-                Outcome::Ready(response)
-            }
-        }
+        server.build_outcome(answered)
     }
 
     fn wait_for_capacity(&self, request: &Request) -> Option<BoxFuture<'static, ()>> {
-        // Freshness rounds, probes and listings log nothing, so they need not wait for a checkpoint.
-        let is_read_only = matches!(
-            request,
-            Request::GetStatus
-                | Request::GetHealth
-                | Request::ListShares { .. }
-                | Request::File(_, FileRequest::ReadLatest { .. } | FileRequest::ReadHead(_))
-        );
-        if is_read_only || self.0.store.has_log_space() {
+        let needs_log_space = match request {
+            Request::GetStatus | Request::GetHealth | Request::ListShares { .. } => return None,
+            Request::File(_, request) if is_read_only(request) => false,
+            _ => !self.0.store.has_log_space(),
+        };
+        if !needs_log_space && self.0.request_queues.has_capacity() {
             return None;
         }
-        let store = self.0.store.clone();
-        // If checkpoints are failing, the request itself reports the error.
-        Some(async move { drop(store.wait_for_log_space().await) }.boxed())
+        let server = self.0.clone();
+        Some(Box::pin(async move {
+            server.request_queues.wait_for_capacity().await;
+            if needs_log_space {
+                // If checkpoints are failing, the request itself reports the error.
+                drop(server.store.wait_for_log_space().await);
+            }
+        }))
     }
 }
 
 impl Server {
-    /// Answers with `response`, which waits for the disk.
-    fn defer_response(
+    fn start_listing(self: &Arc<Self>, after: Option<FileId>) -> Outcome {
+        let server = self.clone();
+        let mut listing = Box::pin(async move {
+            let response = server.list_shares(after).await;
+            server.request_metrics.count_response(&response);
+            response
+        });
+        (&mut listing).now_or_never().map_or(Outcome::Pending(listing), Outcome::Ready)
+    }
+
+    /// Starts a permitted `request` whose share is loaded.
+    fn dispatch_file_request(
         self: &Arc<Self>,
-        response: impl Future<Output = Response> + Send + 'static,
+        caller: &Caller,
+        file_id: FileId,
+        request: FileRequest,
     ) -> Outcome {
-        let (server, start_time) = (self.clone(), Instant::now());
-        let count_response = move |response: &Response| {
-            server.request_metrics.durable_latency.record_latency(start_time.elapsed());
-            server.request_metrics.count_response(response);
+        let FileRequest::PrepareTarget { placement, .. } = &request else {
+            return self.build_outcome(self.answer_file_request(caller, file_id, request));
         };
-        Outcome::Pending(response.inspect(count_response).boxed())
-    }
-
-    async fn wait_for_durable_reply(&self, answer: Answer) -> Response {
-        let result = self.store.wait_until_durable(answer.position.unwrap_or_default()).await;
-        result.map(|()| answer.reply).map_err(convert_store_error)
-    }
-
-    async fn answer_delayed_request(
-        self: Arc<Self>,
-        hosted: Arc<HostedShare>,
-        request: DelayedRequest,
-    ) -> Response {
-        let response = match request {
-            DelayedRequest::Head(request) => self.read_awaited_head(&hosted, request).await,
-            DelayedRequest::Latest(read) => self.read_delayed_latest(&hosted, read).await,
-            DelayedRequest::Recovery(request) => {
-                Box::pin(self.vote_in_recovery(&hosted, request)).await
-            }
-        };
-        self.request_metrics.count_response(&response);
-        response
+        let (server, caller, placement) = (self.clone(), *caller, placement.clone());
+        self.defer_response(async move {
+            server.check_replaceable(file_id, &placement).await?;
+            let answer = server.answer_file_request(&caller, file_id, request)?;
+            server.wait_for_durable_reply(answer).await
+        })
     }
 
     fn answer_file_request(
@@ -224,7 +161,6 @@ impl Server {
         file_id: FileId,
         request: FileRequest,
     ) -> Answered {
-        check_permission(caller, &request)?;
         if matches!(
             request,
             FileRequest::ReadLatest { .. } | FileRequest::ReadHead(_) | FileRequest::Propose { .. }
@@ -239,7 +175,10 @@ impl Server {
             }
             _ if let Some(tombstone) = installed => return Err(Refusal::Tombstoned(tombstone)),
             (hosted, FileRequest::Create(placement)) => {
-                return self.create_share(file_id, hosted, placement);
+                return self.create_share(file_id, hosted, placement, false);
+            }
+            (hosted, FileRequest::CreateInReserve(placement)) => {
+                return self.create_share(file_id, hosted, placement, true);
             }
             (hosted, FileRequest::PrepareTarget { placement, share_index }) => {
                 return self.prepare_target(file_id, hosted, placement, share_index);
@@ -296,11 +235,11 @@ impl Server {
             }
             FileRequest::ReadRange { view, root, range } => {
                 share.receive_root(caller, root.as_ref())?;
-                Ok(Reply::Range(share.read_range(view, range)?).into())
+                share.answer_range_request(view, range)
             }
             FileRequest::GetNodes { view, root, nodes } => {
                 share.receive_root(caller, root.as_ref())?;
-                Ok(Reply::Nodes(share.get_node_hashes(view, &nodes)?).into())
+                share.answer_nodes_request(view, nodes)
             }
             FileRequest::GetRoots { newest, count } => share.list_roots(newest, count),
             FileRequest::Pin { pin_id, root } => {
@@ -315,6 +254,7 @@ impl Server {
             FileRequest::PromisePlacement(ballot) => share.promise_placement(&ballot),
             FileRequest::ProposePlacement(proposal) => share.accept_placement(&proposal),
             FileRequest::Create(_)
+            | FileRequest::CreateInReserve(_)
             | FileRequest::PrepareTarget { .. }
             | FileRequest::InstallTombstone(_) => {
                 unreachable!("answered before the share is locked")

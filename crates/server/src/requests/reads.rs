@@ -1,13 +1,73 @@
 //! The requests that return data. The server checks nothing that it returns: readers verify it.
 
-use truckee_format::{Hash, NodeId, RangeData, SegmentRange, Version, View};
+use std::sync::Arc;
+
+use truckee_format::{NodeId, SegmentRange, Version, View};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    Epoch, MAX_ROOT_COUNT, PIN_LIFETIME, Refusal, Reply, get_max_range_segments, get_root_version,
+    Epoch, MAX_ROOT_COUNT, PIN_LIFETIME, Refusal, Reply, Response, TreeProof,
+    get_max_range_segments, get_root_version,
 };
+use truckee_store::{IoPriority, TreeView};
 
-use super::Answered;
-use crate::hosted_share::LockedShare;
+use super::{Answer, Answered};
+use crate::Server;
+use crate::hosted_share::{HostedShare, LockedShare};
+
+pub(super) enum ReadSubject {
+    Range(SegmentRange),
+    Nodes(Vec<NodeId>),
+    /// The changed nodes of a proposal, then their siblings.
+    Proof {
+        nodes: Vec<NodeId>,
+        change_count: usize,
+    },
+    Damage(SegmentRange),
+}
+
+/// A read of the tree that the share had when the request was dispatched. It holds no lock, so later
+/// requests do not wait for it.
+pub(super) struct PendingRead {
+    hosted: Arc<HostedShare>,
+    view: TreeView,
+    subject: ReadSubject,
+    /// Whether a range comes without its siblings.
+    pub(super) omits_proof: bool,
+}
+
+impl PendingRead {
+    /// Adds the result to `reply`. If the reply's data is optional, a failure only omits it.
+    pub(super) async fn complete_reply(self, server: &Server, mut reply: Reply) -> Response {
+        let Self { hosted, view, subject, omits_proof } = self;
+        let convert_error = |error| hosted.lock(server).handle_store_error(error);
+        match subject {
+            ReadSubject::Range(range) => {
+                let mut result = view.read_range(range, true).await.map_err(convert_error);
+                result.iter_mut().filter(|_| omits_proof).for_each(|data| data.siblings.clear());
+                match &mut reply {
+                    Reply::Latest { data, .. } => *data = result.ok(),
+                    Reply::Head(head) => head.data = result.ok(),
+                    _ => return result.map(Reply::Range),
+                }
+            }
+            ReadSubject::Nodes(nodes) => {
+                return view.get_node_hashes(&nodes).await.map(Reply::Nodes).map_err(convert_error);
+            }
+            ReadSubject::Proof { nodes, change_count } => {
+                let result = view.get_node_hashes(&nodes).await.map_err(convert_error);
+                if let (Reply::Accepted { proof, .. }, Ok(mut replaced)) = (&mut reply, result) {
+                    let siblings = replaced.split_off(change_count);
+                    *proof = Some(TreeProof { replaced, siblings });
+                }
+            }
+            ReadSubject::Damage(range) => {
+                let nodes = Box::pin(view.find_damage(range)).await.map_err(convert_error)?;
+                hosted.lock(server).report_damage(nodes);
+            }
+        }
+        Ok(reply)
+    }
+}
 
 impl LockedShare<'_> {
     fn check_range(&self, range: SegmentRange) -> Result<(), Refusal> {
@@ -41,36 +101,52 @@ impl LockedShare<'_> {
         if self.is_behind() {
             self.start_repair();
         }
-        let view = View::Version(self.store.get_applied_version());
-        let data = range.and_then(|range| self.read_range(view, range).ok());
+        let read = self.start_applied_read(range);
         let latest_root = self.store.get_latest_root();
         let version = get_root_version(latest_root);
         let reply = Reply::Latest {
             version,
             root: latest_root.filter(|_| version > known_version).cloned(),
-            data,
+            data: None,
         };
         // The reader counts this share as a durable holder of the root.
-        Ok(self.answer_after_root_sync(reply))
+        Ok(Answer { read, ..self.answer_after_root_sync(reply) })
     }
 
-    pub(super) fn read_range(
+    pub(super) fn start_read(
         &mut self,
         view: View,
-        range: SegmentRange,
-    ) -> Result<RangeData, Refusal> {
-        self.check_range(range)?;
+        subject: ReadSubject,
+    ) -> Result<PendingRead, Refusal> {
+        if let ReadSubject::Range(range) | ReadSubject::Damage(range) = subject {
+            self.check_range(range)?;
+        }
         self.check_view(view)?;
-        self.store.read_range(view, range, true).map_err(|error| self.handle_store_error(error))
+        let is_scrub = matches!(subject, ReadSubject::Damage(_));
+        let priority = if is_scrub { IoPriority::Bulk } else { IoPriority::Foreground };
+        let view =
+            self.store.get_view(view, priority).map_err(|error| self.handle_store_error(error))?;
+        Ok(PendingRead { hosted: self.hosted.clone(), view, subject, omits_proof: false })
     }
 
-    pub(super) fn get_node_hashes(
+    pub(super) fn start_applied_read(
         &mut self,
-        view: View,
-        nodes: &[NodeId],
-    ) -> Result<Vec<Hash>, Refusal> {
-        self.check_view(view)?;
-        self.store.get_node_hashes(view, nodes).map_err(|error| self.handle_store_error(error))
+        range: Option<SegmentRange>,
+    ) -> Option<PendingRead> {
+        let view = View::Version(self.store.get_applied_version());
+        self.start_read(view, ReadSubject::Range(range?)).ok()
+    }
+
+    fn answer_with_read(&mut self, view: View, subject: ReadSubject) -> Answered {
+        Ok(Answer { read: Some(self.start_read(view, subject)?), ..Reply::Done.into() })
+    }
+
+    pub(super) fn answer_range_request(&mut self, view: View, range: SegmentRange) -> Answered {
+        self.answer_with_read(view, ReadSubject::Range(range))
+    }
+
+    pub(super) fn answer_nodes_request(&mut self, view: View, nodes: Vec<NodeId>) -> Answered {
+        self.answer_with_read(view, ReadSubject::Nodes(nodes))
     }
 
     pub(super) fn list_roots(&mut self, newest: Version, count: u32) -> Answered {
@@ -88,14 +164,11 @@ impl LockedShare<'_> {
         self.store
             .pin(pin_id, version, PIN_LIFETIME)
             .map_err(|error| self.handle_store_error(error))?;
-        Ok(Reply::Done.into())
+        Ok(self.answer_durably(Reply::Done))
     }
 
     pub(super) fn scrub_range(&mut self, range: SegmentRange) -> Answered {
-        self.check_range(range)?;
-        let nodes =
-            self.store.find_damage(range).map_err(|error| self.handle_store_error(error))?;
-        self.report_damage(nodes);
-        Ok(Reply::Done.into())
+        let view = View::Version(self.store.get_applied_version());
+        self.answer_with_read(view, ReadSubject::Damage(range))
     }
 }

@@ -8,12 +8,12 @@ use truckee_format::{
 };
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    Confirmation, Epoch, MAX_INLINE_BYTES, MAX_NODE_COUNT, Refusal, Reply, StagingStep, TreeProof,
-    VoteSubject,
+    Confirmation, Epoch, MAX_INLINE_BYTES, MAX_NODE_COUNT, Refusal, Reply, StagingStep, VoteSubject,
 };
 use truckee_store::StagingBase;
 
-use super::Answered;
+use super::reads::{PendingRead, ReadSubject};
+use super::{Answer, Answered};
 use crate::error::convert_store_error;
 use crate::hosted_share::LockedShare;
 
@@ -42,8 +42,9 @@ impl LockedShare<'_> {
             return Err(refusal);
         }
         self.record_writer_activity();
-        let proof = if include_proof { self.build_proof(&proposal) } else { None };
-        Ok(self.answer_durably(Reply::Accepted { proof, has_space: self.server.has_space() }))
+        let read = if include_proof { self.start_proof_read(&proposal) } else { None };
+        let reply = Reply::Accepted { proof: None, has_space: self.server.has_space() };
+        Ok(Answer { read, ..self.answer_durably(reply) })
     }
 
     pub(super) fn confirm_proposal(&mut self, subject: Arc<Signed<VoteSubject>>) -> Answered {
@@ -72,16 +73,14 @@ impl LockedShare<'_> {
     }
 
     /// Proves the nodes that `proposal` changes in the applied tree.
-    fn build_proof(&mut self, proposal: &SignedProposal) -> Option<TreeProof> {
+    fn start_proof_read(&mut self, proposal: &SignedProposal) -> Option<PendingRead> {
         let changed_nodes = proposal.body.changes.iter().map(|change| change.node);
         let nodes: Vec<_> = changed_nodes.clone().chain(list_siblings(changed_nodes)).collect();
         if nodes.len() > MAX_NODE_COUNT {
             return None;
         }
-        let mut replaced =
-            self.get_node_hashes(View::Version(self.store.get_applied_version()), &nodes).ok()?;
-        let siblings = replaced.split_off(proposal.body.changes.len());
-        Some(TreeProof { replaced, siblings })
+        let subject = ReadSubject::Proof { nodes, change_count: proposal.body.changes.len() };
+        self.start_read(View::Version(self.store.get_applied_version()), subject).ok()
     }
 
     pub(super) fn update_staging(&mut self, staging_id: StagingId, step: StagingStep) -> Answered {
@@ -90,12 +89,13 @@ impl LockedShare<'_> {
                 self.store.discard_staging(staging_id);
                 Ok(())
             }
+            StagingStep::Seal => {
+                self.store.close_staging(staging_id).map_err(convert_store_error)?;
+                return Ok(self.answer_durably(Reply::Done));
+            }
             _ if !self.server.has_space() => return Err(Refusal::DiskFull),
             StagingStep::Begin => self.store.create_staging(staging_id, StagingBase::Empty),
             StagingStep::Append(run) => self.store.stage_records(staging_id, &run),
-            StagingStep::Seal => {
-                unreachable!("sealing waits for the disk, so the dispatcher does it")
-            }
         };
         result.map(|()| Reply::Done.into()).map_err(convert_store_error)
     }

@@ -5,13 +5,16 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
 use super::memory_file::FileContent;
-use super::{DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, PAGE_BYTES};
+use super::{
+    DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, IoPriority, PAGE_BYTES, submit_job,
+};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
 
@@ -107,6 +110,7 @@ struct DiskState {
     capacity_bytes: u64,
     file_limit: usize,
     max_delay: Duration,
+    read_latency: Duration,
     remaining_operation_count: Option<u64>,
     remaining_sync_count: Option<u64>,
     remaining_open_count: Option<u64>,
@@ -173,6 +177,7 @@ impl MemoryDisk {
             capacity_bytes: DEFAULT_CAPACITY_BYTES,
             file_limit: usize::MAX,
             max_delay: Duration::ZERO,
+            read_latency: Duration::ZERO,
             remaining_operation_count: None,
             remaining_sync_count: None,
             remaining_open_count: None,
@@ -242,6 +247,11 @@ impl MemoryDisk {
     /// Delays each job by a random time of at most `max_delay`.
     pub fn set_max_delay(&self, max_delay: Duration) {
         self.0.lock().max_delay = max_delay;
+    }
+
+    /// Adds `read_latency` to the delay of each read that does not block its caller.
+    pub fn set_read_latency(&self, read_latency: Duration) {
+        self.0.lock().read_latency = read_latency;
     }
 
     /// Returns the path of every file, in ascending order.
@@ -376,6 +386,26 @@ impl Disk for MemoryDisk {
 
     fn generate_salt(&self) -> u64 {
         self.0.lock().random.random()
+    }
+
+    fn submit_read(
+        &self,
+        file: Arc<dyn DiskFile>,
+        offset: u64,
+        length: usize,
+        _priority: IoPriority,
+    ) -> BoxFuture<'static, io::Result<Bytes>> {
+        let read_latency = self.0.lock().read_latency;
+        let read = submit_job(self, move || {
+            let mut buffer = vec![0; length];
+            file.read_at(offset, &mut buffer).map(|()| buffer.into())
+        });
+        Box::pin(async move {
+            if !read_latency.is_zero() {
+                tokio::time::sleep(read_latency).await;
+            }
+            read.await
+        })
     }
 
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {

@@ -12,9 +12,12 @@ use truckee_format::{
 use super::history::check_root_size;
 use super::runs::{LoggedRun, estimate_disk_bytes};
 use super::{Entry, ShareGuard};
+use crate::context::Context;
 use crate::error::{check_limit, check_node};
 use crate::tree::GroupHashes;
 use crate::{LogPosition, MAX_CONTROL_BYTES, MAX_INLINE_BYTES, MAX_NODE_COUNT, Result, StoreError};
+
+type SpaceCheck = fn(&Context, u64) -> Result<()>;
 
 impl ShareGuard<'_> {
     /// Returns the disk space of the applied version's records.
@@ -70,12 +73,12 @@ impl ShareGuard<'_> {
     }
 
     /// Checks that `runs` are within the limits and fit on the disk, and prepares them for the log.
-    fn admit_runs(&self, runs: &[RecordRun]) -> Result<Vec<LoggedRun>> {
+    fn admit_runs(&self, runs: &[RecordRun], check_space: SpaceCheck) -> Result<Vec<LoggedRun>> {
         let byte_count = runs.iter().map(|run| run.records.len() as u64).sum();
         check_limit("the inline record byte count", byte_count, MAX_INLINE_BYTES)?;
         check_limit("the run count", runs.len() as u64, MAX_NODE_COUNT)?;
         let disk_bytes = runs.iter().map(|run| estimate_disk_bytes(self.share.geometry, run)).sum();
-        self.share.context.check_space(disk_bytes)?;
+        check_space(&self.share.context, disk_bytes)?;
         self.share.prepare_runs(runs)
     }
 
@@ -84,6 +87,24 @@ impl ShareGuard<'_> {
     /// If the accepted proposal has the same body, `payload` is ignored. The proposal's root may
     /// already be known: pass it to [`ShareGuard::record_root`] again to apply the proposal.
     pub fn accept(&mut self, proposal: Arc<SignedProposal>, payload: &Payload) -> Result<()> {
+        self.accept_proposal(proposal, payload, Context::check_space)
+    }
+
+    /// Like [`ShareGuard::accept`], but a small proposal may use half of `headroom_bytes`.
+    pub fn accept_with_overdraft(
+        &mut self,
+        proposal: Arc<SignedProposal>,
+        payload: &Payload,
+    ) -> Result<()> {
+        self.accept_proposal(proposal, payload, Context::check_space_with_overdraft)
+    }
+
+    fn accept_proposal(
+        &mut self,
+        proposal: Arc<SignedProposal>,
+        payload: &Payload,
+        check_space: SpaceCheck,
+    ) -> Result<()> {
         self.check_writable()?;
         match self.get_accepted() {
             Some(accepted) if *accepted == proposal => return Ok(()),
@@ -104,7 +125,7 @@ impl ShareGuard<'_> {
         if proposal.body.validate().is_err() {
             return Err(StoreError::InvalidArgument("the proposal is unordered or too large"));
         }
-        let runs = self.admit_runs(&payload.runs)?;
+        let runs = self.admit_runs(&payload.runs, check_space)?;
         self.submit_entry(Entry::Accept { proposal, runs, staging_id: payload.staging })?;
         self.renew_accepted_staging();
         Ok(())
@@ -177,7 +198,7 @@ impl ShareGuard<'_> {
         }
         self.check_root(&root)?;
         self.check_writable()?;
-        let runs = self.admit_runs(runs)?;
+        let runs = self.admit_runs(runs, Context::check_space)?;
         self.submit_entry(Entry::Install { root, changes: changes.to_vec(), runs })
     }
 

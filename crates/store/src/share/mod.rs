@@ -89,6 +89,11 @@ impl Share {
         self.share_index
     }
 
+    /// Returns the number of segments in a group, the unit in which records are copied and freed.
+    pub fn get_group_length(&self) -> u64 {
+        self.geometry.get_slot_count() as u64
+    }
+
     /// Returns whether `remove_share` was called on this object.
     pub fn is_removed(&self) -> bool {
         self.get_status() == Status::Removed

@@ -229,6 +229,12 @@ impl TreeView {
         self.reader.find_hashes(&self.tree, nodes).await
     }
 
+    /// Returns the number of records under `node`, or in its group if it is smaller. It reads none.
+    pub async fn count_records(self, node: NodeId) -> Result<usize> {
+        check_node(node)?;
+        Ok(self.reader.find_links(&self.tree, &[node]).await?[0].record_count as usize)
+    }
+
     /// Loads into the cache what replacing `nodes` reads. The mutation itself reports any error.
     pub(crate) async fn prefetch_nodes(self, mut nodes: Vec<NodeId>, includes_groups: bool) {
         nodes.retain(|node| check_node(*node).is_ok());

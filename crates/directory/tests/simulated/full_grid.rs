@@ -1,0 +1,66 @@
+//! Removing files from a grid that takes no more data.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use truckee_client::Error as ClientError;
+use truckee_directory::Precondition::Any;
+use truckee_directory::{Attributes, Error};
+use truckee_testkit::{GridOptions, run_simulation};
+
+use crate::support::*;
+
+const MIB: u64 = 1 << 20;
+
+/// `lost_bytes` of each disk go to another program once the grid is full.
+async fn fill_and_empty_grid(lost_bytes: u64) {
+    let options = GridOptions { server: Default::default(), ..GridOptions::default() };
+    let capacity_bytes =
+        options.server.store.log_bytes + options.server.store.headroom_bytes + 12 * MIB;
+    let Fixture { grid, root } = &Fixture::from_options(options).await;
+    let set_capacity = |bytes| (0..10).for_each(|server| grid.get_disk(server).set_capacity(bytes));
+    set_capacity(capacity_bytes);
+    let client = root.get_directories().get_client();
+    let tree = create_directory(root, "tree").await;
+    create_directory(root, "empty").await;
+    create_file(root, "removed").await;
+    create_file(root, "deleted").await;
+    let large = create_file(&tree, "large").await;
+    sleep(Duration::from_secs(40)).await;
+    let (_, initial_free_bytes) = client.measure_capacity().await;
+    let mut size = 0;
+    for _ in 0..3 {
+        sleep(Duration::from_secs(40)).await;
+        while large.write(size, vec![1; 1 << 18]).await.is_ok() {
+            size += 1 << 18;
+        }
+        assert_eq!(client.measure_capacity().await.1, 0);
+    }
+    // The code expands data about 3.75 times.
+    assert!((3 * size..4 * size).contains(&initial_free_bytes), "{size} of {initial_free_bytes}");
+    set_capacity(capacity_bytes - lost_bytes);
+    let result = root.create_file(b"new", Attributes::default(), "new").await;
+    assert_error!(result, Error::Client(ClientError::DiskFull { .. }));
+
+    root.remove_file(b"removed", Any).await.unwrap();
+    root.remove_directory(b"empty").await.unwrap();
+    root.delete_entry(&root.get_entry(b"deleted").await.unwrap()).await.unwrap();
+    root.remove_tree(b"tree", Any).await.unwrap();
+    root.purge_expired_trash().await;
+    assert!(root.list_trash().await.unwrap().is_empty());
+    sleep(Duration::from_secs(10)).await;
+    assert!(grid.get_store_usage(0).record_bytes < MIB / 4);
+    set_capacity(capacity_bytes);
+    assert!(client.measure_capacity().await.1 > initial_free_bytes / 2);
+    create_file(root, "new").await;
+}
+
+#[test]
+fn entries_can_be_removed_and_purged_on_a_full_grid() {
+    run_simulation(fill_and_empty_grid(0));
+}
+
+#[test]
+fn entries_can_be_removed_and_purged_without_a_reserve() {
+    run_simulation(fill_and_empty_grid(20 * MIB));
+}

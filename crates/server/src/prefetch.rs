@@ -1,0 +1,123 @@
+//! Loads what an operation will read under a share's lock, so that it does not block the event loop.
+//!
+//! A prefetch only fills caches. An operation that misses them anyway is slow, and still correct.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use futures::future::OptionFuture;
+use truckee_format::{Hash, RecordRun, SignedProposal, SignedRoot, StagingId, Version, View};
+use truckee_protocol::{
+    FileRequest, MAX_NODE_COUNT, MAX_ROOT_COUNT, StagingStep, get_root_version,
+};
+use truckee_store::Share;
+
+/// The parts of a request that decide what it reads.
+#[derive(Default)]
+pub(crate) struct Prefetch {
+    /// A root that will be recorded.
+    root: Option<Arc<SignedRoot>>,
+    detail: Option<Detail>,
+}
+
+enum Detail {
+    /// Hashes that spare the reads of records when the root is applied.
+    Siblings(Vec<Hash>),
+    AcceptedView,
+    Proposal(Arc<SignedProposal>, Option<StagingId>),
+    StagedRun(StagingId, RecordRun),
+    History(RangeInclusive<Version>),
+}
+
+impl Prefetch {
+    /// Prepares for comparing `root` with the history, and for recording it.
+    pub(crate) fn from_root(root: &Arc<SignedRoot>) -> Self {
+        Self {
+            root: Some(root.clone()),
+            detail: Some(Detail::History(root.version..=root.version)),
+        }
+    }
+
+    pub(crate) fn from_request(request: &FileRequest) -> Self {
+        let (root, detail) = match request {
+            FileRequest::Commit { root, .. } => return Self::from_root(root),
+            FileRequest::Propose { parent, proposal, payload, .. } => {
+                (parent.as_ref(), Some(Detail::Proposal(proposal.clone(), payload.staging)))
+            }
+            FileRequest::PublishRoot { root, siblings, .. } => {
+                let has_siblings = (1..=MAX_NODE_COUNT).contains(&siblings.len());
+                (Some(root), has_siblings.then(|| Detail::Siblings(siblings.clone())))
+            }
+            FileRequest::ReadRange { view, root, .. }
+            | FileRequest::GetNodes { view, root, .. } => {
+                (root.as_ref(), matches!(view, View::Accepted(_)).then_some(Detail::AcceptedView))
+            }
+            FileRequest::Recover(request) => (request.parent.as_ref(), None),
+            FileRequest::Pin { root, .. } => (Some(root), None),
+            FileRequest::GetRoots { newest, count } => {
+                let oldest = newest.0.saturating_sub(u64::from(MAX_ROOT_COUNT.min(*count)));
+                (None, Some(Detail::History(Version(oldest)..=*newest)))
+            }
+            FileRequest::Stage { staging_id, step: StagingStep::Append(run) } => {
+                (None, Some(Detail::StagedRun(*staging_id, run.clone())))
+            }
+            _ => (None, None),
+        };
+        Self { root: root.cloned(), detail }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.root.is_none() && self.detail.is_none()
+    }
+
+    /// It is ready at its first poll if everything is cached.
+    pub(crate) async fn fill_caches(self, share: &Share) {
+        let (mut accepted, mut history, mut applied, mut staged) = (None, None, None, None);
+        {
+            let mut guard = share.lock();
+            let digest = self.root.as_ref().map(|root| root.proposal_digest);
+            let digest = digest.filter(|digest| guard.get_accepted_digest() == Some(*digest));
+            let reads_accepted =
+                digest.is_some() || matches!(self.detail, Some(Detail::AcceptedView));
+            let applied_version = guard.get_applied_version();
+            match self.detail {
+                Some(Detail::Siblings(siblings)) if let Some(digest) = digest => {
+                    guard.offer_siblings(digest, &siblings);
+                }
+                Some(Detail::History(versions)) if *versions.start() < applied_version => {
+                    history = Some(guard.prefetch_history(versions));
+                }
+                Some(Detail::Proposal(proposal, staging_id)) => {
+                    let (body, latest) =
+                        (&proposal.body, get_root_version(guard.get_latest_root()));
+                    let changes = body.changes.iter().take(MAX_NODE_COUNT);
+                    let list_nodes = || changes.clone().map(|change| change.node).collect();
+                    // A late proposal is applied at once, and an early one from the backlog.
+                    let next_version = applied_version.0 + 1 + u64::from(digest.is_some());
+                    if body.version.0 > next_version
+                        || (next_version..=latest.0).contains(&body.version.0)
+                    {
+                        applied = Some(Box::pin(guard.prefetch_nodes(None, list_nodes())));
+                    }
+                    staged = staging_id
+                        .map(|_| Box::pin(guard.prefetch_nodes(staging_id, list_nodes())));
+                }
+                Some(Detail::StagedRun(staging_id, run)) => {
+                    staged = run.get_segments(&share.get_encoding()).map(|segments| {
+                        Box::pin(
+                            guard.prefetch_nodes(Some(staging_id), segments.list_covering_nodes()),
+                        )
+                    });
+                }
+                _ => {}
+            }
+            if reads_accepted {
+                accepted = Some(guard.prefetch_accepted());
+            }
+        }
+        OptionFuture::from(history).await;
+        OptionFuture::from(applied).await;
+        OptionFuture::from(staged).await;
+        OptionFuture::from(accepted).await;
+    }
+}

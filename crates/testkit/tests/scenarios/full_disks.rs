@@ -1,0 +1,85 @@
+//! Catch-up on a server that has no room for two versions of a share.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use truckee_client::File;
+use truckee_testkit::{PowerLoss, SimulatedGrid, run_simulation};
+
+use crate::support::{
+    KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, start_grid,
+    write_random_bytes,
+};
+
+/// Each share has 12 MiB.
+const FILE_BYTES: u64 = 32 * MIB;
+const FREE_BYTES: u64 = 5 * MIB;
+
+/// Stores a file, then stops server 0 and leaves it [`FREE_BYTES`].
+async fn prepare_stopped_server() -> (SimulatedGrid, File, Vec<u8>) {
+    let grid = start_grid(10, 0);
+    let (file, model) = create_filled_file(&grid, FILE_BYTES).await;
+    sleep(Duration::from_secs(20)).await;
+    grid.kill_server(0);
+    grid.get_disk(0).set_capacity(grid.get_disk(0).get_allocated_bytes() + FREE_BYTES);
+    (grid, file, model)
+}
+
+fn count_written_bytes(grid: &SimulatedGrid) -> u64 {
+    grid.get_disk(0).get_counters().written_bytes
+}
+
+#[test]
+fn share_catches_up_without_room_for_two_versions() {
+    // The small edits touch every group of records.
+    for (stride, length) in [(2 * MIB, 2 * MIB), (128 * KIB, 68 * KIB)] {
+        run_simulation(async {
+            let (grid, file, mut model) = prepare_stopped_server().await;
+            for offset in (0..FILE_BYTES).step_by(stride as usize) {
+                write_random_bytes(&grid, &file, &mut model, offset, length).await;
+            }
+            let initial_bytes = count_written_bytes(&grid);
+            grid.start_server(0);
+            assert_shares_sound(&file).await;
+            let written_bytes = count_written_bytes(&grid) - initial_bytes;
+            assert!(written_bytes < 24 * MIB, "the catch-up wrote {written_bytes} bytes");
+            assert_contents(&file, &model).await;
+        });
+    }
+}
+
+#[test]
+fn catch_up_survives_a_power_loss_after_freeing_old_records() {
+    run_simulation(async {
+        let (grid, file, mut model) = prepare_stopped_server().await;
+        write_random_bytes(&grid, &file, &mut model, 4 * KIB, FILE_BYTES - MIB).await;
+        let initial_bytes = count_written_bytes(&grid);
+        grid.start_server(0);
+        while count_written_bytes(&grid) < initial_bytes + FREE_BYTES + MIB {
+            sleep(Duration::from_millis(1)).await;
+        }
+        grid.cut_power(0, PowerLoss::TearUnsynced);
+        grid.start_server(0);
+        // The interrupted copy keeps its space for a minute.
+        sleep(Duration::from_secs(120)).await;
+        assert_shares_sound(&file).await;
+        assert_contents(&file, &model).await;
+    });
+}
+
+#[test]
+fn share_that_cannot_fit_waits_for_space_without_rewriting() {
+    run_simulation(async {
+        let (grid, file, _) = prepare_stopped_server().await;
+        file.write(FILE_BYTES, vec![1; FILE_BYTES as usize]).await.unwrap();
+        let initial_bytes = count_written_bytes(&grid);
+        grid.start_server(0);
+        sleep(Duration::from_secs(600)).await;
+        let written_bytes = count_written_bytes(&grid) - initial_bytes;
+        assert!((MIB..2 * FREE_BYTES).contains(&written_bytes), "it wrote {written_bytes} bytes");
+        assert!(!file.check().await.unwrap().is_healthy());
+        grid.get_disk(0).set_capacity(1 << 30);
+        sleep(Duration::from_secs(400)).await;
+        assert_shares_sound(&file).await;
+    });
+}
