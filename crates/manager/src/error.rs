@@ -38,6 +38,16 @@ pub enum MoveError {
         /// The holders that have no intact share or do not answer, and are not marked lost.
         absent_servers: Vec<String>,
     },
+    /// Too few members have the latest version, which only former members may hold otherwise.
+    #[error(
+        "{current_count} shares have the latest version, and a new placement needs {needed_count}"
+    )]
+    TooFewCurrentShares {
+        /// The members that have applied it.
+        current_count: usize,
+        /// k + f.
+        needed_count: usize,
+    },
     /// No choice of targets gives a valid placement.
     #[error("too few usable servers have room in racks that the rack rule allows")]
     NoTarget,

@@ -1,7 +1,7 @@
 //! Checks that the members of a file's next placement will be able to take its state over.
 //!
-//! A move cannot be undone, and the file is unreadable until its handover ends. If the handover would
-//! wait for absent members, the file is better off where it is: it stays readable.
+//! A move cannot be undone, and the file has no voters until its handover ends. If the handover would
+//! wait for absent members, the file is better off where it is.
 
 use std::time::Duration;
 

@@ -181,6 +181,12 @@ impl Manager {
             let is_stuck = !current.quorums.is_write_quorum(file.select_voters());
             return if is_stuck { Err(MoveError::NoTarget) } else { Ok(false) };
         };
+        // A catch-up asks only two placements. A target's copy shows that this one has the data.
+        let current_count = file.select_shares(&[ShareCondition::Sound]).count_shares();
+        let needed_count = current.encoding.needed_shares() + current.encoding.tolerated_liars();
+        if plan.is_empty() && current_count < needed_count {
+            return Err(MoveError::TooFewCurrentShares { current_count, needed_count });
+        }
         self.check_handover(remote, inspection).await?;
         self.state.lock().queue.record_move_start(self.options.repair_window);
         let reservation = Reservation::new(self, file, plan);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use truckee_client::{Edit, File, StreamPosition};
 use truckee_format::ShareIndex;
+use truckee_manager::{Manager, ManagerOptions};
 use truckee_protocol::{
     FileRequest, Member, MembershipState, Placement, PlacementCertificate, Refusal, Request,
     ServerState, SignedPlacement,
@@ -254,5 +255,35 @@ fn disks_from_before_a_move_do_not_revive_the_old_placement() {
 
         grid.start_stopped_servers();
         assert_contents(&stale_handle, &fixture.model).await;
+    });
+}
+
+/// A catch-up asks only two placements, so a second move left the version with the first one's members.
+#[test]
+fn rack_update_waits_until_the_members_have_caught_up() {
+    run_simulation(async {
+        let mut fixture = Fixture::prepare_move(8).await;
+        fixture.overwrite_file().await;
+        wait_until_current(&fixture.file).await;
+        let (grid, holders, client) = (&fixture.grid, &fixture.holders, &fixture.manager.client);
+        drop_requests(grid, holders, |request| matches!(request, FileRequest::ReadRange { .. }));
+        fixture.install_placement(&fixture.targets).await;
+        let roster = grid.update_roster(|roster| roster.servers[holders[9]].rack = "new".into());
+        client.get_pool().get_roster_cell().offer_roster(roster).unwrap();
+        let options =
+            ManagerOptions { audit_interval: Duration::from_secs(3600), ..Default::default() };
+        let (pool, entropy) = (client.get_pool().clone(), client.get_entropy().clone());
+        let manager =
+            Manager::new(pool, client.key.clone(), client.credential.clone(), entropy, options);
+        client.process.spawn_task(async move { manager.unwrap().run().await });
+        let get_epoch =
+            async || fixture.manager.inspect_share(grid, holders[9]).await.placement.epoch;
+        sleep(2 * SETTLING_TIME).await;
+        assert_eq!(get_epoch().await.0, 1);
+
+        holders.iter().for_each(|server| grid.set_interceptor(*server, None));
+        sleep(9 * SETTLING_TIME).await;
+        assert_eq!(get_epoch().await.0, 2);
+        assert_contents(&reopen_file(grid, &fixture.file).await, &fixture.model).await;
     });
 }
