@@ -58,6 +58,19 @@ former member keeps its data until then.
 The sibling was expiry. A target was removed after an hour without requests, even if an accepted candidate named it and only
 the managers were down. It now stays.
 
+## Rollbacks during a move
+
+Two kinds of old-disk seed had been recorded as limits.
+
+In managed seed 514 the file never healed: three members had missed the move, and four were rolled back to before it. The
+sync rule counted only members that had voted in the new epoch, and fewer than R remained. That restriction came from the
+takeover, where it is needed. A sync only has to meet every write quorum of its own epoch, and any R intact members do.
+
+In seed 155 a version was decided, its root reached no surviving server, and old disks left two holders among those that
+answered. The old disks skipped the proposal, voted, and later helped to exclude it. On fewer than ten racks, that state has
+fewer than W members, so the vote was useless; such a share now only answers reads. On ten racks it is indistinguishable from a
+power loss after a writer reached two servers, where writes must go on. That case remains a limit.
+
 ## The machines
 
 Handover, sync and release were async functions that the model checker had to copy. They are now three machines with one set

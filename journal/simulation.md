@@ -177,11 +177,30 @@ with the same result. A reader now writes back the highest root that it has seen
 from that root would also fix it, but a writer's own reads would then wait for its commit in flight.
 100,000 further seeds passed.
 
-## Open: a decided placement whose targets lost their copies
+## Judging one-round writes
 
-Seed 7111, one of 20,000 managed seeds on `e91bb14`, has two managers, two liars and four wiped disks. One manager's
-placement was accepted by some members and the decision was interrupted. When it was completed 12 s later, three of its new
-members did not vote, which left seven voters where W is eight. We suspect, and have not confirmed, that the other manager
-had restarted those copies for other share indexes after the 4 s claim. The file stays readable and loses nothing, but takes
-no write until an operator marks working servers lost. A longer claim would only make it rarer; a fix has to keep a target
-from restarting once a proposal names it.
+A history shows an early acknowledgement only if a fault then loses the version. So the observer now keeps a ledger of the
+votes that honest servers have sent, with thresholds computed apart from the product. Every confirmation, acknowledgement and
+root must follow its quorum, under one ballot in one epoch. Liars count as having voted for everything, since a flipped bit in
+a frame can answer a request that they never received.
+
+The old liars would have been too weak here. They hid a proposal but kept its confirmation, which makes a report invalid
+instead of misleading. They now attach only votes that match. They also sign recovery votes with their server's key, invent
+leases, claim wire version 1, and coordinate recoveries of any proposal with real or padded certificates. A new fault kills a
+writer at the instant of its acknowledgement, and may cut the servers' power with it. In 800 seeds that happened 381 times,
+and 332 versions got a certified root.
+
+## Healing without an operator
+
+The managed simulation used to undo all drains after the faults, and to mark servers lost for any file that was unhealthy
+after 60 s. That could hide an outage such as [seed 7111](interrupted-moves.md#managed-seed-7111). Now every file must
+become writable with the same managers and no roster change, while the liars go on lying if W can spare them. Then it must
+reach N sound shares, none on a draining server. The operator recovers only a file that has lost over N - W shares. One
+action remains before the second check: a restart of the managers, which clears the quarantines of the former liars.
+
+Under tolerable faults it also withheld any drain that would raise W. Those drains now run. Reads must still all succeed. A
+write may fail only if a placement of its own file has fewer than W reliable members, as four racks with two liars do.
+
+Managed seeds 920 and 5017 failed with "no space" at the first write after the faults. A server reports a full disk until
+its next checkpoint succeeds, which it tries once a second, and this check came 0.5 s after the disks were freed. The managed
+simulation now allows the 6 s that the plain one always has.

@@ -59,7 +59,7 @@ pub enum SyncStep {
 pub struct SyncRound<'a> {
     placement: &'a Placement,
     own_state: SyncState,
-    /// Empty unless the share has voted in `placement`.
+    /// Empty unless the share is an intact member of `placement`.
     own_share: ShareSet,
     /// The members that have not answered, and that the roster does not mark lost.
     silent_shares: ShareSet,
@@ -95,13 +95,13 @@ impl<'a> SyncRound<'a> {
         }
     }
 
-    /// Records that the share itself is the member `index`, and has voted in the placement.
+    /// Records that the share itself is the intact member `index`.
     pub fn add_own_share(&mut self, index: ShareIndex) {
         self.own_share.insert(index);
         self.add_report(index, self.own_state, None);
     }
 
-    /// Adds the answer of the member `index`, which has voted in the placement and holds `accepted`.
+    /// Adds the answer of the intact member `index`, which holds `accepted`.
     ///
     /// The share must first have adopted that member's root, ballot and register, where higher.
     pub fn add_report(
@@ -225,6 +225,17 @@ impl<'a> SyncRound<'a> {
         } else {
             SyncStep::Wait
         }
+    }
+
+    /// Returns whether a vote would skip a proposal that the share may have lost, although too few
+    /// members answer for any write. The share then gains nothing by voting, and only serves reads.
+    pub fn is_vote_premature(&self, own: &AcceptorReport) -> bool {
+        let uncovered =
+            self.select_holders(|held| !own.covers_votes(held, &self.collect_votes(held)));
+        let answering_shares = self.placement.get_all_shares().difference(self.silent_shares);
+        !uncovered.is_empty()
+            && !self.has_synced_quorum(uncovered)
+            && !self.placement.quorums.is_write_quorum(answering_shares)
     }
 
     /// Returns the highest proposal that `own` does not cover and k members hold, with those members.

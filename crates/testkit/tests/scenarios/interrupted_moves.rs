@@ -5,16 +5,16 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use truckee_client::Error;
-use truckee_format::{ShareIndex, Version, WriteId};
+use truckee_format::{Ballot, ShareIndex, Version, WriteId};
 use truckee_protocol::{
-    FileRequest, Member, MembershipState, Placement, PlacementCertificate, Refusal, Request,
-    SignedPlacement,
+    FileRequest, ManagerBallot, Member, MembershipState, Placement, PlacementCertificate,
+    PlacementProposal, Refusal, Request, SignedPlacement,
 };
 use truckee_server::ServerOptions;
 use truckee_testkit::{Coalition, Liar, Lie, PowerLoss, SimulatedGrid, Strategy, run_simulation};
 use truckee_transport::Lane;
 
-use crate::old_disks::{kill_servers, start_servers};
+use crate::old_disks::{kill_servers, restore_snapshots, start_servers, take_snapshots};
 use crate::raw_writer::RawWriter;
 use crate::support::{
     KIB, RawManager, assert_contents, assert_shares_sound, create_filled_file, drop_requests,
@@ -269,5 +269,64 @@ fn target_joins_although_another_manager_restarted_its_copy() {
         assert_shares_sound(&file).await;
         assert_eq!(grid.list_holders(&file)[0], decided.target);
         assert_contents(&file, &contents).await;
+    });
+}
+
+#[test]
+fn target_of_an_accepted_candidate_does_not_expire() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, _) = create_filled_file(&grid, 16 * KIB).await;
+        wait_until_current(&file).await;
+        let (manager, holders) = (RawManager::create(&grid, &file), grid.list_holders(&file));
+        let decided = Move::prepare_move(&grid, &manager, holders[0], holders[0]).await;
+        let (client, file_id) = (&manager.client, decided.next.file_id);
+        let ballot = client.key.sign_record(ManagerBallot {
+            file_id,
+            epoch: decided.previous.epoch,
+            ballot: Ballot { counter: 1, writer_id: 1 },
+            manager: client.credential.clone(),
+        });
+        let proposal = PlacementProposal { ballot, placement: decided.next.placement.clone() };
+        let request = FileRequest::ProposePlacement(Box::new(client.key.sign_record(proposal)));
+        for server in holders.iter().map(|server| grid.get_server_id(*server)) {
+            let request = Request::File(file_id, request.clone());
+            client
+                .get_pool()
+                .send(server, Lane::Interactive, request, None)
+                .await
+                .unwrap()
+                .unwrap();
+        }
+        sleep(ServerOptions::default().abandonment_timeout * 3 / 2).await;
+        decided.install_placement(&grid, &manager, holders[1]).await;
+        sleep(HANDOVER_DURATION).await;
+        assert_shares_sound(&reopen_file(&grid, &file).await).await;
+    });
+}
+
+/// Four voters and three members that had missed the move were intact, and only the voters counted.
+#[test]
+fn members_that_missed_a_move_count_in_the_sync_of_its_voters() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, mut contents) = create_filled_file(&grid, 16 * KIB).await;
+        wait_until_current(&file).await;
+        let (manager, holders) = (RawManager::create(&grid, &file), grid.list_holders(&file));
+        let decided = Move::prepare_move(&grid, &manager, holders[0], holders[0]).await;
+        let snapshots = take_snapshots(&grid, &holders[4..7]);
+        kill_servers(&grid, &holders[1..4]);
+        decided.install_placement(&grid, &manager, decided.target).await;
+        sleep(HANDOVER_DURATION).await;
+        write_random_bytes(&grid, &file, &mut contents, 0, KIB).await;
+        sleep(HANDOVER_DURATION).await;
+        kill_servers(&grid, &grid.list_servers());
+        restore_snapshots(&grid, &snapshots);
+        start_servers(&grid, &[&holders[..9], &[decided.target]].concat());
+        sleep(HANDOVER_DURATION).await;
+
+        let file = reopen_file(&grid, &file).await;
+        assert_contents(&file, &contents).await;
+        write_random_bytes(&grid, &file, &mut contents, 0, KIB).await;
     });
 }

@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::sleep;
-use truckee_client::{Error, File};
+use truckee_client::{Edit, Error, File};
 use truckee_format::{SigningKey, Version};
-use truckee_protocol::{DurablePosition, Reply, Request, Role, SignedPosition, SyncStatus};
+use truckee_protocol::{
+    DurablePosition, FileRequest, Reply, Request, Role, SignedPosition, SyncStatus,
+};
 use truckee_testkit::{DiskSnapshot, PowerLoss, SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler, Lane, Outcome};
 
 use crate::support::{
-    assert_contents, assert_shares_sound, create_filled_file, reopen_file, start_grid,
-    wait_until_current,
+    KIB, assert_contents, assert_shares_sound, create_filled_file, drop_requests, reopen_file,
+    start_grid, wait_until_current,
 };
 
 /// The time in which every witness receives and saves a server's position.
@@ -271,5 +273,40 @@ fn running_server_stops_voting_when_shown_a_lost_position() {
 
         grid.start_server(holders[6]);
         assert_contents(&file, FIRST).await;
+    });
+}
+
+/// The old disks voted without the proposal, so the next writer reused a version that had a root.
+#[test]
+fn shares_only_serve_reads_while_an_unfetchable_proposal_has_no_write_quorum() {
+    run_simulation(async {
+        let grid = start_grid(5, 0);
+        let (file, mut contents) = create_filled_file(&grid, 8 * KIB).await;
+        wait_until_current(&file).await;
+        // Servers 0, 5 and 1 are in two racks. Only server 0 receives the root.
+        let snapshots = take_snapshots(&grid, &[2, 3, 4]);
+        kill_servers(&grid, &[8, 9]);
+        drop_requests(&grid, &grid.list_servers()[1..], |it| {
+            matches!(it, FileRequest::Commit { .. })
+        });
+        let client = grid.create_client();
+        let writer = client.open_file(file.get_capability()).await.unwrap();
+        client.process.spawn_task(async move { writer.write(0, vec![1; 4096]).await });
+        sleep(Duration::from_millis(50)).await;
+        client.process.kill_process();
+        kill_servers(&grid, &grid.list_servers());
+        drop_requests(&grid, &grid.list_servers(), |_| false);
+        restore_snapshots(&grid, &snapshots);
+        start_servers(&grid, &[2, 3, 4, 6, 7, 8, 9]);
+        assert_contents(&reopen_file(&grid, &file).await, &contents).await;
+
+        sleep(Duration::from_secs(5)).await;
+        grid.start_server(1);
+        let edit = Edit::new().write(4096, vec![1; 4096]).retry_on_conflict();
+        reopen_file(&grid, &file).await.commit(edit).await.unwrap();
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(5)).await;
+        contents.fill(1);
+        assert_contents(&reopen_file(&grid, &file).await, &contents).await;
     });
 }

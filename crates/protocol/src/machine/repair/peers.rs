@@ -9,8 +9,8 @@ use super::{RepairAction, RepairEvent};
 use crate::machine::Timer;
 use crate::machine::share::ShareHost;
 use crate::{
-    FileRequest, Incarnation, MembershipState, Placement, ServerId, ShareReport, ShareSet,
-    SignedPlacement, SyncRound, SyncState,
+    FileRequest, Incarnation, MembershipState, ServerId, ShareReport, ShareSet, SignedPlacement,
+    SyncRound, SyncState,
 };
 
 /// What the other members of one placement have answered so far.
@@ -118,27 +118,25 @@ impl PeerRound {
         !host.is_synced() || self.reports.values().any(|(_, state)| *state != SyncState::Synced)
     }
 
-    /// Feeds the share's own state and the answers to the sync rule, in which only voters count.
+    /// Feeds the share's own state and the answers to the sync rule.
+    ///
+    /// An intact member that has not voted in the placement counts like a voter that has missed every
+    /// write: any R members meet every write quorum.
     pub(super) fn build_sync_round(&self, host: &impl ShareHost) -> SyncRound<'_> {
-        self.build_sync_round_with(host, ShareReport::has_voted_in)
-    }
-
-    /// Like [`Self::build_sync_round`], where the members that `is_counted` rejects abstain.
-    pub(super) fn build_sync_round_with(
-        &self,
-        host: &impl ShareHost,
-        is_counted: fn(&ShareReport, &Placement, ShareIndex) -> bool,
-    ) -> SyncRound<'_> {
+        let is_intact = |report: &ShareReport, index| {
+            report.has_voted_in(&self.placement, index)
+                || report.is_non_voter_in(&self.placement, index)
+        };
         let mut round = SyncRound::new(&self.placement, self.live_shares, host.get_sync_state());
         let own_index = self.find_own_index(host);
         round.add_abstainers(self.get_answered_shares().union(own_index.into_iter().collect()));
         if let Some(index) = own_index
-            && is_counted(&host.build_report(), &self.placement, index)
+            && is_intact(&host.build_report(), index)
         {
             round.add_own_share(index);
         }
         for (index, (report, state)) in &self.reports {
-            if is_counted(report, &self.placement, *index) {
+            if is_intact(report, *index) {
                 round.add_report(*index, *state, report.acceptor.accepted.clone());
                 round.add_fast_votes(*index, report.acceptor.fast_votes.clone());
             }

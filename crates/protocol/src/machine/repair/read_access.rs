@@ -3,8 +3,6 @@
 //! Two racks can leave fewer than the W members that a handover needs. A read needs less: only the
 //! versions that the previous placement has made visible. docs/moves.md has the argument.
 
-use truckee_format::ShareIndex;
-
 use super::PeerRound;
 use crate::machine::share::{ReadAccess, ShareHost};
 use crate::{Placement, ShareReport, ShareSet, Takeover, get_root_version};
@@ -49,11 +47,6 @@ pub(super) fn judge_current_members(round: &PeerRound, takeover: &Takeover) -> O
 }
 
 /// Returns whether an unsynced share has every root that it may have lost in its own placement.
-/// Joining members record roots too, so here they count like voters.
 pub(super) fn has_synced_roots(host: &impl ShareHost, round: &PeerRound) -> bool {
-    let is_intact = |report: &ShareReport, placement: &Placement, index: ShareIndex| {
-        report.has_voted_in(placement, index) || report.is_non_voter_in(placement, index)
-    };
-    round.build_sync_round_with(host, is_intact).has_quorum()
-        && select_pending_holders(round).is_empty()
+    round.build_sync_round(host).has_quorum() && select_pending_holders(round).is_empty()
 }

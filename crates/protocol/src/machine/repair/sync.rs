@@ -7,8 +7,8 @@ use truckee_format::SignedProposal;
 use super::{
     InspectionMachine, PeerRound, RepairAction, RepairEvent, RepairMachine, RepairOutcome,
 };
-use crate::machine::share::ShareHost;
-use crate::{ShareSet, SyncStep};
+use crate::machine::share::{ReadAccess, ReadGrant, ShareHost};
+use crate::{MembershipState, ShareSet, SyncStep};
 
 /// Adopts the proposals that [`crate::SyncRound`] demands, one at a time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -118,7 +118,15 @@ impl RepairMachine for SyncMachine {
         event: RepairEvent,
         actions: &mut Vec<RepairAction>,
     ) -> Result<(), H::Error> {
-        let outcome = self.advance_sync(host, event, actions)?;
+        let mut outcome = self.advance_sync(host, event, actions)?;
+        if let (Some(RepairOutcome::Done), Phase::Adopting(peers, _)) = (outcome, &self.phase)
+            && peers.build_sync_round(host).is_vote_premature(&host.build_acceptor_report())
+            && host.get_membership_state() == MembershipState::Voting
+        {
+            let (epoch, boot_id) = (peers.placement.epoch, self.boot_id);
+            host.set_read_grant(ReadGrant { epoch, boot_id, access: ReadAccess::Full });
+            outcome = Some(RepairOutcome::TooFewPeers);
+        }
         if outcome == Some(RepairOutcome::Done) {
             host.get_machine().finish_sync(self.boot_id)?;
         }
