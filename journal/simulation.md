@@ -190,6 +190,17 @@ leases, claim wire version 1, and coordinate recoveries of any proposal with rea
 writer at the instant of its acknowledgement, and may cut the servers' power with it. In 800 seeds that happened 381 times,
 and 332 versions got a certified root.
 
+| Unsafe variant | Failing seeds of 400 | Caught by |
+|---|---|---|
+| W acceptances decide a fast proposal | about 60 | The ledger |
+| Exclusion ignores confirmations | 8 | The history: stale reads, and two winners of a version |
+| A certificate's signatures are not verified | 1 | The ledger |
+
+The unchanged code failed two of those 400, under tolerable faults. A client had died while acquiring a lease, and left it on
+two honest servers. With two liars, writes then failed as unavailable for the lease's 12 s. A dead holder blocks them for as
+long by design, and two refusals cannot be believed, so the new check was wrong. It now accepts a failure in which a reliable
+server names a lease.
+
 ## Healing without an operator
 
 The managed simulation used to undo all drains after the faults, and to mark servers lost for any file that was unhealthy
@@ -201,6 +212,6 @@ action remains before the second check: a restart of the managers, which clears 
 Under tolerable faults it also withheld any drain that would raise W. Those drains now run. Reads must still all succeed. A
 write may fail only if a placement of its own file has fewer than W reliable members, as four racks with two liars do.
 
-Managed seeds 920 and 5017 failed with "no space" at the first write after the faults. A server reports a full disk until
+Managed seed 920 failed with "no space" at the first write after the faults. A server reports a full disk until
 its next checkpoint succeeds, which it tries once a second, and this check came 0.5 s after the disks were freed. The managed
 simulation now allows the 6 s that the plain one always has.

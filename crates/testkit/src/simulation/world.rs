@@ -13,7 +13,8 @@ use tokio::time::Instant;
 use truckee_checker::{Level, Recorder, Step, WriteHandle, WriteOutcome};
 use truckee_client::{Capability, ClientOptions, Error, File, PendingWrite, WriteReceipt};
 use truckee_format::FileId;
-use truckee_protocol::Quorums;
+use truckee_protocol::{Quorums, Refusal};
+use truckee_quorum::Failure;
 
 use super::losses::Restoration;
 use super::observer::Observer;
@@ -212,8 +213,22 @@ impl World {
     ) -> anyhow::Result<()> {
         match self.check_availability(result) {
             Err(_) if !self.can_spare_servers(file_id, self.unreliable_servers.clone()) => Ok(()),
+            Err(_) if result.as_ref().is_err_and(|error| self.is_refused_for_lease(error)) => {
+                Ok(())
+            }
             result => result,
         }
+    }
+
+    /// Returns whether a reliable server has refused because of a lease. A client that dies while it
+    /// acquires one can leave it on at most f servers, which no other client can tell from liars.
+    fn is_refused_for_lease(&self, error: &Error) -> bool {
+        let Error::Unavailable(cause) = error else { return false };
+        let roster = self.grid.get_roster();
+        cause.failures.iter().any(|(name, failure)| {
+            matches!(failure, Failure::Refused(Refusal::Leased(_)))
+                && self.unreliable_servers.iter().all(|it| roster.servers[*it].name != *name)
+        })
     }
 
     /// Returns whether each placement so far of `file_id`, or of any file, has W members outside `servers`.
