@@ -85,7 +85,12 @@ impl DirectoryMove {
             directory = start.with_shared(location.parent);
             let entry =
                 directory.read_settled_tree(Some(id), |tree| tree.get_entry(&location.name));
-            let Some(entry) = entry.await?.filter(|entry| entry.file_id == file_id) else { break };
+            let entry = match entry.await {
+                // The directory has left a parent that is purged since.
+                Err(error) if error.is_deleted() => None,
+                result => result?,
+            };
+            let Some(entry) = entry.filter(|entry| entry.file_id == file_id) else { break };
             if directory.get_file_id() == self.parent.get_file_id()
                 && location.name == self.entry.name
             {

@@ -185,3 +185,21 @@ fn writes_keep_attributes_and_refuse_a_directory() {
         assert_eq!(list_names(&fixture.root).await, ["file"]);
     });
 }
+
+#[test]
+fn a_directory_moves_into_one_whose_former_parent_is_purged() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (root, (_client, other_root)) =
+            (&fixture.root, fixture.connect_client(LONG_RETENTION).await);
+        let former_parent = create_directory(root, "former").await;
+        create_directory(&former_parent, "shots").await;
+        create_directory(root, "moved").await;
+        let destination = open_path(&other_root, "former/shots").await;
+        former_parent.rename_entry(b"shots", root, b"shots", Any).await.unwrap();
+        root.remove_directory(b"former").await.unwrap();
+        assert_eq!(purge_trash(root).await, 1);
+        other_root.rename_entry(b"moved", &destination, b"moved", Any).await.unwrap();
+        assert_eq!(list_names(&destination).await, ["moved"]);
+    });
+}
