@@ -98,7 +98,12 @@ impl Volume {
             return Err(Errno::EAGAIN.into());
         }
         if data.is_empty() {
-            // This reply lowers the size to `offset`, which voids the short read before it.
+            // This reply lowers the size to `offset`, which voids the short read before it. A failed
+            // readahead changes no size, whichever reply arrives first.
+            let size = open_file.session.get_page_cache_size(open_file.node.number);
+            if u64::from(length) > procfs::page_size() && size.is_some_and(|size| size < offset) {
+                return Err(Errno::EAGAIN.into());
+            }
             open_file.session.wait_for_short_reads().await;
         }
         open_file.base.record_read(offset, data.len(), content_id, open_file.session.get_size());

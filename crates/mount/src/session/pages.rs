@@ -306,6 +306,11 @@ impl Session {
         Ok(())
     }
 
+    /// Returns the size of the version whose pages `inode` caches.
+    pub(crate) fn get_page_cache_size(&self, inode: INodeNo) -> Option<u64> {
+        Some(self.state.lock().pages.get(&inode)?.revision.size)
+    }
+
     pub(crate) fn has_pages(&self, inode: INodeNo) -> bool {
         self.state.lock().pages.contains_key(&inode)
     }
