@@ -2,75 +2,126 @@
 
 ## Problem
 
-Quorum protocols fail on schedules that tests rarely produce. The check had to run the production
-rules, cover moves, creation, deletion and lost servers, fit in a test run, and be shown to fail.
+Quorum protocols fail on schedules that tests rarely produce. The check has to run the production
+rules, cover moves, restarts and liars, fit in a test run, and be shown to fail.
+
+The first model kept each server in a few bytes and called only the pure predicates. It had its own
+copies of who may vote, applying a root, adoption and release. Its fetches also never failed while k
+servers had the blocks, which hid two stale reads (below).
 
 ## The model
 
-`crates/model` keeps each server's state in a few bytes. For every decision it builds real records and
-calls `Acceptor`, `Takeover`, `Quorums`, `PlacementRegister` or `ShareReport::has_voted_in`. The sequence
-of rounds in the client, server and manager is rewritten in the model, so only the simulator tests that code.
+`crates/model` now stores the product's machines and `MemoryShare` values in its states. Its drivers turn
+responses into events and actions into requests. It supplies the network, the disks, block transfers and faults.
 
-A request and its reply are one step, and any signed record may reach any server later without a reply.
-That covers loss and reordering with no message set in the state. Liars keep no state: they acknowledge
-everything and replay any signed record.
+- A request and its reply are one step. Any request with a signed record may also reach any server later,
+  with no reply and so with no sync. That covers loss and reordering, and gives power losses unsynced
+  roots and votes to take back.
+- Liars keep no state. They grant every vote, and build reports from up to three signed requests. A lying
+  coordinator is the real recovery machine, fed with invented reports.
+- Freshness is an invariant: after each change, the real reader machine runs on the current answers,
+  those with the least evidence first. Reader processes add reads that overlap other steps.
+- Progress is checked at the end of each random run. Clients die and some servers go silent. Then moves
+  must finish, a read must return without a writer, and a write must commit without a recovery.
 
-The explorer is our own. All state that names a server lies in one struct, so the sum of those structs'
-hashes is a fingerprint up to symmetry, with no sorting. Fingerprints have 64 bits.
+Symmetry was the hard part, because a machine's fields are private and name share indexes.
+
+| Option | Verdict |
+|---|---|
+| None | Up to 5,040 times the states on 2-of-8 |
+| A `permute` method on each machine | Test-only code in the product, which each new field would break silently |
+| Hash the replies in place of the machine | Assumes that their order is irrelevant, which is false for the reader |
+| Replay the round's inputs with permuted senders, and hash the result | Chosen. It assumes only that no rule favours an index |
+
+Each driver is a pure function, so the exhaustive search caches its results by hash. It also lets a liar
+cast a vote before any other step, which cut `race` from 76,818 states to 21,954. It limits a lie to one
+request, runs one repair at a time without interleaving, and delivers only refusals that carry
+information. Random runs have none of these bounds. Fingerprints have 64 bits.
 
 ```sh
-cargo nextest run -p truckee-model
-cargo run --release -p truckee-model -- exhaustive   # also the four large scenarios
-cargo run --release -p truckee-model -- random       # a million seeds for each grid
+cargo nextest run -p truckee-model                   # about 2 CPU-minutes
+cargo run --release -p truckee-model -- exhaustive NAME...
+cargo run --release -p truckee-model -- random       # 100,000 seeds for each family
 cargo run --release -p truckee-model -- mutations    # add a name to print its counterexample
 ```
 
-| Exhaustive scenario | Grid | States | In the tests |
+## Exhaustive searches
+
+1-of-6 is the smallest valid placement with fast proposals and a liar, but its F equals W. 2-of-8 is the
+smallest with F > W. Without the rack rule, 2-of-4 has that shape too: W = R = 3, F = 4, X = 2. Every grid
+but 1-of-3 has one liar, and bodies are fast unless the name or the grid says otherwise.
+
+| In the tests | Grid | States | Long mode only | Grid | States |
+|---|---|---|---|---|---|
+| `race` | 2-of-4 | 21,954 | `recovery-and-race` | 2-of-4 | 3,007,689 |
+| `race-1-of-6` | 1-of-6 | 103,510 | `recovery-2-of-8` | 2-of-8 | 1,055,003 |
+| `classic-race` | 2-of-4 | 25,592 | `move-with-liar` | 2-of-4 | 1,647,751 |
+| `mixed-race` | 2-of-4 | 28,912 | `classic-move` | 1-of-3 | 938,347 |
+| `read` | 2-of-4 | 306,119 | `retries` | 2-of-4 | 438,140 |
+| `classic-read` | 2-of-4 | 4,043 | `mixed-retries` | 2-of-4 | 968,620 |
+| `write-2-of-8` | 2-of-8 | 7,634 | `three-writers` | 1-of-3 | 446,715 |
+| `own-read` | 1-of-3 | 259,674 | `wipe-and-loss` | 2-of-5, classic | 559,654 |
+| `honest-recovery` | 2-of-4 | 10,401 | `classic-versions-and-read` | 2-of-4 | 64,700 |
+| `forged-recovery` | 1-of-3 | 384,718 | | | |
+| `deletion` | 1-of-3 | 8,482 | | | |
+| `wipe` | 1-of-3 | 6,633 | | | |
+| `move` | 1-of-3 | 273,364 | | | |
+| `managers` | 2-of-5 | 16,079 | | | |
+| `power-loss` | 2-of-4 | 31,069 | | | |
+| `rollback-1-of-6` | 1-of-6 | 11,692 | | | |
+| `classic-rollback` | 2-of-5 | 56,465 | | | |
+
+The counts with moves or restarts predate fixes 8 and 9. Five long scenarios were stopped after at most a few
+CPU-minutes each, with no violation so far: `race-2-of-8`, `read-2-of-8`, `rollback-2-of-8`, `own-read-with-liar`
+and `recovery-and-read`. `classic-move-1-of-4` and `undetected-rollbacks` have not been completed either.
+Real machines have many more states than the first model's integers, so several grids are smaller than its were.
+
+## Random runs
+
+They combine up to three writers with fast, classic or mixed bodies, readers, honest and lying coordinators,
+three managers, two moves in sequence, liars, wipes and losses. Each run draws its own skewed weights, runs one
+task at a time in bursts, stalls tasks, and may cut servers off from their peers.
+
+| Family | Seeds in the tests | Longest run: seeds | Steps |
 |---|---|---|---|
-| `race` | 1-of-4 | 251,166 | yes |
-| `race-with-liar` | 2-of-5, f = 1 | 134,289 | yes |
-| `creation-and-deletion` | 1-of-4 | 70,541 | yes |
-| `read-with-liar` | 2-of-5, f = 1 | 1,107,197 | yes |
-| `wipe-and-loss` | 2-of-5, f = 1 | 616,070 | yes |
-| `move` | 1-of-4 | 1,726,722 | yes |
-| `managers-with-liar` | 2-of-5, f = 1 | 2,893,980 | yes |
-| `three-writers` | 1-of-4 | 5,790,384 | no |
-| `move-with-liar` | 2-of-5, f = 1 | 14,668,014 | no |
-| `retries-with-liar` | 2-of-5, f = 1 | 18,489,281 | no |
-| `move-after-loss` | 1-of-4 | 47,167,062 | no |
-
-Two writers racing during a move did not finish in seven minutes, even on 1-of-4, so only random runs
-cover that. Racing managers took 33 million states until the handover was left out of their scenario.
-
-Random runs combine up to three writers, a reader, three managers, two moves in sequence, liars, wipes
-and losses. No property failed in 400,000 seeds for each of 4, 5 and 10 racks (over 80 million steps each),
-or in a million on grids of four to seven shares (117 million steps).
-
-Each run draws its own skewed weights and runs one process at a time in bursts. Even so, 10,000 seeds for
-each 3-of-10 grid caught only 23 of the 31 mutations, and six of the eight misses were in moves. The small
-grids caught two more. Scenarios made for one mutation are far more sensitive, so the tests also run each
-of those unmutated, on four times the seeds that caught the mutation.
+| 3-of-10 on 10 racks | 4,000 | 12,000 | 9.3 million |
+| 3-of-10 on 5 racks | 2,000 | | |
+| 3-of-10 on 4 racks | 2,000 | 3,000 | 2.2 million |
+| 4 to 8 shares | 6,000 | | |
+| Power losses, on all of those | 3,000 | 50,000 | 32 million |
+| Rollbacks, on all of those | 3,000 | 50,000 | 32 million |
+| Dead writers, then three of ten servers silent | 4,000 | 50,000 | 9.6 million |
+| Two of 4 to 9 racks fail during a drain | 2,000 | 8,000 | 3.1 million |
 
 ## Mutations
 
-Each is caught in its own scenario of four to seven shares within 8,200 seeds. The table names the first property
-to fail.
+Each of the 53 alters a machine's inputs or outputs, and is caught in its own scenario within 1,500 seeds.
+The tests also run that scenario unmutated, on twice as many seeds.
 
-| Property | Mutations |
+| First property to fail | Mutations |
 |---|---|
-| Freshness | W - 1; R - 1; acknowledgement at W - 1 commits; a target counts itself, or another target; an abstainer counts as a voter; handover at R installations, or before installation; a continuing member skips the handover; a quorum mixes epochs |
-| Linearizability | no write-back |
-| Single winner | equal ballots; two proposals under one ballot; takeover picks the lowest ballot, discards for missing blocks, or counts a silent or a wiped holder as a non-holder; a writer other than the creator skips the promise |
-| Durability | accepting without raising `promised`, or without the parent; takeover discards at R - 1, or counts a holder that has applied the proposal, or its successor in the next epoch, as a non-holder; a wiped share votes; handover skips the proposal, or the ballot; release at the applied version |
+| Freshness | W - 1; R - 1; F = 7 and R = 5 on 3-of-10; acknowledgement at W - 1 commits; acceptances counted across ballots or epochs; adoption counted as an acceptance; a recovery promise that ignores its origin; readers that ignore proposals; own reads that ignore a repeated body; rules chosen by the ballot; a wiped share votes; a successor's denial; a read-only share commits; 7 of the handover; 7 of restarts |
+| Linearizability | no write-back of a classic root, or of a certified one; an unsynced root counts toward it |
+| Single winner | a takeover discards at R - 1, for missing blocks, or for a silent holder; R - 1 in a handover; a sync skips the ballot |
+| Durability | equal ballots; two proposals under one ballot; accepting without a promise or the parent; the lowest ballot wins; a denial by an applied or a wiped holder; a second writer skips the promise; release at the applied version |
 | Rejection is final | conflict on preemption; refusal after the proposal was sent |
-| Single placement | a manager ignores the register |
+| Single placement | a manager or a sync ignores the register |
 | Deletion is final | a write follows a deletion |
 | Progress | catch-up ignores former members |
 
-## What the check changed
+Fast bodies make the search more sensitive, because a version is visible as soon as it is decided. A handover
+that skips the proposal survived 3,000 seeds with classic bodies, and under 100 with fast ones.
 
-The promise, proposal, commit, register and handover rules, and the creator's ballot 0, had no safety
-violation. These rules around them were wrong or missing.
+## Two choices that the model checked
+
+**Readers wait for a root, and a client's reads ignore its own first proposal.** No property failed. Only
+that client can make a decision under its ballot visible, and a rival's decision shows under the rival's ballot.
+The restriction to a first proposal is necessary: `OwnReadsIgnoreRepeatedBody` gives a stale read.
+
+**The body is marked fast, not the ballot.** No property failed with both kinds racing for one version.
+Deciding another writer's fast body at W acceptances, as a classic ballot would, gives a stale read (`BallotChoosesRules`).
+
+## What the check changed
 
 1. **Recovery needed every survivor.** With fewer than W servers live, one wiped share blocked a move for
    good (4 racks, seed 105). The progress property failed on it. Now lost shares count toward W, with at
@@ -86,17 +137,30 @@ violation. These rules around them were wrong or missing.
    (`ReleaseAtAppliedVersion`).
 5. **Catch-up must be able to fetch from former members.** A member votes as soon as it has the root, so
    moving m shares can leave only W - m holders in the new placement (`CatchUpIgnoresFormerMembers`).
-
-Rules 2 to 5 belong to the client and the server. The model states them; it does not test that code.
+6. **A failed fetch is no evidence.** A share with a detected rollback counted itself among the R shares
+   that lack a proposal, so it voted after one failed fetch. With f liars, readers then excluded an
+   acknowledged fast write (`rollback-1-of-6`).
+7. **A joiner is as suspect as its reporters.** The same happened in a handover with a rolled-back former member.
+8. **A late joiner needs only f + 1 voters.** After a move of three shares, the old members showed a confirmation
+   with fewer than k holders, and the new ones had 5 voters, not R. Writes stayed blocked (dead writers, seed 1902).
+9. **A restarted joiner must keep its round open until the sync rule decides.** It stopped at a bare quorum,
+   and failed on every attempt with the same order of replies.
 
 ## Limits
 
+- The manager's two rounds, the dispatch of requests, catch-up and fetches are not machines. The model
+  sequences them itself, so rules 2, 3 and 5 are tested in the product only by the simulation.
 - Lost plus lying servers must number at most W - k. With three lost and two lying in ten racks, a takeover
   that hears every survivor discards a complete write. A test shows it, as another does for three liars.
-- A handover with fewer than R + k - 1 intact members waits if it meets an unfinished write with fewer than
-  k holders, until the absent members are marked lost.
-- Not modelled: the retention of old versions and roots, staging, revoked managers, the authority's
-  tombstone, stale rosters, and a server that is marked lost but still answers.
+- Undetected old disks hide a fast write without a root sooner than one with a root: on 2-of-7, two suffice
+  in place of three. A test shows it.
+- A handover with fewer than R + k - 1 intact members waits if it meets an unfinished classic write with fewer
+  than k holders, until the absent members are marked lost.
+- Catch-up asks only the last two placements. The progress check assumes that no second move is decided
+  before k members of the first have the data.
+- Not modelled: leases, full disks, peers of release 0.1, shared read rounds, signature and certificate checks,
+  fork alarms, a crash between two log records of one request, the retention of old versions and roots, staging,
+  revoked managers, the authority's tombstone, stale rosters, and a server that is marked lost but still answers.
 
 ## The history checker
 

@@ -109,6 +109,6 @@ pub enum Mutation {
     SyncSkipsConfirmation,
     /// A joining share that has seen fewer than W installations counts toward a full write-back.
     ReadOnlyShareCommits,
-    /// A joining share answers reads after the reports of R - 1 previous members.
-    ReadAccessBelowReadQuorum,
+    /// The reports of R - 1 previous members suffice for read access, and for exclusion in a handover.
+    SmallerHandoverReadQuorum,
 }

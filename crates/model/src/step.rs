@@ -81,6 +81,9 @@ impl Model {
             Some(MembershipState::Joining | MembershipState::Voting) => {
                 !self.is_voting(state, server)
             }
+            Some(MembershipState::Target) => {
+                state.get_share(server).is_some_and(|share| !share.is_synced())
+            }
             Some(MembershipState::Retired) => self.scenario.has_release,
             _ => false,
         }

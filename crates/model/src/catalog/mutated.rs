@@ -55,7 +55,7 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
             read_count: 40,
             ..add_move(&[0, 1, 2], add_creator(12, build_grid(1, 4, 0)))
         },
-        HandoverAtReadQuorum | ReadAccessBelowReadQuorum => {
+        HandoverAtReadQuorum | SmallerHandoverReadQuorum => {
             add_move(&[0, 1], add_creator(6, build_grid(1, 4, 0)))
         }
         ReleaseAtAppliedVersion | AbstainerCountsAsVoter => Scenario {

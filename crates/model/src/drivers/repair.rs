@@ -109,7 +109,7 @@ impl RepairDriver {
                     {
                         *previous = replace_quorums(previous, |quorums| match mutation {
                             Mutation::HandoverAtReadQuorum => quorums.write = quorums.read,
-                            Mutation::ReadAccessBelowReadQuorum => quorums.read -= 1,
+                            Mutation::SmallerHandoverReadQuorum => quorums.read -= 1,
                             _ => {}
                         });
                     }
