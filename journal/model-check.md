@@ -100,7 +100,7 @@ The tests also run that scenario unmutated, on twice as many seeds.
 
 | First property to fail | Mutations |
 |---|---|
-| Freshness | W - 1; R - 1; F = 7 and R = 5 on 3-of-10; acknowledgement at W - 1 commits; acceptances counted across ballots or epochs; adoption counted as an acceptance; a recovery promise that ignores its origin; readers that ignore proposals; own reads that ignore a repeated body; rules chosen by the ballot; a wiped share votes; a successor's denial; a read-only share commits; 7 of the handover; 7 of restarts |
+| Freshness | W - 1; R - 1; F = 7 and R = 5 on 3-of-10; acknowledgement at W - 1 commits; acceptances counted across ballots or epochs; adoption counted as an acceptance; a recovery promise that ignores its origin; readers that ignore proposals; own reads that ignore a repeated body; rules chosen by the ballot; a wiped share votes; a successor's denial; a read-only share commits; 8 of the handover; 7 of restarts |
 | Linearizability | no write-back of a classic root, or of a certified one; an unsynced root counts toward it |
 | Single winner | a takeover discards at R - 1, for missing blocks, or for a silent holder; R - 1 in a handover; a sync skips the ballot |
 | Durability | equal ballots; two proposals under one ballot; accepting without a promise or the parent; the lowest ballot wins; a denial by an applied or a wiped holder; a second writer skips the promise; release at the applied version |
