@@ -9,6 +9,7 @@ use crate::checksum::{
 };
 use crate::disk::{PAGE_BYTES, SECTOR_BYTES};
 use crate::space::Extent;
+use crate::tree::{StoredTile, Tile};
 
 /// The bytes of a block's frame, kind and stamp.
 const BLOCK_OVERHEAD_BYTES: usize = FRAME_OVERHEAD_BYTES + 9;
@@ -136,4 +137,30 @@ pub fn find_blocks(bytes: &[u8]) -> Vec<FoundBlock> {
         Some(FoundBlock { kind, offset: offset as u64, length, stamp, file_id })
     };
     (0..bytes.len()).step_by(SECTOR_BYTES).filter_map(find_block).collect()
+}
+
+/// Returns the file of `block`, a header or a tile that [`find_blocks`] has found in `bytes`.
+///
+/// A tile names no file, so this follows its top hash through its ancestors to a header. It returns
+/// `None` if one of those is damaged or not written yet.
+pub fn find_block_owner(bytes: &[u8], block: FoundBlock) -> Option<FileId> {
+    let blocks = find_blocks(bytes);
+    let get_content = |block: &FoundBlock| {
+        &bytes[block.offset as usize..][BLOCK_OVERHEAD_BYTES..block.length as usize]
+    };
+    let is_tile = |block: &FoundBlock| matches!(block.kind, BlockKind::Tile | BlockKind::UpperTile);
+    let find_parent = |child: &FoundBlock| {
+        // A block does not record the height of its tile.
+        (1..=6).rev().filter(|_| is_tile(child)).find_map(|height| {
+            let stored = StoredTile::try_from_slice(get_content(child)).ok()?;
+            let hash = Tile::from_stored(height, stored).get_top_hash();
+            blocks.iter().copied().find(|parent| {
+                (is_tile(parent) || parent.kind == BlockKind::Header)
+                    && !hash.is_hole()
+                    && get_content(parent).windows(hash.0.len()).any(|window| window == hash.0)
+            })
+        })
+    };
+    let ancestors = std::iter::successors(Some(block), find_parent);
+    ancestors.take(blocks.len()).find_map(|ancestor| ancestor.file_id)
 }

@@ -26,7 +26,7 @@ mod space;
 mod store;
 mod tree;
 
-pub use block::{BlockKind, FoundBlock, find_blocks};
+pub use block::{BlockKind, FoundBlock, find_block_owner, find_blocks};
 pub use disk::{
     DirectIo, DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, FileSystemDisk, IoEngine,
     IoOptions, IoPriority,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use truckee_store::{BlockKind, Disk, FoundBlock, MemoryDisk, find_blocks};
+use truckee_store::{BlockKind, Disk, FoundBlock, MemoryDisk, find_block_owner, find_blocks};
 
 pub(crate) const PAGE_BYTES: u64 = 4096;
 const SECTOR_BYTES: u64 = 512;
@@ -31,19 +31,25 @@ pub(crate) struct BitFlip {
 #[derive(Clone, Default)]
 pub(crate) struct RotTracker(Arc<Mutex<Vec<BitFlip>>>);
 
-fn list_blocks(disk: &MemoryDisk) -> Vec<FoundBlock> {
+fn read_metadata(disk: &MemoryDisk) -> Vec<u8> {
     let Ok(file) = disk.open_file(METADATA_PATH) else { return Vec::new() };
     let mut bytes = vec![0; file.get_length().expect("the file was just opened") as usize];
     file.read_at(0, &mut bytes).expect("the file was just opened");
-    find_blocks(&bytes)
+    bytes
+}
+
+fn add_file_id(metadata: &[u8], block: FoundBlock) -> FoundBlock {
+    FoundBlock { file_id: find_block_owner(metadata, block), ..block }
 }
 
 impl RotTracker {
     /// Flips a bit in a tile of `disk`, if it has one. `choice` selects the tile and the bit.
     pub(crate) fn flip_tile_bit(&self, disk: &MemoryDisk, choice: u64) -> Option<BitFlip> {
-        let mut tiles = list_blocks(disk);
+        let metadata = read_metadata(disk);
+        let mut tiles = find_blocks(&metadata);
         tiles.retain(|block| matches!(block.kind, BlockKind::Tile | BlockKind::UpperTile));
         let tile = *tiles.get((choice >> 16) as usize % tiles.len().max(1))?;
+        let tile = add_file_id(&metadata, tile);
         let offset = tile.offset + choice % tile.length;
         disk.corrupt_byte(METADATA_PATH, offset);
         Some(self.record_flip(disk, METADATA_PATH.into(), offset, Some(tile)))
@@ -64,12 +70,12 @@ impl RotTracker {
         disk: &MemoryDisk,
         selects_path: impl Fn(&str) -> bool,
     ) -> Option<BitFlip> {
-        let mut blocks = list_blocks(disk).into_iter();
+        let metadata = read_metadata(disk);
         let (path, offset) = disk.corrupt_random_byte(selects_path)?;
-        let block = blocks.find(|block| {
+        let block = find_blocks(&metadata).into_iter().find(|block| {
             path == METADATA_PATH && (block.offset..block.offset + block.length).contains(&offset)
         });
-        Some(self.record_flip(disk, path, offset, block))
+        Some(self.record_flip(disk, path, offset, block.map(|block| add_file_id(&metadata, block))))
     }
 
     fn record_flip(

@@ -13,6 +13,6 @@ pub(crate) use geometry::{Geometry, Location, MAX_GROUP_LEVEL};
 pub(crate) use graft::{Editor, GROUP_MEMORY_BYTES, GroupHashes};
 pub(crate) use group::{DirtyGroup, Slot, list_source_extents};
 pub(crate) use link::{Content, Link, StoredTree, Tree};
-pub(crate) use tile::Tile;
+pub(crate) use tile::{StoredTile, Tile};
 pub(crate) use view::TreeReader;
 pub use view::TreeView;

@@ -93,6 +93,28 @@ async fn read_reports_a_rotten_tile() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn tiles_of_every_tier_are_traced_to_their_file() {
+    let (disk, running, _share) = start_store();
+    let file_ids = [1, 2].map(build_file_id);
+    for (tag, file_id) in (1..).zip(file_ids) {
+        let range = SegmentRange::new(0, 1 << 20);
+        let edit = Content::default().build_edit(file_id, range, [0, range.end - 1], tag);
+        apply_candidate(&running.create_share(file_id), edit);
+    }
+    running.checkpoint_all().await;
+    let file = disk.open_file(METADATA_PATH).unwrap();
+    let mut bytes = vec![0; file.get_length().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    for (kind, tile_count) in [(BlockKind::Tile, 4), (BlockKind::UpperTile, 2)] {
+        let tiles = list_blocks(&disk, kind).into_iter();
+        let mut owners: Vec<_> =
+            tiles.map(|tile| truckee_store::find_block_owner(&bytes, tile)).collect();
+        owners.sort();
+        assert_eq!(owners, file_ids.map(|file_id| vec![Some(file_id); tile_count]).concat());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn corrupt_header_is_lost_state_until_removal() {
     let (disk, mut running, share) = start_store();
     apply_candidate(&share, Content::default().build_write(0, 2));

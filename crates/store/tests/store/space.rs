@@ -199,3 +199,27 @@ async fn small_files_need_no_inodes_and_little_space() {
     running.checkpoint_all().await;
     assert!((disk.get_allocated_bytes() - initial_bytes) / 200 < 4400);
 }
+
+#[tokio::test(start_paused = true)]
+async fn quiet_store_issues_one_checkpoint_write_at_a_time() {
+    const EDIT_COUNT: usize = 20;
+    let (disk, running, share) = start_store();
+    let mut content = apply_candidate(&share, Content::default().build_write(0, 320));
+    running.checkpoint_all().await;
+    for segment in (0..).step_by(16).take(EDIT_COUNT) {
+        content = apply_candidate(&share, content.build_write(segment, segment + 1));
+    }
+    running.sync_share(&share).await;
+    let mut bytes_per_millisecond = Vec::new();
+    for _ in 0..10_000 {
+        let initial_bytes = disk.get_counters().written_bytes;
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        bytes_per_millisecond.push(disk.get_counters().written_bytes - initial_bytes);
+    }
+    // This drops the log's end mark. The checkpoint writes its slots before its blocks.
+    bytes_per_millisecond.retain(|bytes| *bytes >= SLOT_BYTES);
+    assert!(
+        bytes_per_millisecond.starts_with(&[SLOT_BYTES; EDIT_COUNT]),
+        "{bytes_per_millisecond:?}"
+    );
+}

@@ -50,7 +50,8 @@ impl World {
         }
         // A rotten tile must heal in place, unless a restart replays the log over it.
         flip.block.is_some_and(|block| match block.kind {
-            BlockKind::Header => block.file_id == Some(file.capability.get_file_id()),
+            _ if block.file_id.is_some_and(|owner| owner != file.capability.get_file_id()) => false,
+            BlockKind::Header => true,
             BlockKind::Tile => first_read_time <= self.grid.get_start_time(server),
             BlockKind::UpperTile => {
                 first_read_time <= self.grid.get_start_time(server)
