@@ -86,6 +86,7 @@ async fn run_dying_writer(
 /// Returns the number of rack pairs, modulo which `pair_index` is taken.
 async fn run_case(
     rack_count: usize,
+    old_server_count: usize,
     phase: Phase,
     reached_count: usize,
     pair_index: usize,
@@ -95,6 +96,10 @@ async fn run_case(
     let mut random = grid.fork_generator();
     let (file, old_contents) = create_filled_file(&grid, FILE_BYTES).await;
     let holders = grid.list_holders(&file);
+    if old_server_count > 0 {
+        holders[..old_server_count].iter().for_each(|server| grid.start_old_server(*server));
+        wait_until_current(&file).await;
+    }
     let labels: Vec<_> = holders.iter().map(|server| grid.get_rack(*server)).collect();
     let quorums =
         Quorums::compute(&file.get_encoding(), labels.iter().map(|rack| &**rack)).unwrap();
@@ -124,23 +129,20 @@ async fn run_case(
     }
 
     let (encoding, progress) = (file.get_encoding(), (phase, reached_count));
-    let is_fast = quorums.supports_fast_proposals(&encoding);
-    let deciding_count = if is_fast { quorums.get_fast_quorum(&encoding) } else { write_quorum };
-    let is_decided = match phase {
-        Phase::Confirm => reached_count == write_quorum,
-        _ => progress >= (Phase::Propose, deciding_count),
-    };
-    let was_proposed = progress > (Phase::Propose, 0);
-    // A classic version is visible only if its root was sent, and acknowledged once W shares have it.
-    let (may_be_visible, may_be_acknowledged) = match is_fast {
-        true => (was_proposed, is_decided),
+    let is_fast = old_server_count == 0 && quorums.supports_fast_proposals(&encoding);
+    // No server lies, so the reports can never exclude a proposal that W shares hold.
+    let is_complete = progress >= (Phase::Propose, write_quorum);
+    let is_decodable = progress >= (Phase::Propose, encoding.needed_shares());
+    // A classic version is visible only if its root was sent, and certainly once W shares have it.
+    let (may_be_visible, must_be_visible) = match is_fast {
+        true => (is_decodable, is_complete),
         false => (progress > (Phase::Commit, 0), progress >= (Phase::Commit, write_quorum)),
     };
     let read = reopen_file(&grid, &file).await.read(0, write_bytes).await.unwrap();
     let is_visible = read.version == Version(2);
     assert!(read.data == if is_visible { &new_contents } else { &old_contents }[..]);
     assert!(!is_visible || may_be_visible);
-    assert!(is_visible || !may_be_acknowledged);
+    assert!(is_visible || !must_be_visible);
 
     let successor = reopen_file(&grid, &file).await;
     let start_time = Instant::now();
@@ -152,8 +154,8 @@ async fn run_case(
         result = successor.append("next").await;
     }
     let is_applied = result.unwrap().version == Version(3);
-    assert!(is_applied || !(is_decided || is_visible), "a decided proposal was replaced");
-    assert!(!is_applied || was_proposed);
+    assert!(is_applied || !(is_complete || is_visible), "a complete proposal was replaced");
+    assert!(!is_applied || is_decodable);
 
     grid.start_stopped_servers();
     let expected = [if is_applied { &new_contents } else { &old_contents }, &b"next"[..]].concat();
@@ -163,14 +165,20 @@ async fn run_case(
     pairs.count()
 }
 
-fn run_all_cases(rack_count: usize, phase: Phase) {
+fn run_all_cases(rack_count: usize, old_server_count: usize, phase: Phase) {
     let max_reached_count = if phase == Phase::Confirm { 7 } else { 10 };
     for reached_count in 0..=max_reached_count {
         let (mut pair_index, mut pair_count) = (0, 1);
         while pair_index < pair_count {
             println!("reached_count {reached_count}, pair_index {pair_index}");
-            pair_count =
-                run_simulation(run_case(rack_count, phase, reached_count, pair_index, FILE_BYTES));
+            pair_count = run_simulation(run_case(
+                rack_count,
+                old_server_count,
+                phase,
+                reached_count,
+                pair_index,
+                FILE_BYTES,
+            ));
             pair_index += 1;
         }
     }
@@ -181,7 +189,14 @@ fn run_staged_cases(rack_count: usize) {
     for reached_count in 0..=10 {
         for phase in [Phase::Seal, Phase::Propose] {
             println!("reached_count {reached_count}, {phase:?}");
-            run_simulation(run_case(rack_count, phase, reached_count, reached_count, STAGED_BYTES));
+            run_simulation(run_case(
+                rack_count,
+                0,
+                phase,
+                reached_count,
+                reached_count,
+                STAGED_BYTES,
+            ));
         }
     }
 }
@@ -261,11 +276,22 @@ fn target_on_a_wiped_holder_does_not_deny_a_complete_proposal() {
     }
 }
 
+/// Four old servers leave fewer than W newer ones, so every proposal is classic.
+#[test]
+fn dies_in_classic_propose_on_10_racks() {
+    run_all_cases(10, 4, Phase::Propose);
+}
+
+#[test]
+fn dies_in_classic_commit_on_10_racks() {
+    run_all_cases(10, 4, Phase::Commit);
+}
+
 macro_rules! define_tests {
     ($($name:ident: $rack_count:expr, $phase:ident;)*) => {$(
         #[test]
         fn $name() {
-            run_all_cases($rack_count, Phase::$phase);
+            run_all_cases($rack_count, 0, Phase::$phase);
         }
     )*};
 }

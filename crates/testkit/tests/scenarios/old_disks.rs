@@ -119,6 +119,32 @@ fn restarted_servers_do_not_vouch_for_each_other() {
 }
 
 #[test]
+fn old_disks_do_not_hide_an_acknowledged_write_without_a_root() {
+    for (missed_count, old_count) in [(2, 3), (2, 4), (2, 5), (3, 3), (3, 4)] {
+        run_simulation(async {
+            let grid = start_grid(10, old_count as u64);
+            let (file, holders) = create_current_file(&grid).await;
+            let client = grid.create_client();
+            let writer = client.open_file(file.get_capability()).await.unwrap();
+            wait_until_current(&writer).await;
+            let non_holders = &holders[..missed_count + old_count];
+            kill_servers(&grid, &non_holders[..missed_count]);
+            let snapshots = take_snapshots(&grid, &non_holders[missed_count..]);
+            writer.write(0, ACKNOWLEDGED).await.unwrap();
+            client.process.kill_process();
+            kill_servers(&grid, &grid.list_servers());
+            restore_snapshots(&grid, &snapshots);
+            start_servers(&grid, non_holders);
+            assert_unavailable(&grid, &file).await;
+
+            grid.start_stopped_servers();
+            assert_contents(&reopen_file(&grid, &file).await, ACKNOWLEDGED).await;
+            assert_shares_sound(&file).await;
+        });
+    }
+}
+
+#[test]
 fn grid_that_restarts_without_two_racks_serves() {
     for rack_count in [4, 5, 10, 40] {
         run_simulation(async {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tokio::time::sleep;
+use truckee_client::Error;
 use truckee_format::{Capability, Hash, ShareIndex, Version, WriteKey};
 use truckee_protocol::{
     Epoch, FileRequest, Member, Placement, PlacementCertificate, RecoveryRequest, RecoveryStep,
@@ -193,6 +194,26 @@ fn salvage_returns_an_acknowledged_version_with_or_without_a_certified_root() {
             let chunk = salvaged.stream_contents().next().await.unwrap().unwrap();
             assert_eq!(salvaged.get_version(), Version(2));
             assert!(chunk.data == edit.contents);
+        });
+    }
+}
+
+#[test]
+fn check_never_reports_the_version_before_an_acknowledged_one() {
+    for verifies_blocks in [false, true] {
+        run_simulation(async {
+            let writer = RawWriter::start().await;
+            let file = reopen_file(&writer.grid, &writer.file).await;
+            let check_file = async || match verifies_blocks {
+                true => file.verify(|_, _| {}).await,
+                false => file.check().await,
+            };
+            block_recoveries(&writer);
+            writer.propose_edit(0..8, &writer.build_edit(1), 5).await;
+            let result = check_file().await;
+            assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+            writer.holders.iter().for_each(|server| writer.grid.set_interceptor(*server, None));
+            assert_eq!(check_file().await.unwrap().version, Version(2));
         });
     }
 }

@@ -72,6 +72,24 @@ fn previous_writer_reads_another_clients_version_in_one_round_trip() {
 }
 
 #[test]
+fn read_directly_after_an_edit_takes_one_round_trip_for_its_writer_and_two_for_others() {
+    for rack_count in RACK_COUNTS {
+        run_simulation(async {
+            let grid = start_uniform_grid(rack_count);
+            let (writer, _) = create_filled_file(&grid, MIB).await;
+            let reader = reopen_file(&grid, &writer).await;
+            reader.check().await.unwrap();
+            let max_reader_count = if rack_count >= 10 { 2 } else { 1 };
+            for (byte, file, max_count) in [(1, &writer, 1), (2, &reader, max_reader_count)] {
+                write_segment(&writer, byte).await;
+                let count = count_round_trips(assert_segment(file, byte)).await;
+                assert!(count <= max_count, "{count} round trips with rack_count {rack_count}");
+            }
+        });
+    }
+}
+
+#[test]
 fn active_writer_reads_another_clients_version_in_two_round_trips() {
     run_simulation(async {
         let grid = start_uniform_grid(10);
