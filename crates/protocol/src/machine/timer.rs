@@ -22,7 +22,8 @@ pub enum Timer {
     PromisePoll,
     /// A writer's wait for another client's lease. A mount releases its lease just after `close`.
     LeaseRelease,
-    /// The time for the holders of an unfinished proposal to accept it again, before it is fetched.
+    /// The time for the holders of an unfinished proposal to accept it again, and then to confirm it.
+    /// Afterwards its records are fetched.
     Reacceptance,
     /// The time that a writer's round continues after a refusal that may be a lie.
     UnprovenRefusal,

@@ -14,8 +14,8 @@ use truckee_transport::{Caller, Handler, Outcome};
 use crate::raw_writer::RawWriter;
 use crate::round_trips::{ROUND_TRIP, count_round_trips, start_uniform_grid};
 use crate::support::{
-    KIB, RawManager, assert_contents, assert_shares_sound, create_filled_file, reopen_file,
-    write_random_bytes,
+    KIB, RawManager, assert_contents, assert_shares_sound, create_filled_file, drop_requests,
+    reopen_file, write_random_bytes,
 };
 
 const EDIT_COUNT: u64 = 8;
@@ -253,4 +253,22 @@ fn dead_writer_blocks_no_write_with_two_racks_down_and_a_silent_server() {
             assert_contents(&reopen_file(grid, &writer.file).await, &expected).await;
         });
     }
+}
+
+/// W holders accept again without records, so no other share can replace one that then fails.
+#[test]
+fn takeover_sends_records_if_holders_fail_before_confirming() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let (grid, edit) = (&writer.grid, writer.build_edit(1));
+        let successor = reopen_file(grid, &writer.file).await;
+        // This opens the successor's connections, so that it gets all ten promises.
+        successor.check().await.unwrap();
+        writer.propose_edit(0..7, &edit, 5).await;
+        drop_requests(grid, &writer.holders[..2], |request| {
+            matches!(request, FileRequest::Confirm(_))
+        });
+        assert_eq!(successor.append("next").await.unwrap().version, Version(3));
+        assert_contents(&writer.file, &[&edit.contents, &b"next"[..]].concat()).await;
+    });
 }

@@ -159,10 +159,8 @@ impl<H: WriterHost> Transition<'_, H> {
             Event::Timer(Timer::Hedge) => round.tally.preemption_wait.record_expiry(),
             Event::Timer(Timer::UnprovenRefusal) => round.tally.objection_wait.record_expiry(),
             Event::Timer(Timer::Proof) => round.tally.proof_wait.record_expiry(),
-            // W acceptors need no records, however long their confirmation takes.
-            Event::Timer(Timer::Reacceptance)
-                if round.is_reacceptance() && !round.is_write_quorum(round.tally.acceptors) =>
-            {
+            // Without records, no other share can replace a holder that fails to accept or confirm.
+            Event::Timer(Timer::Reacceptance) if round.is_reacceptance() && !is_decided => {
                 return self.abandon_proposal(&round);
             }
             Event::RoundEnded | Event::Abort if is_decided => {
@@ -265,6 +263,9 @@ impl<H: WriterHost> Transition<'_, H> {
             let request = FileRequest::Confirm(Arc::new(self.host.sign_record(subject)));
             self.actions.push(Action::Send(shares, request));
             round.tally.asked_confirmers = acceptors;
+            if round.is_reacceptance() {
+                self.set_timer(Timer::Reacceptance);
+            }
         }
     }
 
