@@ -64,6 +64,10 @@ In the first of those two, a writer signed a root and died. Four of its seven ac
 reused the version. No client had seen the first root. In the second, three servers missed two moves and four were rolled
 back to before them, which left fewer than R voters. Neither history had a wrong answer. Neither is fixed.
 
+Old-disk seed 1406 later signed two roots for one version, just after one-round writes arrived, so unsynced roots were suspected.
+Its trace shows the first case again, with a classic proposal. Seven shares accepted, the root reached one, and the writer died
+unacknowledged. Four acceptors were rolled back and two were down, so the next writer's eight servers included one holder.
+
 ## Cost
 
 Exchanging positions among 600 servers once a second would take 359,400 requests a second. Nine witnesses in rotation take
