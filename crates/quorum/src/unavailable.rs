@@ -119,10 +119,17 @@ impl fmt::Display for Unavailable {
             return write!(formatter, "version {} has two signed roots", fork.get_version());
         }
         let Self { operation, needed_count, usable_count, failures } = self;
-        write!(
-            formatter,
-            "{operation} needs {needed_count} of the servers and got {usable_count}"
-        )?;
+        if usable_count < needed_count {
+            write!(
+                formatter,
+                "{operation} needs {needed_count} of the servers and got {usable_count}"
+            )?;
+        } else {
+            write!(
+                formatter,
+                "{operation} did not finish although {usable_count} servers answered"
+            )?;
+        }
         let mut servers_by_reason = BTreeMap::<String, Vec<&str>>::new();
         for (server, failure) in failures {
             servers_by_reason.entry(failure.to_string()).or_default().push(server);

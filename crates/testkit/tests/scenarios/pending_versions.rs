@@ -211,7 +211,10 @@ fn check_never_reports_the_version_before_an_acknowledged_one() {
             block_recoveries(&writer);
             writer.propose_edit(0..8, &writer.build_edit(1), 5).await;
             let result = check_file().await;
-            assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+            let Err(Error::Unavailable(cause)) = result else { panic!("{result:?}") };
+            let expected =
+                "deciding an unfinished write did not finish although 10 servers answered";
+            assert_eq!(cause.to_string(), expected);
             writer.holders.iter().for_each(|server| writer.grid.set_interceptor(*server, None));
             assert_eq!(check_file().await.unwrap().version, Version(2));
         });
