@@ -68,6 +68,13 @@ Old-disk seed 1406 later signed two roots for one version, just after one-round 
 Its trace shows the first case again, with a classic proposal. Seven shares accepted, the root reached one, and the writer died
 unacknowledged. Four acceptors were rolled back and two were down, so the next writer's eight servers included one holder.
 
+Seed 218 lost an acknowledged fast write of a 2-of-7 file. Its writer died 1 ms after the acknowledgement, before the root left. Of its
+five holders, two were rolled back undetected and two were down, so one answered and k is 2. That is the second row of the limits in
+docs/rollbacks.md, and a price of one-round writes: a classic write would have left its root on that holder. The running servers cannot
+tell this state from a power loss during an unfinished write without two racks, in which they must serve. The fault was planned on the premise that
+one running holder suffices. It now leaves k running if none has the root of an acknowledged fast version. That narrows the workload and
+changes no check. A failed fetch can still hide such a write while k holders run.
+
 ## Cost
 
 Exchanging positions among 600 servers once a second would take 359,400 requests a second. Nine witnesses in rotation take

@@ -20,6 +20,9 @@ pub(super) struct Tally {
 struct VersionRecord {
     tallies: BTreeMap<(Epoch, Rank, Hash), Tally>,
     root: Option<Root>,
+    /// The servers that a request has brought the root.
+    root_recipients: BTreeSet<ServerId>,
+    is_acknowledged: bool,
 }
 
 #[derive(Default)]
@@ -109,6 +112,26 @@ impl Ledger {
                 "version {version} {state} before its decision: {tallies:?}"
             ));
         }
+    }
+
+    pub(super) fn record_acknowledgement(&mut self, file_id: FileId, version: Version) {
+        self.check_decision(file_id, version, None);
+        self.versions.entry((file_id, version)).or_default().is_acknowledged = true;
+    }
+
+    pub(super) fn record_root_recipient(&mut self, root: &Root, server: ServerId) {
+        let record = self.versions.entry((root.file_id, root.version)).or_default();
+        record.root_recipients.insert(server);
+    }
+
+    /// Returns whether a fast version is acknowledged, and none of `servers` has received its root.
+    pub(super) fn has_undelivered_fast_root(&self, servers: &BTreeSet<ServerId>) -> bool {
+        let acknowledged = self.versions.iter().filter(|(_, record)| record.is_acknowledged);
+        let latest: BTreeMap<_, _> = acknowledged.map(|((file_id, _), it)| (file_id, it)).collect();
+        latest.values().any(|record| {
+            record.tallies.values().any(|tally| tally.is_fast)
+                && record.root_recipients.is_disjoint(servers)
+        })
     }
 
     pub(super) fn has_root(&self, root: &Root) -> bool {

@@ -1,6 +1,6 @@
 //! Watches the requests that reach the servers, to count rare branches and to fill the ledger.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -106,7 +106,12 @@ impl Observer {
     }
 
     pub(super) fn observe_acknowledgement(&self, file_id: FileId, version: Version) {
-        self.observations.lock().ledger.check_decision(file_id, version, None);
+        self.observations.lock().ledger.record_acknowledgement(file_id, version);
+    }
+
+    /// See [`Ledger::has_undelivered_fast_root`].
+    pub(super) fn has_undelivered_fast_root(&self, servers: &BTreeSet<ServerId>) -> bool {
+        self.observations.lock().ledger.has_undelivered_fast_root(servers)
     }
 
     /// Returns the placements that creators and managers have sent to any server.
@@ -118,8 +123,9 @@ impl Observer {
         self.coverage.lock().add_events(event, 1);
     }
 
-    fn observe_root(&self, caller: &Caller, root: &SignedRoot) {
+    fn observe_root(&self, server: ServerId, caller: &Caller, root: &SignedRoot) {
         let ledger = &mut self.observations.lock().ledger;
+        ledger.record_root_recipient(&root.content, server);
         if ledger.has_root(&root.content)
             || (caller.role == Role::Server && !self.roster.is_valid_root(&root.file_id, root))
         {
@@ -147,14 +153,19 @@ impl Observer {
     }
 
     /// Returns the vote that a successful reply to `request` casts.
-    fn observe_request(&self, caller: &Caller, request: &FileRequest) -> Option<ServerVote> {
+    fn observe_request(
+        &self,
+        server: ServerId,
+        caller: &Caller,
+        request: &FileRequest,
+    ) -> Option<ServerVote> {
         match request {
             FileRequest::Promise { .. } | FileRequest::PromiseWithLease { .. } => {
                 self.fire_triggers(caller, Phase::Promise)
             }
             FileRequest::Propose { epoch, parent, proposal, payload, .. } => {
                 self.fire_triggers(caller, Phase::Propose);
-                parent.iter().for_each(|root| self.observe_root(caller, root));
+                parent.iter().for_each(|root| self.observe_root(server, caller, root));
                 self.observe_proposer(proposal.body.write_id, caller.key);
                 if payload.staging.is_some() {
                     self.count_event(Event::StagedProposal);
@@ -179,7 +190,7 @@ impl Observer {
             }
             FileRequest::Commit { root, .. } | FileRequest::PublishRoot { root, .. } => {
                 self.fire_triggers(caller, Phase::Commit);
-                self.observe_root(caller, root);
+                self.observe_root(server, caller, root);
             }
             FileRequest::Create(placement) | FileRequest::InstallPlacement { placement, .. } => {
                 self.observations.lock().ledger.record_placement(placement)
@@ -236,7 +247,7 @@ impl Interceptor for ObservedServer {
         request: Request,
     ) -> Outcome {
         let vote = match &request {
-            Request::File(_, request) => self.observer.observe_request(caller, request),
+            Request::File(_, request) => self.observer.observe_request(self.id, caller, request),
             _ => None,
         };
         tracing::trace!(server = ?self.id, caller = ?caller.key, is_liar = self.inner.is_some(), ?request);

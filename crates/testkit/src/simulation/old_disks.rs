@@ -49,7 +49,7 @@ pub(super) async fn roll_back_disks(world: &World, random: &mut Random, duration
     others.retain(|server| !world.unreliable_servers.contains(server));
     let others = random.choose_subset(&others, usize::MAX);
     let (missing, current) = others.split_at(world.count_spare_servers());
-    let down = &current[random.choose_item(&[0, 0, 1, 2]).min(current.len())..];
+    let mut down = &current[random.choose_item(&[0, 0, 1, 2]).min(current.len())..];
 
     missing.iter().for_each(|server| grid.kill_server(*server));
     world.unreliable_servers.iter().for_each(|server| world.take_snapshot(*server));
@@ -57,6 +57,14 @@ pub(super) async fn roll_back_disks(world: &World, random: &mut Random, duration
     // A server that is rolled back while a round counts its reply is a liar in that round.
     let clients = world.state.lock().clients.clone();
     clients.iter().for_each(|(_, node)| grid.get_network().kill_process(*node));
+    // Old disks can adopt an acknowledged version without a root only from k running holders. With
+    // fewer, the state is that of a power loss during an unfinished write: see docs/rollbacks.md.
+    let survivors = current.iter().filter(|server| !down.contains(server));
+    let survivor_ids = survivors.map(|server| grid.get_server_id(*server)).collect();
+    if world.observer.has_undelivered_fast_root(&survivor_ids) {
+        let max_down_count = current.len().saturating_sub(world.plan.encoding.needed_shares());
+        down = &down[..down.len().min(max_down_count)];
+    }
     down.iter().for_each(|server| grid.kill_server(*server));
     world.unreliable_servers.iter().for_each(|server| world.restore_snapshot(*server, random));
     missing.iter().for_each(|server| grid.start_server(*server));
