@@ -30,3 +30,12 @@ The price is one `pread` of `/proc` for each request of 256 bytes or more. It ha
 | An upload followed a renamed ancestor | Lock every entry on the path: all uploads below one top directory would take turns | Look the path up again under the entry's lock |
 | A killed `rm -r` left subdirectories open until their purge | Check all ancestors at each creation: more messages for every file, and a second root has no ancestors | The removal schedules its own completion first |
 | A command that was killed after its commit left an unreachable file | Delete it later: a kill just after the output would destroy a file that is in use. Print first: a failed command would print a capability | The capability is saved locally from before the commit until after the output |
+
+## Found while checking these
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| On a loaded machine, `sendfile` padded 4 of 451 copies by one thread, each to a multiple of 128 KiB | The empty reply to a later readahead overtook the short one, despite a wait of a few milliseconds | That readahead fails, which changes no size. 0 of 1,368 copies by one process and 0 of 4,618 by four were then wrong |
+| A simulation seed left a file without an owner | The collector's claim lost to the creator's last renewal, and the directory left the schedule | The collector lists the records again |
+| Another seed refused a move with `ESTALE` | The cycle check read a former parent that had been purged | That counts as a stale path |
+| `close` of a rewrite with 2,990 ranges timed out on a busy disk | Probably the final sync, whose timeout ignored the number of ranges. The step was not traced | 15 ms more for each range |

@@ -44,17 +44,27 @@ impl Directory {
         &self,
         now_ms: u64,
     ) -> Result<(usize, Option<u64>)> {
-        let (mut expired, mut expiry_times) = (Vec::new(), Vec::new());
-        for record in self.list_creations().await? {
-            match self.get_sealer()?.unseal_value::<CreationRecord>(&record.value)?.expiry_ms {
-                expiry_ms if expiry_ms <= now_ms => expired.push(record),
-                expiry_ms => expiry_times.push(expiry_ms),
+        let mut total_count = 0;
+        loop {
+            let (mut expired, mut expiry_times) = (Vec::new(), Vec::new());
+            for record in self.list_creations().await? {
+                match self.get_sealer()?.unseal_value::<CreationRecord>(&record.value)?.expiry_ms {
+                    expiry_ms if expiry_ms <= now_ms => expired.push(record),
+                    expiry_ms => expiry_times.push(expiry_ms),
+                }
+            }
+            let expired_count = expired.len();
+            if expired_count == MAX_LIST_ENTRIES {
+                expiry_times.push(now_ms + 1);
+            }
+            let reclaimed_count = self.reclaim_records(expired).await?;
+            total_count += reclaimed_count;
+            // A record that was renewed meanwhile must stay in the schedule. That includes the last
+            // renewal of a dead creator, which the claim itself may have completed.
+            if reclaimed_count == expired_count {
+                return Ok((total_count, expiry_times.into_iter().min()));
             }
         }
-        if expired.len() == MAX_LIST_ENTRIES {
-            expiry_times.push(now_ms + 1);
-        }
-        Ok((self.reclaim_records(expired).await?, expiry_times.into_iter().min()))
     }
 
     async fn list_creations(&self) -> Result<Vec<Record>> {

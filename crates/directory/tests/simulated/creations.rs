@@ -50,6 +50,22 @@ fn the_file_of_a_creator_that_crashes_at_any_point_is_named_or_freed() {
 }
 
 #[test]
+fn a_last_renewal_that_races_the_collector_leaves_no_file_behind() {
+    run_simulation(async {
+        for delay_ms in 4950..5000 {
+            let fixture = Fixture::start(0).await;
+            let directory = create_directory(&fixture.root, "shots").await;
+            let (_collector, later_root) = fixture.connect_later_client(3 * HOUR).await;
+            let creation =
+                directory.begin_creation(b"scene", FileKind::File, Absent).await.unwrap();
+            sleep(Duration::from_millis(delay_ms)).await;
+            purge_trash(&later_root).await;
+            assert!(is_deleted(creation.get_file()).await, "after {delay_ms} ms");
+        }
+    });
+}
+
+#[test]
 fn a_slow_creator_keeps_its_file_and_a_paused_one_cannot_link_it() {
     run_simulation(async {
         let fixture = Fixture::start(0).await;
