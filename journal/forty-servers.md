@@ -1,0 +1,52 @@
+# One round and storage format 2 on 40 servers
+
+The method is that of [separate machines](../docs/separate-machines.md). Both builds had a grid on the same machines, and
+their runs alternated. Latencies are p50 / p99 / slowest, in milliseconds. Every run is listed.
+
+## The protocol by itself
+
+Commit cb9ce80 has one-round edits on storage format 1, so its lone roots still cost a sync. Packets are the TCP segments
+that servers received for each operation.
+
+| State | Build | Edit | Read | Packets | Server CPU, ms |
+|---|---|---|---|---|---|
+| Healthy | 0.1.0 | 10.0 / 35.3 / 133 | 5.5 / 21.5 / 130 | 47.6 | 2.06 |
+| | | 9.7 / 25.1 / 61 | 5.2 / 14.2 / 51 | 47.8 | 1.88 |
+| | | 9.6 / 24.1 / 69 | 5.2 / 14.0 / 65 | 47.7 | 1.81 |
+| | cb9ce80 | 7.0 / 18.4 / 57 | 5.7 / 15.6 / 65 | 43.3 | 2.15 |
+| | | 6.5 / 18.9 / 45 | 5.5 / 15.9 / 36 | 43.2 | 1.93 |
+| | | 6.5 / 16.9 / 39 | 5.4 / 13.7 / 33 | 43.7 | 1.96 |
+| Two racks down | 0.1.0 | 10.6 / 23.3 / 44 | 5.4 / 13.3 / 33 | 46.0 | 1.80 |
+| | | 10.2 / 22.0 / 52 | 5.2 / 12.5 / 50 | 44.8 | 1.69 |
+| | | 9.3 / 26.1 / 93 | 5.0 / 14.2 / 79 | 45.1 | 1.65 |
+| | cb9ce80 | 7.4 / 18.9 / 49 | 5.6 / 13.3 / 49 | 41.6 | 1.83 |
+| | | 6.8 / 18.7 / 44 | 5.2 / 13.6 / 40 | 40.9 | 1.71 |
+| | | 6.3 / 17.9 / 44 | 4.9 / 13.1 / 33 | 40.5 | 1.65 |
+
+By the medians, an edit's p50 is 0.67x in both states, against a target of 0.6x. Its p99 is 0.73x healthy and 0.80x with
+two racks down, against 0.5x. An edit is now about 1 ms slower than a read at the median. The read's own p99, which has one
+round trip and no sync, is already above half of 0.1.0's edit p99, so no change to the write protocol alone can meet that target here.
+
+We expected a third fewer requests, and got 8.8 in place of 8.9. At five edits a second for each file, the 2 ms timer fires
+before any request can carry the root, so only its replies were saved. CPU did not fall at all. A longer timer would cut the
+requests, but sends other clients' reads into a second round for as long; that trade is not measured yet.
+
+## Cold data
+
+Commit 8209e68 adds storage format 2.
+
+| Disks | Build | Edit | Read | Device reads / writes / flushes | KiB read / written |
+|---|---|---|---|---|---|
+| Uncapped | 0.1.0 | 11.0 / 33.8 / 97 | 6.3 / 20.7 / 140 | 14.4 / 12.2 / 3.1 | 159 / 94 |
+| | | 9.9 / 27.4 / 55 | 5.8 / 16.6 / 42 | 15.0 / 12.8 / 3.2 | 171 / 101 |
+| | | 11.4 / 32.0 / 89 | 6.5 / 19.2 / 84 | 14.6 / 12.3 / 3.0 | 159 / 96 |
+| | 8209e68 | 6.5 / 17.4 / 37 | 5.4 / 14.5 / 32 | 4.7 / 7.3 / 1.8 | 177 / 69 |
+| | | 6.8 / 19.5 / 54 | 5.5 / 15.9 / 48 | 4.7 / 7.2 / 1.8 | 173 / 69 |
+| | | 6.3 / 18.4 / 61 | 5.1 / 15.0 / 58 | 4.6 / 7.2 / 1.8 | 167 / 68 |
+| 3,000 I/Os a second | 0.1.0 | 15.7 / 77.8 / 167 | 8.4 / 87.0 / 233 | 14.3 / 10.9 / 2.4 | 152 / 93 |
+| | 8209e68 | 7.0 / 21.0 / 50 | 5.7 / 17.4 / 57 | 4.2 / 6.6 / 1.8 | 171 / 63 |
+| Uncapped, cache not dropped | 8209e68 | 7.1 / 30.7 / 141 | 5.8 / 18.2 / 88 | 1.8 / 6.6 / 1.8 | 59 / 62 |
+
+The last row was meant as the warm reference. It was only partly warm and had the worst tail of this build, for a reason
+that we did not find, so it gives no cold-to-warm ratio. The device counts include what the machine's other programs read
+again after each drop of the cache.
