@@ -48,6 +48,7 @@ impl RemoteFile {
     /// Reads on this handle do not wait for it, so `is_new_body` must be false if any earlier ballot
     /// has proposed its body.
     pub fn remember_own_proposal(&self, proposal: &Arc<SignedProposal>, is_new_body: bool) {
+        self.publish_siblings();
         let own_writes = &mut self.0.state.lock().own_writes;
         own_writes.proposal = is_new_body.then(|| proposal.clone());
         own_writes.last_root.iter_mut().for_each(|own| own.unsent_shares = ShareSet::default());
@@ -74,6 +75,15 @@ impl RemoteFile {
     /// Sends this process's last root to the shares to which no other request has carried it.
     pub fn publish_root(&self) {
         self.publish_root_to(self.get_placement().get_all_shares());
+    }
+
+    /// Queues the unsent root if it has siblings. A proposal carries its parent without them, and
+    /// each share would then read their hashes from its disk.
+    fn publish_siblings(&self) {
+        let has_siblings = |own: &OwnRoot| !own.siblings.is_empty();
+        if self.0.state.lock().own_writes.last_root.as_ref().is_some_and(has_siblings) {
+            self.publish_root();
+        }
     }
 
     /// Queues the unsent root for `shares`. A request that follows at once shares its packet.

@@ -123,9 +123,9 @@ fn aligned_edit_takes_one_round_trip_and_one_sync_with_up_to_two_racks_down() {
             let live_count = 10 - down_count as u64;
             let proposals = ("propose", EDIT_COUNT * live_count);
 
-            // Each proposal carries the previous root, so only the last root leaves by itself.
+            // Each root is published with its siblings, even if the next proposal follows at once.
             fixture.assert_edit_cost(1, down_count, Duration::ZERO).await;
-            assert_eq!(fixture.take_counts().await, [proposals, ("publish", live_count)]);
+            assert_eq!(fixture.take_counts().await, [proposals, ("publish", proposals.1)]);
 
             fixture.assert_edit_cost(1, down_count, ROUND_TRIP).await;
             assert_eq!(fixture.take_counts().await, [proposals, ("publish", proposals.1)]);
@@ -144,7 +144,7 @@ fn edit_takes_two_rounds_with_two_racks_down_and_a_silent_server() {
         assert!((5..=6).contains(&fixture.count_edit_round_trips(0, 4 * KIB).await));
         fixture.take_counts().await;
         fixture.assert_edit_cost(2, 3, Duration::ZERO).await;
-        let expected = [("confirm", 7 * EDIT_COUNT), ("propose", 7 * EDIT_COUNT), ("publish", 7)];
+        let expected = ["confirm", "propose", "publish"].map(|kind| (kind, 7 * EDIT_COUNT));
         assert_eq!(fixture.take_counts().await, expected);
         fixture.assert_readable().await;
     });
