@@ -1,7 +1,6 @@
 //! What all shares of a store have in common: the files, the log, caches and space accounting.
 
 use std::any::Any;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -24,13 +23,13 @@ pub(crate) const METADATA_VOLUME_NAME: &str = "metadata";
 
 /// Checkpoints start when this fraction of the overlay or the log is used.
 const CHECKPOINT_FILL: f64 = 0.5;
-/// The fill above which a checkpoint is not keeping up, before its first write and after its last.
-/// It then runs unpaced, and writers are delayed.
-const THROTTLE_FILL: Range<f64> = 0.65..0.9;
+/// Above this fraction, checkpoints are not keeping up: they run unpaced, and writers are delayed.
+const THROTTLE_FILL: f64 = 0.8;
 /// The part of the ring at which the log counts as full. The rest takes admitted mutations.
 const USABLE_LOG_FRACTION: f64 = 0.9;
-/// A writer's delay at a full log.
-const MAX_WRITE_DELAY: Duration = Duration::from_millis(200);
+/// A writer's delay halfway between [`THROTTLE_FILL`] and a full log.
+const WRITE_DELAY_SCALE: Duration = Duration::from_millis(30);
+const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
 /// The most disk space that one write may take from the headroom.
 const MAX_OVERDRAFT_WRITE_BYTES: u64 = 1 << 20;
 
@@ -74,8 +73,6 @@ pub(crate) struct Context {
     pub blocking_read_count: Counter,
     pub checkpoint_count: Counter,
     pub running_checkpoint_count: Counter,
-    /// The fraction of its writes that the latest checkpoint has started.
-    pub checkpoint_progress: Mutex<f64>,
     /// Whether a write was refused for lack of space since the last tick.
     pub was_disk_full: AtomicBool,
     /// Wakes the checkpoint loop.
@@ -112,7 +109,6 @@ impl Context {
             blocking_read_count: Counter::default(),
             checkpoint_count: Counter::default(),
             running_checkpoint_count: Counter::default(),
-            checkpoint_progress: Mutex::default(),
             was_disk_full: AtomicBool::new(false),
             maintenance_requested: Notify::new(),
             share_activated: Notify::new(),
@@ -222,7 +218,7 @@ impl Context {
 
     /// Returns whether checkpoints must run without pacing.
     pub fn is_overlay_nearly_full(&self) -> bool {
-        !self.get_write_delay().is_zero()
+        self.get_fill() > THROTTLE_FILL
     }
 
     /// Returns whether new mutations must wait for a checkpoint.
@@ -232,15 +228,14 @@ impl Context {
 
     /// Returns how long to hold back a writer, so that the free space lasts for the checkpoint.
     pub fn get_write_delay(&self) -> Duration {
-        let progress = *self.checkpoint_progress.lock();
-        compute_write_delay(self.get_fill(), progress)
+        compute_write_delay(self.get_fill())
     }
 }
 
-/// The delay follows how far `fill` is ahead of the checkpoint's `progress`.
-fn compute_write_delay(fill: f64, progress: f64) -> Duration {
-    let threshold = THROTTLE_FILL.start + (THROTTLE_FILL.end - THROTTLE_FILL.start) * progress;
-    MAX_WRITE_DELAY.mul_f64(((fill - threshold) / (1.0 - threshold)).clamp(0.0, 1.0))
+/// The delay grows without bound toward a full log, up to [`MAX_WRITE_DELAY`].
+fn compute_write_delay(fill: f64) -> Duration {
+    let ratio = (fill - THROTTLE_FILL).max(0.0) / (1.0 - fill).max(0.01);
+    WRITE_DELAY_SCALE.mul_f64(ratio.min(100.0)).min(MAX_WRITE_DELAY)
 }
 
 #[cfg(test)]
@@ -249,17 +244,9 @@ mod tests {
 
     #[test]
     fn write_delay_starts_at_throttle_fill_and_is_bounded() {
-        let fills = [0.0, 0.65, 0.7, 0.9, 0.95, 1.0, 1.5];
-        let delays = fills.map(|fill| compute_write_delay(fill, 0.0));
+        let delays = [0.0, 0.8, 0.85, 0.9, 0.95, 1.0, 1.5].map(compute_write_delay);
         assert_eq!(delays[..2], [Duration::ZERO; 2]);
         assert!(delays[1..6].is_sorted_by(|first, second| first < second), "{delays:?}");
         assert_eq!(delays[5..], [MAX_WRITE_DELAY; 2]);
-    }
-
-    #[test]
-    fn write_delay_ends_as_the_checkpoint_advances() {
-        let delays = [0.0, 0.3, 0.6, 0.9].map(|progress| compute_write_delay(0.85, progress));
-        assert!(delays.is_sorted_by(|first, second| first > second), "{delays:?}");
-        assert_eq!(delays[3], Duration::ZERO);
     }
 }

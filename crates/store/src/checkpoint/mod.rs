@@ -55,7 +55,6 @@ impl Cut {
         let generation = context.generation.fetch_add(1, Ordering::Relaxed) + 1;
         context.frozen_generation.store(generation, Ordering::Relaxed);
         *context.schedule.lock() = None;
-        *context.checkpoint_progress.lock() = 0.0;
         let shares = registry.list_active().into_iter();
         Self {
             position: context.log.close_batch(),

@@ -143,16 +143,13 @@ impl Writes {
         }
         requests
             .extend(self.blocks.drain(..).map(|(address, bytes)| Request::Blocks(address, bytes)));
-        let request_count = requests.len();
-        let interval = (pacing.window / request_count.max(1) as u32).min(MAX_WRITE_INTERVAL);
+        let interval = (pacing.window / requests.len().max(1) as u32).min(MAX_WRITE_INTERVAL);
         let (reader, mut requests) = (Reader::for_store(context, mode), requests.into_iter());
         let (mut in_flight, mut result, mut next_time) =
             (FuturesUnordered::new(), Ok(()), Instant::now());
         while result.is_ok()
             && let Some(request) = requests.next()
         {
-            *context.checkpoint_progress.lock() =
-                1.0 - requests.len() as f64 / request_count as f64;
             if mode == IoMode::Blocking {
                 result = write_request(&reader, request, mode).await;
                 continue;
