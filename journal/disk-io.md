@@ -61,6 +61,19 @@ started the delay earlier and tied it to the checkpoint's progress. It did not e
 
 The next thing to try is a limit on a checkpoint's number of writes, which would cost bytes for tiles.
 
+## Device counts with checkpoints
+
+One 15 s run of `scripts/benchmark-disk` for each binary, with the siblings fix, eight files of 128 MiB, and journaled ext4 on a loop device of its own.
+
+| Job: reads / writes / flushes for each operation; bytes for each byte | 0.1.0 | Format 2 |
+|---|---|---|
+| 4 KiB writes | 16.9 / 10.0 / 0.53; 20.6 | 1.3 / 9.7 / 0.19; 7.9 |
+| Mix at the studio's load | 8.7 / 3.9 / 0.22; 9.8 | 2.7 / 2.4 / 0.25; 7.6 |
+| Sequential 1 MiB writes | 0.9 / 30.3 / 6.6; 8.1 | 0.5 / 19.3 / 5.5; 3.8 |
+
+These counts are low for both binaries: the data was only six times the record cache, and the machine was overloaded, so commits were batched.
+On a less loaded machine, format 2's mix made 5.5 writes and 1.14 flushes, and wrote 7.8 bytes for each byte.
+
 ## Other findings
 
 - **A ring can outlive its process.** A killed server's direct write could reach the log after its successor had started. A request keeps
