@@ -47,6 +47,7 @@ pub(crate) struct ClientState {
     pub(crate) pool: Pool,
     pub(crate) entropy: Entropy,
     pub(crate) options: ClientOptions,
+    pub(crate) host_name: Arc<str>,
     pub(crate) observer: ObserverCell,
     files: Mutex<FileCache>,
     segment_cache: Arc<SegmentCache>,
@@ -84,11 +85,23 @@ impl Client {
 
     /// Builds a client on `pool`. Outside tests, `entropy` must be [`Entropy::from_system`].
     pub fn new(pool: Pool, entropy: Entropy, options: ClientOptions) -> Self {
+        let system = rustix::system::uname();
+        Self::with_host_name(pool, entropy, options, &system.nodename().to_string_lossy())
+    }
+
+    /// Like [`Client::new`], but its lease claims carry `host_name` instead of the machine's name.
+    pub fn with_host_name(
+        pool: Pool,
+        entropy: Entropy,
+        options: ClientOptions,
+        host_name: &str,
+    ) -> Self {
         let (observer, files, segment_cache, server_statuses) = Default::default();
         Self(Arc::new(ClientState {
             pool,
             entropy,
             options,
+            host_name: host_name.into(),
             observer,
             files,
             segment_cache,
@@ -152,6 +165,7 @@ impl Client {
                     identity: Arc::new(ClientIdentity::generate(
                         self.0.pool.clone(),
                         &self.0.entropy,
+                        self.0.host_name.clone(),
                     )),
                     tenure: TenureSlot::default(),
                     segment_cache: self.0.segment_cache.clone(),

@@ -224,7 +224,8 @@ impl SimulatedGrid {
         let credential = Credential { key: key.get_public_key(), role, name: "simulated".into() };
         let credential = self.authority.sign_record(credential);
         let pool = self.create_pool(&process, Some(credential.clone()));
-        let client = Client::new(pool, self.fork_entropy(), options);
+        // The length of the host name affects the schedule, so it must not depend on the machine.
+        let client = Client::with_host_name(pool, self.fork_entropy(), options, "vm");
         SimulatedClient { process, key, credential, client }
     }
 

@@ -41,6 +41,7 @@ pub(crate) struct ClientIdentity {
     client_id: Mutex<(ClientId, Instant)>,
     pool: Pool,
     entropy: Entropy,
+    host_name: Arc<str>,
     next_generation: AtomicU64,
 }
 
@@ -53,9 +54,15 @@ fn generate_client_id(entropy: &Entropy) -> (ClientId, Instant) {
 }
 
 impl ClientIdentity {
-    pub(crate) fn generate(pool: Pool, entropy: &Entropy) -> Self {
+    pub(crate) fn generate(pool: Pool, entropy: &Entropy, host_name: Arc<str>) -> Self {
         let client_id = Mutex::new(generate_client_id(entropy));
-        Self { client_id, pool, entropy: entropy.clone(), next_generation: AtomicU64::new(1) }
+        Self {
+            client_id,
+            pool,
+            entropy: entropy.clone(),
+            host_name,
+            next_generation: AtomicU64::new(1),
+        }
     }
 
     pub(crate) fn get_client_id(&self) -> ClientId {
@@ -82,7 +89,7 @@ impl ClientIdentity {
     pub(crate) fn build_claim(&self, generation: u64, mode: LeaseMode) -> Result<Arc<LeaseClaim>> {
         let reason = "a lease needs a client credential, and the pool has none";
         let credential = self.pool.get_credential().ok_or(Error::Rejected { reason })?.clone();
-        let host = truncate_host_name(&rustix::system::uname().nodename().to_string_lossy());
+        let host = truncate_host_name(&self.host_name);
         Ok(Arc::new(LeaseClaim {
             client_id: self.retain_client_id(),
             generation,

@@ -67,7 +67,11 @@ impl Lease {
 impl Client {
     /// Returns the names under which other clients see this one.
     pub fn describe_self(&self) -> Result<LeaseHolder> {
-        let identity = ClientIdentity::generate(self.0.pool.clone(), &self.0.entropy);
+        let identity = ClientIdentity::generate(
+            self.0.pool.clone(),
+            &self.0.entropy,
+            self.0.host_name.clone(),
+        );
         Ok(identity.describe_holder(&*identity.build_claim(0, LeaseMode::Exclusive)?))
     }
 }
