@@ -40,6 +40,11 @@ impl<V: Clone> Cache<V> {
         }
     }
 
+    /// Returns the value without counting a use of it.
+    pub fn peek_value(&self, address: u64) -> Option<V> {
+        self.entries.lock().values.peek(&address).map(|(value, _)| value.clone())
+    }
+
     pub fn remove_value(&self, address: u64) -> Option<V> {
         let mut entries = self.entries.lock();
         let (value, byte_count) = entries.values.pop(&address)?;

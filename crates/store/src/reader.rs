@@ -193,6 +193,12 @@ impl Reader {
         for &group in groups {
             let start = (group.address - address) as usize;
             let content = bytes.slice(start..start + group.length as usize);
+            // A transient read error can leave a corrupt copy of an intact group in the cache.
+            if self.skips_cache
+                && records.cache.peek_value(group.address).is_some_and(|cached| cached != content)
+            {
+                records.cache.remove_value(group.address);
+            }
             if whole.length <= MAX_CACHED_READ_BYTES || groups.len() == 1 {
                 // A cached slice would keep the whole buffer in memory.
                 let is_slice = groups.len() > 1;

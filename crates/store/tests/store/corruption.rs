@@ -300,3 +300,23 @@ async fn crash_at_every_operation_keeps_a_prefix_of_the_log() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn scrubbing_evicts_a_corrupt_cached_copy_of_an_intact_group() {
+    /// A byte of the first record, after the volume's unused page and the segment hash.
+    const RECORD_OFFSET: u64 = 4096 + 32;
+    let (disk, running, share) = start_store();
+    let content = apply_candidate(&share, Content::default().build_write(0, 1));
+    running.checkpoint_all().await;
+    let running = running.cycle_power(&disk).await;
+    let (share, range) = (running.get_share(), SegmentRange::new(0, 1));
+    let view = View::Version(content.get_version());
+    let read_records = || share.lock().read_range(view, range, true).unwrap().records;
+    disk.corrupt_byte(RECORDS_PATH, RECORD_OFFSET);
+    let corrupt_records = read_records();
+    disk.corrupt_byte(RECORDS_PATH, RECORD_OFFSET);
+    assert_eq!(read_records(), corrupt_records);
+    assert_eq!(share.lock().find_damage(range).unwrap(), []);
+    assert_ne!(read_records(), corrupt_records);
+    content.verify_version(&share).unwrap();
+}
