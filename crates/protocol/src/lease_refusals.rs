@@ -55,8 +55,12 @@ impl LeaseRefusals {
 
     /// Returns the lease that most shares report, if the refusals are credible.
     pub fn find_holder(&self, encoding: &Encoding) -> Option<&Arc<LeaseClaim>> {
+        self.find_reported_lease().filter(|_| self.is_credible(encoding))
+    }
+
+    /// Returns the lease that most shares report, even if all of them may be liars.
+    pub(crate) fn find_reported_lease(&self) -> Option<&Arc<LeaseClaim>> {
         let count_reports = |claim| self.rivals.values().filter(|other| *other == claim).count();
-        let claim = self.rivals.values().max_by_key(|claim| count_reports(*claim));
-        claim.filter(|_| self.is_credible(encoding))
+        self.rivals.values().max_by_key(|claim| count_reports(*claim))
     }
 }

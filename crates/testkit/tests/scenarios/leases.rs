@@ -260,3 +260,20 @@ fn one_of_two_simultaneous_attempts_succeeds() {
         });
     }
 }
+
+#[test]
+fn lease_on_one_required_server_leaves_no_write_indeterminate() {
+    run_simulation(async {
+        let grid = start_grid(5, 1);
+        let (_client, file, _) = create_shared_file(&grid).await;
+        let (servers, rival) = (grid.list_holders(&file), grid.create_client());
+        let rival_file = rival.open_file(file.get_capability()).await.unwrap();
+        drop_requests(&grid, &servers[1..], |request| matches!(request, FileRequest::Lease { .. }));
+        rival.process.spawn_task(async move { rival_file.acquire_lease(Shared).await.map(drop) });
+        sleep(Duration::from_millis(500)).await;
+        rival.process.kill_process();
+        drop_requests(&grid, &servers[8..], |_| true);
+        file.write(0, vec![1; 4096]).await.unwrap();
+        assert_contents(&file, &[1; 4096]).await;
+    });
+}

@@ -63,6 +63,9 @@ struct Operation {
     write: Option<Arc<Write>>,
     /// The lease from which further ballots are exempt.
     rival_lease: Option<Arc<LeaseClaim>>,
+    /// Whether at most f shares reported `rival_lease`. The session then ends with the operation, so
+    /// that no caller is told of a lease that liars may have invented.
+    is_lease_unproven: bool,
     failed_ballot_count: u32,
     /// Whether an unfinished proposal has failed without fetched records.
     must_fetch_records: bool,
@@ -288,7 +291,8 @@ impl<H: WriterHost> Transition<'_, H> {
     }
 
     fn finish_operation(&mut self, session: Option<Session>, outcome: Outcome) -> Phase {
-        let write = std::mem::take(&mut self.machine.operation).write;
+        let Operation { write, is_lease_unproven, .. } =
+            std::mem::take(&mut self.machine.operation);
         let version = write.map(|write| write.body.version);
         match &outcome {
             Outcome::Decided(root) => {
@@ -300,6 +304,6 @@ impl<H: WriterHost> Transition<'_, H> {
             }
         }
         self.actions.push(Action::Finish(outcome));
-        Phase::Idle(session)
+        Phase::Idle(session.filter(|_| !is_lease_unproven))
     }
 }

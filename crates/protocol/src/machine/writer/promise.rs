@@ -35,6 +35,8 @@ pub(super) struct PromiseRound {
     notified_shares: ShareSet,
     straggler_wait: Wait,
     lease_wait: Wait,
+    /// Starts when a share reports a lease while the operation's write is undecided.
+    exemption_wait: Wait,
     /// Starts when a share claims a higher recovery ballot.
     recovery_wait: Wait,
 }
@@ -86,6 +88,7 @@ impl<H: WriterHost> Transition<'_, H> {
             notified_shares: ShareSet::default(),
             straggler_wait: Wait::Unstarted,
             lease_wait: Wait::Unstarted,
+            exemption_wait: Wait::Unstarted,
             recovery_wait: Wait::Unstarted,
             placement: placement.clone(),
         });
@@ -143,6 +146,7 @@ impl<H: WriterHost> Transition<'_, H> {
             Event::Timer(Timer::UnprovenRefusal) if round.recovery_wait == Wait::Running => {
                 return self.abandon_ballot(&round, true);
             }
+            Event::Timer(Timer::UnprovenRefusal) => round.exemption_wait.record_expiry(),
             Event::RoundEnded => {
                 let is_preempted =
                     round.recovery_wait == Wait::Running || self.has_moved(&round.placement);
@@ -253,7 +257,7 @@ impl<H: WriterHost> Transition<'_, H> {
     /// Ends a round that lacks a quorum because of another client's lease.
     fn check_leases(&mut self, mut round: Box<PromiseRound>) -> Phase {
         let holder = self.machine.lease_refusals.find_holder(&round.placement.encoding);
-        let Some(claim) = holder.cloned() else { return Phase::Promising(round) };
+        let Some(claim) = holder.cloned() else { return self.check_unproven_lease(round) };
         let possible_shares = round.takeover.get_reporters().union(round.awaited_shares);
         let keeps_waiting = match self.machine.operation.lease_policy {
             LeasePolicy::Respect => self.start_wait(&mut round.lease_wait, Timer::LeaseRelease),
@@ -272,6 +276,21 @@ impl<H: WriterHost> Transition<'_, H> {
         } else {
             self.abandon_ballot(&round, false)
         }
+    }
+
+    /// Takes an exempt ballot if a lease on at most f shares keeps the operation's write undecided.
+    fn check_unproven_lease(&mut self, mut round: Box<PromiseRound>) -> Phase {
+        let claim = self.machine.lease_refusals.find_reported_lease().cloned();
+        if claim.is_none()
+            || !self.machine.has_undecided_write()
+            || self.machine.operation.rival_lease.is_some()
+            || self.start_wait(&mut round.exemption_wait, Timer::UnprovenRefusal)
+        {
+            return Phase::Promising(round);
+        }
+        self.machine.operation.rival_lease = claim;
+        self.machine.operation.is_lease_unproven = true;
+        self.start_ballot()
     }
 
     /// Sends `root` to `shares`, and asks them again: at once the first time, since the root alone may
