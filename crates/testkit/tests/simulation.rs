@@ -40,3 +40,12 @@ fn seeds_with_more_than_f_old_disks_keep_the_promises() {
     let mut counts = managed.coverage.list_counts();
     assert!(counts.any(|(event, count)| event == Event::PlacementChanged && count >= 10));
 }
+
+/// In seeds 7881 and 79853 another party decides the write of a client that has no quorum. In seed
+/// 74102 both copies of an index page rot.
+#[test]
+fn seeds_with_rare_outcomes_keep_the_promises() {
+    for seed in [7881, 74102, 79853] {
+        run_seed(seed).unwrap();
+    }
+}

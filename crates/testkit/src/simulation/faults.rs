@@ -237,17 +237,20 @@ impl Injection {
         let blocked_count = file.holders.len() + 1 - usize::from(quorum);
         let blocked = self.random.choose_subset(&file.holders, blocked_count);
         let blocked = self.list_nodes(&blocked);
-        let start_time = world.advance_clock();
+        let mut start_time = world.advance_clock();
         network.block_direction(&blocked, &[self.client.1]);
         sleep(duration).await;
         network.unblock_direction(&blocked, &[self.client.1]);
-        world.recorder.record_outage(
-            self.client.0,
-            0,
-            start_time,
-            world.advance_clock(),
-            prevents_reads,
-        );
+        // The client's proposals still arrive, so a party that has a quorum can decide one, and the
+        // client then learns the root. Splitting the outage at such a write exempts that write.
+        let (client, end_time) = (self.client.0, world.advance_clock());
+        let state = world.state.lock();
+        let recovered_writes =
+            state.recovered_writes.range((client, start_time)..(client, end_time));
+        for split_time in recovered_writes.map(|(_, time)| *time).chain([end_time]) {
+            world.recorder.record_outage(client, 0, start_time, split_time, prevents_reads);
+            start_time = split_time;
+        }
     }
 
     /// Holds back the client's next phase from some servers, until it arrives late or never.

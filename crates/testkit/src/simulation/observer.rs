@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use truckee_checker::Level;
-use truckee_format::{FileId, PublicKey, SignedRoot, Version, View, WriteId};
+use truckee_format::{FileId, ProposalBody, PublicKey, SignedRoot, Version, View, WriteId};
 use truckee_protocol::{
     FileRequest, Placement, Rank, Refusal, Request, Response, Role, ServerId, ServerVote,
     VerifiedRoster, VotePhase, VoteSubject,
@@ -39,6 +39,8 @@ struct Observations {
     processes: BTreeMap<PublicKey, Process>,
     /// Everyone who has proposed each candidate, its author first.
     proposers: BTreeMap<WriteId, Vec<PublicKey>>,
+    /// The versions whose proposal a second client has repeated, or whose root servers have certified.
+    recovered_versions: BTreeSet<(FileId, Version)>,
     ledger: Ledger,
 }
 
@@ -109,6 +111,11 @@ impl Observer {
         self.observations.lock().ledger.record_acknowledgement(file_id, version);
     }
 
+    /// Returns whether a party other than its author may have collected the votes for `version`.
+    pub(super) fn is_version_recovered(&self, file_id: FileId, version: Version) -> bool {
+        self.observations.lock().recovered_versions.contains(&(file_id, version))
+    }
+
     /// See [`Ledger::has_undelivered_fast_root`].
     pub(super) fn has_undelivered_fast_root(&self, servers: &BTreeSet<ServerId>) -> bool {
         self.observations.lock().ledger.has_undelivered_fast_root(servers)
@@ -124,7 +131,7 @@ impl Observer {
     }
 
     fn observe_root(&self, server: ServerId, caller: &Caller, root: &SignedRoot) {
-        let ledger = &mut self.observations.lock().ledger;
+        let Observations { ledger, recovered_versions, .. } = &mut *self.observations.lock();
         ledger.record_root_recipient(&root.content, server);
         if ledger.has_root(&root.content)
             || (caller.role == Role::Server && !self.roster.is_valid_root(&root.file_id, root))
@@ -133,17 +140,19 @@ impl Observer {
         }
         ledger.record_root(&root.content);
         if root.is_certified() {
+            recovered_versions.insert((root.file_id, root.version));
             self.count_event(Event::RootCertified);
         }
     }
 
-    fn observe_proposer(&self, write_id: WriteId, key: PublicKey) {
+    fn observe_proposer(&self, body: &ProposalBody, key: PublicKey) {
         let observations = &mut *self.observations.lock();
-        let proposers = observations.proposers.entry(write_id).or_default();
+        let proposers = observations.proposers.entry(body.write_id).or_default();
         if proposers.contains(&key) {
             return;
         }
         if let Some(author) = proposers.first() {
+            observations.recovered_versions.insert((body.file_id, body.version));
             self.count_event(Event::ProposalRecovered);
             if observations.processes.get(author).is_some_and(|process| !process.is_alive()) {
                 self.count_event(Event::DeadWriterRecovered);
@@ -166,7 +175,7 @@ impl Observer {
             FileRequest::Propose { epoch, parent, proposal, payload, .. } => {
                 self.fire_triggers(caller, Phase::Propose);
                 parent.iter().for_each(|root| self.observe_root(server, caller, root));
-                self.observe_proposer(proposal.body.write_id, caller.key);
+                self.observe_proposer(&proposal.body, caller.key);
                 if payload.staging.is_some() {
                     self.count_event(Event::StagedProposal);
                 }

@@ -54,6 +54,10 @@ pub(super) fn restart_stopped_servers(world: &World) -> Result<()> {
         tracing::info!(server, error, "had stopped");
         world.count_event(Event::ServerStopped);
         ensure!(world.is_expected_exit(server, &error), "server {server} stopped: {error}");
+        // A store without an index page opens, and stops again when it reads that page.
+        if error.contains("both copies") && world.has_lost_both_copies(server) {
+            world.restore_disk(server, None);
+        }
     }
     world.grid.start_stopped_servers();
     for (server, error) in world.grid.take_exit_errors() {

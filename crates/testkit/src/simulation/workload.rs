@@ -337,6 +337,9 @@ impl RecordedFile<'_> {
         world.count_event(event);
         world.recorder.finish_write(handle, end_time, outcome);
         if let Ok(receipt) = &result {
+            if world.observer.is_version_recovered(self.get_file_id(), receipt.version) {
+                world.state.lock().recovered_writes.insert((client, start_time));
+            }
             self.observe_acknowledgement(receipt.version);
         }
         world.check_write_availability(Some(self.get_file_id()), &result)?;

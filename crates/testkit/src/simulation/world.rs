@@ -66,6 +66,8 @@ pub(super) struct State {
     /// The number and node of every client so far.
     pub(super) clients: Vec<(u64, Node)>,
     pub(super) open_writes: Vec<OpenWrite>,
+    /// The client and start time of each acknowledged write that another party has recovered.
+    pub(super) recovered_writes: BTreeSet<(u64, u64)>,
     /// The files that were created amid the faults, with their sizes.
     pub(super) side_files: Vec<(SimulatedFile, u64)>,
     pub(super) fault_tasks: Vec<AbortHandle>,
