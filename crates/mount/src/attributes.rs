@@ -14,7 +14,7 @@ use crate::attribute_change::{AttributeChange, SET_GROUP_ID, TimeChange};
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::nodes::Node;
-use crate::session::{FlushScope, Session};
+use crate::session::{FlushScope, RewriteStart, Session};
 use crate::volume::Volume;
 
 /// `st_blksize`, by which programs size their buffers. Each read request costs a round trip.
@@ -226,6 +226,9 @@ async fn buffer_truncation(
     size: u64,
     change: AttributeChange,
 ) -> Result<()> {
-    session.change_extents((handle, caller), size == 0, |changes| changes.set_size(size)).await?;
+    let rewrite_start = if size == 0 { RewriteStart::IfNotEmpty } else { RewriteStart::Never };
+    session
+        .change_extents((handle, caller), rewrite_start, |changes| changes.set_size(size))
+        .await?;
     session.buffer_attributes(handle, change)
 }

@@ -11,7 +11,7 @@ use crate::kernel::ThreadId;
 use crate::open_file::{OpenFile, has_flag};
 use crate::prefetch::Source;
 use crate::read_run::ReadExtent;
-use crate::session::{FlushScope, WriteRequest};
+use crate::session::{FlushScope, RewriteStart, WriteRequest};
 use crate::volume::Volume;
 
 impl Volume {
@@ -170,12 +170,13 @@ impl Volume {
         let min_size = if keeps_size { 0 } else { check_file_size(end)? };
         open_file.node.record_extension(min_size);
         let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
-        let result = open_file.session.change_extents((handle, caller), false, |changes| {
-            changes.set_size(changes.get_size().max(min_size));
-            if mode.intersects(zeroing) {
-                changes.zero_range(offset..end);
-            }
-        });
+        let result =
+            open_file.session.change_extents((handle, caller), RewriteStart::Never, |changes| {
+                changes.set_size(changes.get_size().max(min_size));
+                if mode.intersects(zeroing) {
+                    changes.zero_range(offset..end);
+                }
+            });
         result.await
     }
 

@@ -19,7 +19,7 @@ use crate::namespace::Creation;
 use crate::nodes::Node;
 use crate::prefetch::{Prefetcher, Source};
 use crate::read_run::RunTracker;
-use crate::session::{Descriptor, FlushScope, Session};
+use crate::session::{Descriptor, FlushScope, RewriteStart, Session};
 use crate::volume::Volume;
 
 pub(crate) struct OpenFile {
@@ -171,7 +171,11 @@ impl Volume {
         }
         session.prepare_change(handle, true).await?;
         base.check_rewrite(session.get_base().content_id)?;
-        session.change_extents((handle, caller), true, |changes| changes.set_size(0)).await?;
+        session
+            .change_extents((handle, caller), RewriteStart::EvenIfEmpty, |changes| {
+                changes.set_size(0)
+            })
+            .await?;
         Ok(())
     }
 

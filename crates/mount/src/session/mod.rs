@@ -31,7 +31,7 @@ use self::committer::Committer;
 pub(crate) use self::flushing::FlushScope;
 pub(crate) use self::state::Descriptor;
 use self::state::State;
-pub(crate) use self::writing::WriteRequest;
+pub(crate) use self::writing::{RewriteStart, WriteRequest};
 use crate::nodes::Node;
 use crate::write_back::WriteBack;
 

@@ -23,6 +23,17 @@ use crate::kernel::{IoCounters, ThreadId};
 /// The separate ranges of a rewrite, past which its writes fail with `ENOSPC`.
 const MAX_REWRITE_EXTENT_COUNT: usize = 1 << 20;
 
+/// When a change of extents starts a rewrite.
+#[derive(Clone, Copy)]
+pub(crate) enum RewriteStart {
+    Never,
+    /// The change truncates the file to 0.
+    IfNotEmpty,
+    /// The change truncates a file that had data when the call began. Another client may have
+    /// emptied it while the call waited for the lease.
+    EvenIfEmpty,
+}
+
 /// One request of a `write` call.
 pub(crate) struct WriteRequest {
     pub(crate) handle: FileHandle,
@@ -248,11 +259,11 @@ impl Session {
         }
     }
 
-    /// Buffers a change that adds no data. If it empties the file, it starts a rewrite.
+    /// Buffers a change that adds no data.
     pub(crate) async fn change_extents(
         self: &Arc<Self>,
         (handle, caller): (FileHandle, ThreadId),
-        empties_file: bool,
+        rewrite_start: RewriteStart,
         change: impl FnOnce(&mut ChangeSet),
     ) -> Result<()> {
         let _writer = self.writer.lock().await;
@@ -266,7 +277,14 @@ impl Session {
                 break state;
             }
         };
-        let starts_rewrite = empties_file && state.get_size() > 0;
+        let starts_rewrite = match rewrite_start {
+            RewriteStart::Never => false,
+            RewriteStart::IfNotEmpty => state.get_size() > 0,
+            RewriteStart::EvenIfEmpty => {
+                state.get_size() > 0
+                    || state.queue.find_incomplete().is_none_or(|batch| batch.rewrite.is_none())
+            }
+        };
         self.change_batch(&mut state, starts_rewrite, |batch| {
             change(batch.edit_changes());
             batch.record_write(handle, BatchKind::Positional, false);

@@ -79,6 +79,34 @@ fn unfinished_rewrites_do_not_exhaust_the_memory_budget() {
 }
 
 #[test]
+fn rewrite_is_atomic_if_the_file_is_emptied_while_open_waits_for_the_lease() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let volumes = [fixture.start_volume().await, fixture.start_volume().await];
+        let holder = Descriptor::create_file(&volumes[0], "file", O_RDWR).await;
+        holder.write_bytes(0, "old").await.unwrap();
+        holder.sync_file().await.unwrap();
+        let truncate_and_release = async {
+            sleep(Duration::from_secs(1)).await;
+            let truncator = Descriptor::open_file(&volumes[0], "file", O_RDWR | O_TRUNC).await;
+            truncator.sync_file().await.unwrap();
+            truncator.release_file().await;
+            holder.release_file().await;
+        };
+        let open = Descriptor::open_file(&volumes[1], "file", O_RDWR | O_TRUNC);
+        let (writer, ()) = join!(Box::pin(open), Box::pin(truncate_and_release));
+        writer.write_bytes(0, "new").await.unwrap();
+        // This exceeds the delay of a background commit.
+        sleep(Duration::from_secs(3)).await;
+        let reader = Descriptor::open_file(&volumes[0], "file", O_RDWR).await;
+        assert_eq!(reader.read_bytes(0, 20).await, "");
+        writer.write_bytes(3, " contents").await.unwrap();
+        writer.close_file().await;
+        assert_eq!(reader.read_bytes(0, 20).await, "new contents");
+    });
+}
+
+#[test]
 fn cycle_of_lock_waits_fails_with_edeadlk() {
     run_simulation(async {
         let fixture = Fixture::start().await;
