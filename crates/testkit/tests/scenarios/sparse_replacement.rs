@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream;
 use truckee_client::{Edit, Error};
+use truckee_protocol::{FileRequest, Request, StagingStep};
 use truckee_testkit::run_simulation;
+use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::support::{
     KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, start_grid,
@@ -68,10 +71,24 @@ fn upload_of_many_ranges_allows_for_a_slow_sync() {
     run_simulation(async {
         let grid = start_grid(10, 0);
         let file = grid.create_client().create_file(Default::default(), 0).await.unwrap();
+        let delay_seal = |handler: &dyn Handler, caller: &Caller, request: Request| {
+            let is_seal = matches!(
+                request,
+                Request::File(_, FileRequest::Stage { step: StagingStep::Seal, .. })
+            );
+            match handler.handle_request(caller, request) {
+                Outcome::Pending(response) if is_seal => Outcome::Pending(
+                    tokio::time::sleep(Duration::from_secs(15)).then(|()| response).boxed(),
+                ),
+                outcome => outcome,
+            }
+        };
+        let start_time = tokio::time::Instant::now();
         for server in grid.list_servers() {
-            grid.get_disk(server).set_max_delay(Duration::from_secs(15));
+            grid.set_interceptor(server, Some(std::sync::Arc::new(delay_seal)));
         }
         let extents = stream::iter((0..3000).map(|index| Ok((index << 24, "extent".into()))));
         drop(file.stage_replacement(3000 << 24, extents, Edit::new()).await.unwrap());
+        assert!(start_time.elapsed() >= Duration::from_secs(15), "no seal was delayed");
     });
 }
