@@ -24,9 +24,6 @@ pub struct Arguments {
     #[arg(long, value_name = "REQUESTS", default_value_t, env = "TRUCKEE_DIRECT_IO")]
     #[arg(value_parser = build_variant_parser::<DirectIo>())]
     direct_io: DirectIo,
-    /// Has no effect. Command lines of release 0.1.0 may have it
-    #[arg(long = "inline-sync-limit", hide = true)]
-    _inline_sync_limit: Option<String>,
 }
 
 fn build_variant_parser<T>() -> impl TypedValueParser<Value = T>
