@@ -124,7 +124,9 @@ impl Volume {
         caller: ThreadId,
     ) -> Result<FileAttr> {
         let node = self.get_node(number)?;
-        let file_attr = match (node.find_recent_attributes(), node.get_pin()) {
+        let recent_attributes =
+            node.take_directory_lookup(caller).or_else(|| node.find_recent_attributes());
+        let file_attr = match (recent_attributes, node.get_pin()) {
             (Some(file_attr), _) => file_attr,
             (None, Some(pin)) => self.build_file_attr(&node, pin.get_status().into()),
             (None, None) => self.build_file_attr(&node, self.fetch_snapshot(&node.file).await?),

@@ -26,7 +26,7 @@ use truckee_directory::{FileKind, MAX_NAME_BYTES};
 use crate::calls::MAX_WRITE_BYTES;
 use crate::errno::{Failure, Result};
 use crate::kernel::ThreadId;
-use crate::kernel_cache::{Ttls, add_attribute_ttl};
+use crate::kernel_cache::Ttls;
 use crate::linux::is_sync_command;
 use crate::listing::ListedEntry;
 use crate::lock_table::{LockKind, LockRequest};
@@ -59,8 +59,8 @@ fn send_entry(reply: ReplyEntry, result: Result<(FileAttr, Ttls)>) {
 }
 
 fn send_attributes(reply: ReplyAttr, result: Result<FileAttr>) {
-    match result.map(add_attribute_ttl) {
-        Ok((file_attr, ttl)) => reply.attr(&ttl, &file_attr),
+    match result {
+        Ok(file_attr) => reply.attr(&Duration::ZERO, &file_attr),
         Err(Failure(errno)) => reply.error(errno),
     }
 }
@@ -194,10 +194,15 @@ impl Filesystem for Dispatcher {
         Ok(())
     }
 
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let caller = get_caller(request);
         let name = name.as_bytes().to_vec();
         self.run_request(async move |volume| {
-            send_entry(reply, volume.look_up_entry(parent, &name).await);
+            let result = volume.look_up_entry(parent, &name).await;
+            if let Ok((file_attr, _)) = result {
+                volume.record_directory_lookup(file_attr, caller);
+            }
+            send_entry(reply, result);
         });
     }
 

@@ -3,7 +3,7 @@
 //! No name is cached, so a call looks up every component of its path. The mount could not validate
 //! a cached directory later, because `chdir` and an `O_PATH` open send no further request.
 //!
-//! A file's attributes are not cached either, but the kernel keeps one size for each inode, which
+//! Attributes are not cached either, but the kernel keeps one size for each inode, which
 //! `SEEK_END`, `sendfile` and mappings use. It takes that size from a reply only if nothing has
 //! updated or invalidated the attributes since the request was sent. So an invalidation discards
 //! the replies in flight to other threads, and can leave the old size in place.
@@ -14,12 +14,10 @@ use fuser::{Errno, FileAttr, FileType};
 use tokio::time::Instant;
 
 use crate::errno::Result;
+use crate::kernel::ThreadId;
 use crate::nodes::Node;
 use crate::volume::Volume;
 
-/// It spares a path walk a second request for each permission check. Every lookup of the directory
-/// replaces the cached attributes.
-const DIRECTORY_ATTRIBUTE_TTL: Duration = Duration::from_secs(1);
 /// How long a lookup's result answers the `getattr` that follows it in `stat` and `open`.
 const LOOKUP_REUSE_TIMEOUT: Duration = Duration::from_millis(10);
 /// No result is reused for this long after an invalidation, so that two invalidations do not discard
@@ -47,19 +45,29 @@ pub(crate) struct RecentLookup {
     invalidation_time: Option<Instant>,
 }
 
-/// Pairs attributes that come without a lookup with their TTL.
-pub fn add_attribute_ttl(file_attr: FileAttr) -> (FileAttr, Duration) {
-    let is_directory = file_attr.kind == FileType::Directory;
-    (file_attr, if is_directory { DIRECTORY_ATTRIBUTE_TTL } else { Duration::ZERO })
+/// The result of a lookup of a directory, which answers one `getattr` of the same thread: the
+/// permission check of its path walk. Any other `getattr` may be a `stat` of `.`, which has no lookup.
+pub(crate) struct DirectoryLookup {
+    caller: ThreadId,
+    reply_time: Instant,
+    file_attr: FileAttr,
 }
 
 /// Pairs the attributes of an entry with their TTLs.
 pub(crate) fn add_entry_ttls(file_attr: FileAttr) -> (FileAttr, Ttls) {
-    let (file_attr, attributes) = add_attribute_ttl(file_attr);
-    (file_attr, Ttls { name: Duration::ZERO, attributes })
+    (file_attr, Ttls { name: Duration::ZERO, attributes: Duration::ZERO })
 }
 
 impl Node {
+    /// Consumes the attributes from a lookup of this directory that `caller` has just finished.
+    pub(crate) fn take_directory_lookup(&self, caller: ThreadId) -> Option<FileAttr> {
+        let lookups = &mut self.state.lock().directory_lookups;
+        let lookup =
+            lookups.swap_remove(lookups.iter().position(|lookup| lookup.caller == caller)?);
+        (lookup.reply_time.elapsed() < LOOKUP_REUSE_TIMEOUT)
+            .then_some(FileAttr { ino: self.stat_number, ..lookup.file_attr })
+    }
+
     /// Records that the kernel raises its size to `size` without a reply that has attributes.
     pub(crate) fn record_extension(&self, size: u64) {
         let mut state = self.state.lock();
@@ -107,6 +115,21 @@ impl Volume {
             self.kernel.invalidate_attributes(node.number).map_err(Errno::from)?;
         }
         Ok(())
+    }
+
+    /// Records `file_attr`, the result of a lookup by `caller`, if it describes a directory.
+    pub(crate) fn record_directory_lookup(&self, file_attr: FileAttr, caller: ThreadId) {
+        // All threads outside the mount's PID namespace have the ID 0.
+        if file_attr.kind == FileType::Directory
+            && caller.0 != 0
+            && let Ok(node) = self.get_node(file_attr.ino)
+        {
+            let lookups = &mut node.state.lock().directory_lookups;
+            lookups.retain(|lookup| {
+                lookup.caller != caller && lookup.reply_time.elapsed() < LOOKUP_REUSE_TIMEOUT
+            });
+            lookups.push(DirectoryLookup { caller, reply_time: Instant::now(), file_attr });
+        }
     }
 
     /// Records the result of a lookup of `node`. `sequence_number` orders lookups by their start.

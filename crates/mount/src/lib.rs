@@ -44,7 +44,7 @@ pub use crate::calls::MAX_WRITE_BYTES;
 use crate::dispatch::Dispatcher;
 pub use crate::errno::Failure;
 pub use crate::kernel::{IoCounters, Kernel, Process, ProcessId, ThreadId};
-pub use crate::kernel_cache::{Ttls, add_attribute_ttl};
+pub use crate::kernel_cache::Ttls;
 use crate::linux::LinuxKernel;
 pub use crate::listing::ListedEntry;
 pub use crate::lock_table::{LockKind, LockRequest};

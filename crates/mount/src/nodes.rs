@@ -13,7 +13,7 @@ use truckee_directory::{Attributes, Directory, Entry, FileKind, escape_name};
 use crate::base_versions::Contents;
 use crate::directory_link::{build_target_name, is_directory_link};
 use crate::errno::Result;
-use crate::kernel_cache::RecentLookup;
+use crate::kernel_cache::{DirectoryLookup, RecentLookup};
 use crate::listing::ListedPage;
 
 /// A directory and a name in it.
@@ -76,6 +76,7 @@ pub(crate) struct NodeState {
     pub(crate) extended_size: u64,
     pub(crate) lookup_time: Instant,
     pub(crate) recent_lookup: Option<RecentLookup>,
+    pub(crate) directory_lookups: Vec<DirectoryLookup>,
     pub(crate) listed_page: Option<ListedPage>,
     pub(crate) is_unlinked: bool,
     /// The open descriptors of a regular file.
@@ -254,6 +255,7 @@ impl NodeTable {
             extended_size: 0,
             lookup_time: Instant::now(),
             recent_lookup: None,
+            directory_lookups: Vec::new(),
             listed_page: None,
             is_unlinked: false,
             open_count: 0,

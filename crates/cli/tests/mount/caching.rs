@@ -1,8 +1,11 @@
 //! What one mount sees right after another mount's change, despite the kernel's caches.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::atomic::{AtomicU64, Ordering};
+
+use rustix::fs::{AtFlags, fstat, statat};
 
 use crate::common::generate_data;
 use crate::harness::{Mount, read_range, start_grid};
@@ -71,4 +74,21 @@ fn directory_shows_the_time_of_each_own_change() {
     let before_removal = get_time();
     fs::remove_file(mount.get_path("file")).unwrap();
     assert!(before_creation < before_removal && before_removal < get_time());
+}
+
+#[test]
+fn stat_of_a_directory_without_a_lookup_sees_every_acknowledged_change() {
+    let (grid, root) = start_grid();
+    let [first, second] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    fs::create_dir(first.get_path("shots")).unwrap();
+    for name in ["", "shots"] {
+        let (path, directory) = (first.get_path(name), File::open(second.get_path(name)).unwrap());
+        fs::set_permissions(&path, Permissions::from_mode(0o750)).unwrap();
+        assert_eq!(fstat(&directory).unwrap().st_mode & 0o777, 0o750);
+        fs::set_permissions(&path, Permissions::from_mode(0o711)).unwrap();
+        assert_eq!(statat(&directory, ".", AtFlags::empty()).unwrap().st_mode & 0o777, 0o711);
+        let old_time = second.get_path(name).metadata().unwrap().modified().unwrap();
+        fs::write(path.join("file"), "data").unwrap();
+        assert!(directory.metadata().unwrap().modified().unwrap() > old_time);
+    }
 }
