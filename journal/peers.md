@@ -1,7 +1,7 @@
 # Against Ceph: the runs, and why the targets were missed
 
 The goal was ten times the operations per CPU-second of erasure-coded Ceph, and three to five times its throughput. We reached
-three to five times in CPU, and at best parity in write throughput. [Performance](../docs/performance.md) has the method and the
+three to five times in CPU, and at best parity in write throughput. [Another entry](release-comparison.md#hardware-and-method) has the method and the
 medians. Each comparison below ran on its own idle 32-core virtual machine. A cell lists runs 1, 2 and 3.
 
 ## Two comparisons with Ceph
