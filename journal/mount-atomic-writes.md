@@ -29,6 +29,25 @@ reads the call's length from `/proc/PID/syscall`, and the buffer lengths from `/
 and otherwise only when a descriptor's request length changes. Where ptrace rules forbid that, the odd limit still covers `write`, and
 an `O_SYNC` write commits each request, because durability matters more.
 
+## A lease for appends of unknown length: rejected
+
+A split `writev` of unknown length can still be torn by another mount's append. A prototype took the exclusive lease for each
+append request that might continue, committed before replying, and released the lease when the thread's counters changed, at
+another call's append, or after 1 s. That kept a record of 25,600 + 512 bytes contiguous, which is otherwise torn at byte 25,600.
+But a whole append of 256 bytes or more looks the same whenever the counters do not give its length, so it takes the lease too.
+The table shows another mount's 100-byte appends, competing with such 300-byte appends. Each cell is one simulation with a 20 ms
+round trip. In the last two rows the competitors append continuously for 30 s, and that mount sleeps 200 ms between calls.
+
+| Competitors | No lease | Lease | Lease, with a 400 ms backoff after each second |
+|---|---|---|---|
+| One, partitioned just after its append | Succeeds in 0.15 s | `EBUSY` twice, succeeds after 12 s | The same |
+| One | 75 appends, at most 1.8 s each | 1 append, in 31 s | 4 appends, at most 9.8 s each |
+| Four | 47 appends, at most 5.7 s each | 1 append, and `EBUSY` twice | 5 appends, at most 23 s each |
+
+The mount cannot enforce the 1 s bound: an unreachable holder's lease lasts for `LEASE_LIFETIME`, 12 s, while an append fails after
+`WRITE_LEASE_TIMEOUT`, 5 s. Waiters also poll without a queue, so a bound on each lease does not bound their wait. A safe version
+probably needs a short lease lifetime and a queue of waiters on the servers. That protocol change was not built.
+
 ## The first `close`
 
 "Invisible until the first `close`" does not protect `cat new > file`: the shell closes the descriptor right after `dup2`, which
