@@ -29,7 +29,7 @@ fn list_fixtures() -> Vec<Fixture> {
     let mut fixtures = Vec::new();
     for parent in [env!("CARGO_TARGET_TMPDIR"), "/dev/shm"] {
         for engine in [IoEngine::Auto, IoEngine::Threads] {
-            for direct_io in [DirectIo::Off, DirectIo::Log, DirectIo::Writes, DirectIo::All] {
+            for direct_io in [DirectIo::Off, DirectIo::Log, DirectIo::All] {
                 let directory = tempfile::tempdir_in(parent).unwrap();
                 let disk = FileSystemDisk::open(directory.path()).unwrap();
                 let disk = disk.with_io_options(IoOptions { engine, direct_io }).unwrap();

@@ -18,6 +18,9 @@ pub enum IoEngine {
 /// The requests that bypass the page cache. Each value includes the earlier ones.
 ///
 /// A file system without direct I/O of 512-byte sectors always behaves as `Off`.
+///
+/// No value mixes direct writes and buffered reads of a data file. When the two race, Linux fails to
+/// invalidate the cached page and reports `EIO` at the next sync.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Display, EnumString, VariantNames,
 )]
@@ -27,10 +30,8 @@ pub enum DirectIo {
     Off,
     /// Writes of the log.
     Log,
-    /// All writes.
-    #[default]
-    Writes,
     /// All reads and writes.
+    #[default]
     All,
 }
 

@@ -59,7 +59,7 @@ impl SectorFile {
         let (has_direct_reads, has_direct_writes) = match role {
             // Only replay reads the log, and it needs readahead.
             FileRole::Log => (false, direct_io >= DirectIo::Log),
-            FileRole::Data => (direct_io == DirectIo::All, direct_io >= DirectIo::Writes),
+            FileRole::Data => (direct_io == DirectIo::All, direct_io == DirectIo::All),
         };
         let get_flags = |is_direct| if is_direct { libc::O_DIRECT } else { 0 };
         let reader =
