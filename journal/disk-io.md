@@ -18,7 +18,7 @@ The runs below had ten servers on one virtual disk (ext4 without a journal) of a
 | Engine, direct I/O (3 s runs) | Mix, operations a second | Machine CPU for each, us | 4 KiB writes a second | Lone edit p50, ms |
 |---|---|---|---|---|
 | io_uring, `all` | 4,585; 4,892; 4,658 | 1,991; 2,045; 2,015 | 2,812; 3,209; 3,260 | 2.17; 2.40; 2.37 |
-| **io_uring, `writes`** | 4,324; 4,820; 4,964 | 2,501; 2,148; 2,090 | 3,058; 3,044; 3,049 | 2.34; 2.62; 2.85 |
+| io_uring, `writes` | 4,324; 4,820; 4,964 | 2,501; 2,148; 2,090 | 3,058; 3,044; 3,049 | 2.34; 2.62; 2.85 |
 | io_uring, `log` | 3,298; 4,333; 4,301 | 3,928; 2,767; 2,598 | 3,070; 2,625; 2,847 | 2.40; 3.78; 2.11 |
 | Threads, `all` | 4,199; 4,250; 3,401 | 2,402; 2,403; 3,028 | 2,694; 3,283; 3,615 | 2.53; 3.01; 2.30 |
 | Threads, `writes` | 2,663; 4,544; 5,119 | 4,206; 2,475; 2,186 | 2,866; 3,475; 3,381 | 2.56; 2.94; 2.27 |
@@ -27,8 +27,11 @@ The runs below had ten servers on one virtual disk (ext4 without a journal) of a
 The device bounds throughput, so the engines' ranges overlap. io_uring is the default because its runs took 12% less CPU as the host
 counts it (275-282 s against 300-319 s), with kernel threads included. The lone edits ran during the checkpoint that follows a restart.
 
-`writes` is the default although `all` takes a little less CPU on cold data: with `all`, a server caches only 64 MiB of records however much memory it has.
-That reason was not measured. The price of `writes` is that the first read of newly written data goes to the device.
+`writes` was the first default although `all` takes a little less CPU on cold data: with `all`, a server caches only 64 MiB of records however much memory it has.
+That reason was not measured. It was also the wrong choice. Under the saturated mix, a server stopped with `EIO` from a sync in five
+of eight runs. The kernel's log named the cause: a buffered read of the metadata file raced a direct write to another sector of
+the same page, the page could not be invalidated, and Linux reports that as a writeback error. Neither the simulated disk nor the
+runs at the studio's load had shown it. `writes` is removed, and `all` is the default.
 
 ## Against release 0.1.0
 
