@@ -29,9 +29,13 @@ counts it (275-282 s against 300-319 s), with kernel threads included. The lone 
 
 `writes` was the first default although `all` takes a little less CPU on cold data: with `all`, a server caches only 64 MiB of records however much memory it has.
 That reason was not measured. It was also the wrong choice. Under the saturated mix, a server stopped with `EIO` from a sync in five
-of eight runs. The kernel's log named the cause: a buffered read of the metadata file raced a direct write to another sector of
-the same page, the page could not be invalidated, and Linux reports that as a writeback error. Neither the simulated disk nor the
-runs at the studio's load had shown it. `writes` is removed, and `all` is the default.
+of eight runs. The kernel's log showed that it could not invalidate a cached page of the metadata file after a direct
+write, which Linux reports as a writeback error. Neither the simulated disk nor the runs at the studio's load had shown it.
+
+We blamed the buffered reads, removed `writes` and made `all` the default. A server still stopped in two of three runs. So
+something else dirties a page. The unconfirmed suspects are `ftruncate` to a length inside a page, by which a file under 32 MiB
+grows, and hole punching. The default is now `log`, which uses no direct I/O on the data files. The byte and I/O counts that were
+measured with direct writes do not hold for it.
 
 ## Against release 0.1.0
 

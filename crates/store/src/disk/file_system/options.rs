@@ -18,9 +18,6 @@ pub enum IoEngine {
 /// The requests that bypass the page cache. Each value includes the earlier ones.
 ///
 /// A file system without direct I/O of 512-byte sectors always behaves as `Off`.
-///
-/// No value mixes direct writes and buffered reads of a data file. When the two race, Linux fails to
-/// invalidate the cached page and reports `EIO` at the next sync.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Display, EnumString, VariantNames,
 )]
@@ -29,9 +26,10 @@ pub enum DirectIo {
     /// None.
     Off,
     /// Writes of the log.
-    Log,
-    /// All reads and writes.
     #[default]
+    Log,
+    /// All reads and writes. It saves CPU and written bytes on cold data, and is off because servers
+    /// have stopped with `EIO` under it. Turn it on only to measure it: see journal/disk-io.md.
     All,
 }
 
