@@ -35,7 +35,8 @@ write, which Linux reports as a writeback error. Neither the simulated disk nor 
 We blamed the buffered reads, removed `writes` and made `all` the default. A server still stopped in two of three runs. So
 something else dirties a page. The unconfirmed suspects are `ftruncate` to a length inside a page, by which a file under 32 MiB
 grows, and hole punching. The default is now `log`, which uses no direct I/O on the data files. The byte and I/O counts that were
-measured with direct writes do not hold for it.
+measured with direct writes do not hold for it. No server stopped in three runs with it, but the mix after a burst of 4 KiB writes
+fell to 1,580-3,939 operations a second, with stalls of 2.9 to 5.9 s.
 
 ## Against release 0.1.0
 
