@@ -5,6 +5,7 @@
 
 mod acceptor;
 mod announcement;
+mod boot_time;
 mod credential;
 mod exclusion;
 mod fast_messages;
@@ -35,6 +36,7 @@ pub use announcement::{
     ANNOUNCEMENT_LIFETIME, Announcement, MAX_EVIDENCE_BYTES, MAX_MANAGER_COUNT,
     MAX_QUARANTINE_COUNT, Quarantine, SignedAnnouncement,
 };
+pub use boot_time::BootTime;
 pub use credential::{Credential, CredentialError, Role, SignedCredential};
 pub use exclusion::Evidence;
 pub use fast_messages::{HeadReply, HeadRequest, RecoveryRequest, RecoveryStep};

@@ -96,7 +96,7 @@ impl Server {
             witness_table: WitnessTable::open(disk.clone())?,
             rollback_detector: RollbackDetector::open(key, disk, store.clone(), entropy.clone())?,
             blocked_files: BlockedFiles::default(),
-            leases: Leases::new(store.get_usage().share_count > 0),
+            leases: Leases::new(pool.clone(), store.get_usage().share_count > 0),
             store,
             pool,
             entropy,

@@ -1,11 +1,13 @@
 //! The boundary between the transport and a real or simulated network.
 
 use std::io;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::io::{AsyncRead, AsyncWrite};
 use truckee_format::PublicKey;
-use truckee_protocol::ServerEntry;
+use truckee_protocol::{BootTime, ServerEntry};
 
 /// A reliable, ordered byte stream.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -22,9 +24,15 @@ pub struct Link {
     pub channel_binding: [u8; 32],
 }
 
-/// Opens links to servers.
+/// Opens links to servers, and reads the local machine's clock for leases.
 pub trait Network: Send + Sync {
     /// Connects to `server`. The caller applies the timeout, and compares the link's `peer_key`
     /// with `server.id` before it writes to the stream.
     fn connect(&self, server: &ServerEntry) -> BoxFuture<'static, io::Result<Link>>;
+
+    /// Reads `CLOCK_BOOTTIME`.
+    fn get_boot_time(&self) -> BootTime {
+        let time = clock_gettime(ClockId::Boottime);
+        BootTime(Duration::try_from(time).expect("CLOCK_BOOTTIME is not negative"))
+    }
 }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
 use truckee_format::Entropy;
-use truckee_protocol::{ClientId, LEASE_LIFETIME, LeaseClaim, LeaseMode, MAX_HOST_NAME_BYTES};
+use truckee_protocol::{
+    BootTime, ClientId, LEASE_LIFETIME, LeaseClaim, LeaseMode, MAX_HOST_NAME_BYTES,
+};
 use truckee_transport::Pool;
 
 use crate::{Error, Result};
@@ -38,7 +39,7 @@ impl fmt::Display for LeaseHolder {
 /// The names under which one client holds leases and signs ballots for one file.
 pub(crate) struct ClientIdentity {
     /// The identifier, and when it was generated or a server last heard of its lease.
-    client_id: Mutex<(ClientId, Instant)>,
+    client_id: Mutex<(ClientId, BootTime)>,
     pool: Pool,
     entropy: Entropy,
     host_name: Arc<str>,
@@ -49,13 +50,13 @@ fn truncate_host_name(host: &str) -> String {
     host[..host.floor_char_boundary(MAX_HOST_NAME_BYTES)].into()
 }
 
-fn generate_client_id(entropy: &Entropy) -> (ClientId, Instant) {
-    (ClientId(1 + entropy.generate_below(u64::MAX)), Instant::now())
+fn generate_client_id(entropy: &Entropy) -> ClientId {
+    ClientId(1 + entropy.generate_below(u64::MAX))
 }
 
 impl ClientIdentity {
     pub(crate) fn generate(pool: Pool, entropy: &Entropy, host_name: Arc<str>) -> Self {
-        let client_id = Mutex::new(generate_client_id(entropy));
+        let client_id = Mutex::new((generate_client_id(entropy), pool.get_boot_time()));
         Self {
             client_id,
             pool,
@@ -72,7 +73,7 @@ impl ClientIdentity {
     /// Returns the identifier, and keeps it for as long as a server may honour a request sent now.
     pub(super) fn retain_client_id(&self) -> ClientId {
         let (client_id, use_time) = &mut *self.client_id.lock();
-        *use_time = Instant::now();
+        *use_time = self.pool.get_boot_time();
         *client_id
     }
 
@@ -80,8 +81,9 @@ impl ClientIdentity {
     /// restored copies of an idle client are two holders.
     pub(super) fn allocate_generation(&self) -> u64 {
         let mut client_id = self.client_id.lock();
-        if client_id.1.elapsed() > LEASE_LIFETIME {
-            *client_id = generate_client_id(&self.entropy);
+        let now = self.pool.get_boot_time();
+        if now > client_id.1 + LEASE_LIFETIME {
+            *client_id = (generate_client_id(&self.entropy), now);
         }
         self.next_generation.fetch_add(1, Ordering::Relaxed)
     }

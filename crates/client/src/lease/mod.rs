@@ -157,7 +157,8 @@ impl File {
                 }
                 return Ok(Lease { guard, status: self.get_status().await? });
             }
-            let (start_time, mut refusals) = (Instant::now(), LeaseRefusals::default());
+            let start_time = self.shared.remote.get_pool().get_boot_time();
+            let mut refusals = LeaseRefusals::default();
             let error = match self.request_lease(guard.build_claim()?, &mut refusals).await {
                 Ok(root) => {
                     guard.record_grant(start_time);

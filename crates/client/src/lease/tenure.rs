@@ -7,11 +7,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 use truckee_format::SigningKey;
 use truckee_protocol::{
-    FileRequest, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseClaim, LeaseMode, LeaseRequest,
-    Request,
+    BootTime, FileRequest, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseClaim, LeaseMode,
+    LeaseRequest, Request,
 };
 use truckee_transport::{Lane, PendingResponse};
 
@@ -43,7 +43,7 @@ struct State {
     /// The guards of each mode, including those whose acquisition is in progress.
     guard_counts: [usize; 2],
     /// The mode that a quorum has granted, and when the request for that left.
-    grant: Option<(LeaseMode, Instant)>,
+    grant: Option<(LeaseMode, BootTime)>,
     is_lost: bool,
     key: Option<Arc<SigningKey>>,
     renewal_task: Option<AbortHandle>,
@@ -58,6 +58,10 @@ impl State {
 }
 
 impl Tenure {
+    fn get_time(&self) -> BootTime {
+        self.shared.remote.get_pool().get_boot_time()
+    }
+
     /// Queues `request` for every share, once.
     fn send_request(
         &self,
@@ -74,7 +78,7 @@ impl Tenure {
     }
 
     /// Records `grant`, and replaces the renewal task, whose round may repeat an older mode.
-    fn set_grant(self: &Arc<Self>, state: &mut State, grant: Option<(LeaseMode, Instant)>) {
+    fn set_grant(self: &Arc<Self>, state: &mut State, grant: Option<(LeaseMode, BootTime)>) {
         state.grant = grant.filter(|_| !state.is_lost);
         let start_renewals =
             |(_, time)| tokio::spawn(self.clone().run_renewals(time)).abort_handle();
@@ -106,13 +110,13 @@ impl Tenure {
         }
     }
 
-    async fn run_renewals(self: Arc<Self>, grant_time: Instant) {
+    async fn run_renewals(self: Arc<Self>, grant_time: BootTime) {
         let mut renewal_time = grant_time + LEASE_RENEWAL_INTERVAL;
         loop {
-            sleep_until(renewal_time).await;
-            renewal_time = Instant::now() + LEASE_RENEWAL_INTERVAL;
+            sleep(renewal_time.get_duration_since(self.get_time())).await;
+            renewal_time = self.get_time() + LEASE_RENEWAL_INTERVAL;
             if self.renew_lease().await.is_err() {
-                renewal_time = Instant::now() + RENEWAL_RETRY_DELAY;
+                renewal_time = self.get_time() + RENEWAL_RETRY_DELAY;
             }
         }
     }
@@ -125,7 +129,7 @@ impl Tenure {
         };
         let Some((mode, _)) = grant else { return Ok(false) };
         let request = LeaseRequest::Renew(self.shared.identity.build_claim(self.generation, mode)?);
-        let (start_time, mut refusals) = (Instant::now(), LeaseRefusals::default());
+        let (start_time, mut refusals) = (self.get_time(), LeaseRefusals::default());
         let result = requests::update_leases(&self.shared, request, key.as_ref(), &mut refusals);
         let Err(error) = result.await else {
             let grant = &mut self.state.lock().grant;
@@ -190,7 +194,7 @@ impl TenureGuard {
     }
 
     /// Records that a quorum has granted a request that left at `request_time`.
-    pub(super) fn record_grant(&self, request_time: Instant) {
+    pub(super) fn record_grant(&self, request_time: BootTime) {
         self.tenure.set_grant(&mut self.tenure.state.lock(), Some((self.mode, request_time)));
     }
 
@@ -199,7 +203,7 @@ impl TenureGuard {
         if let Ok(claim) = self.build_claim() {
             let key = self.tenure.state.lock().key.clone();
             self.tenure.send_request(&LeaseRequest::Renew(claim), key.as_ref());
-            self.record_grant(Instant::now());
+            self.record_grant(self.tenure.get_time());
         }
     }
 
@@ -214,7 +218,7 @@ impl TenureGuard {
     pub(super) async fn verify_held(&self) -> Result<bool> {
         let grant = self.tenure.state.lock().grant;
         match grant {
-            Some((_, time)) if time.elapsed() < LEASE_LIFETIME / 2 => Ok(true),
+            Some((_, time)) if self.tenure.get_time() < time + LEASE_LIFETIME / 2 => Ok(true),
             _ => self.tenure.renew_lease().await,
         }
     }

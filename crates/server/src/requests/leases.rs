@@ -1,16 +1,16 @@
 //! Answers lease requests, and refuses the writes that a lease excludes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
 use truckee_format::{Ballot, FileId, SignedBallot};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    ClientId, Epoch, LeaseClaim, LeaseRequest, LeaseTable, MAX_HOST_NAME_BYTES, Refusal, Reply,
-    get_root_version,
+    BootTime, ClientId, Epoch, LeaseClaim, LeaseRequest, LeaseTable, MAX_HOST_NAME_BYTES, Refusal,
+    Reply, get_root_version,
 };
-use truckee_transport::Caller;
+use truckee_transport::{Caller, Pool};
 
 use super::Answered;
 use crate::hosted_share::LockedShare;
@@ -21,21 +21,26 @@ const MAX_CREDENTIAL_NAME_BYTES: usize = 4096;
 /// A server's lease table and its clock.
 pub(crate) struct Leases {
     table: Mutex<LeaseTable>,
-    start_time: Instant,
+    pool: Pool,
+    start_time: BootTime,
 }
 
 impl Leases {
-    pub(crate) fn new(is_restart: bool) -> Self {
-        Self { table: Mutex::new(LeaseTable::new(is_restart)), start_time: Instant::now() }
+    pub(crate) fn new(pool: Pool, is_restart: bool) -> Self {
+        Self {
+            table: Mutex::new(LeaseTable::new(is_restart)),
+            start_time: pool.get_boot_time(),
+            pool,
+        }
+    }
+
+    fn get_uptime(&self) -> Duration {
+        self.pool.get_boot_time().get_duration_since(self.start_time)
     }
 
     /// Fails if another client's lease excludes the writer of `ballot`.
     pub(crate) fn admit_writer(&self, file_id: FileId, ballot: &Ballot) -> Result<(), Refusal> {
-        self.table.lock().admit_writer(
-            file_id,
-            ClientId::from_ballot(ballot),
-            self.start_time.elapsed(),
-        )
+        self.table.lock().admit_writer(file_id, ClientId::from_ballot(ballot), self.get_uptime())
     }
 }
 
@@ -74,7 +79,7 @@ impl LockedShare<'_> {
         request: LeaseRequest,
     ) -> Answered {
         let vote = self.get_machine().check_vote(epoch);
-        let (file_id, now) = (self.hosted.get_file_id(), self.server.leases.start_time.elapsed());
+        let (file_id, now) = (self.hosted.get_file_id(), self.server.leases.get_uptime());
         let mut table = self.server.leases.table.lock();
         match &request {
             // These two take effect on a share that may not vote, too.

@@ -104,12 +104,18 @@ impl SimulatedNetwork {
         self.0.lock().nodes[node.0].is_running
     }
 
-    /// Suspends or resumes the process of `node`. Its timers expire meanwhile, so to the process
+    /// Pauses or resumes the process of `node`. Its timers expire meanwhile, so to the process
     /// this is also a clock that jumps forward.
     pub fn set_paused(&self, node: Node, is_paused: bool) {
         let mut state = self.0.lock();
         state.nodes[node.0].is_paused = is_paused;
         state.wake_waiters();
+    }
+
+    /// Suspends every machine for `duration`: boot clocks advance, so leases expire, while `Instant`
+    /// and timers do not. Pause a node as well to resume it later than the others.
+    pub fn suspend_machines(&self, duration: Duration) {
+        self.0.lock().suspended_duration += duration;
     }
 
     /// Adds `delay` to everything that `node` sends or receives from now on.

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::task::JoinHandle;
 use truckee_format::hash_record;
-use truckee_protocol::ServerEntry;
+use truckee_protocol::{BootTime, ServerEntry};
 use truckee_transport::{Link, Network};
 
 use super::state::Socket;
@@ -136,5 +136,10 @@ impl Network for Process {
             (self.clone(), self.network.0.lock().nodes_by_key.get(&server.id.0).copied());
         async move { process.open_link(target.ok_or(io::ErrorKind::HostUnreachable)?).await }
             .boxed()
+    }
+
+    fn get_boot_time(&self) -> BootTime {
+        let state = self.network.0.lock();
+        BootTime(state.start_time.elapsed() + state.suspended_duration)
     }
 }

@@ -92,6 +92,8 @@ pub(super) struct State {
     pub(super) random: Random,
     latency: Latency,
     pub(super) start_time: Instant,
+    /// The time that has passed on the boot clocks, and not on tokio's clock.
+    pub(super) suspended_duration: Duration,
     pub(super) nodes: Vec<NodeState>,
     pub(super) nodes_by_key: BTreeMap<PublicKey, Node>,
     pub(super) sockets: BTreeMap<SocketId, Socket>,
@@ -109,6 +111,7 @@ impl State {
             random,
             latency,
             start_time: Instant::now(),
+            suspended_duration: Duration::ZERO,
             nodes: Vec::new(),
             nodes_by_key: BTreeMap::new(),
             sockets: BTreeMap::new(),

@@ -124,6 +124,18 @@ fn paused_holder_loses_its_lease_and_overwrites_nothing() {
 }
 
 #[test]
+fn suspended_holder_learns_at_once_that_its_lease_is_lost() {
+    run_simulation(async {
+        let grid = start_grid(10, 4);
+        let (_, file, other) = create_shared_file(&grid).await;
+        let lease = file.acquire_lease(Exclusive).await.unwrap();
+        grid.get_network().suspend_machines(LEASE_LIFETIME);
+        let _rival_lease = other.acquire_lease(Exclusive).await.unwrap();
+        assert!(!lease.verify_held().await.unwrap());
+    });
+}
+
+#[test]
 fn broken_lease_is_not_renewed() {
     for mode in [Shared, Exclusive] {
         run_simulation(async {

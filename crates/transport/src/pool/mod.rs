@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use truckee_format::SigningKey;
 use truckee_protocol::{
-    Request, Response, ServerId, SignedCredential, VerifiedRoster, WireVersion,
+    BootTime, Request, Response, ServerId, SignedCredential, VerifiedRoster, WireVersion,
 };
 
 use crate::wire::measure_bytes;
@@ -136,6 +136,11 @@ impl Pool {
     /// Returns the credential that the pool presents to servers.
     pub fn get_credential(&self) -> Option<&SignedCredential> {
         self.0.shared.credential.as_ref()
+    }
+
+    /// Returns the time by which leases expire.
+    pub fn get_boot_time(&self) -> BootTime {
+        self.0.shared.network.get_boot_time()
     }
 
     /// Returns the cell that the pool reads and updates.
