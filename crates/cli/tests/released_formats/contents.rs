@@ -1,4 +1,4 @@
-//! What the archived grid holds.
+//! What the archived grids hold.
 
 use std::ops::Range;
 
@@ -45,6 +45,8 @@ pub const FILES: [StoredFile; 3] = [
 
 /// Six of its shares have accepted `UNCOMMITTED_WRITE` as version 3, which has no root.
 pub const UNCOMMITTED_CAPABILITY_PATH: &str = "files/uncommitted.write";
+/// Since format 2. The servers have certified `UNCOMMITTED_WRITE` as version 3, without the writer.
+pub const RECOVERED_CAPABILITY_PATH: &str = "files/recovered.write";
 pub const COMMITTED_WRITE: Write = Write { offset: 0, length: 4096, seed: 7 };
 pub const UNCOMMITTED_WRITE: Write = Write { seed: 8, ..COMMITTED_WRITE };
 

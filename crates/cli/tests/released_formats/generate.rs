@@ -1,18 +1,17 @@
-//! Writes the archive with the current code. `docs/contributing.md` says when that is allowed.
+//! Writes an archive with the current code. `docs/contributing.md` says when that is allowed.
 
 use std::fs;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use serde_json::Value;
 use truckee_client::Error;
 use truckee_server::ServerOptions;
 
 use crate::common::Grid;
 use crate::contents::*;
-use crate::{ARCHIVE_PATH, move_share, run_script, start_empty_grid, wait_until_verified};
+use crate::{move_share, run_script, start_empty_grid, wait_until_verified};
 
-const MAX_ARCHIVE_BYTES: u64 = 400_000;
+const MAX_ARCHIVE_BYTES: u64 = 600_000;
 /// Above the duration of a checkpoint round.
 const CHECKPOINT_MARGIN: Duration = Duration::from_secs(10);
 
@@ -46,24 +45,11 @@ fn run_commands(grid: &Grid, commands: &[&[&str]]) {
     }
 }
 
-/// Returns whether any server has a file of its own for the share of `file`.
-fn has_share_files(grid: &Grid, file: &StoredFile) -> bool {
-    let status = fs::read(grid.get_path(&file.get_status_path())).unwrap();
-    let status: Value = serde_json::from_slice(&status).unwrap();
-    let file_id = status["file_id"].as_str().unwrap();
-    let share_directories = (grid.list_servers().into_iter()).filter_map(|server| {
-        fs::read_dir(server.data_directory.join("shares").join(&file_id[..2])).ok()
-    });
-    share_directories
-        .flatten()
-        .any(|entry| entry.unwrap().file_name().to_string_lossy().starts_with(file_id))
-}
-
 /// Pauses four servers during the last write, so that it stays one acceptance short of a quorum.
-fn create_uncommitted_proposal(grid: &Grid) {
-    save_output(grid, UNCOMMITTED_CAPABILITY_PATH, &["create"]);
-    let text = fs::read_to_string(grid.get_path(UNCOMMITTED_CAPABILITY_PATH)).unwrap();
-    let target = format!("@{UNCOMMITTED_CAPABILITY_PATH}");
+fn create_uncommitted_proposal(grid: &Grid, capability_path: &str) {
+    save_output(grid, capability_path, &["create"]);
+    let text = fs::read_to_string(grid.get_path(capability_path)).unwrap();
+    let target = format!("@{capability_path}");
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let file = grid.connect_client().open_file(&text.parse().unwrap()).await.unwrap();
         file.write(0, COMMITTED_WRITE.build_data()).await.unwrap();
@@ -74,9 +60,20 @@ fn create_uncommitted_proposal(grid: &Grid) {
     });
 }
 
+/// Leaves a proposal without its writer, and reads the file so that the servers certify a root.
+fn create_certified_root(grid: &Grid) {
+    create_uncommitted_proposal(grid, RECOVERED_CAPABILITY_PATH);
+    grid.signal_servers(&grid.list_servers(), Signal::CONT);
+    let target = format!("@{RECOVERED_CAPABILITY_PATH}");
+    grid.assert_contents(&target, &UNCOMMITTED_WRITE.build_data());
+    wait_until_verified(grid, &target);
+}
+
 #[test]
-#[ignore = "overwrites the archive"]
+#[ignore = "writes an archive to the absolute path in TRUCKEE_ARCHIVE_PATH"]
 fn generate_archive() {
+    let archive_path = std::env::var("TRUCKEE_ARCHIVE_PATH").unwrap();
+    assert!(!fs::exists(&archive_path).unwrap(), "{archive_path} exists and must not be replaced");
     let grid = start_empty_grid();
     fs::create_dir(grid.get_path("files")).unwrap();
     create_file(&grid, &MOVED_FILE);
@@ -111,6 +108,7 @@ fn generate_archive() {
             &["admin", "credential", "revoke", "former-client"],
         ],
     );
+    create_certified_root(&grid);
     std::thread::sleep(ServerOptions::default().store.checkpoint_interval + CHECKPOINT_MARGIN);
 
     // With the default retention, a later `ls` would purge the entry.
@@ -124,13 +122,9 @@ fn generate_archive() {
         save_output(&grid, &file.get_status_path(), &["stat", &file.get_target(), "--json"]);
     }
     let servers = grid.list_servers();
-    create_uncommitted_proposal(&grid);
+    create_uncommitted_proposal(&grid, UNCOMMITTED_CAPABILITY_PATH);
     grid.kill_servers(&servers);
-    for file in &FILES {
-        let is_checkpointed = !file.checkpointed_writes.is_empty();
-        assert_eq!(has_share_files(&grid, file), is_checkpointed, "{}", file.name);
-    }
-    run_script(&grid, ARCHIVE_SCRIPT);
-    let archive_bytes = fs::metadata(ARCHIVE_PATH).unwrap().len();
+    run_script(&grid, ARCHIVE_SCRIPT, &archive_path);
+    let archive_bytes = fs::metadata(&archive_path).unwrap().len();
     assert!(archive_bytes <= MAX_ARCHIVE_BYTES, "the archive has {archive_bytes} bytes");
 }

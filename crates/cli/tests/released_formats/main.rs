@@ -1,5 +1,5 @@
-//! Opens `grid.tar.xz`, a stopped grid in format version 1. Every later release must pass this test
-//! with the same archive and the same `contents` module.
+//! Opens a killed grid of each released format. Every later release must pass these tests with the
+//! same archives and the same `contents` module.
 
 #[path = "../common/mod.rs"]
 mod common;
@@ -15,17 +15,15 @@ use serde_json::Value;
 use truckee_client::Capability;
 use truckee_config::{Authority, GridDirectory, load_roster, save_roster};
 
-const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format_1/grid.tar.xz");
-
 /// Starts an empty grid of the archive's size, without a manager.
 fn start_empty_grid() -> Grid {
     Grid::start_with_options(&["--servers", &SERVER_COUNT.to_string(), "--no-manager"])
 }
 
-/// Runs the shell `script` in the grid's directory, with the archive's path as `$1`.
-fn run_script(grid: &Grid, script: &str) {
+/// Runs the shell `script` in the grid's directory, with `archive_path` as `$1`.
+fn run_script(grid: &Grid, script: &str, archive_path: &str) {
     let mut command = Command::new("sh");
-    command.args(["-ec", script, "sh", ARCHIVE_PATH]).current_dir(grid.get_directory());
+    command.args(["-ec", script, "sh", archive_path]).current_dir(grid.get_directory());
     assert!(command.status().unwrap().success(), "the script failed: {script}");
 }
 
@@ -51,11 +49,16 @@ fn move_share(grid: &Grid, target: &str) -> String {
 
 /// Starts servers on a copy of the archive. The archive's ports may be in use, so the copy takes
 /// over the ports that an empty grid has reserved.
-fn start_archived_grid() -> Grid {
+fn start_archived_grid(format: u8) -> Grid {
+    let archive_path = format!("{}/tests/format_{format}/grid.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let grid = start_empty_grid();
     let reserved_servers = grid.list_servers();
     grid.stop_servers();
-    run_script(&grid, r#"rm -r servers ./*.toml; tar --extract --no-same-owner --file "$1""#);
+    run_script(
+        &grid,
+        r#"rm -r servers ./*.toml; tar --extract --no-same-owner --file "$1""#,
+        &archive_path,
+    );
 
     let layout = GridDirectory::new(grid.get_directory());
     let authority = Authority::load(&layout.get_authority_path()).unwrap();
@@ -119,11 +122,11 @@ fn check_file(grid: &Grid, file: &StoredFile) {
     assert_file_contents(grid, file, &writes);
 }
 
-/// The proposal is invisible until the next writer commits it.
-fn check_uncommitted_proposal(grid: &Grid) {
-    let target = format!("@{UNCOMMITTED_CAPABILITY_PATH}");
+/// `visible_write` is what a reader gets before the next writer commits the proposal.
+fn check_unsigned_version(grid: &Grid, capability_path: &str, visible_write: Write) {
+    let target = format!("@{capability_path}");
     wait_until_verified(grid, &target);
-    grid.assert_contents(&target, &COMMITTED_WRITE.build_data());
+    grid.assert_contents(&target, &visible_write.build_data());
     let append = Write { offset: UNCOMMITTED_WRITE.length, length: 1, seed: 99 };
     assert_eq!(append.apply(grid, &target), 4);
     grid.assert_contents(&target, &[UNCOMMITTED_WRITE.build_data(), append.build_data()].concat());
@@ -142,17 +145,31 @@ fn check_directories(grid: &Grid) {
     grid.assert_contents("main:trashed.txt", TRASHED_TEXT);
 }
 
-#[test]
-fn format_1_grid_is_readable_and_writable() {
-    let grid = start_archived_grid();
-    FILES.iter().for_each(|file| check_file(&grid, file));
-    check_uncommitted_proposal(&grid);
-    check_directories(&grid);
+fn check_common_contents(grid: &Grid) {
+    FILES.iter().for_each(|file| check_file(grid, file));
+    check_directories(grid);
     for path in [DELETED_CAPABILITY_PATH, TOMBSTONED_CAPABILITY_PATH] {
         grid.run(&["get", &format!("@{path}"), "-"]).expect_failure(1, "deleted");
     }
     grid.run(&["--config", REVOKED_CONFIG_PATH, "stat", &MOVED_FILE.get_target()])
         .expect_failure(4, "revoked");
     assert!(grid.run(&["admin", "credential", "list"]).expect_text().contains("revoked"));
-    move_share(&grid, &MOVED_FILE.get_target());
+    move_share(grid, &MOVED_FILE.get_target());
+}
+
+#[test]
+fn format_1_grid_is_readable_and_writable() {
+    let grid = start_archived_grid(1);
+    // A classic proposal is invisible without its root.
+    check_unsigned_version(&grid, UNCOMMITTED_CAPABILITY_PATH, COMMITTED_WRITE);
+    check_common_contents(&grid);
+}
+
+#[test]
+fn format_2_grid_is_readable_and_writable() {
+    let grid = start_archived_grid(2);
+    // Four non-holders cannot exclude a fast proposal, so the servers recover it.
+    check_unsigned_version(&grid, UNCOMMITTED_CAPABILITY_PATH, UNCOMMITTED_WRITE);
+    check_unsigned_version(&grid, RECOVERED_CAPABILITY_PATH, UNCOMMITTED_WRITE);
+    check_common_contents(&grid);
 }
