@@ -93,8 +93,9 @@ pub enum LeaseRequest {
         /// Whether a shared lease remains.
         keeps_shared: bool,
     },
-    /// Revokes all leases. Needs the file's key.
-    Break,
+    /// Revokes all leases. Needs the file's key. For a while, clients without that key are refused
+    /// with this claim.
+    Break(Arc<LeaseClaim>),
     /// Asks for [`crate::Reply::Leases`].
     List,
 }
@@ -104,7 +105,7 @@ impl LeaseRequest {
     pub fn needs_writer_key(&self) -> bool {
         match self {
             Self::Acquire(claim) | Self::Renew(claim) => claim.mode == LeaseMode::Exclusive,
-            Self::Break => true,
+            Self::Break(_) => true,
             Self::Release { .. } | Self::List => false,
         }
     }

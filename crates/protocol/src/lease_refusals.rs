@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use truckee_format::{Encoding, ShareIndex};
 
-use crate::{LeaseClaim, Refusal, ShareSet};
+use crate::{LeaseClaim, Placement, Refusal, ShareSet};
 
 /// The lease refusals of one round. Up to f of them may be lies.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct LeaseRefusals {
     rivals: BTreeMap<ShareIndex, Arc<LeaseClaim>>,
     revoking_shares: ShareSet,
-    has_grant: bool,
+    granting_shares: ShareSet,
 }
 
 impl LeaseRefusals {
@@ -30,12 +30,12 @@ impl LeaseRefusals {
     pub fn record_grant(&mut self, index: ShareIndex) {
         self.rivals.remove(&index);
         self.revoking_shares.remove(index);
-        self.has_grant = true;
+        self.granting_shares.insert(index);
     }
 
     /// Returns whether any share has carried out the request.
     pub fn has_grant(&self) -> bool {
-        self.has_grant
+        !self.granting_shares.is_empty()
     }
 
     /// Returns the shares whose last answer was a lease refusal.
@@ -46,6 +46,15 @@ impl LeaseRefusals {
     /// Returns whether an honest share is among those that refuse.
     pub fn is_credible(&self, encoding: &Encoding) -> bool {
         self.get_refusing_shares().count_shares() > encoding.tolerated_liars()
+    }
+
+    /// Returns whether at most f refusals are all that prevents a write quorum. A client that died
+    /// while it acquired or released a lease leaves this state until that lease expires.
+    pub fn is_blocked_by_minority(&self, placement: &Placement) -> bool {
+        let answered_shares = self.granting_shares.union(self.get_refusing_shares());
+        !self.is_credible(&placement.encoding)
+            && !placement.quorums.is_write_quorum(self.granting_shares)
+            && placement.quorums.is_write_quorum(answered_shares)
     }
 
     /// Returns whether an honest share says that the caller's lease is revoked.

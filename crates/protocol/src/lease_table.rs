@@ -1,16 +1,20 @@
 //! The leases that one server has granted, and the rules by which it grants them.
 //!
 //! The table is only in memory. `now` is always the time since the server started.
+//!
+//! A request without the file's key may come from a hostile reader. It cannot change a writer's lease
+//! or count toward its limits, and a break keeps it out for long enough that writers get the file.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use truckee_format::{FileId, PublicKey};
+use truckee_format::{FileId, PublicKey, encode_to_vec};
 
 use crate::{ClientId, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseClaim, LeaseMode, Refusal};
 
-/// The most leases on one file that a server records.
+/// The most leases on one file that a server records. This limit and the next two apply separately
+/// to holders with and without the file's key.
 pub const MAX_FILE_LEASES: usize = 4096;
 /// The most leases of one credential that a server records.
 const MAX_CREDENTIAL_LEASES: usize = 65_536;
@@ -20,10 +24,35 @@ const MAX_SERVER_LEASES: usize = 262_144;
 const EXPIRED_LEASE_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// How long a restarted server grants only renewals, so that the holders keep their leases.
 const GRACE_PERIOD: Duration = LEASE_RENEWAL_INTERVAL.saturating_add(Duration::from_secs(1));
+/// How long a break refuses leases without the file's key.
+pub const MIN_READER_EXCLUSION: Duration = Duration::from_secs(30);
+/// Each further break that revokes such a lease doubles that duration, up to this one.
+const MAX_READER_EXCLUSION: Duration = Duration::from_secs(24 * 3600);
+/// The most bytes of claims in a list.
+const MAX_LIST_BYTES: usize = 2 << 20;
+
+/// What the sender of a lease request has proved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LeaseCaller {
+    /// The key of its credential.
+    pub key: PublicKey,
+    /// Whether it has the file's key.
+    pub is_writer: bool,
+}
+
+/// The last break of a file's leases.
+#[derive(Debug)]
+struct Break {
+    /// Names the client that sent it.
+    claim: Arc<LeaseClaim>,
+    exclusion_duration: Duration,
+    exclusion_end: Duration,
+}
 
 #[derive(Debug)]
 struct Grant {
     claim: Arc<LeaseClaim>,
+    caller: LeaseCaller,
     expiry: Duration,
     /// Whether the lease was broken, or another client has used the file since it expired.
     is_revoked: bool,
@@ -35,7 +64,7 @@ impl Grant {
     }
 
     fn is_held_by(&self, key: &PublicKey, client_id: ClientId) -> bool {
-        self.claim.client_id == client_id && self.claim.credential.key == *key
+        self.claim.client_id == client_id && self.caller.key == *key
     }
 
     fn excludes_client(&self, client_id: ClientId, mode: LeaseMode) -> bool {
@@ -47,8 +76,10 @@ impl Grant {
 #[derive(Debug)]
 pub struct LeaseTable {
     files: BTreeMap<FileId, Vec<Grant>>,
-    credential_counts: BTreeMap<PublicKey, usize>,
-    grant_count: usize,
+    breaks: BTreeMap<FileId, Break>,
+    caller_counts: BTreeMap<LeaseCaller, usize>,
+    /// Indexed by [`LeaseCaller::is_writer`].
+    grant_counts: [usize; 2],
     grace_end: Duration,
     next_sweep: Duration,
 }
@@ -58,8 +89,9 @@ impl LeaseTable {
     pub fn new(is_restart: bool) -> Self {
         Self {
             files: BTreeMap::new(),
-            credential_counts: BTreeMap::new(),
-            grant_count: 0,
+            breaks: BTreeMap::new(),
+            caller_counts: BTreeMap::new(),
+            grant_counts: [0; 2],
             grace_end: if is_restart { GRACE_PERIOD } else { Duration::ZERO },
             next_sweep: Duration::ZERO,
         }
@@ -69,36 +101,55 @@ impl LeaseTable {
     pub fn acquire_lease(
         &mut self,
         file_id: FileId,
+        caller: LeaseCaller,
         claim: &Arc<LeaseClaim>,
         now: Duration,
     ) -> Result<(), Refusal> {
         if now < self.grace_end {
             return Err(Refusal::Syncing);
         }
-        self.renew_lease(file_id, claim, now)
+        self.renew_lease(file_id, caller, claim, now)
     }
 
     /// Extends the lease that `claim` describes, or records it. It never weakens a lease.
     pub fn renew_lease(
         &mut self,
         file_id: FileId,
+        caller: LeaseCaller,
         claim: &Arc<LeaseClaim>,
         now: Duration,
     ) -> Result<(), Refusal> {
         self.sweep_expired(now);
-        let (key, expiry) = (claim.credential.key, now + LEASE_LIFETIME);
-        let own = self.find_grant(file_id, &key, claim.client_id);
-        let is_recorded = own.is_some();
-        if own.is_some_and(|own| (own.claim.generation, own.is_revoked) > (claim.generation, false))
+        let own = self.find_grant(file_id, &caller.key, claim.client_id);
+        let is_recorded = own.as_ref().is_some_and(|own| own.caller == caller);
+        match own {
+            Some(own) if own.caller.is_writer && !caller.is_writer => {
+                return Err(Refusal::Forbidden);
+            }
+            Some(own) if own.claim.generation == claim.generation && own.is_revoked => {
+                return Err(Refusal::LeaseRevoked);
+            }
+            Some(own) if own.claim.generation > claim.generation && is_recorded => {
+                return Err(Refusal::LeaseRevoked);
+            }
+            _ => {}
+        }
+        if let Some(last) = self.breaks.get(&file_id)
+            && !caller.is_writer
+            && now < last.exclusion_end
         {
-            return Err(Refusal::LeaseRevoked);
+            return Err(Refusal::Leased(last.claim.clone()));
         }
         self.admit_client(file_id, claim.client_id, claim.mode, now)?;
-        if !is_recorded && self.is_full(file_id, &key) {
-            return Err(Refusal::Overloaded);
+        if !is_recorded {
+            if self.is_full(file_id, caller) {
+                return Err(Refusal::Overloaded);
+            }
+            self.remove_grants(file_id, |grant| grant.is_held_by(&caller.key, claim.client_id));
         }
-        let grant = Grant { claim: claim.clone(), expiry, is_revoked: false };
-        match self.find_grant(file_id, &key, claim.client_id) {
+        let expiry = now + LEASE_LIFETIME;
+        let grant = Grant { claim: claim.clone(), caller, expiry, is_revoked: false };
+        match self.find_grant(file_id, &caller.key, claim.client_id) {
             Some(own)
                 if own.claim.generation == claim.generation && own.claim.mode > claim.mode =>
             {
@@ -111,45 +162,57 @@ impl LeaseTable {
             Some(own) => *own = grant,
             None => {
                 self.files.entry(file_id).or_default().push(grant);
-                *self.credential_counts.entry(key).or_default() += 1;
-                self.grant_count += 1;
+                *self.caller_counts.entry(caller).or_default() += 1;
+                self.grant_counts[usize::from(caller.is_writer)] += 1;
             }
         }
         Ok(())
     }
 
-    /// Ends or weakens the lease `generation` of the client that has `key` and `client_id`.
+    /// Ends or weakens the lease `generation` of the client `client_id`.
     pub fn release_lease(
         &mut self,
         file_id: FileId,
-        (key, client_id): (&PublicKey, ClientId),
+        (caller, client_id): (LeaseCaller, ClientId),
         generation: u64,
         keeps_shared: bool,
     ) {
-        if !keeps_shared {
-            self.remove_grants(file_id, |grant| {
-                grant.is_held_by(key, client_id) && grant.claim.generation <= generation
-            });
-        } else if let Some(own) = self.find_grant(file_id, key, client_id)
-            && own.claim.generation == generation
-        {
+        let own = self.find_grant(file_id, &caller.key, client_id);
+        let Some(own) = own.filter(|own| caller.is_writer || !own.caller.is_writer) else { return };
+        if keeps_shared && own.claim.generation == generation {
             Arc::make_mut(&mut own.claim).mode = LeaseMode::Shared;
+        } else if !keeps_shared && own.claim.generation <= generation {
+            self.remove_grants(file_id, |grant| grant.is_held_by(&caller.key, client_id));
         }
     }
 
-    /// Revokes every lease on the file.
-    pub fn break_leases(&mut self, file_id: FileId) {
-        self.files
-            .get_mut(&file_id)
-            .into_iter()
-            .flatten()
-            .for_each(|grant| grant.is_revoked = true);
+    /// Revokes every lease on the file, for the writer that `claim` names.
+    pub fn break_leases(&mut self, file_id: FileId, claim: &Arc<LeaseClaim>, now: Duration) {
+        let mut has_reader = false;
+        for grant in self.files.get_mut(&file_id).into_iter().flatten() {
+            has_reader |= grant.is_active(now) && !grant.caller.is_writer;
+            grant.is_revoked = true;
+        }
+        let last = self.breaks.get(&file_id);
+        let exclusion_duration = last.map_or(MIN_READER_EXCLUSION, |last| {
+            MAX_READER_EXCLUSION.min(last.exclusion_duration * if has_reader { 2 } else { 1 })
+        });
+        let exclusion_end = now + exclusion_duration;
+        self.breaks
+            .insert(file_id, Break { claim: claim.clone(), exclusion_duration, exclusion_end });
     }
 
-    /// Returns the leases that exclude other clients now.
+    /// Returns the leases that exclude other clients now. All servers truncate a long list alike.
     pub fn list_leases(&self, file_id: FileId, now: Duration) -> Vec<Arc<LeaseClaim>> {
         let grants = self.files.get(&file_id).into_iter().flatten();
-        grants.filter(|grant| grant.is_active(now)).map(|grant| grant.claim.clone()).collect()
+        let mut grants: Vec<_> = grants.filter(|grant| grant.is_active(now)).collect();
+        grants.sort_by_key(|grant| (!grant.caller.is_writer, grant.claim.client_id));
+        let mut byte_count = 0;
+        let fits_list = |claim: &Arc<LeaseClaim>| {
+            byte_count += encode_to_vec(claim).len();
+            byte_count <= MAX_LIST_BYTES
+        };
+        grants.iter().map(|grant| grant.claim.clone()).take_while(fits_list).collect()
     }
 
     /// Checks a promise or proposal by `client_id`. It renews nothing, since the client may have
@@ -194,21 +257,23 @@ impl LeaseTable {
         self.files.get_mut(&file_id)?.iter_mut().find(|grant| grant.is_held_by(key, client_id))
     }
 
-    fn is_full(&self, file_id: FileId, key: &PublicKey) -> bool {
-        self.grant_count >= MAX_SERVER_LEASES
-            || self.files.get(&file_id).is_some_and(|grants| grants.len() >= MAX_FILE_LEASES)
-            || self.credential_counts.get(key).is_some_and(|count| *count >= MAX_CREDENTIAL_LEASES)
+    fn is_full(&self, file_id: FileId, caller: LeaseCaller) -> bool {
+        let grants = self.files.get(&file_id).into_iter().flatten();
+        self.grant_counts[usize::from(caller.is_writer)] >= MAX_SERVER_LEASES
+            || grants.filter(|it| it.caller.is_writer == caller.is_writer).count()
+                >= MAX_FILE_LEASES
+            || self.caller_counts.get(&caller).is_some_and(|count| *count >= MAX_CREDENTIAL_LEASES)
     }
 
     fn remove_grants(&mut self, file_id: FileId, predicate: impl Fn(&Grant) -> bool) {
         let Some(grants) = self.files.get_mut(&file_id) else { return };
         for grant in grants.extract_if(.., |grant| predicate(grant)) {
-            let key = &grant.claim.credential.key;
-            let count = self.credential_counts.get_mut(key).expect("each grant is counted");
-            (*count, self.grant_count) = (*count - 1, self.grant_count - 1);
+            let count = self.caller_counts.get_mut(&grant.caller).expect("each grant is counted");
+            *count -= 1;
             if *count == 0 {
-                self.credential_counts.remove(key);
+                self.caller_counts.remove(&grant.caller);
             }
+            self.grant_counts[usize::from(grant.caller.is_writer)] -= 1;
         }
         if grants.is_empty() {
             self.files.remove(&file_id);
@@ -221,7 +286,8 @@ impl LeaseTable {
             return;
         }
         self.next_sweep = now + LEASE_LIFETIME;
-        let is_table_crowded = self.grant_count >= MAX_CREDENTIAL_LEASES / 2;
+        self.breaks.retain(|_, last| now < last.exclusion_end + EXPIRED_LEASE_RETENTION);
+        let is_table_crowded = self.grant_counts.iter().sum::<usize>() >= MAX_CREDENTIAL_LEASES / 2;
         let files = self.files.iter().map(|(file_id, grants)| (*file_id, grants.len()));
         for (file_id, grant_count) in files.collect::<Vec<_>>() {
             let is_crowded = is_table_crowded || grant_count >= MAX_FILE_LEASES / 2;

@@ -48,7 +48,7 @@ pub use lease::{
     MAX_HOST_NAME_BYTES,
 };
 pub use lease_refusals::LeaseRefusals;
-pub use lease_table::{LeaseTable, MAX_FILE_LEASES};
+pub use lease_table::{LeaseCaller, LeaseTable, MAX_FILE_LEASES, MIN_READER_EXCLUSION};
 pub use messages::*;
 pub use placement::{
     Epoch, Incarnation, Member, Placement, PlacementCertificate, PlacementError, SignedPlacement,

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
 use truckee_format::SignedRoot;
-use truckee_protocol::{LeaseClaim, LeaseMode, LeaseRefusals, LeaseRequest};
+use truckee_protocol::{LeaseMode, LeaseRefusals, LeaseRequest};
 
 pub(crate) use self::holder::ClientIdentity;
 pub use self::holder::LeaseHolder;
@@ -142,7 +142,9 @@ impl File {
     pub async fn break_leases(&self) -> Result<()> {
         let key = self.get_write_key()?.get_signing_key();
         let refusals = &mut LeaseRefusals::default();
-        requests::update_leases(&self.shared, LeaseRequest::Break, Some(key), refusals).await?;
+        let claim = self.shared.identity.build_claim(0, LeaseMode::Exclusive)?;
+        requests::update_leases(&self.shared, LeaseRequest::Break(claim), Some(key), refusals)
+            .await?;
         Ok(())
     }
 
@@ -159,7 +161,7 @@ impl File {
             }
             let start_time = self.shared.remote.get_pool().get_boot_time();
             let mut refusals = LeaseRefusals::default();
-            let error = match self.request_lease(guard.build_claim()?, &mut refusals).await {
+            let error = match self.request_lease(&guard, &mut refusals).await {
                 Ok(root) => {
                     guard.record_grant(start_time);
                     return Ok(Lease { guard, status: self.build_status(&root)? });
@@ -183,19 +185,20 @@ impl File {
         }
     }
 
-    /// Asks the servers for `claim`, and returns a root that is not older than the grant.
+    /// Asks the servers for the lease of `guard`, and returns a root that is not older than the grant.
     async fn request_lease(
         &self,
-        claim: Arc<LeaseClaim>,
+        guard: &TenureGuard,
         refusals: &mut LeaseRefusals,
     ) -> Result<Arc<SignedRoot>> {
+        let (claim, key) = (guard.build_claim()?, guard.get_key());
         if claim.mode == LeaseMode::Exclusive {
             let (result, observed) = self.get_writer()?.acquire_lease(claim).await;
             *refusals = observed;
             return require_version(result?);
         }
         let request = LeaseRequest::Acquire(claim);
-        let grant = requests::update_leases(&self.shared, request, None, refusals);
+        let grant = requests::update_leases(&self.shared, request, key.as_ref(), refusals);
         let (granted_version, root) = tokio::try_join!(biased; grant, self.fetch_latest_root())?;
         // The previous holder may have committed between the read and the grant.
         if root.version < granted_version { self.fetch_latest_root().await } else { Ok(root) }

@@ -30,7 +30,7 @@ async fn collect_replies(
     let (remote, deadline) = (&shared.remote, Instant::now() + shared.timeout);
     'placement: loop {
         let mut round = Round::new(remote, Lane::Interactive, deadline);
-        if let Some(key) = key.filter(|_| request.needs_writer_key()) {
+        if let Some(key) = key {
             round = round.with_writer_key(key);
         }
         let placement = round.get_placement();
@@ -42,7 +42,7 @@ async fn collect_replies(
         *refusals = LeaseRefusals::default();
         let (mut answered, mut replies, mut timer) = (ShareSet::default(), Vec::new(), None);
         // A list or a break is more complete with the stragglers' answers.
-        let awaits_all = matches!(request, LeaseRequest::List | LeaseRequest::Break);
+        let awaits_all = matches!(request, LeaseRequest::List | LeaseRequest::Break(_));
         loop {
             let has_quorum = answered.count_shares() >= needed_count;
             let is_refused = refusals.is_credible(&placement.encoding);

@@ -100,7 +100,10 @@ impl Tenure {
         let keeps_shared = mode.is_some();
         // The next holder would otherwise have to finish the last write.
         self.shared.remote.publish_root();
-        self.send_request(&LeaseRequest::Release { client_id, generation, keeps_shared }, None)
+        self.send_request(
+            &LeaseRequest::Release { client_id, generation, keeps_shared },
+            state.key.as_ref(),
+        )
     }
 
     fn mark_lost(self: &Arc<Self>) {
@@ -182,6 +185,10 @@ impl TenureGuard {
 
     pub(super) fn get_mode(&self) -> LeaseMode {
         self.mode
+    }
+
+    pub(super) fn get_key(&self) -> Option<Arc<SigningKey>> {
+        self.tenure.state.lock().key.clone()
     }
 
     pub(super) fn build_claim(&self) -> Result<Arc<LeaseClaim>> {

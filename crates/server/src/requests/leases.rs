@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use truckee_format::{Ballot, FileId, SignedBallot};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    BootTime, ClientId, Epoch, LeaseClaim, LeaseRequest, LeaseTable, MAX_HOST_NAME_BYTES, Refusal,
-    Reply, get_root_version,
+    BootTime, ClientId, Epoch, LeaseCaller, LeaseClaim, LeaseRequest, LeaseTable,
+    MAX_HOST_NAME_BYTES, Refusal, Reply, get_root_version,
 };
 use truckee_transport::{Caller, Pool};
 
@@ -80,25 +80,27 @@ impl LockedShare<'_> {
     ) -> Answered {
         let vote = self.get_machine().check_vote(epoch);
         let (file_id, now) = (self.hosted.get_file_id(), self.server.leases.get_uptime());
+        let holder = LeaseCaller { key: caller.key, is_writer: caller.is_writer };
         let mut table = self.server.leases.table.lock();
         match &request {
             // These two take effect on a share that may not vote, too.
             LeaseRequest::Release { client_id, generation, keeps_shared } => {
-                table.release_lease(file_id, (&caller.key, *client_id), *generation, *keeps_shared);
+                table.release_lease(file_id, (holder, *client_id), *generation, *keeps_shared);
                 vote?;
             }
-            LeaseRequest::Break => {
-                table.break_leases(file_id);
+            LeaseRequest::Break(claim) => {
+                check_claim(caller, claim)?;
+                table.break_leases(file_id, claim, now);
                 vote?;
             }
             LeaseRequest::Acquire(claim) => {
                 vote.and(check_claim(caller, claim))?;
-                table.acquire_lease(file_id, claim, now)?;
+                table.acquire_lease(file_id, holder, claim, now)?;
             }
             // So does a renewal, so that the lease is in place when the share starts to vote.
             LeaseRequest::Renew(claim) => {
                 check_claim(caller, claim)?;
-                vote.and(table.renew_lease(file_id, claim, now))?;
+                vote.and(table.renew_lease(file_id, holder, claim, now))?;
             }
             LeaseRequest::List => {
                 return vote.map(|()| Reply::Leases(table.list_leases(file_id, now)).into());

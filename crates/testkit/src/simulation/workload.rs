@@ -231,6 +231,8 @@ impl RecordedFile<'_> {
         let world = &self.actor.world;
         let mode =
             random.choose_item(&[LeaseMode::Exclusive, LeaseMode::Exclusive, LeaseMode::Shared]);
+        let holder = Arc::new((self.actor.client.key.get_public_key(), self.get_file_id()));
+        world.state.lock().lease_holders.push(Arc::downgrade(&holder));
         let lease = match self.file.acquire_lease(mode).await {
             Ok(lease) => lease,
             Err(Error::Leased { .. } | Error::Deleted) => return Ok(()),

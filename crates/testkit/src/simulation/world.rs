@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 use truckee_checker::{Level, Recorder, Step, WriteHandle, WriteOutcome};
 use truckee_client::{Capability, ClientOptions, Error, File, PendingWrite, WriteReceipt};
-use truckee_format::FileId;
+use truckee_format::{FileId, PublicKey};
 use truckee_protocol::{Quorums, Refusal};
 use truckee_quorum::Failure;
 
@@ -66,6 +66,8 @@ pub(super) struct State {
     /// The number and node of every client so far.
     pub(super) clients: Vec<(u64, Node)>,
     pub(super) open_writes: Vec<OpenWrite>,
+    /// The client key and file of each operation that uses a lease, while it runs.
+    pub(super) lease_holders: Vec<Weak<(PublicKey, FileId)>>,
     /// The client and start time of each acknowledged write that another party has recovered.
     pub(super) recovered_writes: BTreeSet<(u64, u64)>,
     /// The files that were created amid the faults, with their sizes.
@@ -215,20 +217,26 @@ impl World {
     ) -> anyhow::Result<()> {
         match self.check_availability(result) {
             Err(_) if !self.can_spare_servers(file_id, self.unreliable_servers.clone()) => Ok(()),
-            Err(_) if result.as_ref().is_err_and(|error| self.is_refused_for_lease(error)) => {
+            Err(_)
+                if result
+                    .as_ref()
+                    .is_err_and(|error| self.is_refused_for_lease(file_id, error)) =>
+            {
                 Ok(())
             }
             result => result,
         }
     }
 
-    /// Returns whether a reliable server has refused because of a lease. A client that dies while it
-    /// acquires one can leave it on at most f servers, which no other client can tell from liars.
-    fn is_refused_for_lease(&self, error: &Error) -> bool {
+    /// Returns whether a reliable server has refused because of a live client that still holds or
+    /// acquires a lease on `file_id`. No other client can tell at most f such servers from liars.
+    fn is_refused_for_lease(&self, file_id: Option<FileId>, error: &Error) -> bool {
         let Error::Unavailable(cause) = error else { return false };
-        let roster = self.grid.get_roster();
+        let (roster, state) = (self.grid.get_roster(), self.state.lock());
         cause.failures.iter().any(|(name, failure)| {
-            matches!(failure, Failure::Refused(Refusal::Leased(_)))
+            let Failure::Refused(Refusal::Leased(claim)) = failure else { return false };
+            let mut holders = state.lease_holders.iter().filter_map(Weak::upgrade);
+            holders.any(|holder| (holder.0, Some(holder.1)) == (claim.credential.key, file_id))
                 && self.unreliable_servers.iter().all(|it| roster.servers[*it].name != *name)
         })
     }

@@ -289,3 +289,20 @@ fn lease_on_one_required_server_leaves_no_write_indeterminate() {
         assert_contents(&file, &[1; 4096]).await;
     });
 }
+
+#[test]
+fn write_outlasts_a_dead_clients_lease_on_one_required_server() {
+    run_simulation(async {
+        let grid = start_grid(5, 1);
+        let (_client, file, other) = create_shared_file(&grid).await;
+        let (servers, rival) = (grid.list_holders(&file), grid.create_client());
+        let rival_file = rival.open_file(file.get_capability()).await.unwrap();
+        drop_requests(&grid, &servers[1..], |request| matches!(request, FileRequest::Lease { .. }));
+        rival.process.spawn_task(async move { rival_file.acquire_lease(Shared).await.map(drop) });
+        sleep(Duration::from_millis(500)).await;
+        rival.process.kill_process();
+        drop_requests(&grid, &servers[8..], |_| true);
+        other.write(0, "next").await.unwrap();
+        assert_contents(&file, b"next").await;
+    });
+}

@@ -13,6 +13,7 @@ mod fast_votes;
 mod forks;
 mod full_disks;
 mod handover;
+mod hostile_readers;
 mod interrupted_moves;
 mod keyless_recovery;
 mod leases;

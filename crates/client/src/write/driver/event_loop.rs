@@ -7,9 +7,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::time::{Instant, sleep_until};
 use truckee_format::SignedRoot;
-use truckee_protocol::TreeProof;
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::writer::{Action, Event, Job, RecordSource};
+use truckee_protocol::{LEASE_LIFETIME, TreeProof};
 use truckee_quorum::{Event as RoundEvent, Failure, TreeSource, Unavailable};
 use truckee_transport::Lane;
 
@@ -78,7 +78,24 @@ impl Driver {
         self.apply_event(Event::Timer(timer));
     }
 
+    /// Extends an expired deadline once, if the expiry of a dead client's lease would yield a quorum.
+    fn extend_deadline_for_lease(&mut self) -> bool {
+        let OperationState { exchange, deadline, has_awaited_lease, .. } = &mut self.operation;
+        let round = &mut get_exchange(exchange).round;
+        let is_extended = Instant::now() >= *deadline
+            && self.machine.get_lease_refusals().is_blocked_by_minority(&round.get_placement())
+            && !std::mem::replace(has_awaited_lease, true);
+        if is_extended {
+            *deadline += LEASE_LIFETIME.min(2 * self.host.context.timeout);
+            round.set_deadline(*deadline);
+        }
+        is_extended
+    }
+
     fn handle_round_event(&mut self, event: RoundEvent) {
+        if matches!(event, RoundEvent::Ended) && self.extend_deadline_for_lease() {
+            return;
+        }
         let OperationState { exchange, timers, job, deadline, .. } = &mut self.operation;
         let (exchange, deadline) = (get_exchange(exchange), *deadline);
         let event = match event {

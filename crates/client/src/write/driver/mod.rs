@@ -45,6 +45,8 @@ pub(super) struct Driver {
 /// The I/O of the running operation.
 struct OperationState {
     deadline: Instant,
+    /// Whether `deadline` was extended so that a lease could expire.
+    has_awaited_lease: bool,
     exchange: Option<Box<Exchange>>,
     /// The round's timers. They and its replies wait while a job runs.
     timers: Vec<(Instant, Timer)>,
@@ -64,6 +66,7 @@ impl OperationState {
     fn new(deadline: Instant, own_records: Records) -> Self {
         Self {
             deadline,
+            has_awaited_lease: false,
             exchange: None,
             timers: Vec::new(),
             job: None,
