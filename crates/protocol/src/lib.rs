@@ -22,6 +22,7 @@ mod position;
 mod quorums;
 mod refusal;
 mod register;
+mod request_cost;
 mod roster;
 mod selection;
 mod sync;

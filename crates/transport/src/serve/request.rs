@@ -6,14 +6,12 @@ use std::task::{Context, Poll};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use truckee_format::Signature;
-use truckee_protocol::{FileRequest, Request, Response};
+use truckee_protocol::{Request, Response};
 
 use super::budget::Reservation;
 
 /// The least estimate for a pending reply. It limits a connection to 4,096 of them.
 const MIN_REPLY_ESTIMATE_BYTES: usize = 512;
-/// The estimate for each segment of a read. It is a record of the default encoding, rounded up.
-const SEGMENT_ESTIMATE_BYTES: usize = 2 << 10;
 const MAX_REPLY_ESTIMATE_BYTES: usize = 2 << 20;
 /// A read with a larger estimate reserves memory before its dispatch.
 const MAX_UNRESERVED_READ_BYTES: usize = 128 << 10;
@@ -22,22 +20,13 @@ pub(super) struct ReceivedRequest {
     pub(super) id: u64,
     pub(super) writer_proof: Option<Signature>,
     pub(super) request: Request,
-    /// Only the handler knows the file's encoding, so the real reply may be larger.
     pub(super) estimated_reply_bytes: usize,
 }
 
 impl ReceivedRequest {
     pub(super) fn new(id: u64, writer_proof: Option<Signature>, request: Request) -> Self {
-        let segment_count = match &request {
-            Request::File(
-                _,
-                FileRequest::ReadRange { range, .. }
-                | FileRequest::ReadLatest { range: Some(range), .. },
-            ) => range.end.saturating_sub(range.start),
-            _ => 0,
-        };
-        let estimated_reply_bytes = (segment_count as usize)
-            .saturating_mul(SEGMENT_ESTIMATE_BYTES)
+        let estimated_reply_bytes = request
+            .estimate_reply_bytes()
             .clamp(MIN_REPLY_ESTIMATE_BYTES, MAX_REPLY_ESTIMATE_BYTES);
         Self { id, writer_proof, request, estimated_reply_bytes }
     }

@@ -8,8 +8,11 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::{Instant, sleep};
-use truckee_format::{Signature, encode_to_vec};
-use truckee_protocol::{Refusal, Reply, Request, Response, Role, ServerEntry};
+use truckee_format::{NodeId, SegmentRange, Signature, Version, View, encode_to_vec};
+use truckee_protocol::{
+    FileRequest, HeadRequest, MAX_NODE_COUNT, MAX_ROOT_COUNT, Refusal, Reply, Request, Response,
+    Role, ServerEntry,
+};
 use truckee_transport::*;
 
 use crate::support::*;
@@ -274,11 +277,21 @@ async fn unread_replies_are_bounded_and_do_not_starve_another_caller() {
 async fn many_bulk_readers_get_backpressure_and_no_refusal() {
     let grid = Grid::new(|_| reply_after(Duration::from_millis(1), create_range_reply(400_000)));
     let pools: Vec<_> = (0..50).map(|_| grid.create_pool()).collect();
-    let responses = pools.iter().cycle().take(500).map(|pool| {
-        let response = pool.send(get_server_id(), Lane::Bulk, create_read(256), None);
-        response.map(|response| matches!(response, Ok(Ok(Reply::Range(_)))))
-    });
-    assert!(join_all(responses).await.into_iter().all(|is_range| is_range));
+    let head = HeadRequest { range: Some(SegmentRange::new(0, 256)), ..HeadRequest::default() };
+    let (view, nodes) = (View::Version(Version(1)), vec![NodeId::ROOT; MAX_NODE_COUNT]);
+    for request in [
+        create_read(256),
+        create_file_request(FileRequest::ReadHead(head)),
+        create_file_request(FileRequest::GetNodes { view, root: None, nodes }),
+        create_file_request(FileRequest::GetRoots { newest: Version(1), count: MAX_ROOT_COUNT }),
+        Request::ListShares { after: None },
+    ] {
+        let responses = pools.iter().cycle().take(500).map(|pool| {
+            let response = pool.send(get_server_id(), Lane::Bulk, request.clone(), None);
+            response.map(|response| matches!(response, Ok(Ok(Reply::Range(_)))))
+        });
+        assert!(join_all(responses).await.into_iter().all(|is_range| is_range));
+    }
 }
 
 #[tokio::test(start_paused = true)]
