@@ -70,6 +70,12 @@ pub enum Mutation {
     WriteAfterDeletion,
     /// A restarted share votes after any R - 1 answers, as in release 0.1.0.
     RestartedPeerCountsAsSynced,
+    /// A witnessed share votes after R - 1 witnessed peers, instead of W - 1.
+    WitnessedPeerCountsAsSynced,
+    /// A restarted share counts as witnessed although no witness has answered.
+    RestartedShareCountsAsWitnessed,
+    /// A witnessed peer counts only as restarted, so W of them wait while three racks are silent.
+    WitnessedPeerCountsAsRestarted,
     /// A share whose server has detected a rollback counts like one that has only restarted.
     RolledBackShareCounts,
     /// A sync does not adopt the highest ballot.

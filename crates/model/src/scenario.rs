@@ -20,9 +20,11 @@ pub enum Rollbacks {
     /// A witness always tells it.
     #[default]
     Detected,
-    /// No witness does.
+    /// No witness answers it.
     Undetected,
-    /// No witness does, and over two racks are silent in each round that counts its old disk.
+    /// Over f witnesses answer, but their positions are older than the disk.
+    Witnessed,
+    /// No witness answers, and over two racks are silent in each round that counts its old disk.
     UndetectedInLargeOutage,
 }
 

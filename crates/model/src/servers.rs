@@ -128,7 +128,11 @@ impl Transition<'_> {
                     _ if self.model.has_mutation(Mutation::RolledBackShareCounts) => {
                         SyncState::Restarted
                     }
+                    _ if self.model.has_mutation(Mutation::RestartedShareCountsAsWitnessed) => {
+                        SyncState::Witnessed
+                    }
                     Rollbacks::Detected => SyncState::RolledBack,
+                    Rollbacks::Witnessed => SyncState::Witnessed,
                     Rollbacks::Undetected | Rollbacks::UndetectedInLargeOutage => {
                         SyncState::Restarted
                     }
@@ -208,7 +212,7 @@ impl Transition<'_> {
 /// Returns `share` after a start. The boot id stays the same, so that states do not count the boots.
 fn restart_share(share: &MemoryShare, sync_state: SyncState) -> MemoryShare {
     let mut share = share.clone();
-    share.boot_state = sync_state.max(SyncState::Restarted);
+    share.boot_state = sync_state.max(SyncState::Witnessed);
     (share.control.synced_boot_id, share.read_grant) = (!share.boot_id, None);
     share
 }

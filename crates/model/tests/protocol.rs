@@ -142,3 +142,13 @@ fn dead_writer_blocks_nothing_with_two_racks_down_and_a_silent_server() {
 fn file_stays_readable_when_two_racks_fail_during_a_drain() {
     check_randomly("drains", 2000, &[Handover, Release, WriteBack]);
 }
+
+#[test]
+fn restarts_block_nothing_with_three_silent_servers() {
+    check_randomly("restarts", 2000, &[LostRoot, SyncRecovery, FinishedMove, FinalWrite]);
+}
+
+#[test]
+fn witnessed_old_disks_within_their_bound_hide_no_write() {
+    check_randomly("witnessed-old-disks", 2000, &[SyncRecovery, Read, AcknowledgementAfterMove]);
+}

@@ -11,7 +11,9 @@ use truckee_format::{ShareIndex, SignedProposal};
 
 use crate::{AcceptorReport, FastVotes, Placement, ShareSet, get_root_version};
 
-/// What a server knows about the age of one share. The variants ascend in suspicion.
+/// What a server knows about the age of one share. The discriminants ascend in suspicion.
+///
+/// The file `boot-history` stores a variant's index in this declaration, so new variants go last.
 #[derive(
     Clone,
     Copy,
@@ -25,16 +27,19 @@ use crate::{AcceptorReport, FastVotes, Placement, ShareSet, get_root_version};
     BorshSerialize,
     BorshDeserialize,
 )]
+#[borsh(use_discriminant = false)]
 pub enum SyncState {
     /// The share has synced since its server started, or the operator trusts its disk.
     #[default]
-    Synced,
+    Synced = 0,
     /// It has not synced yet, and nothing indicates a rollback.
-    Restarted,
+    Restarted = 2,
     /// It has not synced since its server's data directory was replaced by a copy.
-    Copied,
+    Copied = 3,
     /// It has not synced since its server was rolled back, or the server is still checking for that.
-    RolledBack,
+    RolledBack = 4,
+    /// It has restarted, and over f of its server's witnesses have since shown no lost position.
+    Witnessed = 1,
 }
 
 /// What the answers so far allow.
@@ -65,7 +70,8 @@ pub struct SyncRound<'a> {
     silent_shares: ShareSet,
     reports: BTreeMap<ShareIndex, (SyncState, Option<Arc<SignedProposal>>)>,
     fast_votes: BTreeMap<ShareIndex, FastVotes>,
-    rejected_candidates: Vec<Arc<SignedProposal>>,
+    /// The proposals whose fetch has failed, each with the members that turned out not to hold it.
+    rejected_candidates: Vec<(Arc<SignedProposal>, ShareSet)>,
 }
 
 impl AcceptorReport {
@@ -138,13 +144,14 @@ impl<'a> SyncRound<'a> {
         self.own_state = states.fold(self.own_state, SyncState::max);
     }
 
-    /// Records that the blocks of `candidate` could not be fetched.
-    pub fn reject_candidate(&mut self, candidate: Arc<SignedProposal>) {
-        self.rejected_candidates.push(candidate);
+    /// Records that the blocks of `candidate` could not be fetched. `denying_shares` denied having
+    /// them, or returned invalid ones.
+    pub fn reject_candidate(&mut self, candidate: Arc<SignedProposal>, denying_shares: ShareSet) {
+        self.rejected_candidates.push((candidate, denying_shares));
     }
 
     fn is_rejected(&self, proposal: &SignedProposal) -> bool {
-        self.rejected_candidates.iter().any(|rejected| rejected.body == proposal.body)
+        self.rejected_candidates.iter().any(|(rejected, _)| rejected.body == proposal.body)
     }
 
     fn select_by_state(&self, max_state: SyncState) -> ShareSet {
@@ -170,10 +177,11 @@ impl<'a> SyncRound<'a> {
                 && !quorums.is_write_quorum(self.placement.get_all_shares().difference(synced)))
     }
 
-    /// Returns the members that count without being synced, which is none while over two racks are
-    /// silent. Once no member is silent, waiting gains nothing: copied disks then count, and so do
-    /// rolled-back ones if they number at most f, as liars would.
+    /// Returns the members that count without being synced. Once no member is silent, waiting gains
+    /// nothing: copied disks then count, and so do rolled-back ones if they number at most f, as liars
+    /// would.
     fn select_restarted_shares(&self) -> ShareSet {
+        let witnessed = self.select_by_state(SyncState::Witnessed);
         let reporters = self.select_by_state(SyncState::RolledBack);
         let rolled_back = reporters.difference(self.select_by_state(SyncState::Copied));
         let members = self.silent_shares.iter().map(|index| self.placement.get_member(index));
@@ -183,6 +191,8 @@ impl<'a> SyncRound<'a> {
             }
             0 => reporters.difference(rolled_back),
             1 | 2 => self.select_by_state(SyncState::Restarted),
+            // Witnesses lag, so some may be old disks. W members include 2W - N of every write quorum.
+            _ if self.placement.quorums.is_write_quorum(witnessed) => witnessed,
             _ => ShareSet::default(),
         }
     }
@@ -207,6 +217,9 @@ impl<'a> SyncRound<'a> {
         if let Some((candidate, holders)) = self.find_candidate(own) {
             return SyncStep::Adopt { candidate, holders };
         }
+        if self.needs_another_fetch(own) {
+            return SyncStep::Wait;
+        }
         let excluded = if self.own_state <= SyncState::Restarted {
             // After a power loss, a proposal that cannot be fetched must not block reads.
             ShareSet::default()
@@ -225,6 +238,22 @@ impl<'a> SyncRound<'a> {
         } else {
             SyncStep::Wait
         }
+    }
+
+    /// Returns whether k members still claim a proposal whose fetch has failed, and the share needs it.
+    ///
+    /// Liars can withhold blocks for ever. If W honest members answer and cannot supply the blocks,
+    /// over W - k of them lack the proposal, so the share then goes on without it.
+    fn needs_another_fetch(&self, own: &AcceptorReport) -> bool {
+        let needed_count = self.placement.encoding.needed_shares();
+        self.rejected_candidates.iter().any(|(candidate, denying_shares)| {
+            let holders =
+                self.select_holders(|held| held.body == candidate.body).difference(*denying_shares);
+            let non_holders = self.select_by_state(SyncState::RolledBack).difference(holders);
+            !own.covers_votes(candidate, &self.collect_votes(candidate))
+                && holders.count_shares() >= needed_count
+                && non_holders.count_shares() + needed_count <= self.placement.quorums.write.into()
+        })
     }
 
     /// Returns whether a vote would skip a proposal that the share may have lost, although too few

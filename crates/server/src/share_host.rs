@@ -44,7 +44,10 @@ impl ShareHost for LockedShare<'_> {
     }
 
     fn get_sync_state(&self) -> SyncState {
-        self.server.rollback_detector.get_sync_state(self.state.control.synced_boot_id)
+        let Control { synced_boot_id, placement, .. } = &self.state.control;
+        self.server
+            .rollback_detector
+            .get_sync_state(*synced_boot_id, placement.encoding.tolerated_liars())
     }
 
     fn check_fork(&self) -> Result<(), Refusal> {

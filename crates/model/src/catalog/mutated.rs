@@ -16,6 +16,12 @@ fn add_rollbacks(rollback_count: u8, grid: Scenario) -> Scenario {
     Scenario { rollback_count, has_snapshots: true, ..grid }
 }
 
+/// 3-of-9 has W = 6, and is the smallest placement with a liar in which W shares remain without three
+/// racks and 2W - N exceeds f + 1.
+fn add_old_disks_to_nine_racks(rollback_count: u8, rollbacks: Rollbacks) -> Scenario {
+    Scenario { liars: Vec::new(), rollback_count, rollbacks, ..add_creator(1, build_grid(3, 9, 1)) }
+}
+
 /// Returns a scenario that is safe without `mutation`, and unsafe with it.
 pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
     use Mutation::*;
@@ -78,6 +84,10 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
             rollbacks: Rollbacks::Undetected,
             ..add_creator(1, build_grid(2, 7, 1))
         },
+        // 2W - N - 1 old disks are witnessed.
+        WitnessedPeerCountsAsSynced => add_old_disks_to_nine_racks(2, Rollbacks::Witnessed),
+        RestartedShareCountsAsWitnessed => add_old_disks_to_nine_racks(3, Rollbacks::Undetected),
+        WitnessedPeerCountsAsRestarted => random::build_restart_scenario(0),
         RolledBackShareCounts => add_rollbacks(1, add_creator(1, majority)),
         SyncSkipsBallot | SyncSkipsProposal => {
             add_rollbacks(1, add_creator_and_rival(add_fast_bodies(majority)))

@@ -12,13 +12,15 @@ use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 pub type ScenarioBuilder = fn(u64) -> Scenario;
 
 /// The named families of random scenarios.
-pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 8] = [
+pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 10] = [
     ("small-grids", build_small_scenario),
     ("4-racks", |seed| build_default_scenario(4, seed)),
     ("5-racks", |seed| build_default_scenario(5, seed)),
     ("10-racks", |seed| build_default_scenario(10, seed)),
     ("power-losses", build_power_loss_scenario),
     ("rollbacks", build_rollback_scenario),
+    ("witnessed-old-disks", build_witnessed_scenario),
+    ("restarts", build_restart_scenario),
     ("dead-writers", build_dead_writer_scenario),
     ("drains", build_drain_scenario),
 ];
@@ -138,6 +140,29 @@ fn build_rollback_scenario(seed: u64) -> Scenario {
         scenario.rollbacks = Rollbacks::UndetectedInLargeOutage;
     }
     scenario
+}
+
+/// Witnesses vouch for old disks on ten racks. Those and the liars number 2W - N - 1 if the only
+/// writer's roots are durable. Other writes may have just k holders beyond f, so the faults number f.
+fn build_witnessed_scenario(seed: u64) -> Scenario {
+    let (liar_count, grid) = ((seed % 2) as u8, build_grid(3, 10, 2));
+    let (fault_count, scenario) = match seed / 2 % 2 {
+        0 => (3, super::add_creator(3, Scenario { read_count: 4, ..grid })),
+        _ => (2, Scenario { wipe_count: 0, loss_count: 0, ..draw_scenario(grid, seed) }),
+    };
+    Scenario {
+        liars: (0..liar_count.into()).collect(),
+        rollback_count: fault_count - liar_count,
+        rollbacks: Rollbacks::Witnessed,
+        has_snapshots: true,
+        power_loss_count: 10,
+        ..scenario
+    }
+}
+
+/// Servers lose power while writers die. Three are then silent, and the other seven must serve.
+pub(super) fn build_restart_scenario(seed: u64) -> Scenario {
+    Scenario { power_loss_count: 20, ..build_dead_writer_scenario(seed) }
 }
 
 /// Writers die at any step on ten racks, also during a move. The file must then be writable with two

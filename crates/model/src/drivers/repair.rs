@@ -261,6 +261,12 @@ impl RepairDriver {
             (RestartedPeerCountsAsSynced, _) if *sync_state == SyncState::Restarted => {
                 *sync_state = SyncState::Synced
             }
+            (WitnessedPeerCountsAsSynced, _) if *sync_state == SyncState::Witnessed => {
+                *sync_state = SyncState::Synced
+            }
+            (WitnessedPeerCountsAsRestarted, _) if *sync_state == SyncState::Witnessed => {
+                *sync_state = SyncState::Restarted
+            }
             (SyncSkipsProposal, false) => {
                 (acceptor.accepted, acceptor.fast_votes) = (None, FastVotes::default())
             }

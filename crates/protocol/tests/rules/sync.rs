@@ -1,10 +1,10 @@
 //! The rule for voting after a restart, and the detection of rollbacks.
 
 use truckee_format::ShareIndex;
-use truckee_protocol::SyncState::{self, Copied, Restarted, RolledBack, Synced};
+use truckee_protocol::SyncState::{self, Copied, Restarted, RolledBack, Synced, Witnessed};
 use truckee_protocol::{
-    AcceptorReport, BootHistory, MAX_BOOT_COUNT, MAX_WITNESS_COUNT, Placement, SyncRound, SyncStep,
-    select_witnesses,
+    AcceptorReport, BootHistory, MAX_BOOT_COUNT, MAX_WITNESS_COUNT, Placement, ShareSet, SyncRound,
+    SyncStep, select_witnesses,
 };
 
 use crate::fixtures::{
@@ -47,6 +47,43 @@ fn share_votes_after_synced_peers_or_all_but_two_racks() {
 }
 
 #[test]
+fn w_witnessed_shares_vote_whichever_racks_are_silent() {
+    let placement = build_default_placement();
+    let has_quorum =
+        |own_state, peers: &[_]| build_round(&placement, own_state, peers).has_quorum();
+    assert!(has_quorum(Witnessed, &[(6, Witnessed)]));
+    assert!(has_quorum(Witnessed, &[(3, Synced), (3, Witnessed)]));
+    assert!(!has_quorum(Witnessed, &[(4, Synced), (1, Witnessed)]));
+    for state in [Restarted, Copied, RolledBack] {
+        assert!(!has_quorum(Witnessed, &[(5, Witnessed), (1, state)]));
+        assert!(!has_quorum(state, &[(6, Witnessed)]));
+    }
+}
+
+#[test]
+fn stored_sync_states_keep_their_encoding() {
+    assert_eq!(borsh::to_vec(&[Synced, Restarted, Copied, RolledBack]).unwrap(), [0, 1, 2, 3]);
+}
+
+#[test]
+fn failed_fetch_skips_a_proposal_only_if_enough_members_lack_it() {
+    let (placement, candidate) = (build_default_placement(), sign_proposal(1, build_body(None, 1)));
+    for (holders, denying_shares, expected) in [
+        (4..8, 0..0, SyncStep::Wait),
+        (3..8, 7..8, SyncStep::Wait),
+        (4..8, 6..8, SyncStep::Vote),
+        (5..9, 0..0, SyncStep::Vote),
+    ] {
+        let mut round = build_round(&placement, Witnessed, &[(7, Witnessed)]);
+        for index in collect_shares(holders).iter() {
+            round.add_report(index, Witnessed, Some(candidate.clone()));
+        }
+        round.reject_candidate(candidate.clone(), collect_shares(denying_shares));
+        assert_eq!(round.decide_step(&AcceptorReport::default()), expected);
+    }
+}
+
+#[test]
 fn up_to_f_rolled_back_shares_count_once_every_member_has_answered() {
     let placement = build_default_placement();
     for (peer_count, expected) in [(1, SyncStep::Vote), (2, SyncStep::Wait)] {
@@ -67,7 +104,7 @@ fn share_adopts_a_proposal_that_it_may_have_lost() {
     let expected = SyncStep::Adopt { candidate: candidate.clone(), holders };
     assert_eq!(round.decide_step(&AcceptorReport::default()), expected);
 
-    round.reject_candidate(candidate.clone());
+    round.reject_candidate(candidate.clone(), ShareSet::default());
     assert_eq!(round.decide_step(&AcceptorReport::default()), SyncStep::Wait);
     let holder = AcceptorReport { accepted: Some(candidate), ..AcceptorReport::default() };
     assert_eq!(round.decide_step(&holder), SyncStep::Vote);
@@ -83,7 +120,7 @@ fn share_on_an_old_disk_does_not_vote_after_a_failed_fetch() {
             for index in collect_shares(first_holder..10).iter() {
                 round.add_report(index, Synced, Some(candidate.clone()));
             }
-            round.reject_candidate(candidate.clone());
+            round.reject_candidate(candidate.clone(), ShareSet::default());
             assert_eq!(round.decide_step(&AcceptorReport::default()), expected);
         }
     }
@@ -97,7 +134,7 @@ fn joiner_does_not_skip_a_proposal_that_an_old_disk_may_have_lost() {
     for index in collect_shares(5..8).iter() {
         round.add_report(index, Synced, Some(candidate.clone()));
     }
-    round.reject_candidate(candidate);
+    round.reject_candidate(candidate, ShareSet::default());
     assert_eq!(round.decide_step(&AcceptorReport::default()), SyncStep::Vote);
     round.inherit_sync_state();
     assert_eq!(round.decide_step(&AcceptorReport::default()), SyncStep::Wait);

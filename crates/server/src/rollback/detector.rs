@@ -1,6 +1,6 @@
 //! Keeps the server's boot history, signs its positions, and checks those that witnesses return.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use truckee_format::{Entropy, SigningKey};
-use truckee_protocol::{BootHistory, SignedPosition, SyncState};
+use truckee_protocol::{BootHistory, ServerId, SignedPosition, SyncState};
 use truckee_store::{Disk, Store, StoreError};
 
 use super::state_file::{read_state_file, save_state_file, write_state_file};
@@ -34,6 +34,8 @@ struct State {
     published_positions: VecDeque<u64>,
     last_signed: Option<Arc<SignedPosition>>,
     has_asked_witnesses: bool,
+    /// The witnesses that have returned what they hold since the start.
+    answered_witnesses: BTreeSet<ServerId>,
     /// Whether the operator has declared the disk current, since the last start or rollback.
     is_trusted: bool,
     rollback_count: u64,
@@ -82,6 +84,7 @@ impl RollbackDetector {
             published_positions: VecDeque::new(),
             last_signed: None,
             has_asked_witnesses: false,
+            answered_witnesses: BTreeSet::new(),
             is_trusted: false,
             rollback_count: 0,
             rollback_time: None,
@@ -100,13 +103,17 @@ impl RollbackDetector {
         self.state.lock().file.history.get_share_state(synced_boot_id)
     }
 
-    /// Returns the state under which such a share counts in a sync.
-    pub(crate) fn get_sync_state(&self, synced_boot_id: u128) -> SyncState {
+    /// Returns the state under which such a share counts in a sync. `tolerated_liars` of the
+    /// witnesses may withhold a lost position.
+    pub(crate) fn get_sync_state(&self, synced_boot_id: u128, tolerated_liars: usize) -> SyncState {
         let state = self.state.lock();
         match state.file.history.get_share_state(synced_boot_id) {
             SyncState::Synced => SyncState::Synced,
             _ if state.is_trusted => SyncState::Synced,
             _ if !state.has_asked_witnesses => SyncState::RolledBack,
+            SyncState::Restarted if state.answered_witnesses.len() > tolerated_liars => {
+                SyncState::Witnessed
+            }
             recorded => recorded,
         }
     }
@@ -163,6 +170,15 @@ impl RollbackDetector {
         state.rollback_time = Some(Instant::now());
         self.save_request.notify_one();
         self.state_change.notify_one();
+    }
+
+    /// Records that `witness` has returned what it holds, and that any such position has been checked.
+    pub(super) fn record_witness_answer(&self, witness: ServerId) {
+        self.state.lock().answered_witnesses.insert(witness);
+    }
+
+    pub(super) fn has_witness_answered(&self, witness: &ServerId) -> bool {
+        self.state.lock().answered_witnesses.contains(witness)
     }
 
     /// Records that every witness has answered, failed or timed out since the start.

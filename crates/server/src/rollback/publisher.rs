@@ -10,7 +10,7 @@ use truckee_transport::Lane;
 
 use crate::Server;
 
-/// After its start, a server contacts one witness in this time, whatever the size of the grid.
+/// After its start, a server contacts one running witness in this time, whatever the size of the grid.
 const PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Stores the current position on `witness`, which was last seen to hold `checked`.
@@ -26,10 +26,11 @@ async fn publish_position(
             let position = detector.sign_position();
             let request = Request::KeepPosition { position: position.clone(), checked: *checked };
             let response = server.pool.send(witness, Lane::Interactive, request, None).await;
-            let Ok(Ok(Reply::Position(Some(held)))) = response else { return };
-            detector.check_position(&held);
-            *checked = Some(held.content);
-            if position == Some(held) {
+            let Ok(Ok(Reply::Position(held))) = response else { return };
+            held.iter().for_each(|held| detector.check_position(held));
+            detector.record_witness_answer(witness);
+            *checked = held.as_ref().map(|held| held.content);
+            if position == held {
                 return;
             }
         }
@@ -54,8 +55,11 @@ pub(super) async fn run_publisher(server: &Server) {
             witnesses = selected.map(|id| (id, witnesses.remove(&id).flatten())).collect();
         }
         let index = turn % witnesses.len().max(1);
-        if let Some((id, checked)) = witnesses.iter_mut().nth(index) {
-            publish_position(server, *id, checked).await;
-        }
+        // Restarted shares may be waiting for a witness that has not answered yet.
+        let due_witnesses = witnesses.iter_mut().enumerate().filter(|(witness_index, (id, _))| {
+            *witness_index == index || !server.rollback_detector.has_witness_answered(id)
+        });
+        join_all(due_witnesses.map(|(_, (id, checked))| publish_position(server, *id, checked)))
+            .await;
     }
 }

@@ -26,6 +26,7 @@ mod power_loss;
 mod racing_writers;
 mod raw_writer;
 mod regressions;
+mod restarts;
 mod round_trips;
 mod shared_rounds;
 mod sparse_replacement;

@@ -101,12 +101,18 @@ async fn assert_unavailable(grid: &SimulatedGrid, file: &File) {
 }
 
 #[test]
-fn restarted_servers_do_not_vouch_for_each_other() {
-    for old_count in [3, 4] {
+fn fewer_than_w_restarted_servers_do_not_vouch_for_each_other() {
+    for (missed_count, old_count) in [(3, 3), (2, 4), (0, 6)] {
         run_simulation(async {
             let grid = start_grid(10, old_count as u64);
             let (file, holders) = create_current_file(&grid).await;
-            hide_write(&grid, &file, &holders[..3], &holders[3..3 + old_count]).await;
+            hide_write(
+                &grid,
+                &file,
+                &holders[..missed_count],
+                &holders[missed_count..][..old_count],
+            )
+            .await;
             assert_unavailable(&grid, &file).await;
             assert_eq!(fetch_sync_status(&grid, holders[0], None).await.waiting_share_count, 1);
 
@@ -120,7 +126,7 @@ fn restarted_servers_do_not_vouch_for_each_other() {
 
 #[test]
 fn old_disks_do_not_hide_an_acknowledged_write_without_a_root() {
-    for (missed_count, old_count) in [(2, 3), (2, 4), (2, 5), (3, 3), (3, 4)] {
+    for (missed_count, old_count) in [(2, 3), (2, 4), (1, 5), (3, 3), (0, 6)] {
         run_simulation(async {
             let grid = start_grid(10, old_count as u64);
             let (file, holders) = create_current_file(&grid).await;
@@ -230,7 +236,7 @@ fn rollback_does_not_undo_a_deletion() {
         file.delete().await.unwrap();
         kill_servers(&grid, &holders);
         restore_snapshots(&grid, &snapshots);
-        start_servers(&grid, &holders[..7]);
+        start_servers(&grid, &holders[1..7]);
         assert_unavailable(&grid, &file).await;
 
         grid.start_stopped_servers();

@@ -227,8 +227,8 @@ impl HandoverMachine {
             }
             (
                 Phase::Syncing(adoption),
-                RepairEvent::Completed | RepairEvent::AdoptionFailed { .. },
-            ) => adoption.adopt_next_proposal(host, &self.round, actions),
+                event @ (RepairEvent::Completed | RepairEvent::AdoptionFailed { .. }),
+            ) => adoption.adopt_next_proposal(host, &self.round, event, actions),
             _ => Ok(None),
         }
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use truckee_format::SignedProposal;
 
+use super::read_access::has_synced_roots;
 use super::{
     InspectionMachine, PeerRound, RepairAction, RepairEvent, RepairMachine, RepairOutcome,
 };
@@ -13,20 +14,29 @@ use crate::{MembershipState, ShareSet, SyncStep};
 /// Adopts the proposals that [`crate::SyncRound`] demands, one at a time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct SyncAdoption {
-    /// The share now covers each of these, or could not fetch it.
-    attempted_proposals: Vec<Arc<SignedProposal>>,
+    /// The share now covers each of these, or could not fetch it. The set has the holders that denied it.
+    attempted_proposals: Vec<(Arc<SignedProposal>, ShareSet)>,
 }
 
 impl SyncAdoption {
-    /// Starts the next adoption and returns `None`, or returns the rule's verdict on `peers`.
+    /// Starts the next adoption and returns `None`, or returns the rule's verdict on `peers`. `event`
+    /// has ended the previous adoption, if there was one.
     pub(super) fn adopt_next_proposal<H: ShareHost>(
         &mut self,
         host: &mut H,
         peers: &PeerRound,
+        event: RepairEvent,
         actions: &mut Vec<RepairAction>,
     ) -> Result<Option<RepairOutcome>, H::Error> {
+        if let RepairEvent::AdoptionFailed { denying_shares } = event
+            && let Some(attempt) = self.attempted_proposals.last_mut()
+        {
+            attempt.1 = denying_shares;
+        }
         let mut round = peers.build_sync_round(host);
-        self.attempted_proposals.iter().for_each(|it| round.reject_candidate(it.clone()));
+        for (proposal, denying_shares) in &self.attempted_proposals {
+            round.reject_candidate(proposal.clone(), *denying_shares);
+        }
         // An old disk may hold the proposal and have lost its confirmation.
         if let Some(held) = host.get_pending_proposal().cloned() {
             let votes = round.collect_votes(&held);
@@ -36,7 +46,7 @@ impl SyncAdoption {
             SyncStep::Wait => Some(RepairOutcome::TooFewPeers),
             SyncStep::Vote => Some(RepairOutcome::Done),
             SyncStep::Adopt { candidate: proposal, holders } => {
-                self.attempted_proposals.push(proposal.clone());
+                self.attempted_proposals.push((proposal.clone(), ShareSet::default()));
                 let (source, votes) = (peers.placement.clone(), round.collect_votes(&proposal));
                 let votes = Box::new(votes);
                 actions.push(RepairAction::AdoptProposal { source, proposal, votes, holders });
@@ -84,7 +94,7 @@ impl SyncMachine {
             return match event {
                 _ if self.inspection.has_moved(host) => Ok(Some(RepairOutcome::Moved)),
                 RepairEvent::Completed | RepairEvent::AdoptionFailed { .. } => {
-                    adoption.adopt_next_proposal(host, peers, actions)
+                    adoption.adopt_next_proposal(host, peers, event, actions)
                 }
                 _ => Ok(None),
             };
@@ -111,6 +121,18 @@ impl SyncMachine {
     }
 }
 
+/// Returns whether the share may answer reads, but not vote, after the rule's `verdict` on `peers`.
+fn is_limited_to_reads(host: &impl ShareHost, peers: &PeerRound, verdict: RepairOutcome) -> bool {
+    match verdict {
+        RepairOutcome::Done => {
+            peers.build_sync_round(host).is_vote_premature(&host.build_acceptor_report())
+        }
+        // No reader needs a classic proposal, so reads do not wait for its fetch.
+        RepairOutcome::TooFewPeers => has_synced_roots(host, peers),
+        RepairOutcome::Moved => false,
+    }
+}
+
 impl RepairMachine for SyncMachine {
     fn handle_event<H: ShareHost>(
         &mut self,
@@ -119,8 +141,8 @@ impl RepairMachine for SyncMachine {
         actions: &mut Vec<RepairAction>,
     ) -> Result<(), H::Error> {
         let mut outcome = self.advance_sync(host, event, actions)?;
-        if let (Some(RepairOutcome::Done), Phase::Adopting(peers, _)) = (outcome, &self.phase)
-            && peers.build_sync_round(host).is_vote_premature(&host.build_acceptor_report())
+        if let (Some(verdict), Phase::Adopting(peers, _)) = (outcome, &self.phase)
+            && is_limited_to_reads(host, peers, verdict)
             && host.get_membership_state() == MembershipState::Voting
         {
             let (epoch, boot_id) = (peers.placement.epoch, self.boot_id);
