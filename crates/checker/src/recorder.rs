@@ -98,6 +98,11 @@ impl Recorder {
         self.add_operation(client, file, start_ns, end_ns, Action::Outage { prevents_reads });
     }
 
+    /// Returns the history so far. Operations in progress appear as if their clients had died.
+    pub fn copy_history(&self) -> History {
+        History { operations: self.operations.lock().clone() }
+    }
+
     /// Removes and returns the history. It invalidates every handle.
     pub fn take_history(&self) -> History {
         History { operations: std::mem::take(&mut self.operations.lock()) }

@@ -2,6 +2,7 @@
 
 use truckee_testkit::{
     Event, run_managed_old_disk_seed, run_old_disk_seed, run_seed, run_seeds, run_seeds_with,
+    run_unbounded_old_disk_seed,
 };
 
 const SEED_COUNT: u64 = 5000;
@@ -12,8 +13,8 @@ fn seeds_keep_the_promises_and_reach_every_rare_branch() {
         run_seeds(0..SEED_COUNT, std::thread::available_parallelism().unwrap(), |_, _| {});
     assert_eq!(summary.failures, []);
     assert_eq!(summary.seed_count, SEED_COUNT);
-    for (event, count) in summary.coverage.list_counts().filter(|(event, _)| !event.needs_manager())
-    {
+    let is_reachable = |event: Event| !event.needs_manager() && !event.needs_unbounded_old_disks();
+    for (event, count) in summary.coverage.list_counts().filter(|(event, _)| is_reachable(*event)) {
         assert!(count >= 10, "{event:?} happened only {count} times:\n{}", summary.coverage);
     }
 }
@@ -39,6 +40,16 @@ fn seeds_with_more_than_f_old_disks_keep_the_promises() {
     assert_eq!(managed.failures, []);
     let mut counts = managed.coverage.list_counts();
     assert!(counts.any(|(event, count)| event == Event::PlacementChanged && count >= 10));
+}
+
+#[test]
+fn old_disks_break_no_promise_within_their_bound_and_raise_the_fork_alarm_past_it() {
+    let thread_count = std::thread::available_parallelism().unwrap();
+    let summary = run_seeds_with(run_unbounded_old_disk_seed, 0..500, thread_count, |_, _| {});
+    assert_eq!(summary.failures, []);
+    let counts: std::collections::BTreeMap<_, _> = summary.coverage.list_counts().collect();
+    assert!(counts[&Event::RollbackBoundExceeded] < 250, "{}", summary.coverage);
+    assert!(counts[&Event::ForkAlarm] >= 3, "{}", summary.coverage);
 }
 
 /// In seeds 7881 and 79853 another party decides the write of a client that has no quorum. In seed

@@ -9,7 +9,7 @@ use clap::Parser;
 use tracing_subscriber::fmt::format::Writer;
 use truckee_testkit::{
     SeedFailure, Summary, run_managed_old_disk_seed, run_managed_seed, run_old_disk_seed, run_seed,
-    run_seeds_with,
+    run_seeds_with, run_unbounded_old_disk_seed,
 };
 
 const PROGRESS_INTERVAL_SEEDS: u64 = 50_000;
@@ -34,6 +34,9 @@ struct Arguments {
     /// Replaces the liars with more than f honest servers that restart on old disks.
     #[arg(long)]
     old_disks: bool,
+    /// Lets the old disks exceed their documented bound. Past it, a fork must raise the alarm.
+    #[arg(long, requires = "old_disks", conflicts_with = "managed")]
+    unbounded: bool,
     /// Logs one seed: `info` for operations and faults, `debug` for repairs, `trace` for requests.
     #[arg(long, value_name = "LEVEL", conflicts_with = "count")]
     log: Option<tracing::Level>,
@@ -55,7 +58,8 @@ fn print_progress(summary: &Summary, failure: Option<&SeedFailure>) {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Arguments { first, count, threads, managed, old_disks, log } = Arguments::parse();
+    let Arguments { first, count, threads, managed, old_disks, unbounded, log } =
+        Arguments::parse();
     if let Some(level) = log {
         let timer: fn(&mut Writer<'_>) -> fmt::Result = write_simulated_time;
         let subscriber = tracing_subscriber::fmt().with_max_level(level).with_timer(timer);
@@ -65,6 +69,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let start_time = std::time::Instant::now();
     let simulation = match (managed, old_disks) {
         (false, false) => run_seed,
+        (false, true) if unbounded => run_unbounded_old_disk_seed,
         (false, true) => run_old_disk_seed,
         (true, false) => run_managed_seed,
         (true, true) => run_managed_old_disk_seed,

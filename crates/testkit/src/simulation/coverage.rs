@@ -80,9 +80,18 @@ pub enum Event {
     ServerQuarantined,
     /// A recovery re-placed a file that had fewer than W survivors.
     FileRecovered,
+    /// Old disks and silent servers exceeded the limits of docs/rollbacks.md.
+    RollbackBoundExceeded,
+    /// A file forked after that, and all its servers reported it.
+    ForkAlarm,
 }
 
 impl Event {
+    /// Returns whether only the simulation with unbounded old disks reaches the event.
+    pub fn needs_unbounded_old_disks(self) -> bool {
+        matches!(self, Self::RollbackBoundExceeded | Self::ForkAlarm)
+    }
+
     /// Returns whether only the simulation with managers reaches the event.
     pub fn needs_manager(self) -> bool {
         matches!(self, Self::PlacementChanged | Self::ServerQuarantined | Self::FileRecovered)

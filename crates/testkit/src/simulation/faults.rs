@@ -42,6 +42,17 @@ pub(super) enum Fault {
     RollBackDisks,
 }
 
+impl Fault {
+    /// Returns whether its servers may fail to answer their peers although they run.
+    fn impairs_servers(self) -> bool {
+        use Fault::{FailSync, HaltDisk, Partition, PauseServers, ResetConnections, SlowServers};
+        matches!(
+            self,
+            HaltDisk | FailSync | PauseServers | SlowServers | ResetConnections | Partition
+        )
+    }
+}
+
 /// Starts a random fault of the plan, with the plan's probability.
 pub(super) fn trigger_fault(world: &Arc<World>, client: (u64, Node), random: &mut Random) {
     if !random.generate_bool(world.plan.fault_percent) {
@@ -133,6 +144,9 @@ impl Injection {
         let nodes = self.list_nodes(&servers);
         tracing::info!(?fault, ?servers, client = self.client.0, ?duration);
         world.count_event(Event::FaultInjected);
+        let impairment_index = world.state.lock().impaired_servers.len();
+        let impaired_servers = if fault.impairs_servers() { servers.clone() } else { Vec::new() };
+        world.state.lock().impaired_servers.push(impaired_servers);
         match fault {
             Fault::KillServers | Fault::CutPower | Fault::HaltDisk | Fault::FailSync => {
                 self.crash_servers(fault, &servers, duration).await;
@@ -163,6 +177,7 @@ impl Injection {
             Fault::ResetConnections => {
                 let nodes = if self.random.generate_bool(50) { vec![self.client.1] } else { nodes };
                 nodes.iter().for_each(|node| network.reset_connections(*node, 60));
+                sleep(2 * (world.plan.grid.latency.base + world.plan.grid.latency.jitter)).await;
             }
             Fault::Partition => self.partition_nodes(nodes, duration).await,
             Fault::InterruptPhase => self.interrupt_phase(duration).await,
@@ -182,6 +197,7 @@ impl Injection {
             }
             Fault::WipeDisk => world.restore_disk(servers[0], None),
         }
+        world.state.lock().impaired_servers[impairment_index].clear();
     }
 
     async fn crash_servers(&mut self, fault: Fault, servers: &[usize], duration: Duration) {
@@ -237,19 +253,21 @@ impl Injection {
         let blocked_count = file.holders.len() + 1 - usize::from(quorum);
         let blocked = self.random.choose_subset(&file.holders, blocked_count);
         let blocked = self.list_nodes(&blocked);
-        let mut start_time = world.advance_clock();
+        let start_time = world.advance_clock();
         network.block_direction(&blocked, &[self.client.1]);
         sleep(duration).await;
         network.unblock_direction(&blocked, &[self.client.1]);
         // The client's proposals still arrive, so a party that has a quorum can decide one, and the
-        // client then learns the root. Splitting the outage at such a write exempts that write.
+        // client then learns the root. The outage is recorded in parts that overlap during such a
+        // write, so that none contains it, and concurrent operations are still judged.
         let (client, end_time) = (self.client.0, world.advance_clock());
         let state = world.state.lock();
-        let recovered_writes =
-            state.recovered_writes.range((client, start_time)..(client, end_time));
-        for split_time in recovered_writes.map(|(_, time)| *time).chain([end_time]) {
-            world.recorder.record_outage(client, 0, start_time, split_time, prevents_reads);
-            start_time = split_time;
+        let writes = state.recovered_writes.range((client, 0, start_time)..(client, 0, end_time));
+        let writes: Vec<_> = writes.map(|((.., start), end)| (*start, *end)).collect();
+        for part_start in writes.iter().map(|(start, _)| *start).chain([start_time]) {
+            let later_writes = writes.iter().filter(|(start, _)| *start > part_start);
+            let part_end = later_writes.map(|(_, end)| *end).min().unwrap_or(end_time);
+            world.recorder.record_outage(client, 0, part_start, part_end, prevents_reads);
         }
     }
 

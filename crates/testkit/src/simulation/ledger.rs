@@ -4,8 +4,10 @@
 //! thresholds are computed here, apart from the code that they judge.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
-use truckee_format::{FileId, Hash, Root, SignedProposal, Version};
+use tokio::time::Instant;
+use truckee_format::{FileId, Hash, Root, SignedProposal, SignedRoot, Version};
 use truckee_protocol::{Epoch, Placement, Rank, ServerId, VoteSubject};
 
 /// The honest servers that have voted on one body under one ballot in one epoch.
@@ -20,8 +22,10 @@ pub(super) struct Tally {
 struct VersionRecord {
     tallies: BTreeMap<(Epoch, Rank, Hash), Tally>,
     root: Option<Root>,
-    /// The servers that a request has brought the root.
-    root_recipients: BTreeSet<ServerId>,
+    /// The servers that a request has brought the root, each with the last such time.
+    root_recipients: BTreeMap<ServerId, Instant>,
+    /// When the first proposal arrived.
+    proposal_time: Option<Instant>,
     is_acknowledged: bool,
 }
 
@@ -29,6 +33,11 @@ struct VersionRecord {
 pub(super) struct Ledger {
     placements: BTreeMap<(FileId, Epoch), Placement>,
     versions: BTreeMap<(FileId, Version), VersionRecord>,
+    /// The roots of all branches, by their digests.
+    roots: BTreeMap<Hash, Root>,
+    durable_roots: BTreeSet<(FileId, ServerId, Hash)>,
+    /// When each honest server last accepted a proposal.
+    pub(super) vote_times: BTreeMap<ServerId, Instant>,
     /// Each counts as a voter for everything.
     pub(super) liars: BTreeSet<ServerId>,
     /// The first broken invariant that holds with at most f liars.
@@ -63,7 +72,9 @@ impl Ledger {
 
     pub(super) fn record_proposal(&mut self, subject: &VoteSubject, proposal: &SignedProposal) {
         self.get_tally(subject).is_fast = proposal.body.is_fast();
-        let mut keys = self.versions[&(subject.file_id, subject.version)].tallies.keys();
+        let record = self.versions.entry((subject.file_id, subject.version)).or_default();
+        record.proposal_time.get_or_insert_with(Instant::now);
+        let mut keys = record.tallies.keys();
         if keys.any(|(_, rank, digest)| *rank == subject.rank && *digest != subject.digest) {
             self.record_violation(format!("one ballot proposed two bodies: {subject:?}"));
         }
@@ -119,9 +130,65 @@ impl Ledger {
         self.versions.entry((file_id, version)).or_default().is_acknowledged = true;
     }
 
-    pub(super) fn record_root_recipient(&mut self, root: &Root, server: ServerId) {
+    pub(super) fn record_root_recipient(&mut self, root: &SignedRoot, server: ServerId) {
         let record = self.versions.entry((root.file_id, root.version)).or_default();
-        record.root_recipients.insert(server);
+        record.root_recipients.insert(server, Instant::now());
+        self.roots.entry(root.compute_digest()).or_insert_with(|| root.content.clone());
+    }
+
+    /// Records that `server` has sent a reply which proves that it has synced `root`.
+    pub(super) fn record_durable_root(&mut self, root: &SignedRoot, server: ServerId) {
+        self.record_root_recipient(root, server);
+        self.durable_roots.insert((root.file_id, server, root.compute_digest()));
+    }
+
+    fn list_durable_roots(
+        &self,
+        file_id: FileId,
+    ) -> impl Iterator<Item = (ServerId, &Root)> + Clone {
+        let entries = self.durable_roots.iter().filter(move |entry| entry.0 == file_id);
+        entries.map(|(_, server, digest)| (*server, &self.roots[digest]))
+    }
+
+    /// Returns whether the servers outside `excluded` have synced roots of two branches.
+    pub(super) fn has_durable_fork(&self, file_id: FileId, excluded: &[ServerId]) -> bool {
+        let roots = self.list_durable_roots(file_id).filter(|(id, _)| !excluded.contains(id));
+        let mut digests = BTreeMap::new();
+        roots.flat_map(|(_, root)| successors(Some(root), |root| self.roots.get(&root.parent))).any(
+            |root| {
+                *digests.entry(root.version).or_insert(root.proposal_digest) != root.proposal_digest
+            },
+        )
+    }
+
+    /// Considers the decided versions of `file_id` that were proposed by `proposal_time`. For each whose
+    /// root or successor none of the servers in `start_times` has, it counts the acceptors among them.
+    pub(super) fn count_rootless_holders(
+        &self,
+        file_id: FileId,
+        proposal_time: Instant,
+        start_times: &BTreeMap<ServerId, Instant>,
+    ) -> Vec<usize> {
+        let roots = self.list_durable_roots(file_id).filter(|(id, _)| start_times.contains_key(id));
+        let durable_version = roots.map(|(_, root)| root.version).max().unwrap_or_default();
+        let records = self
+            .versions
+            .range((file_id, durable_version.get_next())..=(file_id, Version(u64::MAX)));
+        let rootless_records = records.rev().map(|(_, record)| record).take_while(|record| {
+            start_times
+                .iter()
+                .all(|(id, start_time)| record.root_recipients.get(id) <= Some(start_time))
+        });
+        rootless_records
+            .filter(|record| record.proposal_time <= Some(proposal_time))
+            .flat_map(|record| &record.tallies)
+            .filter(|((epoch, ..), tally)| {
+                self.is_decisive(&self.placements[&(file_id, *epoch)], tally)
+            })
+            .map(|(_, tally)| {
+                tally.acceptors.iter().filter(|id| start_times.contains_key(id)).count()
+            })
+            .collect()
     }
 
     /// Returns whether a fast version is acknowledged, and none of `servers` has received its root.
@@ -130,7 +197,7 @@ impl Ledger {
         let latest: BTreeMap<_, _> = acknowledged.map(|((file_id, _), it)| (file_id, it)).collect();
         latest.values().any(|record| {
             record.tallies.values().any(|tally| tally.is_fast)
-                && record.root_recipients.is_disjoint(servers)
+                && !servers.iter().any(|server| record.root_recipients.contains_key(server))
         })
     }
 

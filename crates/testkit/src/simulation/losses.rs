@@ -71,18 +71,22 @@ impl World {
         })
     }
 
-    /// Returns whether both copies of the superblock, of the checkpoint block or of an index page
-    /// have rotted, so that `server` cannot run.
-    pub(super) fn has_lost_both_copies(&self, server: usize) -> bool {
+    /// Returns whether `error` names the superblock, the checkpoint block or an index page, and both
+    /// copies of such a structure have rotted, so that `server` cannot run.
+    pub(super) fn has_lost_both_copies(&self, server: usize, error: &str) -> bool {
         let flips = self.grid.get_rot_tracker(server).list_read_flips();
         let is_rotten = |page_index| {
             flips.iter().any(|flip| {
                 flip.path == LOG_PATH && flip.offset / PAGE_BYTES == page_index && flip.is_in_frame
             })
         };
-        (is_rotten(0) && is_rotten(1))
-            || self.has_two_rotten_copies(server, BlockKind::Checkpoint)
-            || self.has_two_rotten_copies(server, BlockKind::IndexPage)
+        [
+            ("the superblock", is_rotten(0) && is_rotten(1)),
+            ("the checkpoint block", self.has_two_rotten_copies(server, BlockKind::Checkpoint)),
+            ("an index page", self.has_two_rotten_copies(server, BlockKind::IndexPage)),
+        ]
+        .iter()
+        .any(|(name, is_lost)| *is_lost && error.contains(&format!("both copies of {name}")))
     }
 
     /// Returns whether a fault explains that `server` has stopped with `error`.
@@ -94,6 +98,6 @@ impl World {
             (self.state.lock(), INJECTED_ERRORS.iter().any(|text| error.contains(text)));
         (is_injected && state.failing_servers.contains(&server))
             || (error == StoreError::DiskFull.to_string() && state.filled_servers.contains(&server))
-            || (error.contains("both copies") && self.has_lost_both_copies(server))
+            || self.has_lost_both_copies(server, error)
     }
 }

@@ -12,6 +12,7 @@ mod observer;
 mod old_disks;
 mod plan;
 mod recovery;
+mod rollback_bound;
 mod runner;
 mod workload;
 mod world;
@@ -70,4 +71,11 @@ pub fn run_seed(seed: u64) -> anyhow::Result<Report> {
 /// Like [`run_seed`], with more than f old disks in place of the liars.
 pub fn run_old_disk_seed(seed: u64) -> anyhow::Result<Report> {
     run_simulation(run_plan(Plan::generate(seed).add_old_disks(seed)))
+}
+
+/// Like [`run_old_disk_seed`], and the faults may exceed the limits of docs/rollbacks.md. Every promise
+/// is checked until they do. From then on reads must keep their integrity, and a fork must raise the alarm.
+pub fn run_unbounded_old_disk_seed(seed: u64) -> anyhow::Result<Report> {
+    let plan = Plan { may_exceed_rollback_bound: true, ..Plan::generate(seed) };
+    run_simulation(run_plan(plan.add_old_disks(seed)))
 }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use truckee_checker::Level;
 use truckee_format::{FileId, ProposalBody, PublicKey, SignedRoot, Version, View, WriteId};
 use truckee_protocol::{
-    FileRequest, Placement, Rank, Refusal, Request, Response, Role, ServerId, ServerVote,
+    FileRequest, Placement, Rank, Refusal, Reply, Request, Response, Role, ServerId, ServerVote,
     VerifiedRoster, VotePhase, VoteSubject,
 };
 use truckee_transport::{Caller, Handler, Link, Outcome};
@@ -39,8 +40,8 @@ struct Observations {
     processes: BTreeMap<PublicKey, Process>,
     /// Everyone who has proposed each candidate, its author first.
     proposers: BTreeMap<WriteId, Vec<PublicKey>>,
-    /// The versions whose proposal a second client has repeated, or whose root servers have certified.
-    recovered_versions: BTreeSet<(FileId, Version)>,
+    /// Who first sent each version's root, and so collected its votes. It is `None` for a certified root.
+    deciders: BTreeMap<(FileId, Version), Option<PublicKey>>,
     ledger: Ledger,
 }
 
@@ -111,9 +112,19 @@ impl Observer {
         self.observations.lock().ledger.record_acknowledgement(file_id, version);
     }
 
-    /// Returns whether a party other than its author may have collected the votes for `version`.
-    pub(super) fn is_version_recovered(&self, file_id: FileId, version: Version) -> bool {
-        self.observations.lock().recovered_versions.contains(&(file_id, version))
+    /// Returns whether a party other than `author` has decided `version` and sent its root.
+    pub(super) fn is_version_recovered(
+        &self,
+        file_id: FileId,
+        version: Version,
+        author: PublicKey,
+    ) -> bool {
+        let deciders = &self.observations.lock().deciders;
+        deciders.get(&(file_id, version)).is_some_and(|decider| *decider != Some(author))
+    }
+
+    pub(super) fn inspect_ledger<T>(&self, inspect: impl FnOnce(&Ledger) -> T) -> T {
+        inspect(&self.observations.lock().ledger)
     }
 
     /// See [`Ledger::has_undelivered_fast_root`].
@@ -131,16 +142,16 @@ impl Observer {
     }
 
     fn observe_root(&self, server: ServerId, caller: &Caller, root: &SignedRoot) {
-        let Observations { ledger, recovered_versions, .. } = &mut *self.observations.lock();
-        ledger.record_root_recipient(&root.content, server);
+        let Observations { ledger, deciders, .. } = &mut *self.observations.lock();
+        ledger.record_root_recipient(root, server);
         if ledger.has_root(&root.content)
             || (caller.role == Role::Server && !self.roster.is_valid_root(&root.file_id, root))
         {
             return;
         }
         ledger.record_root(&root.content);
+        deciders.insert((root.file_id, root.version), (!root.is_certified()).then_some(caller.key));
         if root.is_certified() {
-            recovered_versions.insert((root.file_id, root.version));
             self.count_event(Event::RootCertified);
         }
     }
@@ -152,7 +163,6 @@ impl Observer {
             return;
         }
         if let Some(author) = proposers.first() {
-            observations.recovered_versions.insert((body.file_id, body.version));
             self.count_event(Event::ProposalRecovered);
             if observations.processes.get(author).is_some_and(|process| !process.is_alive()) {
                 self.count_event(Event::DeadWriterRecovered);
@@ -220,7 +230,8 @@ impl Observer {
         let ledger = &mut self.observations.lock().ledger;
         match (response, vote.phase) {
             (Ok(_), VotePhase::Accept) => {
-                _ = ledger.get_tally(&vote.subject).acceptors.insert(server)
+                ledger.vote_times.insert(server, Instant::now());
+                ledger.get_tally(&vote.subject).acceptors.insert(server);
             }
             (Ok(_), VotePhase::Confirm) => {
                 ledger.check_confirmation(&vote.subject);
@@ -263,20 +274,38 @@ impl Interceptor for ObservedServer {
         if let Some(inner) = &self.inner {
             return inner.intercept_request(handler, caller, request);
         }
+        let sent_root = match &request {
+            Request::File(_, FileRequest::Commit { root, .. }) => Some(root.clone()),
+            Request::File(_, FileRequest::Propose { parent, .. }) => parent.clone(),
+            _ => None,
+        };
         let outcome = handler.handle_request(caller, request);
         if let Outcome::Ready(Err(refusal)) = &outcome {
             tracing::trace!(%refusal);
             self.observer.observe_refusal(refusal);
         }
-        let Some(vote) = vote else { return outcome };
         let (observer, id) = (self.observer.clone(), self.id);
-        let observe_vote = move |response: &Response| observer.observe_vote(id, vote, response);
+        let observe_response = move |response: &Response| {
+            if let Some(vote) = vote {
+                observer.observe_vote(id, vote, response);
+            }
+            let durable_root = match response {
+                Ok(Reply::PeerShare { report, .. }) => report.acceptor.latest_root.as_ref(),
+                Ok(_) => sent_root.as_ref(),
+                Err(_) => None,
+            };
+            if let Some(root) = durable_root {
+                observer.observations.lock().ledger.record_durable_root(root, id);
+            }
+        };
         match outcome {
             Outcome::Ready(response) => {
-                observe_vote(&response);
+                observe_response(&response);
                 Outcome::Ready(response)
             }
-            Outcome::Pending(response) => Outcome::Pending(response.inspect(observe_vote).boxed()),
+            Outcome::Pending(response) => {
+                Outcome::Pending(response.inspect(observe_response).boxed())
+            }
         }
     }
 

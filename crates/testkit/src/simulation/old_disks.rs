@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use futures::future::{OptionFuture, join};
 use tokio::time::sleep;
 use truckee_format::Encoding;
 
 use super::faults::Fault;
+use super::rollback_bound::watch_bound;
 use super::{Plan, Profile, World};
 use crate::{GridOptions, Random};
 
@@ -26,8 +28,11 @@ impl Plan {
             self.grid.rack_count = rack_count;
             self.grid.server_count = self.grid.server_count.max(server_count);
         }
-        let has_fourth_disk =
-            is_ten_shares && self.grid.rack_count >= 10 && !seed.is_multiple_of(3);
+        // Four are 2W - N, so they can hide any write while three servers are silent.
+        let has_fourth_disk = self.may_exceed_rollback_bound
+            && is_ten_shares
+            && self.grid.rack_count >= 10
+            && !seed.is_multiple_of(3);
         self.unreliable_count = self.encoding.tolerated_liars() + 1 + usize::from(has_fourth_disk);
         self.profile = Profile::OldDisks;
         self.faults.retain(|fault| {
@@ -61,13 +66,20 @@ pub(super) async fn roll_back_disks(world: &World, random: &mut Random, duration
     // fewer, the state is that of a power loss during an unfinished write: see docs/rollbacks.md.
     let survivors = current.iter().filter(|server| !down.contains(server));
     let survivor_ids = survivors.map(|server| grid.get_server_id(*server)).collect();
-    if world.observer.has_undelivered_fast_root(&survivor_ids) {
+    if !world.plan.may_exceed_rollback_bound
+        && world.observer.has_undelivered_fast_root(&survivor_ids)
+    {
         let max_down_count = current.len().saturating_sub(world.plan.encoding.needed_shares());
         down = &down[..down.len().min(max_down_count)];
     }
     down.iter().for_each(|server| grid.kill_server(*server));
     world.unreliable_servers.iter().for_each(|server| world.restore_snapshot(*server, random));
     missing.iter().for_each(|server| grid.start_server(*server));
-    sleep(duration).await;
-    down.iter().filter(|server| !grid.is_running(**server)).for_each(|it| grid.start_server(*it));
+    let restart = async {
+        sleep(duration).await;
+        down.iter().filter(|it| !grid.is_running(**it)).for_each(|it| grid.start_server(*it));
+    };
+    let watch =
+        OptionFuture::from(world.plan.may_exceed_rollback_bound.then(|| watch_bound(world)));
+    join(restart, watch).await;
 }

@@ -54,6 +54,8 @@ pub(super) struct Plan {
     pub(super) max_fault_ms: u64,
     /// The servers that may lie, roll back, rot or be wiped. Above f, only integrity is promised.
     pub(super) unreliable_count: usize,
+    /// Whether old disks may exceed the limits of docs/rollbacks.md.
+    pub(super) may_exceed_rollback_bound: bool,
 }
 
 /// Draws the lifetimes over a wide range, which is all that a server's clock rate can affect.
@@ -158,6 +160,7 @@ impl Plan {
             fault_percent,
             max_fault_ms: random.choose_item(&[50, 2000, 20_000, 20_000]),
             unreliable_count,
+            may_exceed_rollback_bound: false,
         }
     }
 }

@@ -11,6 +11,7 @@ use truckee_protocol::{FileRequest, LEASE_LIFETIME, Refusal, Request};
 use truckee_transport::Lane;
 
 use super::faults::{Fault, rot_disk};
+use super::rollback_bound::check_fork_alarms;
 use super::workload::{Actor, RecordedFile};
 use super::world::SimulatedFile;
 use super::{Event, Profile, World};
@@ -55,13 +56,16 @@ pub(super) fn restart_stopped_servers(world: &World) -> Result<()> {
         world.count_event(Event::ServerStopped);
         ensure!(world.is_expected_exit(server, &error), "server {server} stopped: {error}");
         // A store without an index page opens, and stops again when it reads that page.
-        if error.contains("both copies") && world.has_lost_both_copies(server) {
+        if world.has_lost_both_copies(server, &error) {
             world.restore_disk(server, None);
         }
     }
     world.grid.start_stopped_servers();
     for (server, error) in world.grid.take_exit_errors() {
-        ensure!(world.has_lost_both_copies(server), "server {server} does not start: {error}");
+        ensure!(
+            world.has_lost_both_copies(server, &error),
+            "server {server} does not start: {error}"
+        );
         // An operator replaces a disk whose store does not open.
         world.restore_disk(server, None);
     }
@@ -188,7 +192,11 @@ async fn check_side_files(world: &Arc<World>) -> Result<()> {
 pub(super) async fn check_recovery(world: &Arc<World>) -> Result<()> {
     heal_grid(world)?;
     world.coverage.lock().add_events(Event::LieTold, world.coalition.get_lie_count());
-    if world.get_level() == Level::Integrity {
+    let verdict_within_bound = world.state.lock().verdict_within_bound.clone();
+    if let Some(verdict) = verdict_within_bound {
+        verdict.map_err(anyhow::Error::msg).context("before the old disks exceeded their bound")?;
+        return check_fork_alarms(world).await;
+    } else if world.get_level() == Level::Integrity {
         return Ok(());
     }
     // Liars keep lying at first, unless their silence alone could deny a write quorum.

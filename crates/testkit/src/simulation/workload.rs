@@ -339,8 +339,9 @@ impl RecordedFile<'_> {
         world.count_event(event);
         world.recorder.finish_write(handle, end_time, outcome);
         if let Ok(receipt) = &result {
-            if world.observer.is_version_recovered(self.get_file_id(), receipt.version) {
-                world.state.lock().recovered_writes.insert((client, start_time));
+            let author = self.actor.client.key.get_public_key();
+            if world.observer.is_version_recovered(self.get_file_id(), receipt.version, author) {
+                world.state.lock().recovered_writes.insert((client, file, start_time), end_time);
             }
             self.observe_acknowledgement(receipt.version);
         }

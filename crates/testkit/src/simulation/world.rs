@@ -68,8 +68,13 @@ pub(super) struct State {
     pub(super) open_writes: Vec<OpenWrite>,
     /// The client key and file of each operation that uses a lease, while it runs.
     pub(super) lease_holders: Vec<Weak<(PublicKey, FileId)>>,
-    /// The client and start time of each acknowledged write that another party has recovered.
-    pub(super) recovered_writes: BTreeSet<(u64, u64)>,
+    /// The end time of each acknowledged write that another party has decided, by its client, file and
+    /// start time.
+    pub(super) recovered_writes: BTreeMap<(u64, u64, u64), u64>,
+    /// The servers of each fault in progress that can keep running servers from answering their peers.
+    pub(super) impaired_servers: Vec<Vec<usize>>,
+    /// Once old disks have exceeded their bound, the result of checking the run up to that moment.
+    pub(super) verdict_within_bound: Option<Result<(), String>>,
     /// The files that were created amid the faults, with their sizes.
     pub(super) side_files: Vec<(SimulatedFile, u64)>,
     pub(super) fault_tasks: Vec<AbortHandle>,
@@ -179,9 +184,11 @@ impl World {
     /// Returns what the design promises for this plan.
     pub(super) fn get_level(&self) -> Level {
         let spare_count = self.count_spare_servers();
-        if self.plan.profile != Profile::OldDisks
-            && self.plan.unreliable_count > self.plan.encoding.tolerated_liars()
-        {
+        let exceeds_fault_model = match self.plan.profile {
+            Profile::OldDisks => self.state.lock().verdict_within_bound.is_some(),
+            _ => self.plan.unreliable_count > self.plan.encoding.tolerated_liars(),
+        };
+        if exceeds_fault_model {
             Level::Integrity
         } else if self
             .files
