@@ -117,6 +117,13 @@ impl Directory {
         stored.map(|stored| self.build_found_entry(name, stored)).transpose()
     }
 
+    /// Like [`Directory::find_entry`], but first decides any transaction that involves `name`.
+    pub async fn find_settled_entry(&self, name: &[u8]) -> Result<Option<Entry>> {
+        validate_name(name)?;
+        let stored = self.read_settled_tree(None, |tree| tree.get_entry(name)).await?;
+        stored.map(|stored| self.build_found_entry(name, stored)).transpose()
+    }
+
     pub(crate) fn build_found_entry(&self, name: &[u8], stored: StoredEntry) -> Result<Entry> {
         Entry::new(name, stored, self.shared.sealer.clone())
             .inspect(|entry| self.record_location(entry))

@@ -13,6 +13,7 @@ use truckee_format::{WriteKey, encode_to_vec};
 
 use crate::Directories;
 use crate::decision::{DECISION_TIMEOUT, Decision, Outcome, TransactionId};
+use crate::file_leases::commit_despite_shared_leases;
 use crate::intent::Outcomes;
 
 /// Ends the suffix: a tag and the format version.
@@ -26,6 +27,15 @@ pub(crate) struct FileState {
     id: TransactionId,
     was_replaced: bool,
     is_replaced: bool,
+    /// Whether a rename has checked the bytes since their last change. It is stored as a suffix in
+    /// which both other flags are false.
+    is_rename_source: bool,
+}
+
+/// Returns whether [`crate::Directory::rename_entry_if`] has checked the bytes of `status`. The
+/// file may then have lost its name, which [`crate::Directory::find_settled_entry`] tells.
+pub fn is_rename_source(status: &FileStatus) -> bool {
+    FileState::split_metadata(&status.metadata).1.is_rename_source
 }
 
 impl FileState {
@@ -34,7 +44,8 @@ impl FileState {
         let (body, suffix) = metadata.split_at(metadata.len().saturating_sub(SUFFIX_BYTES));
         match borsh::from_slice(suffix) {
             Ok((id, was_replaced, is_replaced, MAGIC)) => {
-                (body, Self { id, was_replaced, is_replaced })
+                let state = Self { id, was_replaced, is_replaced, is_rename_source: false };
+                (body, Self { is_rename_source: state.is_live(), ..state })
             }
             _ => (metadata, Self::default()),
         }
@@ -43,7 +54,9 @@ impl FileState {
     /// Appends the state to `body`. Another application's metadata may leave no room. The new
     /// version then stops only conditional and exclusive writers.
     pub(crate) fn append_to(self, mut body: Vec<u8>) -> Vec<u8> {
-        if !self.is_live() && body.len() + SUFFIX_BYTES <= MAX_METADATA_BYTES {
+        if (!self.is_live() || self.is_rename_source)
+            && body.len() + SUFFIX_BYTES <= MAX_METADATA_BYTES
+        {
             body.extend(encode_to_vec(&(self.id, self.was_replaced, self.is_replaced, MAGIC)));
         }
         body
@@ -99,8 +112,11 @@ impl Directories {
     /// that these `Directories` replaced stays writable for them while it has a [`crate::FileHold`].
     pub async fn commit_edit(&self, file: &File, edit: Edit) -> Result<WriteReceipt> {
         let (directories, file_id) = (self.clone(), file.get_capability().get_file_id());
-        let check_state =
-            move |state: FileState| directories.is_writable(&file_id, state).then_some(state);
+        let check_state = move |state: FileState| {
+            directories
+                .is_writable(&file_id, state)
+                .then_some(FileState { is_rename_source: false, ..state })
+        };
         self.commit_with_state(file, edit, check_state).await
     }
 
@@ -127,10 +143,17 @@ impl Directories {
         id: TransactionId,
         is_replaced: bool,
     ) -> Result<WriteReceipt> {
-        // A lease holder may have accepted writes that it has not committed yet.
         let edit = if is_replaced { edit } else { edit.ignore_leases() };
         let add_intent = move |state| Some(FileState { id, is_replaced, ..state });
-        self.commit_with_state(file, edit, add_intent).await
+        let commit = |edit| self.commit_with_state(file, edit, add_intent);
+        commit_despite_shared_leases(file, edit, commit).await
+    }
+
+    /// Commits a version for which [`is_rename_source`] holds.
+    pub(crate) async fn mark_rename_source(&self, file: &File) -> Result<WriteReceipt> {
+        let add_mark = |state| Some(FileState { is_rename_source: true, ..state });
+        let commit = |edit| self.commit_with_state(file, edit, add_mark);
+        commit_despite_shared_leases(file, Edit::new(), commit).await
     }
 
     /// Commits `edit` with the state that `update_state` computes from the file's final state.

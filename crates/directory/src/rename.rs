@@ -1,9 +1,13 @@
 //! Renames an entry, within a directory or across two.
 
+use truckee_client::{ContentId, FileId};
+
 use crate::ancestry::DirectoryMove;
 use crate::backoff::Backoff;
 use crate::displacement::{Displacement, Purpose};
+use crate::file_leases::LeaseWait;
 use crate::intent::check_plan;
+use crate::transaction::ContentCheck;
 use crate::{Directory, Entry, Error, FileKind, NewEntry, Precondition, Result};
 
 impl Directory {
@@ -12,6 +16,11 @@ impl Directory {
     /// `precondition` applies to the entry that is replaced, which goes to the trash. A directory
     /// replaces only an empty directory or a directory link. If both names refer to one file, nothing
     /// changes.
+    ///
+    /// # Errors
+    ///
+    /// [`truckee_client::Error::Leased`] if another client holds an exclusive lease on either file
+    /// for 5 s.
     pub async fn rename_entry(
         &self,
         name: &[u8],
@@ -19,13 +28,29 @@ impl Directory {
         new_name: &[u8],
         precondition: Precondition,
     ) -> Result<()> {
+        self.rename_entry_if((name, None), destination, new_name, precondition).await
+    }
+
+    /// Like [`Directory::rename_entry`], but with `source_contents` it fails with
+    /// [`Error::EntryChanged`] unless `name` refers to that regular file with those bytes.
+    pub async fn rename_entry_if(
+        &self,
+        (name, source_contents): (&[u8], Option<(FileId, ContentId)>),
+        destination: &Self,
+        new_name: &[u8],
+        precondition: Precondition,
+    ) -> Result<()> {
         self.get_sealer()?;
         let purpose = Purpose::Replace(FileKind::File);
         let mut displacement = Displacement::new(destination, new_name, precondition, purpose)?;
-        let mut backoff = Backoff::new(self.get_entropy());
+        let (mut backoff, mut lease_wait) = (Backoff::new(self.get_entropy()), LeaseWait::new());
         loop {
-            let (source, target) =
-                tokio::try_join!(biased; self.get_entry(name), destination.find_entry(new_name))?;
+            let check_source = |entry| async move {
+                Ok::<_, Error>((Box::pin(self.check_exclusive_lease(&entry)).await, entry))
+            };
+            let source = self.follow_entry(name, check_source);
+            let ((lease_result, source), target) =
+                tokio::try_join!(biased; source, destination.find_entry(new_name))?;
             if let Some(marker) = &source.stored.marker {
                 Box::pin(self.settle_marker(name, marker, &destination.get_root())).await?;
             } else if let Some(target) =
@@ -41,19 +66,50 @@ impl Directory {
                         _ => Ok(()),
                     };
                 }
-            } else if Box::pin(self.move_entry(source, destination, target, &mut displacement))
-                .await?
-            {
-                return Ok(());
+            } else {
+                let attempt = async {
+                    lease_result?;
+                    // The transaction checks the target's leases too, but polling costs less.
+                    if let Some(target) = target.as_ref().filter(|_| lease_wait.has_started()) {
+                        destination.check_exclusive_lease(target).await?;
+                    }
+                    let check = self.plan_content_check(&source, source_contents).await?;
+                    self.move_entry((source, check), destination, target, &mut displacement).await
+                };
+                match Box::pin(attempt).await {
+                    Ok(true) => return Ok(()),
+                    Ok(false) => {}
+                    Err(error) => {
+                        lease_wait.wait_for_retry(error).await?;
+                        continue;
+                    }
+                }
             }
             backoff.wait_for_retry().await?;
         }
     }
 
+    /// Fails unless `source` has `contents`, and returns the step that repeats this check.
+    async fn plan_content_check(
+        &self,
+        source: &Entry,
+        contents: Option<(FileId, ContentId)>,
+    ) -> Result<Option<ContentCheck>> {
+        let Some(contents) = contents else { return Ok(None) };
+        let (file, name) = (self.open_file(source).await?, source.name.clone());
+        let status = file.get_status().await?;
+        if (source.file_id, status.content_id) != contents {
+            return Err(Error::EntryChanged(name));
+        }
+        // The file of a link keeps its owner, so no write to it can be lost.
+        let check = ContentCheck { file: file.to_content_exclusive(&status), name };
+        Ok((!source.is_link()).then_some(check))
+    }
+
     /// Returns `false` if `source` or `target` is out of date, or another client aborted the move.
     async fn move_entry(
         &self,
-        source: Entry,
+        (source, content_check): (Entry, Option<ContentCheck>),
         destination: &Self,
         target: Option<Entry>,
         displacement: &mut Displacement,
@@ -63,6 +119,7 @@ impl Directory {
         let moved = moved.to_stored(destination.get_sealer()?)?;
         displacement.purpose = Purpose::Replace(kind);
         let mut transaction = displacement.plan_transaction(target).await?;
+        transaction.content_check = content_check;
         if kind == FileKind::Directory && self.get_file_id() != destination.get_file_id() {
             let (parent, entry, destination) = (self.clone(), source.clone(), destination.clone());
             transaction.directory_move = Some(DirectoryMove { parent, entry, destination });

@@ -33,6 +33,16 @@ pub(crate) struct FileStep {
     pub(crate) is_replaced: bool,
 }
 
+/// A condition on the bytes of a regular file that a transaction renames.
+///
+/// A version of the file checks it after the directories have their intents. A writer that finds
+/// this version can therefore learn the outcome from [`Directory::find_settled_entry`].
+pub(crate) struct ContentCheck {
+    /// A handle from [`File::to_content_exclusive`].
+    pub(crate) file: File,
+    pub(crate) name: Vec<u8>,
+}
+
 /// The result of [`Transaction::commit`].
 #[derive(PartialEq, Eq)]
 pub(crate) enum Attempt {
@@ -50,6 +60,7 @@ pub(crate) struct Transaction {
     home: Directory,
     steps: BTreeMap<FileId, (Directory, Vec<Step>)>,
     pub(crate) file_step: Option<FileStep>,
+    pub(crate) content_check: Option<ContentCheck>,
     pub(crate) directory_move: Option<DirectoryMove>,
 }
 
@@ -67,7 +78,8 @@ fn combine_steps(steps: &[Step]) -> impl Fn(&mut Tree) -> TreeResult<()> + Clone
 
 impl Transaction {
     pub(crate) fn new(home: &Directory) -> Self {
-        Self { home: home.clone(), steps: BTreeMap::new(), file_step: None, directory_move: None }
+        let (steps, file_step, content_check, directory_move) = Default::default();
+        Self { home: home.clone(), steps, file_step, content_check, directory_move }
     }
 
     /// Adds `step` after the earlier steps of `directory`. It may run many times.
@@ -83,7 +95,7 @@ impl Transaction {
     /// Applies all steps or none.
     pub(crate) fn commit(self) -> BoxFuture<'static, Result<Attempt>> {
         Box::pin(async move {
-            if self.steps.len() > 1 || self.file_step.is_some() {
+            if self.steps.len() > 1 || self.file_step.is_some() || self.content_check.is_some() {
                 return self.commit_with_intents().await;
             }
             let (directory, steps) = self.steps.values().next().expect("a transaction has a step");
@@ -158,12 +170,20 @@ impl Transaction {
         {
             return Ok(false);
         }
+        let directories = &self.home.directories;
+        if let Some(ContentCheck { file, name }) = &self.content_check {
+            match directories.mark_rename_source(file).await {
+                Err(ClientError::Conflict { .. } | ClientError::Deleted) => {
+                    return Err(Error::EntryChanged(name.clone()));
+                }
+                result => result?,
+            };
+        }
         let Some(step) = &self.file_step else { return Ok(true) };
         let edit = match step.expected_version {
             Some(version) => Edit::new().if_version(version),
             None => Edit::new().retry_on_conflict(),
         };
-        let directories = &self.home.directories;
         match directories.write_file_intent(&step.file, edit, decision.id, step.is_replaced).await {
             Ok(receipt) => intents.file_version = Some(receipt.version),
             Err(ClientError::Deleted) if step.expected_version.is_none() => {}

@@ -176,6 +176,7 @@ impl Volume {
                 let open_file = self.open_files.get_handle(handle)?;
                 if size == 0 {
                     open_file.session.prepare_change(handle, false).await?;
+                    self.check_name(&node, &open_file.session.get_base()).await?;
                     open_file.base.check_rewrite(open_file.session.get_base().content_id)?;
                 }
                 buffer_truncation(&open_file.session, (handle, caller), size, change).await?;
@@ -211,6 +212,7 @@ impl Volume {
         let truncate = async {
             session.prepare_change(handle, true).await?;
             if size == 0 {
+                self.check_name(node, &session.get_base()).await?;
                 base.check_rewrite(session.get_base().content_id)?;
             }
             buffer_truncation(&session, (handle, caller), size, change).await?;

@@ -157,10 +157,17 @@ impl Dispatcher {
         });
     }
 
-    fn remove_entry(&self, parent: INodeNo, name: &OsStr, is_directory: bool, reply: ReplyEmpty) {
-        let name = name.as_bytes().to_vec();
+    fn remove_entry(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        is_directory: bool,
+        reply: ReplyEmpty,
+    ) {
+        let (name, caller) = (name.as_bytes().to_vec(), ThreadId(request.pid()));
         self.run_request(async move |volume| {
-            send_status(reply, volume.remove_entry(parent, &name, is_directory).await);
+            send_status(reply, volume.remove_entry(parent, &name, is_directory, caller).await);
         });
     }
 }
@@ -280,12 +287,12 @@ impl Filesystem for Dispatcher {
         });
     }
 
-    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.remove_entry(parent, name, false, reply);
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_entry(request, parent, name, false, reply);
     }
 
-    fn rmdir(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.remove_entry(parent, name, true, reply);
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_entry(request, parent, name, true, reply);
     }
 
     fn symlink(

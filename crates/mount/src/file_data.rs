@@ -148,6 +148,7 @@ impl Volume {
         };
         if !request.is_append && base.begin_write(offset) {
             session.prepare_change(handle, false).await?;
+            self.check_name(node, &session.get_base()).await?;
             base.check_save(session.get_base().content_id)?;
         }
         session.write_data(request).await

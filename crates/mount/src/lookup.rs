@@ -21,23 +21,31 @@ impl Volume {
     /// Counts one lookup of the node of `key`. The `ino` of the result is the node's number.
     pub(crate) fn register_node(
         &self,
-        key: NodeKey,
+        (key, is_owner): (NodeKey, bool),
         content: Content,
         location: Location,
         snapshot: Snapshot,
     ) -> (Arc<Node>, FileAttr) {
         let mut nodes = self.nodes.lock();
-        // The kernel keeps one size and one page cache for an inode, so each version in use needs its own.
-        if let Some(node) = nodes.find_node(&key)
-            && (node
+        if let Some(node) = nodes.find_node(&key) {
+            let session = self.write_back.find_session(node.get_file_id());
+            if node.is_renamed_to(&location.entry, is_owner) {
+                session.inspect(|session| session.detach_inode(node.number));
+                nodes.detach_node(&node);
+            } else if node
                 .get_pin()
                 .is_some_and(|pin| Some(pin.get_status().version) != snapshot.version)
-                || (self.write_back.find_session(node.get_file_id()))
-                    .is_some_and(|session| session.detach_stale_inode(node.number, snapshot.size)))
-        {
-            nodes.detach_node(&node);
+                || session
+                    .is_some_and(|session| session.detach_stale_inode(node.number, snapshot.size))
+            {
+                // The kernel keeps one size and one page cache for an inode, so each version in use
+                // needs its own.
+                nodes.detach_node(&node);
+            }
         }
+        let entry = location.entry.clone();
         let node = nodes.register_lookup(key, content, location);
+        node.record_entry(entry, is_owner);
         let file_attr = FileAttr { ino: node.number, ..self.build_file_attr(&node, snapshot) };
         (node, file_attr)
     }
@@ -64,12 +72,16 @@ impl Volume {
         &self,
         parent: &Node,
         name: &[u8],
-    ) -> Result<(NodeKey, Content, Snapshot)> {
+    ) -> Result<((NodeKey, bool), Content, Snapshot)> {
         let directory = parent.get_directory()?;
         if let Some(link_name) = parse_target_name(name) {
             match self.fetch_entry(directory, link_name).await {
                 Ok((link, content, snapshot)) if is_directory_link(&link) => {
-                    return Ok((parent.build_child_key(&link).to_link_target(), content, snapshot));
+                    return Ok((
+                        (parent.build_child_key(&link).to_link_target(), false),
+                        content,
+                        snapshot,
+                    ));
                 }
                 Ok(_) | Err(Error::NotFound(_)) if name.len() <= MAX_NAME_BYTES => {}
                 Ok(_) => return Err(Errno::ENOENT.into()),
@@ -77,7 +89,7 @@ impl Volume {
             }
         }
         let (entry, content, snapshot) = self.fetch_entry(directory, name).await?;
-        Ok((parent.build_child_key(&entry), content, snapshot))
+        Ok(((parent.build_child_key(&entry), entry.is_owner), content, snapshot))
     }
 
     /// Resolves `name` in `parent`. The kernel then holds one more reference to the inode.

@@ -66,8 +66,12 @@ impl Volume {
             let save_base = table.find_base(&caller, &path, None);
             table.record_insertion(&location.entry, (entry.file_id, status.content_id), save_base);
         }
-        let (node, file_attr) =
-            self.register_node(parent.build_child_key(&entry), content, location, (&status).into());
+        let (node, file_attr) = self.register_node(
+            (parent.build_child_key(&entry), true),
+            content,
+            location,
+            (&status).into(),
+        );
         Ok((node, file_attr, lease))
     }
 
@@ -82,7 +86,7 @@ impl Volume {
         let (content, location) = (Content::Directory(directory), parent.locate_child(name));
         Ok(add_entry_ttls(
             self.register_node(
-                parent.build_child_key(&entry),
+                (parent.build_child_key(&entry), true),
                 content,
                 location,
                 view.get_status().into(),
@@ -107,12 +111,14 @@ impl Volume {
         parent: INodeNo,
         name: &[u8],
         is_directory: bool,
+        caller: ThreadId,
     ) -> Result<()> {
         let parent = self.get_node(parent)?;
         let directory = parent.get_directory()?;
+        let precondition = Box::pin(self.check_unlink(&parent, name, caller)).await?;
         let owner = match is_directory {
             true => directory.remove_directory(name).await?,
-            false => match directory.remove_file(name, Precondition::Any).await {
+            false => match directory.remove_file(name, precondition).await {
                 Err(Error::IsDirectory(_)) => {
                     let link = Some(directory.get_entry(name).await?)
                         .filter(is_directory_link)

@@ -68,6 +68,8 @@ pub(crate) struct Location {
 
 pub(crate) struct NodeState {
     pub(crate) location: Location,
+    /// The last link and the last owning entry under which the node was found.
+    entries: [Option<EntryKey>; 2],
     /// The attributes that the kernel was last told.
     pub(crate) attributes: Attributes,
     /// The last sizes that the kernel was told, any of which it may have.
@@ -153,6 +155,24 @@ impl Node {
 
     pub(crate) fn get_location(&self) -> Location {
         self.state.lock().location.clone()
+    }
+
+    /// Records that `entry` names the node's file, as its owner or as a link.
+    pub(crate) fn record_entry(&self, entry: EntryKey, is_owner: bool) {
+        self.state.lock().entries[usize::from(is_owner)] = Some(entry);
+    }
+
+    /// Returns whether the file needs a new node under `entry`, to which another client may have
+    /// renamed it.
+    ///
+    /// Linux looks up both names of a rename, and reports success without a request if it finds one
+    /// inode. The loser of two equal renames would thus succeed too. Linux itself refuses to find a
+    /// directory under a second parent during a rename.
+    pub(crate) fn is_renamed_to(&self, entry: &EntryKey, is_owner: bool) -> bool {
+        self.state.lock().entries[usize::from(is_owner)].as_ref().is_some_and(|old| {
+            let is_directory = self.kind == FileKind::Directory && !self.is_directory_link();
+            old != entry && (!is_directory || old.0 == entry.0)
+        })
     }
 
     pub(crate) fn get_pin(&self) -> Option<Arc<PinnedReader>> {
@@ -250,6 +270,7 @@ impl NodeTable {
         };
         let state = Mutex::new(NodeState {
             location,
+            entries: Default::default(),
             attributes: Attributes::default(),
             recent_sizes: VecDeque::new(),
             extended_size: 0,

@@ -170,6 +170,7 @@ impl Volume {
             return session.buffer_attributes(handle, AttributeChange::from_write(false));
         }
         session.prepare_change(handle, true).await?;
+        self.check_name(node, &session.get_base()).await?;
         base.check_rewrite(session.get_base().content_id)?;
         session
             .change_extents((handle, caller), RewriteStart::EvenIfEmpty, |changes| {

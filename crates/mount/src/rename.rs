@@ -1,19 +1,38 @@
-//! Renames entries, and checks a save by rename against its base version.
+//! Renames entries, and checks the renames of a save against its base version.
+//!
+//! A save replaces its file by a rename, or first moves the file to a backup name.
 
 use std::sync::Arc;
 
 use fuser::{Errno, INodeNo, RenameFlags};
-use truckee_directory::{Entry, Error, FileKind, Precondition};
+use hashlink::LruCache;
+use parking_lot::Mutex;
+use truckee_client::FileStatus;
+use truckee_directory::{Entry, Error, FileKind, Precondition, is_rename_source};
 
-use crate::base_versions::{Caller, SaveBase};
+use crate::base_versions::{Caller, Contents, SaveBase};
 use crate::errno::Result;
 use crate::kernel::ThreadId;
-use crate::nodes::Node;
+use crate::nodes::{EntryKey, Node};
 use crate::session::Session;
 use crate::volume::Volume;
 
 /// How often a rename starts again after a change to its target that is no conflict.
 const MAX_ATTEMPT_COUNT: usize = 16;
+
+const MAX_BACKUP_RENAME_COUNT: usize = 4096;
+
+/// The process and the source of each recent rename to a backup name.
+///
+/// When such a save is refused, vim and Python's `shutil.move` fall back on a copy and an `unlink`,
+/// which would remove the other client's version.
+pub(crate) struct BackupRenames(Mutex<LruCache<(Option<u32>, EntryKey), ()>>);
+
+impl BackupRenames {
+    pub(crate) fn new() -> Self {
+        Self(Mutex::new(LruCache::new(MAX_BACKUP_RENAME_COUNT)))
+    }
+}
 
 /// Runs `operation` while `session` commits nothing, so that each change that it finds in the
 /// session's file, and not in a base, is another client's.
@@ -63,12 +82,74 @@ impl Volume {
             thread_id: caller,
             caller: Caller::from_thread(&*self.kernel, caller).await,
         };
+        if rename.is_backup() {
+            let key = (self.kernel.find_pid(caller), rename.parent.locate_child(name).entry);
+            self.backup_renames.0.lock().insert(key, ());
+        }
         for _ in 0..MAX_ATTEMPT_COUNT {
             if rename.try_rename().await? {
                 return Ok(());
             }
         }
         Err(Errno::EBUSY.into())
+    }
+
+    /// Returns the precondition of an `unlink` by `thread_id`. If that process has tried to move
+    /// the entry to a backup name, it repeats the checks of that rename.
+    pub(crate) async fn check_unlink(
+        &self,
+        parent: &Node,
+        name: &[u8],
+        thread_id: ThreadId,
+    ) -> Result<Precondition> {
+        let key = (self.kernel.find_pid(thread_id), parent.locate_child(name).entry);
+        if !self.backup_renames.0.lock().contains_key(&key) {
+            return Ok(Precondition::Any);
+        }
+        let entry = parent.get_directory()?.get_entry(name).await?;
+        parent.get_directory()?.check_exclusive_lease(&entry).await?;
+        let caller = Caller::from_thread(&*self.kernel, thread_id).await;
+        let session = self.write_back.find_session(entry.file_id);
+        let contents =
+            run_without_commits(session, self.check_base(parent, &entry, &caller)).await?;
+        self.backup_renames.0.lock().remove(&key);
+        Ok(contents.map_or(Precondition::Any, |(file_id, id)| Precondition::Contents(file_id, id)))
+    }
+
+    /// Returns the contents that `caller` has read under the name of `entry`, if any. It fails with
+    /// `ESTALE` if another client has changed them.
+    async fn check_base(
+        &self,
+        parent: &Node,
+        entry: &Entry,
+        caller: &Caller,
+    ) -> Result<Option<Contents>> {
+        let (base_versions, location) =
+            (&self.write_back.base_versions, parent.locate_child(&entry.name));
+        let path = self.build_base_path(&location);
+        let save_base = base_versions.lock_table().find_base(caller, &path, None);
+        let Some(save_base) = save_base else { return Ok(None) };
+        if compare_with_base(parent, entry, &save_base).await?.is_none() {
+            let outcome = "the file keeps its name";
+            return Err(base_versions.refuse_save(&save_base, &location.path, outcome));
+        }
+        Ok(Some(save_base.get_contents()))
+    }
+
+    /// Fails with `ESTALE` if another client's save has moved `node` to a backup name. `status` is
+    /// the version at the grant of this mount's exclusive lease, which excludes later such renames.
+    pub(crate) async fn check_name(&self, node: &Node, status: &FileStatus) -> Result<()> {
+        if !is_rename_source(status) || node.state.lock().is_unlinked {
+            return Ok(());
+        }
+        let location = node.get_location();
+        let parent = self.get_node(location.parent)?;
+        let entry = Box::pin(parent.get_directory()?.find_settled_entry(&location.entry.1)).await?;
+        if entry.is_none_or(|entry| entry.file_id != node.get_file_id()) {
+            tracing::warn!("conflict: another client has renamed {} in a save", location.path);
+            return Err(Errno::ESTALE.into());
+        }
+        Ok(())
     }
 }
 
@@ -84,7 +165,14 @@ struct Rename<'a> {
 }
 
 impl Rename<'_> {
-    /// Makes one attempt. Returns `false` if the target changed after it was checked.
+    /// Returns whether this is a rename such as `f` to `f~` or `f.blend` to `f.blend1`, with which a
+    /// program that keeps a backup starts to save. Refusing its next step would leave `f` missing.
+    fn is_backup(&self) -> bool {
+        self.parent.get_file_id() == self.new_parent.get_file_id()
+            && self.new_name.starts_with(self.name)
+    }
+
+    /// Makes one attempt. Returns `false` if either file changed after it was checked.
     async fn try_rename(&self) -> Result<bool> {
         let Self { volume, parent, name, new_parent, new_name, .. } = *self;
         let (directory, destination) = (parent.get_directory()?, new_parent.get_directory()?);
@@ -99,21 +187,30 @@ impl Rename<'_> {
             } else {
                 Precondition::Absent
             };
-            return self.commit_rename(precondition).await;
+            return self.commit_rename(None, precondition).await;
         }
-        self.check_backup(&source).await?;
         if target.is_some() {
             let path = new_parent.locate_child(new_name).path;
             Box::pin(volume.write_back.check_lost_locks(self.thread_id, &path)).await?;
         }
-        let session =
-            target.as_ref().and_then(|target| volume.write_back.find_session(target.file_id));
-        run_without_commits(session, Box::pin(self.replace_target(&source, target.as_ref()))).await
+        // The fixed order keeps two renames from waiting for each other.
+        let mut file_ids = [
+            self.is_backup().then_some(source.file_id),
+            target.as_ref().map(|entry| entry.file_id),
+        ];
+        file_ids.sort();
+        let [first, second] = file_ids.map(|file_id| volume.write_back.find_session(file_id?));
+        let replacement = Box::pin(self.replace_target(&source, target.as_ref()));
+        run_without_commits(first, run_without_commits(second, replacement)).await
     }
 
-    /// Returns `false` if `target` is out of date.
+    /// Returns `false` if `source` or `target` is out of date.
     async fn replace_target(&self, source: &Entry, target: Option<&Entry>) -> Result<bool> {
         let Self { volume, parent, name, new_parent, new_name, .. } = *self;
+        let source_contents = match self.is_backup() {
+            true => volume.check_base(parent, source, &self.caller).await?,
+            false => None,
+        };
         let (base_versions, location) =
             (&volume.write_back.base_versions, new_parent.locate_child(new_name));
         let path = volume.build_base_path(&location);
@@ -130,46 +227,29 @@ impl Rename<'_> {
                 })?
             }
         };
-        if !self.commit_rename(precondition).await? {
+        if !self.commit_rename(source_contents, precondition).await? {
             return Ok(false);
         }
         self.record_rename(source, target, save_base);
         Ok(true)
     }
 
-    /// Returns `false` if `precondition` fails for a rename that may replace its target.
-    async fn commit_rename(&self, precondition: Precondition) -> Result<bool> {
+    /// Returns `false` if the source lacks `source_contents`, or if `precondition` fails for a rename
+    /// that may replace its target.
+    async fn commit_rename(
+        &self,
+        source_contents: Option<Contents>,
+        precondition: Precondition,
+    ) -> Result<bool> {
         let (directory, destination) =
             (self.parent.get_directory()?, self.new_parent.get_directory()?);
-        match Box::pin(directory.rename_entry(self.name, destination, self.new_name, precondition))
-            .await
-        {
-            Err(Error::EntryChanged(_) | Error::AlreadyExists(_)) if self.may_replace => Ok(false),
+        let source = (self.name, source_contents);
+        let rename = directory.rename_entry_if(source, destination, self.new_name, precondition);
+        match Box::pin(rename).await {
+            Err(Error::EntryChanged(_)) => Ok(false),
+            Err(Error::AlreadyExists(_)) if self.may_replace => Ok(false),
             result => Ok(result.map(|()| true)?),
         }
-    }
-
-    /// Checks a rename such as `f` to `f~` or `f.blend` to `f.blend1`, with which a program that
-    /// keeps a backup starts to save. Refusing its next step would leave the name missing.
-    async fn check_backup(&self, source: &Entry) -> Result<()> {
-        if self.parent.number != self.new_parent.number || !self.new_name.starts_with(self.name) {
-            return Ok(());
-        }
-        let (base_versions, location) =
-            (&self.volume.write_back.base_versions, self.parent.locate_child(self.name));
-        let path = self.volume.build_base_path(&location);
-        let save_base = base_versions.lock_table().find_base(&self.caller, &path, None);
-        let Some(save_base) = save_base else { return Ok(()) };
-        let session = self.volume.write_back.find_session(source.file_id);
-        let comparison = compare_with_base(self.parent, source, &save_base);
-        if run_without_commits(session, comparison).await?.is_none() {
-            return Err(base_versions.refuse_save(
-                &save_base,
-                &location.path,
-                "the file was not renamed",
-            ));
-        }
-        Ok(())
     }
 
     /// Updates the base versions and the nodes after `source` has replaced `target`.
@@ -193,6 +273,7 @@ impl Rename<'_> {
             table.record_removal(&old_location.entry, contents);
             table.record_insertion(&location.entry, contents, save_base);
         }
+        node.record_entry(location.entry.clone(), source.is_owner);
         node.state.lock().location = location;
     }
 }

@@ -17,6 +17,7 @@ use crate::listing::Listing;
 use crate::nodes::{Content, Location, Node, NodeKey, NodeTable};
 use crate::open_file::OpenFile;
 use crate::prefetch::MAX_CHUNK_COUNT;
+use crate::rename::BackupRenames;
 use crate::write_back::WriteBack;
 
 /// The open descriptors of one type.
@@ -67,6 +68,7 @@ pub struct Volume {
     pub(crate) lookup_count: AtomicU64,
     pub(crate) open_files: HandleTable<OpenFile>,
     pub(crate) listings: HandleTable<Listing>,
+    pub(crate) backup_renames: BackupRenames,
     pub(crate) write_back: Arc<WriteBack>,
     pub(crate) prefetch_budget: Arc<Semaphore>,
     /// Held by the task that locates listed files.
@@ -101,6 +103,7 @@ impl Volume {
             lookup_count: AtomicU64::new(0),
             open_files: HandleTable::new(),
             listings: HandleTable::new(),
+            backup_renames: BackupRenames::new(),
             write_back: Arc::new(write_back),
             prefetch_budget: Arc::new(Semaphore::new(MAX_CHUNK_COUNT)),
             location_lock: Arc::default(),

@@ -17,6 +17,7 @@ mod locks;
 mod paths;
 mod programs;
 mod recovery;
+mod renames;
 mod saves;
 mod sharing;
 mod shell;

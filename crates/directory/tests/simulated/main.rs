@@ -5,6 +5,7 @@ mod entries;
 mod faults;
 mod format_1;
 mod full_grid;
+mod renames;
 mod round_trips;
 mod scale;
 mod support;

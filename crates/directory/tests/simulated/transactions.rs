@@ -65,7 +65,7 @@ fn a_writer_with_only_the_file_decides_a_replacement_that_crashed() {
     run_simulation(async {
         let fixture = Fixture::start(0).await;
         let (root, mut outcomes) = (&fixture.root, BTreeSet::new());
-        for write_count in (0..).step_by(7) {
+        for write_count in 0.. {
             let directory = create_directory(root, &write_count.to_string()).await;
             let original = create_file(&directory, "scene").await;
             create_file(&directory, "temporary").await;

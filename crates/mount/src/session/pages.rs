@@ -272,6 +272,14 @@ impl Session {
         keeps_pages
     }
 
+    /// Records that later lookups get another inode, whose writes do not reach the pages of `inode`.
+    pub(crate) fn detach_inode(&self, inode: INodeNo) {
+        let state = &mut *self.state.lock();
+        if state.list_descriptors(inode).next().is_some() {
+            state.detached_inodes.insert(inode);
+        }
+    }
+
     /// Prepares a reply with the `size` of `inode`, for an `lseek` if `is_seek`. If threads still read
     /// pages of another version, the kernel passes the reply on without adopting it.
     pub(crate) async fn prepare_size_reply(

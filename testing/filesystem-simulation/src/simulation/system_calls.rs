@@ -179,7 +179,8 @@ impl FileSystem for SystemCalls {
         let _inode = self.hold_entry((parent, name)).await;
         let (volume, bytes, is_directory) =
             (self.get_volume(), name.to_bytes(), kind == Kind::Directory);
-        retry_stale(|| volume.remove_entry(parent.number, &bytes, is_directory)).await?;
+        retry_stale(|| volume.remove_entry(parent.number, &bytes, is_directory, self.caller))
+            .await?;
         self.superblock.names.lock().remove(&(parent.number, name));
         Ok(())
     }

@@ -1,0 +1,136 @@
+//! Renames that race another mount's rename, save or lock.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use rustix::io::Errno;
+
+use crate::harness::{Mount, assert_errno, close_file, open_read_write, read_range, start_grid};
+
+/// Runs `operation` on all mounts, each `round * 100` µs after the previous, and returns the indexes
+/// of those that succeed.
+fn list_winners(
+    mounts: &[Mount],
+    round: usize,
+    operation: impl Fn(usize, &Mount) -> io::Result<()> + Sync,
+) -> Vec<usize> {
+    thread::scope(|scope| {
+        let spawn_thread = |index: usize| {
+            let operation = &operation;
+            scope.spawn(move || {
+                thread::sleep(Duration::from_micros((100 * round * index) as u64));
+                operation(index, &mounts[index]).is_ok().then_some(index)
+            })
+        };
+        let threads: Vec<_> = (0..mounts.len()).map(spawn_thread).collect();
+        threads.into_iter().filter_map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+fn move_to_backup(path: &Path) -> io::Result<()> {
+    fs::rename(path, path.with_extension("1"))
+}
+
+#[test]
+fn equal_renames_on_three_mounts_have_one_winner() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 3].map(|()| Mount::start(&grid, &root, &[]));
+    fs::create_dir(mounts[0].get_path("claimed")).unwrap();
+    for round in 0..120 {
+        let source = format!("job-{round}");
+        match round % 2 {
+            0 => fs::write(mounts[0].get_path(&source), "job").unwrap(),
+            _ => fs::create_dir(mounts[0].get_path(&source)).unwrap(),
+        }
+        let target =
+            if round % 4 < 2 { format!("{source}.claimed") } else { format!("claimed/{source}") };
+        let claim_job =
+            |_, mount: &Mount| fs::rename(mount.get_path(&source), mount.get_path(&target));
+        assert_eq!(list_winners(&mounts, round / 4, claim_job).len(), 1, "{source} to {target}");
+    }
+}
+
+#[test]
+fn racing_backup_saves_of_one_version_have_at_most_one_winner() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let mut winner_count = 0;
+    for round in 0..60 {
+        let name = format!("scene-{round}");
+        fs::write(mounts[0].get_path(&name), "base").unwrap();
+        for mount in &mounts {
+            assert_eq!(fs::read(mount.get_path(&name)).unwrap(), b"base");
+        }
+        let winners = list_winners(&mounts, 2 * round, |index, mount| {
+            // In every other round the second mount saves in place.
+            if index == 0 || round % 2 == 0 {
+                move_to_backup(&mount.get_path(&name))?;
+            }
+            let mut file = File::create(mount.get_path(&name))?;
+            file.write_all(&[index as u8])?;
+            close_file(file)
+        });
+        for winner in winners {
+            assert_eq!(fs::read(mounts[0].get_path(&name)).unwrap(), [winner as u8], "{name}");
+            winner_count += 1;
+        }
+    }
+    assert!(winner_count > 0);
+}
+
+#[test]
+fn backup_rename_and_its_fallback_leave_a_file_that_another_mount_rewrites() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let [first_path, second_path] = mounts.each_ref().map(|mount| mount.get_path("scene"));
+    fs::write(&first_path, "base").unwrap();
+    assert_eq!(fs::read(&second_path).unwrap(), b"base");
+    let mut file = File::create(&first_path).unwrap();
+    file.write_all(b"first").unwrap();
+    assert_errno(move_to_backup(&second_path), Errno::BUSY);
+    assert_errno(fs::remove_file(&second_path), Errno::BUSY);
+
+    close_file(file).unwrap();
+    assert_errno(move_to_backup(&second_path), Errno::STALE);
+    assert!(fs::remove_file(&second_path).is_err());
+    assert_eq!(fs::read(&second_path).unwrap(), b"first");
+    move_to_backup(&second_path).unwrap();
+}
+
+#[test]
+fn save_through_a_descriptor_fails_after_another_mount_made_the_file_its_backup() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let [first_path, second_path] = mounts.each_ref().map(|mount| mount.get_path("scene"));
+    fs::write(&first_path, "base").unwrap();
+    assert_eq!(fs::read(&first_path).unwrap(), fs::read(&second_path).unwrap());
+    let file = open_read_write(&first_path);
+    move_to_backup(&second_path).unwrap();
+    assert_errno(file.set_len(0), Errno::STALE);
+    drop(file);
+    fs::write(first_path.with_extension("1"), "the backup stays writable").unwrap();
+}
+
+#[test]
+fn renames_do_not_wait_for_a_reader_who_keeps_the_old_file() {
+    let (grid, root) = start_grid();
+    let publisher = Mount::start(&grid, &root, &[]);
+    let reader = Mount::start(&grid, &root, &["--read-only"]);
+    let [path, temporary_path] = ["cache", "temporary"].map(|name| publisher.get_path(name));
+    for keeps_backup in [false, true] {
+        fs::write(&path, "old").unwrap();
+        assert_eq!(fs::read(&path).unwrap(), b"old");
+        let file = File::open(reader.get_path("cache")).unwrap();
+        file.lock_shared().unwrap();
+        fs::write(&temporary_path, "new").unwrap();
+        if keeps_backup {
+            move_to_backup(&path).unwrap();
+        }
+        fs::rename(&temporary_path, &path).unwrap();
+        assert_eq!(read_range(&file, 0, 3).unwrap(), b"old");
+        assert_eq!(fs::read(reader.get_path("cache")).unwrap(), b"new");
+    }
+}

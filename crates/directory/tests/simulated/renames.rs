@@ -1,0 +1,65 @@
+//! What a rename checks of its source.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use truckee_client::{Error as ClientError, LeaseMode};
+use truckee_directory::Precondition::Any;
+use truckee_directory::{Error, is_rename_source};
+use truckee_testkit::run_simulation;
+
+use crate::support::*;
+
+#[test]
+fn rename_waits_for_an_exclusive_lease_on_either_file() {
+    run_simulation(async {
+        for leased_index in [0, 1] {
+            let fixture = Fixture::start(0).await;
+            let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+            let files =
+                [create_file(&fixture.root, "a").await, create_file(&fixture.root, "b").await];
+            let lease = files[leased_index].acquire_lease(LeaseMode::Exclusive).await.unwrap();
+            let result = root.rename_entry(b"a", &root, b"b", Any).await;
+            assert_error!(result, Error::Client(ClientError::Leased { .. }));
+            let release_lease = async {
+                sleep(Duration::from_secs(4)).await;
+                assert_eq!(list_names(&fixture.root).await, ["a", "b"]);
+                lease.release().await;
+            };
+            tokio::join!(root.rename_entry(b"a", &root, b"b", Any), release_lease).0.unwrap();
+            assert_eq!(list_names(&root).await, ["b"]);
+        }
+    });
+}
+
+#[test]
+fn conditional_rename_fails_or_the_racing_lease_holder_learns_of_it() {
+    run_simulation(async {
+        let (fixture, mut outcomes) = (Fixture::start(0).await, BTreeSet::new());
+        let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+        for delay_ms in 0..60 {
+            let (name, backup_name) = (format!("scene-{delay_ms}"), format!("backup-{delay_ms}"));
+            let file = create_file(&fixture.root, &name).await;
+            let contents = (get_file_id(&file), file.get_status().await.unwrap().content_id);
+            let source = (name.as_bytes(), Some(contents));
+            let save_in_place = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                let lease = file.acquire_lease(LeaseMode::Exclusive).await.unwrap();
+                let is_named = !is_rename_source(lease.get_status())
+                    || fixture.root.find_settled_entry(source.0).await.unwrap().is_some();
+                is_named && file.write(0, "saved").await.is_ok()
+            };
+            let rename = root.rename_entry_if(source, &root, backup_name.as_bytes(), Any);
+            let (result, is_saved) = tokio::join!(rename, save_in_place);
+            match result {
+                Ok(()) => assert!(!is_saved, "both succeeded at delay_ms={delay_ms}"),
+                Err(error) => {
+                    assert!(is_saved && matches!(error, Error::EntryChanged(_)), "{error}")
+                }
+            }
+            outcomes.insert(is_saved);
+        }
+        assert_both_outcomes(outcomes);
+    });
+}
