@@ -1,5 +1,6 @@
 //! The migration of stores that release 0.1.0 wrote.
 
+mod format_2;
 mod scenario;
 
 use std::collections::BTreeMap;
