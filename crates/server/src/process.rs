@@ -1,6 +1,7 @@
 //! Runs a server on a real disk and a TLS listener.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use truckee_config::ServerConfig;
 use truckee_format::Entropy;
@@ -10,9 +11,12 @@ use truckee_transport::TlsListener;
 
 use crate::{Server, ServerError, ServerOptions};
 
+/// The longest wait for the checkpoint at a shutdown.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// Serves until `shutdown` completes or the store fails. It listens only once the store is open.
 ///
-/// Every reply was durable when it was sent, so stopping needs no flush.
+/// Every reply was durable when it was sent, so the checkpoint at a shutdown only empties the log.
 pub async fn run_server(
     config: ServerConfig,
     io_options: IoOptions,
@@ -47,6 +51,7 @@ pub async fn run_server(
     let server_name = pool.get_roster().get_server_name(&server.id);
     tracing::info!(server = server_name, %address, share_count = server.get_status().share_count, "the server is listening");
     let listener = tokio::spawn(listener.serve(pool.get_roster_cell(), server.get_handler()));
+    let store = server.store.clone();
     let mut background = tokio::spawn(async move { server.run().await });
     let result = tokio::select! {
         biased;
@@ -57,6 +62,9 @@ pub async fn run_server(
         }
     };
     listener.abort();
+    if result.is_ok() {
+        drop(tokio::time::timeout(SHUTDOWN_TIMEOUT, store.prepare_shutdown()).await);
+    }
     background.abort();
     metrics_task.inspect(|task| task.abort());
     result

@@ -14,7 +14,7 @@ use crate::tree::{StoredTile, Tile};
 /// The bytes of a block's frame, kind and stamp.
 const BLOCK_OVERHEAD_BYTES: usize = FRAME_OVERHEAD_BYTES + 9;
 /// The distance between two copies of a block, so that no page holds parts of both.
-const MIRROR_GAP_BYTES: u64 = (PAGE_BYTES - SECTOR_BYTES) as u64;
+pub(crate) const MIRROR_GAP_BYTES: u64 = (PAGE_BYTES - SECTOR_BYTES) as u64;
 /// The longest block. It holds a header with two certified roots and the largest proposal.
 pub(crate) const MAX_BLOCK_BYTES: usize = 8 << 20;
 

@@ -46,8 +46,41 @@ impl<K, V> Default for BTree<K, V> {
     }
 }
 
+/// Visits pages depth first, in ascending order of key.
+pub(crate) struct Cursor<K, V> {
+    /// Each page with its depth.
+    stack: Vec<(BlockPointer, usize)>,
+    after: Option<K>,
+    value_type: PhantomData<V>,
+}
+
+impl<K: Item + Ord + Copy, V: Item> Cursor<K, V> {
+    /// Returns the next page's pointer and its entries. A branch has none.
+    pub async fn read_next_page(
+        &mut self,
+        reader: &Reader,
+    ) -> Result<Option<(BlockPointer, Entries<K, V>)>> {
+        let (Some((pointer, depth)), after) = (self.stack.pop(), self.after) else {
+            return Ok(None);
+        };
+        let entries = match &*BTree::<K, V>::load_page(reader, pointer, depth).await? {
+            Page::Leaf(entries) => {
+                entries.iter().filter(|entry| Some(entry.0) > after).cloned().collect()
+            }
+            Page::Branch(children) => {
+                let count = children.partition_point(|child| Some(child.0) <= after);
+                let later = children[count.saturating_sub(1)..].iter();
+                self.stack.extend(later.rev().map(|child| (child.1, depth + 1)));
+                Vec::new()
+            }
+        };
+        Ok(Some((pointer, entries)))
+    }
+}
+
 impl<K: Item + Ord + Copy, V: Item> BTree<K, V> {
-    /// Stops the store if the page is unreadable, since a missing entry could free live data.
+    /// Stops the store if the page is unreadable, since a missing entry could free live data. Scrubbing
+    /// only reports it.
     async fn load_page(
         reader: &Reader,
         pointer: BlockPointer,
@@ -58,16 +91,24 @@ impl<K: Item + Ord + Copy, V: Item> BTree<K, V> {
             depth < MAX_DEPTH && !matches!(&**page, Page::Branch(children) if children.is_empty())
         };
         let error = StoreError::Corrupt("both copies of an index page are invalid");
-        page.filter(is_valid).ok_or_else(|| reader.context.log.record_failure(error))
+        page.filter(is_valid).ok_or_else(|| {
+            if reader.skips_cache { error } else { reader.context.log.record_failure(error) }
+        })
     }
 
     pub async fn get_value(&self, reader: &Reader, key: K) -> Result<Option<V>> {
+        let entry = self.find_floor_entry(reader, key).await?;
+        Ok(entry.filter(|entry| entry.0 == key).map(|entry| entry.1))
+    }
+
+    /// Returns the entry with the highest key that is at most `key`.
+    pub async fn find_floor_entry(&self, reader: &Reader, key: K) -> Result<Option<(K, V)>> {
         let (Some(mut pointer), mut depth) = (self.root, 0) else { return Ok(None) };
         loop {
             match &*Self::load_page(reader, pointer, depth).await? {
                 Page::Leaf(entries) => {
-                    let index = entries.binary_search_by_key(&key, |entry| entry.0).ok();
-                    return Ok(index.map(|index| entries[index].1.clone()));
+                    let count = entries.partition_point(|entry| entry.0 <= key);
+                    return Ok(entries[..count].last().cloned());
                 }
                 Page::Branch(children) => {
                     let count = children.partition_point(|child| child.0 <= key);
@@ -84,23 +125,19 @@ impl<K: Item + Ord + Copy, V: Item> BTree<K, V> {
         after: Option<K>,
         limit: usize,
     ) -> Result<Entries<K, V>> {
-        let (mut found, mut stack) = (Vec::new(), Vec::from_iter(self.root.map(|root| (root, 0))));
+        let (mut found, mut cursor) = (Vec::new(), self.open_cursor(after));
         while found.len() < limit
-            && let Some((pointer, depth)) = stack.pop()
+            && let Some((_, entries)) = cursor.read_next_page(reader).await?
         {
-            match &*Self::load_page(reader, pointer, depth).await? {
-                Page::Leaf(entries) => {
-                    let later = entries.iter().filter(|entry| Some(entry.0) > after);
-                    found.extend(later.take(limit - found.len()).cloned());
-                }
-                Page::Branch(children) => {
-                    let count = children.partition_point(|child| Some(child.0) <= after);
-                    let later = children[count.saturating_sub(1)..].iter();
-                    stack.extend(later.rev().map(|child| (child.1, depth + 1)));
-                }
-            }
+            found.extend(entries.into_iter().take(limit - found.len()));
         }
         Ok(found)
+    }
+
+    /// Returns a cursor over the pages that can have keys above `after`.
+    pub fn open_cursor(&self, after: Option<K>) -> Cursor<K, V> {
+        let stack = Vec::from_iter(self.root.map(|root| (root, 0)));
+        Cursor { stack, after, value_type: PhantomData }
     }
 
     /// Applies `changes`, whose keys ascend. `None` removes a key. Blocks.

@@ -45,6 +45,10 @@ impl<V: Clone> Cache<V> {
         self.entries.lock().values.peek(&address).map(|(value, _)| value.clone())
     }
 
+    pub fn list_addresses(&self) -> Vec<u64> {
+        self.entries.lock().values.iter().map(|(address, _)| *address).collect()
+    }
+
     pub fn remove_value(&self, address: u64) -> Option<V> {
         let mut entries = self.entries.lock();
         let (value, byte_count) = entries.values.pop(&address)?;

@@ -22,12 +22,27 @@ pub(crate) fn compute_checksum(bytes: &[u8], seed: u64) -> u64 {
 
 /// Frames `content`. The checksum covers everything after itself.
 pub(crate) fn encode_frame(content: &impl BorshSerialize, seed: u64) -> Vec<u8> {
-    let mut frame = truckee_format::encode_to_vec(&(0u64, 0u32, FRAME_VERSION, content));
+    encode_versioned_frame(FRAME_VERSION, content, seed)
+}
+
+/// Like [`encode_frame`], for a frame of `version`.
+pub(crate) fn encode_versioned_frame(
+    version: u8,
+    content: &impl BorshSerialize,
+    seed: u64,
+) -> Vec<u8> {
+    let mut frame = truckee_format::encode_to_vec(&(0u64, 0u32, version, content));
     let length = frame.len() as u32;
     frame[8..12].copy_from_slice(&length.to_le_bytes());
-    let checksum = compute_checksum(&frame[8..], seed);
-    frame[..8].copy_from_slice(&checksum.to_le_bytes());
+    update_checksum(&mut frame, seed);
     frame
+}
+
+/// Sets the checksum of the frame at the start of `bytes`, whose length field is valid.
+pub(crate) fn update_checksum(bytes: &mut [u8], seed: u64) {
+    let length = u32::from_le_bytes(*bytes[8..].first_chunk().expect("a frame has a length"));
+    let checksum = compute_checksum(&bytes[8..length as usize], seed);
+    bytes[..8].copy_from_slice(&checksum.to_le_bytes());
 }
 
 /// Returns the version and content of the frame at the start of `bytes`, if its checksum matches.

@@ -10,12 +10,12 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::checkpoint::Catalog;
+use crate::checkpoint::{Catalog, Leaks};
 use crate::counter::Counter;
 use crate::disk::{Disk, DiskSpace};
 use crate::log::Log;
 use crate::reader::ReadEpoch;
-use crate::space::Volume;
+use crate::space::{ReserveFile, Volume};
 use crate::{Result, StoreError, StoreOptions};
 
 pub(crate) const RECORD_VOLUME_NAME: &str = "records";
@@ -57,6 +57,14 @@ pub(crate) struct Context {
     /// A checkpoint may be writing the dirty groups of the generations below this one.
     pub frozen_generation: AtomicU64,
     pub read_epoch: Mutex<Arc<ReadEpoch>>,
+    /// It is held while a block is repaired in place.
+    pub repair_lock: Mutex<()>,
+    /// While a search for leaks reads an earlier checkpoint, blocks that are freed below this address
+    /// are not reused. It is 0 otherwise.
+    pub frozen_metadata_end: Counter,
+    /// What a search has found, until a checkpoint has freed it.
+    pub leaks: Mutex<Option<Arc<Leaks>>>,
+    pub reserve_file: ReserveFile,
     pub schedule: Mutex<Option<Schedule>>,
     pub open_time: Instant,
     pub share_count: Counter,
@@ -89,6 +97,7 @@ impl Context {
         Ok(Self {
             records: Volume::open(&disk, RECORD_VOLUME_NAME, file_bytes, record_bytes)?,
             metadata: Volume::open(&disk, METADATA_VOLUME_NAME, file_bytes, metadata_bytes)?,
+            reserve_file: ReserveFile::open(&*disk),
             disk,
             options,
             log,
@@ -97,6 +106,9 @@ impl Context {
             generation: AtomicU64::new(0),
             frozen_generation: AtomicU64::new(0),
             read_epoch: Mutex::default(),
+            repair_lock: Mutex::default(),
+            frozen_metadata_end: Counter::default(),
+            leaks: Mutex::default(),
             schedule: Mutex::default(),
             open_time: Instant::now(),
             share_count: Counter::default(),
@@ -153,10 +165,22 @@ impl Context {
         let quota_bytes = self.options.capacity_bytes.unwrap_or(u64::MAX);
         let withheld_bytes =
             self.options.headroom_bytes - overdraft_bytes + self.unwritten_bytes.get_total();
-        let free_bytes = (disk.free_bytes.saturating_sub(withheld_bytes))
+        let available_bytes = disk.free_bytes + self.reserve_file.get_allocated_bytes();
+        let free_bytes = (available_bytes.saturating_sub(withheld_bytes))
             .min(quota_bytes.saturating_add(overdraft_bytes).saturating_sub(self.get_used_bytes()))
             .saturating_sub(self.reserved_bytes.get_total());
         Ok(DiskSpace { capacity_bytes: disk.capacity_bytes.min(quota_bytes), free_bytes })
+    }
+
+    /// Returns the length for the reserve file: the half of the headroom that no write may take, and the
+    /// reservations in multiples of that. It grows only while that leaves a quarter of the headroom.
+    pub fn compute_reserve_length(&self) -> u64 {
+        let step_bytes = self.options.headroom_bytes / 2;
+        let free_bytes = self.disk.get_space().map_or(0, |space| space.free_bytes);
+        let max_bytes =
+            self.reserve_file.get_allocated_bytes() + free_bytes.saturating_sub(step_bytes / 2);
+        let length = max_bytes.min(step_bytes + self.reserved_bytes.get_total());
+        length.checked_div(step_bytes).unwrap_or(0) * step_bytes
     }
 
     /// Fails unless `byte_count` more bytes fit.

@@ -21,6 +21,7 @@ mod options;
 mod position;
 mod reader;
 mod registry;
+mod scrubbing;
 mod share;
 mod space;
 mod store;

@@ -1,7 +1,8 @@
 //! The store's three background loops: group commit, checkpoints and expiry.
 
 use std::convert::Infallible;
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -36,7 +37,11 @@ pub(crate) struct Maintenance {
     pub checkpoint_error: Mutex<Option<StoreError>>,
     /// Wakes all waiters after each checkpoint, and when the store fails.
     pub checkpoint_finished: Notify,
-    checkpointed_position: Mutex<LogPosition>,
+    /// Whether a checkpoint needs the space of the reserve file.
+    is_reserve_released: AtomicBool,
+    /// It is held during each checkpoint.
+    pub checkpoint_lock: tokio::sync::Mutex<()>,
+    pub checkpointed_position: Mutex<LogPosition>,
 }
 
 impl Maintenance {
@@ -45,9 +50,15 @@ impl Maintenance {
         if context.log.get_used_bytes() > 0 || !context.get_catalog().garbage.is_empty() {
             context.schedule_checkpoint(context.options.checkpoint_interval);
         }
-        let (flush_count, checkpoint_error, checkpoint_finished, checkpointed_position) =
-            Default::default();
-        Self { registry, flush_count, checkpoint_error, checkpoint_finished, checkpointed_position }
+        Self {
+            registry,
+            flush_count: Counter::default(),
+            checkpoint_error: Mutex::default(),
+            checkpoint_finished: Notify::new(),
+            is_reserve_released: AtomicBool::new(false),
+            checkpoint_lock: Default::default(),
+            checkpointed_position: Mutex::default(),
+        }
     }
 
     /// Makes the next batches durable, after their direct writes.
@@ -83,6 +94,20 @@ impl Maintenance {
         has_active_shares
     }
 
+    /// Returns whether the length has changed.
+    async fn resize_reserve_file(&self, length: u64) -> Result<bool> {
+        let context = &self.registry.context;
+        let old_length = context.reserve_file.get_allocated_bytes();
+        if old_length == length {
+            return Ok(false);
+        }
+        let resize = move |context: &Arc<Context>| {
+            context.reserve_file.set_length(&*context.disk, length);
+            Ok(context.reserve_file.get_allocated_bytes() != old_length)
+        };
+        IoMode::Async(IoPriority::Background).run_job(context, resize).await
+    }
+
     pub async fn run_ticks(&self) -> Result<Infallible> {
         let context = &self.registry.context;
         loop {
@@ -91,6 +116,9 @@ impl Maintenance {
             let has_active_shares = self.expire_shares(is_disk_full);
             if is_disk_full {
                 context.expedite_checkpoint();
+            }
+            if !self.is_reserve_released.load(Ordering::Relaxed) {
+                self.resize_reserve_file(context.compute_reserve_length()).await?;
             }
             if !context.log.request_flush() && !has_active_shares {
                 context.share_activated.notified().await;
@@ -141,6 +169,20 @@ impl Maintenance {
         Ok(())
     }
 
+    /// Writes a checkpoint, and repeats it without the reserve file if the disk is full.
+    async fn write_checkpoint_using_reserve(&self) -> Result<()> {
+        let _checkpoint_lock = self.checkpoint_lock.lock().await;
+        loop {
+            let result =
+                Box::pin(self.write_checkpoint(IoMode::Async(IoPriority::Background))).await;
+            let is_disk_full = matches!(result, Err(StoreError::DiskFull));
+            self.is_reserve_released.store(is_disk_full, Ordering::Relaxed);
+            if !is_disk_full || !self.resize_reserve_file(0).await? {
+                return result;
+            }
+        }
+    }
+
     /// Commits and checkpoints everything on this thread. Nothing expires.
     pub fn flush_blocking(&self) -> Result<()> {
         let context = &self.registry.context;
@@ -175,8 +217,7 @@ impl Maintenance {
                 continue;
             }
             let running = context.running_checkpoint_count.charge_amount(1);
-            let result =
-                Box::pin(self.write_checkpoint(IoMode::Async(IoPriority::Background))).await;
+            let result = self.write_checkpoint_using_reserve().await;
             context.log.check_health()?;
             *self.checkpoint_error.lock() = result.clone().err();
             self.expire_shares(false);

@@ -15,6 +15,7 @@ use futures::future::join_all;
 use tokio::time::Instant;
 
 use crate::block::{BlockKind, BlockPointer, MAX_BLOCK_BYTES};
+use crate::checksum::update_checksum;
 use crate::context::Context;
 use crate::disk::{IoPriority, SECTOR_BYTES, run_job};
 use crate::error::is_data_loss;
@@ -75,7 +76,6 @@ pub(crate) struct Reader {
     mode: IoMode,
     /// `None` if no checkpoint can run concurrently.
     epoch: Option<Arc<ReadEpoch>>,
-    /// Whether to read the disk even if the cache has the content.
     pub skips_cache: bool,
 }
 
@@ -88,6 +88,11 @@ impl Reader {
     /// Starts a reader for a checkpoint or for replay.
     pub fn for_store(context: &Arc<Context>, mode: IoMode) -> Self {
         Self { context: context.clone(), mode, epoch: None, skips_cache: false }
+    }
+
+    /// Makes the reader read the disk even if the cache has the content, and check every copy.
+    pub fn skip_cache(self) -> Self {
+        Self { skips_cache: true, ..self }
     }
 
     /// Fails if a checkpoint may have overwritten or freed what this reader has read.
@@ -129,7 +134,7 @@ impl Reader {
         }
     }
 
-    /// Reads a block from the disk. Returns `None` if no copy is intact.
+    /// Reads a block from the disk, and repairs a corrupt copy. Returns `None` if no copy is intact.
     pub async fn read_block<T: BorshDeserialize>(
         &self,
         kind: BlockKind,
@@ -140,14 +145,45 @@ impl Reader {
         {
             return Ok(None);
         }
+        let (mut intact, mut corrupt_address) = (None, None);
         for copy in pointer.list_copies(kind) {
+            if intact.is_some() && !self.skips_cache {
+                break;
+            }
             let bytes = self.read_extent(&self.context.metadata, copy).await?.unwrap_or_default();
-            match pointer.decode_copy(kind, copy.address, &bytes) {
-                Ok(None) => tracing::warn!(?kind, address = copy.address, "found a corrupt block"),
-                result => return result.map_err(|error| self.context.log.record_failure(error)),
+            let decoded = pointer.decode_copy(kind, copy.address, &bytes);
+            match decoded.map_err(|error| self.context.log.record_failure(error))? {
+                Some(content) => intact = intact.or(Some((content, bytes))),
+                None => {
+                    tracing::warn!(?kind, address = copy.address, "found a corrupt block");
+                    corrupt_address = Some(copy.address);
+                }
             }
         }
-        Ok(None)
+        let Some((content, bytes)) = intact else { return Ok(None) };
+        if let Some(address) = corrupt_address {
+            match Box::pin(self.rewrite_copy(address, bytes.into())).await {
+                Ok(()) => tracing::info!(?kind, address, "repaired a block from its other copy"),
+                Err(error) => tracing::warn!(?kind, address, %error, "cannot repair a block"),
+            }
+        }
+        Ok(Some(content))
+    }
+
+    /// Durably overwrites the corrupt copy at `address` with `bytes`, those of the intact one.
+    async fn rewrite_copy(&self, address: u64, mut bytes: Vec<u8>) -> Result<()> {
+        update_checksum(&mut bytes, address);
+        // The block is allocated now. Only an epoch tells whether it still is when the job runs.
+        let mut reader = self.clone();
+        reader.epoch.get_or_insert_with(|| self.context.read_epoch.lock().clone());
+        let write_copy = move |context: &Arc<Context>| {
+            let repair_lock = context.repair_lock.lock();
+            reader.check_epoch()?;
+            run_inline(context.metadata.write_bytes(address, bytes.into(), IoMode::Blocking))?;
+            drop(repair_lock);
+            context.metadata.sync_files(&context.log)
+        };
+        self.mode.run_job(&self.context, write_copy).await
     }
 
     pub fn get_cached_block<T: Send + Sync + 'static>(

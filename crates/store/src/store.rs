@@ -70,7 +70,9 @@ impl Store {
         restore_checkpoint(&Reader::for_store(&context, IoMode::Blocking))?;
         let registry = Registry::new(context);
         registry.replay_log()?;
-        punch_abandoned_writes(&registry.context);
+        let context = &registry.context;
+        punch_abandoned_writes(context);
+        context.reserve_file.set_length(&*context.disk, context.compute_reserve_length());
         Ok(Self(Arc::new(Maintenance::new(registry))))
     }
 
@@ -95,6 +97,7 @@ impl Store {
                 result = maintenance.run_group_commit() => result,
                 result = maintenance.run_checkpoints() => result,
                 result = maintenance.run_ticks() => result,
+                result = maintenance.run_leak_searches() => result,
             };
             let error = maintenance.registry.context.log.record_failure(error);
             maintenance.checkpoint_finished.notify_waiters();
@@ -162,6 +165,32 @@ impl Store {
     pub async fn wait_until_checkpointed(&self) -> Result<()> {
         let _request = self.0.flush_count.charge_amount(1);
         self.wait_for_checkpoints(|| self.get_context().is_checkpointed()).await
+    }
+
+    /// Checkpoints the mutations that precede the call and writes the end mark, so that the next start
+    /// needs no batch of the log. Durability never requires this.
+    pub async fn prepare_shutdown(&self) -> Result<()> {
+        let (context, request) = (self.get_context(), self.0.flush_count.charge_amount(1));
+        let position = context.log.get_last_position();
+        let is_done =
+            || context.is_checkpointed() || *self.0.checkpointed_position.lock() >= position;
+        let result = self.wait_for_checkpoints(is_done).await;
+        drop(request);
+        context.log.write_end_mark().await.and(result)
+    }
+
+    /// Reads both copies of the superblock, the checkpoint block and each index page at a bounded rate,
+    /// and rewrites a corrupt one.
+    pub async fn scrub_tables(&self) -> Result<()> {
+        crate::scrubbing::scrub_tables(&self.0.registry.context).await
+    }
+
+    /// Reads every tile twice, to find allocated space and references that nothing holds. Returns
+    /// whether it found any; the next checkpoint frees them.
+    ///
+    /// [`Store::run`] calls this after a checkpoint has freed a damaged tile.
+    pub async fn collect_leaks(&self) -> Result<bool> {
+        self.0.collect_leaks().await
     }
 
     /// Returns the error of the latest checkpoint, if it had one.

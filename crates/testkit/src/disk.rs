@@ -114,6 +114,10 @@ impl DiskFile for Fenced<dyn DiskFile> {
         self.get_inner()?.preallocate_zeros(length)
     }
 
+    fn resize_allocation(&self, length: u64) -> io::Result<()> {
+        self.get_inner()?.resize_allocation(length)
+    }
+
     fn get_length(&self) -> io::Result<u64> {
         self.get_inner()?.get_length()
     }

@@ -20,6 +20,9 @@ const STEP_DEPTH: u8 = 6;
 pub(crate) async fn run_scrubber(server: &Server) {
     loop {
         sleep(server.options.scrub_interval).await;
+        if let Err(error) = server.store.scrub_tables().await {
+            tracing::warn!(%error, "cannot scrub the store's tables");
+        }
         // A pass can outlast the process, so a random start gives each share the same chance.
         let start = FileId(PublicKey(server.entropy.generate_bytes()));
         let wrapped =

@@ -111,6 +111,10 @@ impl DiskFile for CountingFile {
         self.inner.preallocate_zeros(length)
     }
 
+    fn resize_allocation(&self, length: u64) -> io::Result<()> {
+        self.inner.resize_allocation(length)
+    }
+
     fn get_length(&self) -> io::Result<u64> {
         self.inner.get_length()
     }

@@ -29,26 +29,32 @@ pub(crate) struct Catalog {
     pub share_count: u64,
     pub shares: BTree<FileId, IndexEntry>,
     /// The groups and tiles with more than one reference.
-    pub(super) reference_counts: BTree<u64, u32>,
+    pub reference_counts: BTree<u64, u32>,
     /// Trees that are no longer used, each with a reference that a later checkpoint releases.
     pub garbage: Vec<(Geometry, StoredTree)>,
-    pub(super) free_records: FreeExtentTable,
-    pub(super) free_metadata: FreeExtentTable,
+    pub free_records: FreeExtentTable,
+    pub free_metadata: FreeExtentTable,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct CheckpointBlock {
+pub(crate) struct CheckpointBlock {
     pub catalog: Catalog,
     pub records: SavedAllocator,
     pub metadata: SavedAllocator,
+}
+
+impl CheckpointBlock {
+    pub async fn read_from(reader: &Reader, pointer: BlockPointer) -> Result<Self> {
+        let block = reader.read_block(BlockKind::Checkpoint, pointer).await?;
+        block.ok_or(StoreError::Corrupt("both copies of the checkpoint block are invalid"))
+    }
 }
 
 /// Loads the checkpoint that the superblock names. Blocks.
 pub(crate) fn restore_checkpoint(reader: &Reader) -> Result<()> {
     let (context, mut block) = (&reader.context, CheckpointBlock::default());
     if let Some(pointer) = context.log.get_checkpoint() {
-        block = run_inline(reader.read_block(BlockKind::Checkpoint, pointer))?
-            .ok_or(StoreError::Corrupt("both copies of the checkpoint block are invalid"))?;
+        block = run_inline(CheckpointBlock::read_from(reader, pointer))?;
     }
     context.records.restore_allocator(block.records)?;
     context.metadata.restore_allocator(block.metadata)?;

@@ -22,7 +22,7 @@ const FEW_EXTENT_COUNT: usize = 16;
 
 /// The free extents that do not fit in the pool.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct FreeExtentTable {
+pub(crate) struct FreeExtentTable {
     /// The length of each extent, by address.
     pub lengths: BTree<u64, u64>,
     /// The pool is refilled from the extents after this address.
@@ -38,6 +38,10 @@ pub(super) struct SpaceChanges {
     freed_addresses: Vec<u64>,
     /// What joins the pool once the checkpoint is durable.
     incoming: ExtentSet,
+    /// Nothing that is freed below this address may be reused or punched.
+    pub frozen_end: u64,
+    /// The length of each extent that moves from the B-tree to the pool, by address.
+    refilled: BTreeMap<u64, u64>,
     /// What has moved from the pool to the B-tree.
     withdrawn: Vec<Extent>,
     /// The extents that are new in the B-tree.
@@ -55,6 +59,36 @@ impl SpaceChanges {
         }
     }
 
+    /// Frees `extents`, each of which may hold several blocks or groups.
+    pub fn free_unreachable<V: Clone>(&mut self, volume: &Volume<V>, extents: &ExtentSet) {
+        extents.list_extents().for_each(|extent| self.free_extent(volume, extent));
+        let cached = volume.cache.list_addresses().into_iter();
+        self.freed_addresses.extend(cached.filter(|next| extents.find_containing(*next).is_some()));
+    }
+
+    /// Takes from `table` the extents that share a page with a freed one. They then merge, so that the
+    /// page is punched if it is free. Blocks.
+    pub fn refill_neighbors(&mut self, reader: &Reader, table: &FreeExtentTable) -> Result<()> {
+        let bounds = self.freed.list_extents().flat_map(|freed| [freed.address, freed.get_end()]);
+        for bound in bounds.filter(|bound| !bound.is_multiple_of(PAGE_BYTES as u64)) {
+            let page_end = bound.next_multiple_of(PAGE_BYTES as u64);
+            let mut end = page_end;
+            while let Some(last) = end.checked_sub(1)
+                && let Some((address, length)) =
+                    run_inline(table.lengths.find_floor_entry(reader, last))?
+                && address.saturating_add(length) > page_end - PAGE_BYTES as u64
+            {
+                self.refilled.insert(address, length);
+                end = address;
+            }
+        }
+        Ok(())
+    }
+
+    fn take_frozen_extents(&mut self) -> Vec<Extent> {
+        self.incoming.remove_extent(Extent { address: 0, length: self.frozen_end })
+    }
+
     /// Refills the pool from `table`, and spills its shortest extents. Returns the changes to
     /// `table.lengths`. Blocks.
     pub fn balance_pool<V>(
@@ -69,24 +103,29 @@ impl SpaceChanges {
             std::mem::take(&mut allocator.has_grown)
                 || allocator.pool.count_extents() < max_count / 2
         };
-        let mut refilled = BTreeMap::new();
-        if needs_refill {
+        let mut refilled = std::mem::take(&mut self.refilled);
+        if needs_refill && self.frozen_end == 0 {
             // Neighbours in the B-tree merge only here, so it is read faster than it can grow.
             let count = max_count + 2 * self.freed.count_extents();
-            refilled.extend(run_inline(table.lengths.list_entries(
-                reader,
-                table.refill_cursor,
-                count,
-            ))?);
-            table.refill_cursor =
-                refilled.keys().last().copied().filter(|_| refilled.len() == count);
+            let entries =
+                run_inline(table.lengths.list_entries(reader, table.refill_cursor, count))?;
+            table.refill_cursor = entries.get(count - 1).map(|entry| entry.0);
+            refilled.extend(entries);
         }
         let mut changes: BTreeMap<_, _> = refilled.keys().map(|address| (*address, None)).collect();
         let mut allocator = volume.allocator.lock();
         self.spilled_bytes = allocator.spilled_bytes;
+        self.incoming.extend(allocator.frozen.iter().copied());
+        if let Some(last) = self.freed.list_extents().last() {
+            allocator.grow_to(last.get_end().next_multiple_of(PAGE_BYTES as u64));
+        }
         for extent in refilled.iter().map(|(&address, &length)| Extent { address, length }) {
             self.spilled_bytes = self.spilled_bytes.saturating_sub(extent.length);
             self.incoming.extend(allocator.contains_extent(extent).then_some(extent));
+        }
+        for frozen in self.take_frozen_extents() {
+            self.spilled_bytes += frozen.length;
+            changes.insert(frozen.address, Some(frozen.length));
         }
         let mut merged = allocator.pool.clone();
         merged.extend(self.incoming.list_extents());
@@ -122,11 +161,12 @@ impl SpaceChanges {
     }
 
     /// Makes the freed extents available, once no checkpoint and no reader refers to them. Blocks.
-    pub fn commit_changes<V: Clone>(self, volume: &Volume<V>, min_punch_bytes: u64) {
+    pub fn commit_changes<V: Clone>(mut self, volume: &Volume<V>, min_punch_bytes: u64) {
         let has_few_extents = self.freed.count_extents() <= FEW_EXTENT_COUNT;
         let min_punch_bytes = if has_few_extents { RECORD_PUNCH_BYTES } else { min_punch_bytes };
         self.freed_addresses.iter().for_each(|address| drop(volume.cache.remove_value(*address)));
         let mut allocator = volume.allocator.lock();
+        allocator.frozen = self.take_frozen_extents();
         allocator.pool.extend(self.incoming.list_extents());
         allocator.spilled_bytes = self.spilled_bytes;
         drop(allocator);

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod free_space;
+mod leaks;
 mod references;
 mod transaction;
 mod trees;
@@ -12,7 +13,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-pub(crate) use catalog::{Catalog, IndexEntry, punch_abandoned_writes, restore_checkpoint};
+pub(crate) use catalog::{
+    Catalog, CheckpointBlock, IndexEntry, punch_abandoned_writes, restore_checkpoint,
+};
+pub(crate) use leaks::{Leaks, find_leaks};
 pub(crate) use transaction::Transaction;
 use trees::{DirtyNodes, TreePlanner};
 pub(crate) use writes::Pacing;
@@ -38,6 +42,7 @@ pub(crate) struct Cut {
     share_count: u64,
     dirty_bytes: u64,
     reserved_bytes: u64,
+    leaks: Option<Arc<Leaks>>,
 }
 
 struct Plan {
@@ -65,6 +70,7 @@ impl Cut {
             share_count: context.share_count.get_total(),
             dirty_bytes: context.dirty_bytes.get_total(),
             reserved_bytes: context.reserved_bytes.get_total(),
+            leaks: context.leaks.lock().clone(),
         }
     }
 
@@ -109,12 +115,13 @@ impl Cut {
             }
         };
         let (has_records, pointer) = (transaction.writes.has_records(), plan.pointer);
+        let lost_tile_count = transaction.lost_tile_count;
         let install = move |context: &Arc<Context>| {
             if has_records {
                 context.records.sync_files(&context.log)?;
             }
             context.metadata.sync_files(&context.log)?;
-            context.log.install_checkpoint(position, pointer)
+            context.log.install_checkpoint(position, pointer, lost_tile_count)
         };
         mode.run_job(context, install).await?;
         // A reader that overlapped the writes must not cache what it has read after the patches.
@@ -169,6 +176,7 @@ impl Cut {
                 .push(entry.as_ref().map(|entry| entry.history_blocks.clone()).unwrap_or_default());
             changes.push((snapshot.get_file_id(), entry));
         }
+        self.leaks.iter().for_each(|leaks| planner.release_leaks(leaks));
         planner.collect_garbage(garbage_tile_count)?;
         planner.finish_plan(&mut catalog)?;
         catalog.shares.apply_changes(transaction, &changes)?;
@@ -183,6 +191,7 @@ impl Cut {
             snapshot.finish_checkpoint(history_blocks);
         }
         context.records.allocator.lock().remove_logged_groups(self.logged_groups.len());
+        context.leaks.lock().take_if(|_| self.leaks.is_some());
         context.dirty_bytes.subtract_amount(self.dirty_bytes);
         context.reserved_bytes.subtract_amount(self.reserved_bytes);
         context.checkpoint_count.add_amount(1);

@@ -62,6 +62,11 @@ impl References {
         Ok(stored_count + difference <= 0)
     }
 
+    /// Forgets the count of a node that is unreachable.
+    pub fn remove_count(&mut self, key: u64) {
+        self.final_counts.insert(key, 0);
+    }
+
     pub fn set_new_count(&mut self, key: u64, reference_count: u32) {
         if reference_count > 1 {
             self.final_counts.insert(key, reference_count);

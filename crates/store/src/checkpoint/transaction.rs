@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 
+use super::Leaks;
 use super::catalog::{Catalog, CheckpointBlock};
 use super::free_space::{METADATA_PUNCH_BYTES, RECORD_PUNCH_BYTES, SpaceChanges};
 use super::writes::Writes;
@@ -28,6 +29,8 @@ pub(crate) struct Transaction {
     pub reader: Reader,
     position: LogPosition,
     min_run_bytes: u64,
+    /// The damaged tiles whose subtrees stay allocated after this checkpoint.
+    pub(super) lost_tile_count: u64,
     pub(super) record_space: SpaceChanges,
     metadata_space: SpaceChanges,
     pub(super) writes: Writes,
@@ -46,6 +49,7 @@ impl Transaction {
             reader: Reader::for_store(context, IoMode::Blocking),
             position,
             min_run_bytes: if has_slack { MIN_METADATA_RUN_BYTES } else { 0 },
+            lost_tile_count: context.log.get_lost_tile_count(),
             record_space: SpaceChanges::default(),
             metadata_space: SpaceChanges::default(),
             writes: Writes::default(),
@@ -103,6 +107,13 @@ impl Transaction {
         self.record_space.free_extent(&self.reader.context.records, extent);
     }
 
+    pub(super) fn free_leaked_space(&mut self, leaks: &Leaks) {
+        let context = &self.reader.context;
+        self.record_space.free_unreachable(&context.records, &leaks.records);
+        self.metadata_space.free_unreachable(&context.metadata, &leaks.metadata);
+        self.lost_tile_count -= leaks.tile_count;
+    }
+
     /// Adds the free space and the checkpoint block, which are written last. Blocks.
     pub(super) fn write_catalog(
         &mut self,
@@ -113,6 +124,8 @@ impl Transaction {
         if let Some(previous) = context.log.get_checkpoint() {
             self.free_block(BlockKind::Checkpoint, previous);
         }
+        self.record_space.refill_neighbors(&reader, &catalog.free_records)?;
+        self.metadata_space.frozen_end = context.frozen_metadata_end.get_total();
         let changes =
             self.record_space.balance_pool(&reader, &context.records, &mut catalog.free_records)?;
         catalog.free_records.lengths.apply_changes(self, &changes)?;
@@ -146,6 +159,8 @@ impl Transaction {
 
     /// Frees what only the previous checkpoint refers to. Blocks.
     pub(super) fn commit_space(self) {
+        // A repair that takes the lock later finds its epoch expired.
+        drop(self.reader.context.repair_lock.lock());
         self.record_space.commit_changes(&self.reader.context.records, RECORD_PUNCH_BYTES);
         self.metadata_space.commit_changes(&self.reader.context.metadata, METADATA_PUNCH_BYTES);
     }

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use truckee_format::{Hash, NodeId};
 
-use super::Transaction;
 use super::catalog::Catalog;
 use super::references::{References, build_key};
+use super::{Leaks, Transaction};
 use crate::Result;
 use crate::reader::run_inline;
 use crate::space::Extent;
@@ -194,7 +194,7 @@ impl<'a> TreePlanner<'a> {
             .free_block(geometry.get_tile_kind(node.level), location.get_tile_pointer());
         let reader = TreeReader { reader: self.transaction.reader.clone(), geometry };
         let Some(tile) = run_inline(reader.load_tile(node.level, hash, location))? else {
-            tracing::warn!(level = node.level, "the space under a damaged tile stays allocated");
+            self.transaction.lost_tile_count = self.transaction.lost_tile_count.saturating_add(1);
             return Ok(());
         };
         let height = geometry.get_tile_height(node.level);
@@ -203,6 +203,13 @@ impl<'a> TreePlanner<'a> {
                 NodeId { level: node.level - height, index: (node.index << height) + index };
             self.release_node(nodes, geometry, child, (hash, location))
         })
+    }
+
+    /// Frees what is unreachable, and adds the references that it held to the garbage.
+    pub fn release_leaks(&mut self, leaks: &Leaks) {
+        self.transaction.free_leaked_space(leaks);
+        leaks.unreachable_keys.iter().for_each(|key| self.references.remove_count(*key));
+        self.garbage.extend(&leaks.garbage);
     }
 
     /// Releases up to `tile_count` tiles of the garbage, depth first.

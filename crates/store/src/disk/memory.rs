@@ -12,6 +12,7 @@ use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
 use super::memory_file::FileContent;
+use super::unreadable_pages::write_with_repair;
 use super::{
     DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, IoPriority, PAGE_BYTES, submit_job,
 };
@@ -265,6 +266,13 @@ impl MemoryDisk {
         state.find_inode(path).is_ok_and(|inode| state.get_file(inode).corrupt_byte(offset))
     }
 
+    /// Fails with `EIO` every read of the page that contains `offset`, until it is overwritten.
+    pub fn mark_unreadable(&self, path: &str, offset: u64) {
+        let mut state = self.0.lock();
+        let inode = state.find_inode(path).expect("the file exists");
+        state.get_file(inode).unreadable_pages.insert(offset / PAGE_BYTES as u64);
+    }
+
     /// Flips one bit in a random written page of the files whose path `selects_path` accepts.
     ///
     /// Returns the path and offset. Records are in the file `records.0`.
@@ -469,17 +477,21 @@ impl DiskFile for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.lock_disk()?;
         state.counters.read_bytes += buffer.len() as u64;
+        state.get_file(self.inode).check_access(offset, buffer.len(), false)?;
         state.get_file(self.inode).read_bytes(offset, buffer);
         Ok(())
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let mut state = self.begin_operation()?;
-        let growth = state.get_file(self.inode).compute_growth(offset, bytes.len());
-        state.allocate_space(growth)?;
-        state.counters.written_bytes += bytes.len() as u64;
-        state.get_file(self.inode).write_bytes(offset, bytes);
-        Ok(())
+        write_with_repair(self, offset, bytes.len(), || {
+            let mut state = self.begin_operation()?;
+            state.get_file(self.inode).check_access(offset, bytes.len(), true)?;
+            let growth = state.get_file(self.inode).compute_growth(offset, bytes.len());
+            state.allocate_space(growth)?;
+            state.counters.written_bytes += bytes.len() as u64;
+            state.get_file(self.inode).write_bytes(offset, bytes);
+            Ok(())
+        })
     }
 
     fn sync_data(&self) -> io::Result<()> {
@@ -503,6 +515,15 @@ impl DiskFile for MemoryFile {
         let mut state = self.begin_operation()?;
         state.allocate_space(length.next_multiple_of(PAGE_BYTES as u64))?;
         state.get_file(self.inode).preallocate_zeros(length);
+        Ok(())
+    }
+
+    fn resize_allocation(&self, length: u64) -> io::Result<()> {
+        let mut state = self.begin_operation()?;
+        let old_bytes = state.get_file(self.inode).get_allocated_bytes();
+        state.allocate_space(length.saturating_sub(old_bytes))?;
+        state.get_file(self.inode).preallocate_zeros(length);
+        state.content.recount_space();
         Ok(())
     }
 

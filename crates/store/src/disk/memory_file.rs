@@ -1,6 +1,7 @@
 //! The bytes of one file of a `MemoryDisk`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -24,6 +25,8 @@ pub(super) struct FileContent {
     synced_length: u64,
     /// The pages below this index count as allocated even if they are absent from `pages`.
     preallocated_page_count: u64,
+    /// The indexes of the pages that fail until they are overwritten whole.
+    pub unreadable_pages: BTreeSet<u64>,
 }
 
 /// Splits a byte range into page index, range within the page and range within the buffer.
@@ -64,6 +67,14 @@ impl FileContent {
         self.preallocated_page_count = length.div_ceil(PAGE_BYTES as u64);
     }
 
+    /// Fails with `EIO` if the page cache would have to read an unreadable page.
+    pub fn check_access(&self, offset: u64, length: usize, is_write: bool) -> io::Result<()> {
+        let fails = split_into_pages(offset, length).any(|(index, range, _)| {
+            self.unreadable_pages.contains(&index) && (!is_write || range.len() < PAGE_BYTES)
+        });
+        if fails { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
+    }
+
     pub fn read_bytes(&self, offset: u64, buffer: &mut [u8]) {
         buffer.fill(0);
         let end = offset + buffer.len() as u64;
@@ -78,6 +89,7 @@ impl FileContent {
     }
 
     fn mark_dirty(&mut self, index: u64) {
+        self.unreadable_pages.remove(&index);
         let content = || self.pages.get(&index).cloned();
         let synced = self.synced_pages.entry(index);
         synced.or_insert_with(|| SyncedPage { content: content(), is_dirty: true }).is_dirty = true;
@@ -136,7 +148,7 @@ impl FileContent {
             }
         }
         if !keeps_change() {
-            self.punch_hole(self.synced_length, self.length - self.synced_length);
+            self.punch_hole(self.synced_length, self.length.saturating_sub(self.synced_length));
             self.length = self.synced_length;
         }
         self.sync_pages();

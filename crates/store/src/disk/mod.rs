@@ -5,6 +5,7 @@ mod file_system;
 mod memory;
 #[cfg(feature = "memory-disk")]
 mod memory_file;
+mod unreadable_pages;
 
 use std::any::Any;
 use std::io;
@@ -152,6 +153,8 @@ pub trait DiskFile: Any + Send + Sync {
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()>;
     /// Fills an empty file with `length` zeros, so that overwriting them allocates nothing.
     fn preallocate_zeros(&self, length: u64) -> io::Result<()>;
+    /// Sets the length of a file without data, and allocates all of it without writing.
+    fn resize_allocation(&self, length: u64) -> io::Result<()>;
     /// Returns when the file was created, if the file system records it.
     fn get_creation_time(&self) -> Option<SystemTime> {
         None

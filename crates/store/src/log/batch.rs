@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use truckee_format::FileId;
+use truckee_format::{FileId, encode_to_vec};
 
+use super::file_list::EarlierFiles;
 use super::superblock::SUPERBLOCK_BYTES;
 use super::{LogPosition, MAX_STORED_COUNTER};
+use crate::block::MIRROR_GAP_BYTES;
 use crate::checksum::{FRAME_OVERHEAD_BYTES, compute_checksum, encode_frame};
 use crate::disk::{Disk, DiskFile, SECTOR_BYTES};
 use crate::reader::IoMode;
@@ -25,22 +27,25 @@ pub(super) struct BatchHeader {
     pub first_position: LogPosition,
     pub entry_count: u32,
     pub entry_bytes: u32,
-    /// The length of the list of affected files, which limits the loss if the entries rot.
-    pub file_id_bytes: u32,
+    pub file_list_bytes: u32,
     pub entry_checksum: u64,
-    pub file_id_checksum: u64,
+    pub file_list_checksum: u64,
 }
 
 impl BatchHeader {
     pub fn get_padded_bytes(&self) -> usize {
-        (HEADER_BYTES + self.entry_bytes as usize + self.file_id_bytes as usize)
+        (HEADER_BYTES + self.entry_bytes as usize + self.file_list_bytes as usize)
             .next_multiple_of(SECTOR_BYTES)
     }
 
-    /// Returns whether the batch has valid positions, and ends by the stream offset `end_offset`.
-    pub fn is_in_range(&self, end_offset: u64) -> bool {
-        (1..MAX_STORED_COUNTER).contains(&self.first_position.0)
-            && self.offset + self.get_padded_bytes() as u64 <= end_offset
+    /// Returns whether the header has valid positions and belongs at the stream offset `offset`, and
+    /// its batch ends by `end_offset`. An end mark also belongs at the offset of its second copy.
+    pub fn is_valid_at(&self, offset: u64, end_offset: u64) -> bool {
+        let (length, distance) = (self.get_padded_bytes() as u64, offset.checked_sub(self.offset));
+        let is_second_copy = self.entry_count == 0 && distance == Some(length + MIRROR_GAP_BYTES);
+        (distance == Some(0) || is_second_copy)
+            && (1..MAX_STORED_COUNTER).contains(&self.first_position.0)
+            && offset + length <= end_offset
     }
 
     /// Returns the position after the last entry.
@@ -54,7 +59,7 @@ pub(super) struct Batch {
     pub first_position: LogPosition,
     /// They are encoded last, because a direct write that fails is logged with its records.
     entries: Vec<(FileId, LoggedEntry)>,
-    /// An upper bound on the length of the entries and of their list of file ids.
+    /// An upper bound on the length of the entries.
     content_bytes: usize,
     /// The direct writes that must be attempted before the batch is encoded.
     pub direct_writes: Vec<Arc<DirectWrite>>,
@@ -74,31 +79,33 @@ impl Batch {
         self.content_bytes += entry_bytes;
     }
 
-    /// Returns an upper bound on the length of the encoded batch.
+    /// Returns an upper bound on the length of the encoded batch, without its file list.
     pub fn get_max_bytes(&self) -> usize {
         (HEADER_BYTES + self.content_bytes).next_multiple_of(SECTOR_BYTES)
     }
 
-    pub fn encode_at(self, offset: u64, salt: u64) -> (BatchHeader, Vec<u8>) {
-        let mut bytes = Vec::with_capacity(self.get_max_bytes());
+    pub fn list_file_ids(&self) -> impl Iterator<Item = FileId> {
+        self.entries.iter().map(|entry| entry.0)
+    }
+
+    /// `file_list` is an encoded [`EarlierFiles`].
+    pub fn encode_at(&self, offset: u64, file_list: &[u8], salt: u64) -> (BatchHeader, Vec<u8>) {
+        let mut bytes = Vec::with_capacity(self.get_max_bytes() + file_list.len() + SECTOR_BYTES);
         bytes.resize(HEADER_BYTES, 0);
         for entry in &self.entries {
             entry.serialize(&mut bytes).expect("serializing into a Vec cannot fail");
         }
         let entry_bytes = bytes.len() - HEADER_BYTES;
-        let mut file_ids: Vec<FileId> = self.entries.iter().map(|entry| entry.0).collect();
-        file_ids.sort_unstable();
-        file_ids.dedup();
-        bytes.extend(file_ids.iter().flat_map(|file_id| &file_id.0.0));
-        let (entries, file_ids) = bytes[HEADER_BYTES..].split_at(entry_bytes);
+        bytes.extend_from_slice(file_list);
+        let entries = &bytes[HEADER_BYTES..][..entry_bytes];
         let header = BatchHeader {
             offset,
             first_position: self.first_position,
             entry_count: self.entries.len() as u32,
             entry_bytes: entries.len() as u32,
-            file_id_bytes: file_ids.len() as u32,
+            file_list_bytes: file_list.len() as u32,
             entry_checksum: compute_checksum(entries, salt),
-            file_id_checksum: compute_checksum(file_ids, salt),
+            file_list_checksum: compute_checksum(file_list, salt),
         };
         bytes[..HEADER_BYTES].copy_from_slice(&encode_frame(&header, salt));
         bytes.resize(header.get_padded_bytes(), 0);
@@ -154,7 +161,23 @@ impl Ring {
         Ok(())
     }
 
-    pub fn encode_end_mark(&self, offset: u64, next_position: LogPosition) -> Bytes {
-        Batch::new(next_position).encode_at(offset, self.salt).1.into()
+    /// Returns two copies of the end mark that share no page, or one sector without a file list if
+    /// they exceed `free_bytes`.
+    pub fn encode_end_mark(
+        &self,
+        offset: u64,
+        next_position: LogPosition,
+        earlier_files: &EarlierFiles,
+        free_bytes: u64,
+    ) -> Bytes {
+        let encode_copy = |files: &EarlierFiles| {
+            Batch::new(next_position).encode_at(offset, &encode_to_vec(files), self.salt).1
+        };
+        let copy = encode_copy(earlier_files);
+        let bytes = [&copy[..], &[0; MIRROR_GAP_BYTES as usize], &copy].concat();
+        if bytes.len() as u64 > free_bytes {
+            return encode_copy(&EarlierFiles::new(offset)).into();
+        }
+        bytes.into()
     }
 }

@@ -1,7 +1,9 @@
 //! The write-ahead log: a preallocated ring of checksummed batches, with group commit.
 
 mod batch;
+mod file_list;
 mod recovery;
+mod scanner;
 mod superblock;
 
 use std::collections::VecDeque;
@@ -11,11 +13,13 @@ use std::sync::{Arc, OnceLock};
 
 use batch::{Batch, FILE_ID_BYTES, Ring};
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use file_list::EarlierFiles;
 use parking_lot::Mutex;
 pub(crate) use recovery::Replayed;
 use superblock::Superblock;
 use tokio::sync::Notify;
-use truckee_format::FileId;
+use truckee_format::{FileId, encode_to_vec};
 
 use crate::block::BlockPointer;
 use crate::disk::{Disk, DiskFile, SECTOR_BYTES};
@@ -61,6 +65,8 @@ struct LogState {
     /// The stream offset of the next batch.
     end_offset: u64,
     written: VecDeque<WrittenBatch>,
+    /// The file list of the next batch.
+    earlier_files: EarlierFiles,
     lacks_mark: bool,
     is_mark_requested: bool,
 }
@@ -75,6 +81,7 @@ impl LogState {
             pending: VecDeque::new(),
             end_offset: superblock.start_offset,
             written: VecDeque::new(),
+            earlier_files: EarlierFiles::new(superblock.start_offset),
             lacks_mark: false,
             is_mark_requested: false,
         }
@@ -84,10 +91,19 @@ impl LogState {
         self.end_offset - self.superblock.start_offset
     }
 
-    /// Returns whether the ring has room for `batch` and an end mark.
+    fn get_free_bytes(&self) -> u64 {
+        self.superblock.ring_bytes - self.get_written_bytes()
+    }
+
+    /// Returns whether the ring has room for `batch` and the shortest end mark.
     fn has_room_for(&self, batch: &Batch) -> bool {
-        let needed_bytes = (batch.get_max_bytes() + SECTOR_BYTES) as u64;
-        self.get_written_bytes() + needed_bytes <= self.superblock.ring_bytes
+        let list_bytes = self.earlier_files.get_encoded_bytes().next_multiple_of(SECTOR_BYTES);
+        (batch.get_max_bytes() + list_bytes + SECTOR_BYTES) as u64 <= self.get_free_bytes()
+    }
+
+    fn encode_end_mark(&self, ring: &Ring) -> Bytes {
+        let position = self.pending.front().map_or(self.next_position, |next| next.first_position);
+        ring.encode_end_mark(self.end_offset, position, &self.earlier_files, self.get_free_bytes())
     }
 
     fn can_write_batch(&self) -> bool {
@@ -107,7 +123,7 @@ pub(crate) struct Log {
     failure: OnceLock<StoreError>,
     /// Wakes the group commit loop.
     pub work_added: Notify,
-    /// Wakes all waiters when the durable position advances or the log fails.
+    /// Wakes all waiters when the durable position advances, an end mark is durable or the log fails.
     durability_changed: Notify,
     pub written_bytes: AtomicU64,
     pub commit_count: AtomicU64,
@@ -131,7 +147,7 @@ impl Log {
     /// Queues `logged` for the next group commit. Returns its position.
     pub fn append_entry(&self, file_id: FileId, logged: LoggedEntry) -> Result<LogPosition> {
         self.check_health()?;
-        let entry_bytes = borsh::object_length(&logged)? + 2 * FILE_ID_BYTES;
+        let entry_bytes = borsh::object_length(&logged)? + FILE_ID_BYTES;
         let max_batch_bytes = self.ring.capacity_bytes as usize / 2;
         check_limit("the log entry's byte count", entry_bytes as u64, max_batch_bytes)?;
         let starts_commit = logged.entry.starts_commit();
@@ -194,17 +210,19 @@ impl Log {
         state.can_write_batch() || state.is_mark_requested
     }
 
-    /// Removes the next batch if it can be written now. Returns it with its stream offset.
-    fn take_batch(&self) -> Option<(Batch, u64)> {
+    /// Removes the next batch if it can be written now. Returns it with its stream offset and its
+    /// file list.
+    fn take_batch(&self) -> Option<(Batch, u64, Vec<u8>)> {
         let mut state = self.state.lock();
         if !state.can_write_batch() || !state.pending[0].direct_writes.is_empty() {
             return None;
         }
-        Some((state.pending.pop_front()?, state.end_offset))
+        Some((state.pending.pop_front()?, state.end_offset, encode_to_vec(&state.earlier_files)))
     }
 
-    fn record_commit(&self, batch: WrittenBatch) {
-        let mut state = self.state.lock();
+    fn record_commit(&self, batch: WrittenBatch, file_ids: impl Iterator<Item = FileId>) {
+        let state = &mut *self.state.lock();
+        state.earlier_files.add_batch(state.end_offset..batch.end_offset, file_ids);
         self.written_bytes.fetch_add(batch.end_offset - state.end_offset, Ordering::Relaxed);
         self.commit_count.fetch_add(1, Ordering::Relaxed);
         state.end_offset = batch.end_offset;
@@ -213,16 +231,13 @@ impl Log {
         state.is_mark_requested = false;
     }
 
-    /// Returns the stream offset and the position of the end mark, if one is requested.
-    fn take_mark_request(&self) -> Option<(u64, LogPosition)> {
+    /// Returns the stream offset and the bytes of the end mark, if one is requested.
+    fn take_mark_request(&self) -> Option<(u64, Bytes)> {
         let mut state = self.state.lock();
         if !std::mem::take(&mut state.is_mark_requested) {
             return None;
         }
-        state.lacks_mark = false;
-        let position =
-            state.pending.front().map_or(state.next_position, |next| next.first_position);
-        Some((state.end_offset, position))
+        Some((state.end_offset, state.encode_end_mark(&self.ring)))
     }
 
     /// Writes and syncs batches until none is requested, the ring is full or the next has direct
@@ -236,19 +251,32 @@ impl Log {
         on_commit: impl Fn(),
     ) -> Result<()> {
         self.check_health()?;
-        while let Some((batch, offset)) = self.take_batch() {
-            let (header, bytes) = batch.encode_at(offset, self.ring.salt);
+        while let Some((batch, offset, file_list)) = self.take_batch() {
+            let (header, bytes) = batch.encode_at(offset, &file_list, self.ring.salt);
             let (end_offset, end_position) =
                 (offset + bytes.len() as u64, header.get_end_position());
             self.require_success(self.ring.commit_bytes(disk, offset, bytes.into(), mode).await)?;
-            self.record_commit(WrittenBatch { end_offset, end_position });
+            self.record_commit(WrittenBatch { end_offset, end_position }, batch.list_file_ids());
             self.check_health()?;
             self.publish_durable(end_position.get_previous());
             on_commit();
         }
-        let Some((offset, position)) = self.take_mark_request() else { return Ok(()) };
-        let end_mark = self.ring.encode_end_mark(offset, position);
-        self.require_success(self.ring.commit_bytes(disk, offset, end_mark, mode).await)
+        let Some((offset, end_mark)) = self.take_mark_request() else { return Ok(()) };
+        self.require_success(self.ring.commit_bytes(disk, offset, end_mark, mode).await)?;
+        self.state.lock().lacks_mark = false;
+        self.durability_changed.notify_waiters();
+        Ok(())
+    }
+
+    /// Waits until an end mark or another batch follows the last batch.
+    pub async fn write_end_mark(&self) -> Result<()> {
+        let changed = self.durability_changed.notified();
+        self.check_health()?;
+        if self.state.lock().lacks_mark {
+            self.request_flush();
+            changed.await;
+        }
+        self.check_health()
     }
 
     /// Has the pending entries committed, or else the end mark written. Returns whether either was
@@ -271,12 +299,14 @@ impl Log {
         &self,
         position: LogPosition,
         checkpoint: BlockPointer,
+        lost_tile_count: u64,
     ) -> Result<()> {
         self.check_health()?;
         let state = self.state.lock();
         let count =
             state.written.partition_point(|batch| batch.end_position.get_previous() <= position);
-        let mut superblock = Superblock { checkpoint: Some(checkpoint), ..state.superblock };
+        let mut superblock =
+            Superblock { checkpoint: Some(checkpoint), lost_tile_count, ..state.superblock };
         superblock.min_next_position =
             superblock.min_next_position.max(LogPosition(position.0 + 1));
         if let Some(last_index) = count.checked_sub(1) {
@@ -296,6 +326,16 @@ impl Log {
 
     pub fn get_checkpoint(&self) -> Option<BlockPointer> {
         self.state.lock().superblock.checkpoint
+    }
+
+    /// Returns the number of damaged tiles whose subtrees are still allocated.
+    pub fn get_lost_tile_count(&self) -> u64 {
+        self.state.lock().superblock.lost_tile_count
+    }
+
+    /// Returns whether both copies of the superblock are valid. Blocks.
+    pub fn verify_superblocks(&self) -> Result<bool> {
+        Ok(Superblock::read_copies(&*self.superblock_file)?.iter().all(Option::is_some))
     }
 
     pub fn get_data_file_bytes(&self) -> u64 {

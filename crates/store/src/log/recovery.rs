@@ -6,12 +6,13 @@
 use std::io;
 
 use borsh::BorshDeserialize;
-use truckee_format::{FileId, PublicKey};
+use truckee_format::FileId;
 
-use super::batch::{BatchHeader, HEADER_BYTES, Ring};
+use super::batch::{BatchHeader, Ring};
+use super::file_list::{EarlierFiles, FileList};
+use super::scanner::{ScannedBatch, Scanner};
 use super::superblock::{SUPERBLOCK_BYTES, Superblock};
 use super::{Log, LogPosition, LogState, WrittenBatch};
-use crate::checksum::{compute_checksum, decode_frame};
 use crate::context::{METADATA_VOLUME_NAME, RECORD_VOLUME_NAME};
 use crate::disk::{Disk, PAGE_BYTES, SECTOR_BYTES};
 use crate::space::create_first_file;
@@ -20,7 +21,6 @@ use crate::{Result, StoreError, StoreOptions};
 const LOG_PATH: &str = "log";
 const NEW_LOG_PATH: &str = "log.new";
 const MIN_LOG_BYTES: u64 = 64 << 10;
-const SCAN_CHUNK_BYTES: u64 = 64 << 10;
 /// Each open skips this many positions, so that those of a lost tail are never assigned again.
 const POSITION_GAP: u64 = 1 << 32;
 
@@ -44,6 +44,7 @@ fn create_files(disk: &dyn Disk, options: &StoreOptions, first_position: u64) ->
         lost_before: LogPosition(0),
         data_file_bytes: options.data_file_bytes,
         checkpoint: None,
+        lost_tile_count: 0,
     };
     if !superblock.is_in_range() {
         let message = "data_file_bytes is not a multiple of 4 KiB from 8 KiB to 8 TiB";
@@ -69,7 +70,7 @@ impl Log {
             result => result?,
         };
         disk.sync_directory("")?;
-        let superblock = Superblock::read_from(&*file)?
+        let superblock = (Superblock::read_copies(&*file)?.into_iter().flatten().next())
             .ok_or(StoreError::Corrupt("both copies of the superblock are invalid"))?;
         if file.get_length()? != SUPERBLOCK_BYTES + superblock.ring_bytes {
             return Err(StoreError::Corrupt("the length of the log file is wrong"));
@@ -87,102 +88,137 @@ impl Log {
         self.superblock_file.get_creation_time()
     }
 
-    /// Returns the first valid header in the stream offsets `start..end`.
-    fn find_header(&self, mut start: u64, end: u64) -> Result<Option<BatchHeader>> {
-        // The header is usually in the first sector.
-        let mut chunk = vec![0; SECTOR_BYTES];
-        while start < end {
-            self.ring.read_at(start, &mut chunk)?;
-            for sector in chunk.chunks(SECTOR_BYTES) {
-                let header = decode_frame::<BatchHeader>(sector, self.ring.salt, "a log batch")?;
-                if header.is_some_and(|header| header.offset == start && header.is_in_range(end)) {
-                    return Ok(header);
-                }
-                start += SECTOR_BYTES as u64;
-            }
-            chunk.resize(SCAN_CHUNK_BYTES.min(end - start) as usize, 0);
-        }
-        Ok(None)
-    }
-
     /// Passes every surviving entry to `apply_entry` in order, and makes them all durable.
     pub fn replay_entries<T: BorshDeserialize>(
         &self,
         mut apply_entry: impl FnMut(FileId, LogPosition, Replayed<T>) -> Result<()>,
     ) -> Result<()> {
-        let mut superblock = self.state.lock().superblock;
-        let mut state = LogState::new(superblock);
-        let ring_end = superblock.start_offset + self.ring.capacity_bytes;
-        let was_opened = superblock.min_next_position > LogPosition(0);
-        let mut next_header =
-            if was_opened { self.find_header(state.end_offset, ring_end)? } else { None };
-        while let Some(header) = next_header {
-            if header.offset > state.end_offset {
-                tracing::error!(offset = state.end_offset, "corrupt log header; all shares lost");
-                superblock.lost_before = superblock.lost_before.max(header.first_position);
-                state.push_written(header.offset, header.first_position);
-            }
-            let end_offset = header.offset + header.get_padded_bytes() as u64;
-            next_header = self.find_header(end_offset, ring_end)?;
-            if header.entry_count == 0 {
-                // The next batch overwrites an end mark, so a header after it means a lost write.
-                continue;
-            }
-            let mut bytes = vec![0; header.get_padded_bytes()];
-            self.ring.read_at(header.offset, &mut bytes)?;
-            let (entries, rest) = bytes[HEADER_BYTES..].split_at(header.entry_bytes as usize);
-            let file_ids = &rest[..header.file_id_bytes as usize];
-            if compute_checksum(entries, self.ring.salt) == header.entry_checksum {
-                decode_entries(&header, entries, &mut apply_entry)?;
-            } else if next_header.is_none() {
-                break;
-            } else if compute_checksum(file_ids, self.ring.salt) == header.file_id_checksum {
-                let position = header.get_end_position().get_previous();
-                for file_id in file_ids.as_chunks().0 {
-                    apply_entry(FileId(PublicKey(*file_id)), position, Replayed::Corruption)?;
-                }
-            } else {
-                tracing::error!(offset = header.offset, "corrupt log batch; all shares lost");
-                superblock.lost_before = superblock.lost_before.max(header.get_end_position());
-            }
-            if next_header.is_none() {
-                // After a failed sync, Linux keeps the pages readable but never writes them.
-                self.ring.write_at(header.offset, &bytes)?;
-            }
-            state.push_written(end_offset, header.get_end_position());
+        let mut state = LogState::new(self.state.lock().superblock);
+        let was_opened = state.next_position > LogPosition(0);
+        if was_opened {
+            state.replay_batches(&self.ring, &mut apply_entry)?;
         }
         self.ring.file.sync_data()?;
         state.next_position.0 += POSITION_GAP;
         state.open_position = state.next_position;
-        superblock.min_next_position = state.next_position;
-        let end_mark = self.ring.encode_end_mark(state.end_offset, state.next_position);
-        self.ring.write_at(state.end_offset, &end_mark)?;
-        superblock.write_to(&*self.ring.file)?;
-        state.superblock = superblock;
+        state.superblock.min_next_position = state.next_position;
+        // The end mark may overwrite an unreadable sector, so `lost_before` becomes durable first.
+        state.superblock.write_to(&*self.ring.file)?;
+        self.ring.write_at(state.end_offset, &state.encode_end_mark(&self.ring))?;
+        self.ring.file.sync_data()?;
         self.publish_durable(state.next_position.get_previous());
         *self.state.lock() = state;
         Ok(())
     }
 }
 
+/// Returns the files of the batches from `offset` up to `successor`, if that lists them.
+fn list_earlier_files(
+    successor: Option<&ScannedBatch>,
+    offset: u64,
+) -> Result<Option<Vec<FileId>>> {
+    Ok(match successor.map(ScannedBatch::decode_file_list).transpose()?.flatten() {
+        Some(FileList::Earlier(files)) => files.list_files_from(offset),
+        Some(FileList::Own(_)) | None => None,
+    })
+}
+
 impl LogState {
-    fn push_written(&mut self, end_offset: u64, end_position: LogPosition) {
+    fn replay_batches<T: BorshDeserialize>(
+        &mut self,
+        ring: &Ring,
+        apply_entry: &mut impl FnMut(FileId, LogPosition, Replayed<T>) -> Result<()>,
+    ) -> Result<()> {
+        let (mut scanner, mut mark_offset) = (Scanner::new(ring, self.end_offset), None);
+        let mut next = scanner.find_batch(self.end_offset)?;
+        while let Some(batch) = next {
+            let BatchHeader { offset, first_position, entry_count, .. } = batch.header;
+            if offset > self.end_offset {
+                let file_ids = list_earlier_files(Some(&batch), self.end_offset)?;
+                self.push_damaged(offset, first_position, file_ids, apply_entry)?;
+            }
+            if entry_count == 0 {
+                // The next batch overwrites an end mark, so a header after it means a lost write.
+                mark_offset = Some(offset);
+                next = scanner.find_batch(offset + SECTOR_BYTES as u64)?;
+                continue;
+            }
+            let (end_offset, end_position) =
+                (offset + batch.bytes.len() as u64, batch.header.get_end_position());
+            next = scanner.find_batch(end_offset)?;
+            if let Some(entries) = batch.verify_entries() {
+                let file_ids = decode_entries(&batch.header, entries, apply_entry)?;
+                self.push_written(end_offset, end_position, file_ids);
+                if next.is_none() {
+                    // After a failed sync, Linux keeps the pages readable but never writes them.
+                    ring.write_at(offset, &batch.bytes)?;
+                }
+            } else if next.is_some() || scanner.has_unreadable_sector(offset..end_offset) {
+                let file_ids = match batch.decode_file_list()? {
+                    Some(FileList::Own(file_ids)) => Some(file_ids),
+                    _ => list_earlier_files(next.as_ref(), offset)?,
+                };
+                self.push_damaged(end_offset, end_position, file_ids, apply_entry)?;
+            } else {
+                break;
+            }
+        }
+        let offset = self.end_offset;
+        if mark_offset != Some(offset) && scanner.has_unreadable_sector(offset..offset + 1) {
+            self.lose_shares_before(LogPosition(self.next_position.0 + POSITION_GAP));
+        }
+        Ok(())
+    }
+
+    fn push_written(&mut self, end_offset: u64, end_position: LogPosition, file_ids: Vec<FileId>) {
+        self.earlier_files.add_batch(self.end_offset..end_offset, file_ids);
         self.written.push_back(WrittenBatch { end_offset, end_position });
         self.end_offset = end_offset;
         self.next_position = self.next_position.max(end_position);
     }
+
+    fn lose_shares_before(&mut self, position: LogPosition) {
+        let offset = self.end_offset;
+        tracing::error!(offset, "log entries of unknown files are damaged; all shares are lost");
+        self.superblock.lost_before = self.superblock.lost_before.max(position);
+    }
+
+    /// Skips damaged batches. `file_ids` is `None` if their files are unknown.
+    fn push_damaged<T>(
+        &mut self,
+        end_offset: u64,
+        end_position: LogPosition,
+        file_ids: Option<Vec<FileId>>,
+        apply_entry: &mut impl FnMut(FileId, LogPosition, Replayed<T>) -> Result<()>,
+    ) -> Result<()> {
+        let Some(file_ids) = file_ids else {
+            self.lose_shares_before(end_position);
+            self.push_written(end_offset, end_position, Vec::new());
+            self.earlier_files = EarlierFiles::new(end_offset);
+            return Ok(());
+        };
+        for &file_id in &file_ids {
+            tracing::error!(offset = self.end_offset, %file_id, "a share's log entries are damaged");
+            apply_entry(file_id, end_position.get_previous(), Replayed::Corruption)?;
+        }
+        self.push_written(end_offset, end_position, file_ids);
+        Ok(())
+    }
 }
 
+/// Returns the file of each entry.
 fn decode_entries<T: BorshDeserialize>(
     header: &BatchHeader,
     mut entries: &[u8],
     apply_entry: &mut impl FnMut(FileId, LogPosition, Replayed<T>) -> Result<()>,
-) -> Result<()> {
+) -> Result<Vec<FileId>> {
     let convert_error = |cause| StoreError::from_decode_error("a log entry", cause);
+    let mut file_ids = Vec::new();
     for position in header.first_position.0..header.get_end_position().0 {
         let (file_id, entry) = <(FileId, T)>::deserialize(&mut entries).map_err(convert_error)?;
         apply_entry(file_id, LogPosition(position), Replayed::Entry(entry))?;
+        file_ids.push(file_id);
     }
     // Trailing bytes are fields that this release does not know.
-    borsh::from_slice(entries).map_err(convert_error)
+    borsh::from_slice(entries).map(|()| file_ids).map_err(convert_error)
 }

@@ -7,11 +7,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{LogPosition, MAX_STORED_COUNTER};
 use crate::Result;
 use crate::block::BlockPointer;
-use crate::checksum::{decode_frame, encode_frame};
+use crate::checksum::{decode_frame, decode_versioned_frame, encode_versioned_frame};
 use crate::disk::{DiskFile, PAGE_BYTES, SECTOR_BYTES};
 use crate::error::is_data_loss;
 use crate::space::MAX_DATA_FILE_BYTES;
 
+/// The superblock's frame version, which is that of the whole log.
+const LOG_VERSION: u8 = 3;
 const COPY_OFFSETS: [u64; 2] = [0, PAGE_BYTES as u64];
 /// The log file's bytes before the ring of batches.
 pub(super) const SUPERBLOCK_BYTES: u64 = 2 * PAGE_BYTES as u64;
@@ -30,6 +32,10 @@ pub(super) struct Superblock {
     pub data_file_bytes: u64,
     /// The state of all shares before the batch at `start_offset`.
     pub checkpoint: Option<BlockPointer>,
+    /// The damaged tiles that checkpoints have freed without their subtrees. Version 2 lacks it, so it
+    /// is encoded separately.
+    #[borsh(skip)]
+    pub lost_tile_count: u64,
 }
 
 impl Superblock {
@@ -44,24 +50,31 @@ impl Superblock {
             && self.data_file_bytes.is_multiple_of(PAGE_BYTES as u64)
     }
 
-    /// Returns the first valid copy. An unknown format in either copy is an error.
-    pub fn read_from(file: &dyn DiskFile) -> Result<Option<Self>> {
-        let mut superblock = None;
-        for offset in COPY_OFFSETS {
+    fn decode_copy(sector: &[u8]) -> Result<Option<Self>> {
+        const STRUCTURE: &str = "the log's superblock";
+        match decode_versioned_frame::<LOG_VERSION, (Self, u64)>(sector, 0, STRUCTURE) {
+            Ok(copy) => Ok(copy.map(|(copy, lost_tile_count)| Self { lost_tile_count, ..copy })),
+            Err(error) => decode_frame(sector, 0, STRUCTURE).map_err(|_| error),
+        }
+    }
+
+    /// Returns each copy that is valid. An unknown format in either is an error.
+    pub fn read_copies(file: &dyn DiskFile) -> Result<[Option<Self>; 2]> {
+        let mut copies = [None; 2];
+        for (copy, offset) in copies.iter_mut().zip(COPY_OFFSETS) {
             let mut sector = [0; SECTOR_BYTES];
             match file.read_at(offset, &mut sector) {
                 Err(error) if is_data_loss(&error) => continue,
                 result => result?,
             }
-            let copy = decode_frame(&sector, 0, "the log's superblock")?;
-            superblock = superblock.or(copy.filter(Self::is_in_range));
+            *copy = Self::decode_copy(&sector)?.filter(Self::is_in_range);
         }
-        Ok(superblock)
+        Ok(copies)
     }
 
     /// Writes both copies and syncs them. Each is one sector, so a crash leaves it old or new.
     pub fn write_to(&self, file: &dyn DiskFile) -> io::Result<()> {
-        let mut sector = encode_frame(self, 0);
+        let mut sector = encode_versioned_frame(LOG_VERSION, &(self, self.lost_tile_count), 0);
         sector.resize(SECTOR_BYTES, 0);
         COPY_OFFSETS.into_iter().try_for_each(|offset| file.write_at(offset, &sector))?;
         file.sync_data()

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
+use parking_lot::MutexGuard;
 use truckee_format::{
     Blob, Hash, MAX_FILE_BYTES, NodeId, RecordRun, SegmentRange, compute_segment_hashes,
     compute_subtree_hash,
@@ -17,7 +18,7 @@ use crate::context::Context;
 use crate::counter::Charge;
 use crate::disk::PAGE_BYTES;
 use crate::reader::IoMode;
-use crate::space::Extent;
+use crate::space::{Allocator, Extent};
 use crate::tree::{DirtyGroup, GROUP_MEMORY_BYTES, Geometry, Link, Location, Slot, Tree};
 use crate::{Result, StoreError};
 
@@ -80,9 +81,14 @@ impl StoredRun {
         Location::from_group(address, u16::MAX >> (16 - geometry.get_slot_count()))
     }
 
-    /// Gives the log one reference to each group.
-    fn register_groups(&self, context: &Context, geometry: Geometry) {
-        let mut allocator = context.records.allocator.lock();
+    /// Gives the log one reference to each group. `allocator` has been locked since it allocated them,
+    /// so that no checkpoint records them as allocated without a reference.
+    fn register_groups(
+        &self,
+        context: &Context,
+        mut allocator: MutexGuard<Allocator>,
+        geometry: Geometry,
+    ) {
         for index in 0..self.group_hashes.len() {
             allocator
                 .add_logged_group(self.locate_group(geometry, index).get_group_extent(geometry));
@@ -211,10 +217,11 @@ impl Share {
         let (context, geometry) = (&self.context, self.geometry);
         let groups = self.build_groups(&inline, true);
         let length = (groups.len() * geometry.get_group_bytes()) as u64;
-        let address = context.records.allocator.lock().allocate_best_fit(length)?.address;
+        let mut allocator = context.records.allocator.lock();
+        let address = allocator.allocate_best_fit(length)?.address;
         let group_hashes = groups.iter().map(|(_, link)| link.hash).collect();
         let stored = StoredRun { first_segment: inline.first_segment, address, group_hashes };
-        stored.register_groups(context, geometry);
+        stored.register_groups(context, allocator, geometry);
         Ok(LoggedRun::Direct(Arc::new(DirectWrite {
             geometry,
             inline,
@@ -264,8 +271,7 @@ impl Share {
             return Err(INVALID_RUN);
         }
         allocator.claim_extent(extent);
-        drop(allocator);
-        run.register_groups(&self.context, geometry);
+        run.register_groups(&self.context, allocator, geometry);
         let first = geometry.find_group(NodeId::from_segment(segments.start));
         let groups = run.group_hashes.iter().enumerate().map(|(index, &hash)| {
             let link =

@@ -20,11 +20,21 @@ pub(crate) struct SavedAllocator {
     pub pool: Vec<Extent>,
 }
 
+impl SavedAllocator {
+    /// Iterates over the pool and the unused start of each file.
+    pub fn list_unused_extents(&self, file_bytes: u64) -> impl Iterator<Item = Extent> {
+        let starts = (0..self.end).step_by(file_bytes as usize);
+        starts.map(|address| Extent { address, length: FILE_GAP_BYTES }).chain(self.pool.clone())
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Allocator {
     file_bytes: u64,
     /// The free extents that are in memory. A checkpoint has recorded each of them as free.
     pub pool: ExtentSet,
+    /// Free extents of the saved pool that a search for leaks may still read.
+    pub frozen: Vec<Extent>,
     /// No address from this one on was ever allocated.
     pub end: u64,
     /// The size of the free extents in the B-tree.
@@ -76,7 +86,8 @@ impl Allocator {
     }
 
     pub fn get_free_bytes(&self) -> u64 {
-        self.pool.get_total_bytes() + self.spilled_bytes
+        let frozen_bytes: u64 = self.frozen.iter().map(|extent| extent.length).sum();
+        self.pool.get_total_bytes() + self.spilled_bytes + frozen_bytes
     }
 
     pub fn get_used_bytes(&self) -> u64 {

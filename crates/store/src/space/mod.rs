@@ -2,10 +2,12 @@
 
 mod allocator;
 mod extent_set;
+mod reserve;
 mod volume;
 
 pub(crate) use allocator::{Allocator, SavedAllocator};
 pub(crate) use extent_set::{Extent, ExtentSet};
+pub(crate) use reserve::ReserveFile;
 pub(crate) use volume::{Volume, create_first_file};
 
 /// The most files of one volume.

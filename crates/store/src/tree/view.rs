@@ -249,7 +249,7 @@ impl TreeView {
     ///
     /// Returns the damaged nodes, ascending and disjoint; they can extend beyond `range`.
     pub async fn find_damage(mut self, range: SegmentRange) -> Result<Vec<NodeId>> {
-        self.reader.reader.skips_cache = true;
+        self.reader.reader = self.reader.reader.skip_cache();
         let (mut damaged, mut groups) = (Vec::new(), Vec::new());
         let mut stack = vec![(self.tree.get_top_node(), self.tree.top.clone())];
         while damaged.len() < MAX_NODE_COUNT

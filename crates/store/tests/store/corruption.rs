@@ -164,13 +164,14 @@ async fn one_rotten_copy_of_any_index_page_loses_nothing() {
     let kinds = [BlockKind::Checkpoint, BlockKind::IndexPage, BlockKind::UpperTile];
     let copies = kinds.map(|kind| list_blocks(&disk, kind)).concat();
     assert!(copies.len() >= 12, "the index has a single page");
+    let snapshot = disk.take_snapshot();
     for copy in &copies {
         corrupt_block(&disk, copy);
         let running = RunningStore::open_small(&disk);
         assert_eq!(running.store.list_shares(None, 1000).unwrap(), file_ids);
         content.verify_version(&running.get_share()).unwrap();
         running.kill_process().await;
-        corrupt_block(&disk, copy);
+        disk.restore_snapshot(&snapshot);
     }
     list_blocks(&disk, BlockKind::IndexPage)[..2]
         .iter()
@@ -235,7 +236,7 @@ async fn log_corruption_never_rolls_a_share_back_silently() {
         running.kill_process().await;
     }
     let [harmless_count, one_share_count, all_shares_count] = outcome_counts;
-    assert!(harmless_count > 0 && all_shares_count > 0 && one_share_count > all_shares_count);
+    assert!(harmless_count > 0 && one_share_count > 0 && all_shares_count == 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,5 +1,6 @@
 //! Tests of the store through its public API.
 
+mod bad_sectors;
 mod basics;
 mod cold_data;
 mod corruption;

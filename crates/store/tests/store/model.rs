@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
+use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use truckee_format::{
     Encoding, NodeId, SEGMENT_LIMIT, SegmentRange, SignedProposal, SignedRoot, StagingId, Version,
@@ -87,6 +88,8 @@ struct Simulation {
     /// The models after each mutation, from the last one known to be durable.
     snapshots: Vec<(LogPosition, Models)>,
     old_versions: Vec<OldVersion>,
+    /// It runs beside the other steps.
+    leak_search: Option<JoinHandle<Result<bool>>>,
     has_fault: bool,
     was_disk_limited: bool,
 }
@@ -98,6 +101,7 @@ impl Simulation {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let disk = MemoryDisk::new(seed);
         disk.set_max_delay(Duration::from_millis(random.random_range(0..3) * 2));
+        disk.set_read_latency(Duration::from_millis(seed % 2 * 50));
         let options = StoreOptions {
             log_bytes: 1 << random.random_range(20..22),
             overlay_bytes: 1 << random.random_range(15..23),
@@ -120,6 +124,7 @@ impl Simulation {
             models: Models::default(),
             snapshots: vec![Default::default()],
             old_versions: Vec::new(),
+            leak_search: None,
             has_fault: false,
             was_disk_limited: false,
         }
@@ -306,7 +311,22 @@ impl Simulation {
         self.snapshots.drain(..durable_count.saturating_sub(1));
     }
 
+    /// Cancels the search for leaks. One that has finished must have found none.
+    async fn finish_leak_search(&mut self, coverage: &mut Coverage) {
+        let Some(search) = self.leak_search.take() else { return };
+        search.abort();
+        match search.await {
+            Err(error) => assert!(error.is_cancelled()),
+            Ok(Err(StoreError::DiskFull)) => assert!(self.was_disk_limited),
+            Ok(result) => {
+                assert!(!result.unwrap(), "the store has leaked space");
+                *coverage.entry("leak search").or_default() += 1;
+            }
+        }
+    }
+
     async fn crash_store(mut self, coverage: &mut Coverage) -> Self {
+        self.finish_leak_search(coverage).await;
         self.forget_durable_snapshots();
         self.old_versions.retain_mut(|old| {
             old.pin_deadline.is_some_and(|deadline| deadline > Instant::now())
@@ -394,6 +414,11 @@ impl Simulation {
             30..42 => self.read_old_version(coverage)?,
             42 => self.verify_store(),
             43 => self.running.store.wait_until_checkpointed().await?,
+            44 if self.leak_search.as_ref().is_none_or(JoinHandle::is_finished) => {
+                self.finish_leak_search(coverage).await;
+                let store = self.running.store.clone();
+                self.leak_search = Some(tokio::spawn(async move { store.collect_leaks().await }));
+            }
             _ => self.mutate_share(coverage).await?,
         }
         Ok(())
@@ -415,6 +440,7 @@ impl Simulation {
         tokio::time::sleep(Duration::from_secs(120)).await;
         self.verify_store();
         assert_eq!(self.running.store.get_usage().overlay_bytes, 0);
+        self.finish_leak_search(coverage).await;
         // A pool of this size empties the B-trees of free extents.
         let options = StoreOptions { free_extent_count: 1 << 20, ..self.options };
         self.running.kill_process().await;
@@ -471,7 +497,9 @@ async fn run_seeds(first_seed: u64) {
     }
     println!("{coverage:?}");
     let branches = ["commit", "install", "pinned read", "retained read", "lost tail", "full disk"];
-    for branch in branches.into_iter().chain(["crash in recovery", "pin across a crash"]) {
+    for branch in
+        branches.into_iter().chain(["crash in recovery", "pin across a crash", "leak search"])
+    {
         assert!(coverage.get(branch).is_some_and(|count| *count > 0), "never reached: {branch}");
     }
 }

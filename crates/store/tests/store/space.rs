@@ -210,16 +210,61 @@ async fn quiet_store_issues_one_checkpoint_write_at_a_time() {
         content = apply_candidate(&share, content.build_write(segment, segment + 1));
     }
     running.sync_share(&share).await;
+    // The log's end mark is written meanwhile.
+    tokio::time::sleep(Duration::from_secs(2)).await;
     let mut bytes_per_millisecond = Vec::new();
     for _ in 0..10_000 {
         let initial_bytes = disk.get_counters().written_bytes;
         tokio::time::sleep(Duration::from_millis(1)).await;
         bytes_per_millisecond.push(disk.get_counters().written_bytes - initial_bytes);
     }
-    // This drops the log's end mark. The checkpoint writes its slots before its blocks.
+    // The checkpoint writes its slots before its blocks.
     bytes_per_millisecond.retain(|bytes| *bytes >= SLOT_BYTES);
     assert!(
         bytes_per_millisecond.starts_with(&[SLOT_BYTES; EDIT_COUNT]),
         "{bytes_per_millisecond:?}"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn removal_frees_space_after_another_program_has_filled_the_disk() {
+    let (disk, running, share) = start_store();
+    let removed_id = build_file_id(8);
+    let edit = Content::default().build_edit(removed_id, SegmentRange::new(0, 2000), 0..2000, 1);
+    apply_candidate(&running.create_share(removed_id), edit);
+    running.checkpoint_all().await;
+    // These records exceed half of the headroom, and are only in the log.
+    let append_records = |content: Content, index: u64| {
+        apply_candidate(&share, content.build_write(index * 32, index * 32 + 32))
+    };
+    let content = (0..4).fold(Content::default(), append_records);
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    disk.set_capacity(disk.get_allocated_bytes());
+    let refused = content.build_write(0, 1);
+    let result = share.lock().accept_with_overdraft(refused.proposal.clone(), &refused.payload);
+    assert!(matches!(result, Err(StoreError::DiskFull)));
+    let running = running.cycle_power(&disk).await;
+    running.store.remove_share(removed_id).unwrap();
+    running.checkpoint_all().await;
+    assert_record_space(&disk, 128);
+    apply_candidate(&running.get_share(), refused).verify_version(&running.get_share()).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_that_span_two_free_extents_are_punched() {
+    const GROUP_COUNT: u64 = 150;
+    let (disk, running, share) = start_store();
+    // The later groups are not aligned to pages.
+    let mut content = apply_candidate(&share, Content::default().build_write(0, 2));
+    running.checkpoint_all().await;
+    content = apply_candidate(&share, content.build_write(16, 16 * GROUP_COUNT));
+    for first_index in [1, 2] {
+        for index in (first_index..GROUP_COUNT).step_by(3) {
+            content = apply_candidate(&share, content.build_hole(16 * index, 16 * index + 16));
+        }
+        running.checkpoint_all().await;
+    }
+    running.store.remove_share(FILE_ID).unwrap();
+    running.checkpoint_all().await;
+    assert_record_space(&disk, 0);
 }

@@ -71,12 +71,13 @@ async fn unknown_frame_version_stops_the_store_and_loses_nothing() {
         describe_block(BlockKind::Tile, "Tile block"),
         describe_block(BlockKind::History, "History block"),
     ] {
+        let [version] = read_bytes(&disk, path, offset + VERSION_OFFSET as u64);
         set_frame_version(&disk, path, offset, seed, 200);
         let error = verify_store(&disk, &content).await.expect_err(expected_structure);
         assert!(matches!(error, StoreError::UnknownFormat { .. }), "{error}");
         let message = error.to_string();
         assert!(message.contains(expected_structure) && message.contains("version 200"), "{error}");
-        set_frame_version(&disk, path, offset, seed, 2);
+        set_frame_version(&disk, path, offset, seed, version);
         verify_store(&disk, &content).await.unwrap();
     }
 }

@@ -63,6 +63,14 @@ impl DiskFile for File {
         self.metadata().ok()?.created().ok()
     }
 
+    fn resize_allocation(&self, length: u64) -> io::Result<()> {
+        self.set_len(length)?;
+        if length > 0 {
+            fallocate(self, FallocateFlags::empty(), 0, length)?;
+        }
+        Ok(())
+    }
+
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
     }

@@ -15,6 +15,7 @@ use rustix::io::{ReadWriteFlags, preadv2};
 use super::DirectIo;
 use super::buffer::AlignedBuffer;
 use super::kernel::write_back_range;
+use crate::disk::unreadable_pages::write_with_repair;
 use crate::disk::{DiskFile, SECTOR_BYTES};
 
 /// A file of at least this length grows by multiples of it.
@@ -120,7 +121,7 @@ impl SectorFile {
         if self.has_direct_writes && !self.is_write_one_call(end) {
             self.grow_file(end)?;
         }
-        self.writer.write_all_at(buffer, offset)
+        write_with_repair(self, offset, buffer.len(), || self.writer.write_all_at(buffer, offset))
     }
 
     /// Leaves no dirty page, so that the next sync does not flood the device queue. Blocks.
@@ -169,6 +170,10 @@ impl DiskFile for SectorFile {
 
     fn get_creation_time(&self) -> Option<SystemTime> {
         self.writer.get_creation_time()
+    }
+
+    fn resize_allocation(&self, length: u64) -> io::Result<()> {
+        self.writer.resize_allocation(length)
     }
 
     fn get_length(&self) -> io::Result<u64> {

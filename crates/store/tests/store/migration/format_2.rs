@@ -17,8 +17,8 @@ fn build_options() -> StoreOptions {
 
 /// The calls that wrote the archive. Never change them or the archive.
 ///
-/// Returns the pinned versions, and the content of an open staging.
-async fn run_pinning_scenario(running: &RunningStore) -> (Vec<Content>, Content) {
+/// Returns the pinned versions, and a candidate whose first run is in an open staging.
+async fn run_pinning_scenario(running: &RunningStore) -> (Vec<Content>, Candidate) {
     let share = running.create_share(PINNED_FILE_ID);
     let build_write = |content: &Content, start: u64, end: u64| {
         let (range, tag) = (SegmentRange::new(start, end), content.get_version().0);
@@ -39,7 +39,7 @@ async fn run_pinning_scenario(running: &RunningStore) -> (Vec<Content>, Content)
     share.lock().create_staging(STAGING_ID, StagingBase::Applied).unwrap();
     share.lock().stage_records(STAGING_ID, &staged.payload.runs[0]).unwrap();
     running.sync_share(&share).await;
-    (versions, staged.content)
+    (versions, staged)
 }
 
 #[tokio::test(start_paused = true)]
@@ -59,9 +59,12 @@ async fn killed_store_of_format_2_opens_whole_despite_a_power_loss_at_any_step()
         if is_complete || step == 0 {
             let share = running.store.get_share(PINNED_FILE_ID).unwrap().unwrap();
             versions.iter().for_each(|content| content.verify_version(&share).unwrap());
+            for run in &staged.payload.runs[1..] {
+                share.lock().stage_records(STAGING_ID, run).unwrap();
+            }
             share.seal_staging(STAGING_ID).await.unwrap();
-            share.lock().install_staging(staged.root.clone().unwrap(), STAGING_ID).unwrap();
-            staged.verify_version(&share).unwrap();
+            share.lock().install_staging(staged.get_root(), STAGING_ID).unwrap();
+            staged.content.verify_version(&share).unwrap();
         }
         running.kill_process().await;
         if is_complete {

@@ -128,7 +128,11 @@ fn crash_at_steps(
         let actual = describe_store(&store);
         assert_eq!(actual.len(), expected.len(), "step {step}");
         actual.iter().zip(expected).for_each(|pair| assert_eq!(pair.0, pair.1, "step {step}"));
-        assert_eq!(disk.list_paths(), ["log", METADATA_PATH, RECORDS_PATH], "step {step}");
+        assert_eq!(
+            disk.list_paths(),
+            ["log", METADATA_PATH, RECORDS_PATH, "reserve"],
+            "step {step}"
+        );
         is_complete
     });
     last_step.unwrap()
@@ -214,7 +218,7 @@ fn share_with_a_corrupt_or_missing_header_stays_lost_and_keeps_its_files() {
         store.remove_share(IDLE_FILE_ID).unwrap();
         store.flush_blocking().unwrap();
         drop((store, open_store(&disk).unwrap()));
-        assert_eq!(disk.list_directory("").unwrap().len(), 3);
+        assert_eq!(disk.list_directory("").unwrap().len(), 4);
     }
 }
 
