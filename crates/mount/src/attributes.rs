@@ -132,11 +132,12 @@ impl Volume {
             (None, None) => self.build_file_attr(&node, self.fetch_snapshot(&node.file).await?),
         };
         if let Some(session) = self.write_back.find_session(node.get_file_id()) {
-            session.refresh_caller_pages(caller).await;
             if handle.is_some() && node.get_pin().is_none() && !session.has_pages(number) {
                 Box::pin(self.raise_kernel_size(&node, file_attr.size)).await?;
             }
-            session.prepare_size_reply(number, file_attr.size, handle.is_some()).await?;
+            let reply =
+                session.prepare_size_reply(number, file_attr.size, caller, handle.is_some());
+            Box::pin(reply).await?;
         }
         Ok(file_attr)
     }
@@ -176,8 +177,7 @@ impl Volume {
                 let open_file = self.open_files.get_handle(handle)?;
                 if size == 0 {
                     open_file.session.prepare_change(handle, false).await?;
-                    self.check_name(&node, &open_file.session.get_base()).await?;
-                    open_file.base.check_rewrite(open_file.session.get_base().content_id)?;
+                    self.check_save(&node, &open_file.session, &open_file.base).await?;
                 }
                 buffer_truncation(&open_file.session, (handle, caller), size, change).await?;
                 Some(open_file.session.clone())
@@ -207,13 +207,14 @@ impl Volume {
         size: u64,
         change: AttributeChange,
     ) -> Result<Arc<Session>> {
-        let base = self.track_base(node, OpenFlags(OpenAccMode::O_WRONLY as i32), caller).await;
-        let (handle, session) = self.join_session(node, OpenAccMode::O_WRONLY, caller).await?;
+        let process = self.kernel.get_process_id(caller);
+        let base = self.track_base(node, OpenFlags(OpenAccMode::O_WRONLY as i32), process);
+        let (handle, session) =
+            self.join_session(node, OpenAccMode::O_WRONLY, (caller, process)).await?;
         let truncate = async {
             session.prepare_change(handle, true).await?;
             if size == 0 {
-                self.check_name(node, &session.get_base()).await?;
-                base.check_rewrite(session.get_base().content_id)?;
+                self.check_save(node, &session, &base).await?;
             }
             buffer_truncation(&session, (handle, caller), size, change).await?;
             session.flush_changes(FlushScope::All).await

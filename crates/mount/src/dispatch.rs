@@ -18,20 +18,16 @@ use fuser::{
 };
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rustix::fs::OFlags;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use truckee_directory::{FileKind, MAX_NAME_BYTES};
 
-use crate::calls::MAX_WRITE_BYTES;
 use crate::errno::{Failure, Result};
-use crate::kernel::ThreadId;
+use crate::kernel::{MAX_REQUEST_BYTES, ThreadId};
 use crate::kernel_cache::Ttls;
-use crate::linux::is_sync_command;
 use crate::listing::ListedEntry;
 use crate::lock_table::{LockKind, LockRequest};
 use crate::namespace::Creation;
-use crate::open_file::has_flag;
 use crate::volume::Volume;
 
 const MAX_BACKGROUND_REQUESTS: u16 = 64;
@@ -88,15 +84,6 @@ fn send_handle(reply: ReplyOpen, result: Result<FileHandle>, flags: FopenFlags) 
 
 fn get_caller(request: &Request) -> ThreadId {
     ThreadId(request.pid())
-}
-
-/// Most kernels withhold `syncfs` from a FUSE mount. `sync -f PATH` first opens its operand, with
-/// `O_NONBLOCK`, so the mount commits then.
-async fn serve_sync_command(volume: &Volume, flags: OpenFlags, caller: ThreadId) -> Result<()> {
-    if has_flag(flags, OFlags::NONBLOCK) && is_sync_command(caller) {
-        volume.sync_volume().await?;
-    }
-    Ok(())
 }
 
 /// The kernel has already applied the umask to `mode`.
@@ -186,11 +173,9 @@ impl Filesystem for Dispatcher {
             tracing::warn!("shared memory mappings will fail with ENODEV: they need Linux 6.6");
         }
         if config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS).is_err() {
-            tracing::info!(
-                "the kernel does not pass sync and syncfs to this mount: use fsync or `sync -f PATH`"
-            );
+            tracing::info!("the kernel does not pass sync and syncfs to this mount: use fsync");
         }
-        config.set_max_write(MAX_WRITE_BYTES as u32).expect("the size is within fuser's limit");
+        config.set_max_write(MAX_REQUEST_BYTES as u32).expect("the size is within fuser's limit");
         config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("the count is not 0");
         Ok(())
     }
@@ -346,11 +331,7 @@ impl Filesystem for Dispatcher {
     ) {
         let caller = get_caller(request);
         self.run_request(async move |volume| {
-            let open = async {
-                serve_sync_command(&volume, flags, caller).await?;
-                volume.open_file(number, flags, caller).await
-            };
-            send_handle(reply, open.await, OPEN_FLAGS);
+            send_handle(reply, volume.open_file(number, flags, caller).await, OPEN_FLAGS);
         });
     }
 
@@ -511,16 +492,8 @@ impl Filesystem for Dispatcher {
         self.set_lock(request, handle, lock, waits, reply);
     }
 
-    fn opendir(&self, request: &Request, number: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
-        let caller = get_caller(request);
-        self.run_request(async move |volume| {
-            let result = serve_sync_command(&volume, flags, caller).await;
-            send_handle(
-                reply,
-                result.and_then(|()| volume.open_listing(number)),
-                FopenFlags::empty(),
-            );
-        });
+    fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        send_handle(reply, self.volume.open_listing(number), FopenFlags::empty());
     }
 
     fn readdir(

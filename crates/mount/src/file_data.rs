@@ -5,12 +5,10 @@ use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, Whence, WriteFlags};
 use rustix::fs::OFlags;
 
 use crate::attributes::check_file_size;
-use crate::calls::{CallKind, Continuation, MAX_WRITE_BYTES};
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::open_file::{OpenFile, has_flag};
 use crate::prefetch::Source;
-use crate::read_run::ReadExtent;
 use crate::session::{FlushScope, RewriteStart, WriteRequest};
 use crate::volume::Volume;
 
@@ -24,40 +22,12 @@ impl Volume {
         caller: ThreadId,
     ) -> Result<Bytes> {
         let open_file = self.open_files.get_handle(handle)?;
-        let OpenFile { session, reader, runs, read_calls, base, .. } = &*open_file;
+        let OpenFile { session, reader, runs, base, .. } = &*open_file;
         let bytes = offset..offset.saturating_add(length.into());
         session.check_reader(handle)?;
-        let find_extent = |request: &_| {
-            let continuation = read_calls.classify_request(&*self.kernel, request);
-            if continuation == Continuation::Certain || length as usize >= MAX_WRITE_BYTES {
-                ReadExtent::MoreRequests
-            } else if open_file
-                .node
-                .state
-                .lock()
-                .recent_sizes
-                .iter()
-                .any(|size| size + 1 == bytes.end)
-            {
-                // Python and Go ask for one byte past the size, and then read on until the end.
-                ReadExtent::WholeFile
-            } else if continuation == Continuation::Possible {
-                ReadExtent::Unknown
-            } else {
-                ReadExtent::OnlyRequest
-            }
-        };
         let (view, data) = match reader.is_pinned() {
             true => reader.read_range(bytes.clone()).await?,
-            false => {
-                let request = read_calls.describe_request(
-                    &*self.kernel,
-                    caller,
-                    bytes.clone(),
-                    CallKind::Read,
-                );
-                runs.read_range(session, reader, &request, find_extent).await?
-            }
+            false => runs.read_range(session, reader, caller, bytes).await?,
         };
         if self.options.pins_open_files && open_file.can_write {
             session.check_base(handle)?;
@@ -119,37 +89,26 @@ impl Volume {
         (flags, write_flags): (OpenFlags, WriteFlags),
         caller: ThreadId,
     ) -> Result<()> {
-        let OpenFile { node, session, runs, write_calls, base, .. } =
-            &*self.open_files.get_handle(handle)?;
+        let OpenFile { node, session, runs, base, .. } = &*self.open_files.get_handle(handle)?;
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             return session.write_pages(handle, offset, data).await;
         }
         runs.end_runs();
         let (is_append, is_synchronous) =
             (has_flag(flags, OFlags::APPEND), has_flag(flags, OFlags::SYNC));
-        let kind = match (is_synchronous, is_append) {
-            (true, _) => CallKind::SynchronousWrite,
-            (false, true) => CallKind::Append,
-            (false, false) => CallKind::BufferedWrite,
-        };
-        let bytes = offset..offset.saturating_add(data.len() as u64);
-        node.record_extension(bytes.end);
-        let call_request = write_calls.describe_request(&*self.kernel, caller, bytes, kind);
+        node.record_extension(offset.saturating_add(data.len() as u64));
         let request = WriteRequest {
             handle,
             caller,
             offset,
             data,
-            continuation: write_calls.classify_request(&*self.kernel, &call_request),
-            counters: call_request.counters,
             is_append,
             is_synchronous,
             drops_privileges: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
         };
         if !request.is_append && base.begin_write(offset) {
             session.prepare_change(handle, false).await?;
-            self.check_name(node, &session.get_base()).await?;
-            base.check_save(session.get_base().content_id)?;
+            self.check_save(node, session, base).await?;
         }
         session.write_data(request).await
     }
@@ -189,7 +148,6 @@ impl Volume {
         whence: Whence,
     ) -> Result<u64> {
         let open_file = self.open_files.get_handle(handle)?;
-        open_file.session.end_finished_call().await;
         let pin = match open_file.reader.get_source() {
             Source::Pinned(pin) => pin.clone(),
             // A flush would publish an unfinished rewrite, so all of it counts as data.

@@ -5,46 +5,30 @@ use std::io;
 use fuser::INodeNo;
 use futures::future::BoxFuture;
 
-/// The thread that made a request. It is 0 if the thread is outside the mount's PID namespace.
+/// The largest read or write request: 256 pages.
+pub const MAX_REQUEST_BYTES: usize = 1 << 20;
+
+/// Returns whether a request of `byte_count` bytes spans 256 pages, so that its call may be longer.
+pub(crate) fn is_maximal_request(byte_count: u64) -> bool {
+    byte_count > MAX_REQUEST_BYTES as u64 - 4096
+}
+
+/// The thread that made a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ThreadId(pub u32);
 
-/// Identifies a process, even after its PID has been reused.
+impl ThreadId {
+    /// The ID of every thread outside the mount's PID namespace.
+    pub const UNMAPPED: Self = Self(0);
+}
+
+/// Identifies a thread group, even after its ID has been reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ProcessId {
-    /// The thread group ID, which is also the ID of the first thread.
+    /// The thread group ID.
     pub pid: u32,
-    /// When the process started, in clock ticks since boot.
-    pub start_time: u64,
-}
-
-/// A running process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Process {
-    /// The process itself.
-    pub id: ProcessId,
-    /// The PID of its parent, or 0 if it has none.
-    pub parent_pid: u32,
-    /// Its process group ID. An interactive shell starts a new group for each command line.
-    pub group_id: u32,
-    /// Whether its parent has redirected its standard output to a pipe, a socket or a file.
-    pub sends_to_parent: bool,
-    /// Whether its parent has redirected its standard input likewise, or has forked it and it has
-    /// not called `exec`.
-    pub receives_from_parent: bool,
-}
-
-/// The I/O statistics of a thread. Unlike its system call, they are visible to its user whatever the
-/// ptrace scope is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct IoCounters {
-    /// The finished read calls. AIO and io_uring are not counted.
-    pub read_call_count: u64,
-    /// The same for write calls.
-    pub write_call_count: u64,
-    /// From Linux 6.9, the whole length of a write to the mount is added before its first request.
-    /// I/O to a local file system adds whole sectors.
-    pub written_bytes: u64,
+    /// It is larger for a later process with the same `pid`.
+    pub generation: u64,
 }
 
 /// The kernel's caches and process table. A simulation supplies its own.
@@ -66,20 +50,7 @@ pub trait Kernel: Send + Sync {
     /// completes only after the reads and writes of those pages have been answered.
     fn invalidate_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>>;
 
-    /// Returns the process of `thread_id`, unless it has exited or is hidden from the mount.
-    fn find_process(&self, thread_id: ThreadId) -> BoxFuture<'static, Option<Process>>;
-
-    /// Returns the PID of the process of `thread_id`. Unlike `find_process`, it never waits for a
-    /// process that is in `execve`, and may thus be closing a file of the mount.
-    fn find_pid(&self, thread_id: ThreadId) -> Option<u32>;
-
-    /// Returns whether the process of `thread_id` is known to have inode `number` open for writing.
-    fn has_writable_descriptor(&self, thread_id: ThreadId, number: INodeNo) -> bool;
-
-    /// Returns the byte count of the read or write call in which `thread_id` waits, if the
-    /// mount may inspect that thread.
-    fn get_call_length(&self, thread_id: ThreadId) -> Option<u64>;
-
-    /// Returns the counters of `thread_id`, unless it has exited or is hidden from the mount.
-    fn get_io_counters(&self, thread_id: ThreadId) -> Option<IoCounters>;
+    /// Returns the thread group of `thread_id`, which is all that the mount learns about a caller.
+    /// A thread that is hidden from the mount counts as a process. It never waits for the caller.
+    fn get_process_id(&self, thread_id: ThreadId) -> ProcessId;
 }

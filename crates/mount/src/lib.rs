@@ -7,7 +7,6 @@
 mod attribute_change;
 mod attributes;
 mod base_versions;
-mod calls;
 mod changes;
 mod directory_link;
 mod dispatch;
@@ -40,10 +39,9 @@ use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use tokio::task::{JoinHandle, spawn_blocking};
 use truckee_directory::Directory;
 
-pub use crate::calls::MAX_WRITE_BYTES;
 use crate::dispatch::Dispatcher;
 pub use crate::errno::Failure;
-pub use crate::kernel::{IoCounters, Kernel, Process, ProcessId, ThreadId};
+pub use crate::kernel::{Kernel, MAX_REQUEST_BYTES, ProcessId, ThreadId};
 pub use crate::kernel_cache::Ttls;
 use crate::linux::LinuxKernel;
 pub use crate::listing::ListedEntry;
@@ -148,7 +146,7 @@ impl Mount {
             MountOption::NoAtime,
             if options.is_read_only { MountOption::RO } else { MountOption::RW },
         ];
-        let kernel = Arc::new(LinuxKernel::new(mount_point.clone()));
+        let kernel = Arc::new(LinuxKernel::default());
         let volume = Arc::new(Volume::new(root, mount_point.clone(), options, kernel.clone()));
         let dispatcher = Dispatcher::new(volume.clone());
         let mut session = Session::new(dispatcher, &mount_point, &config).map_err(to_error)?;

@@ -7,7 +7,6 @@ use fuser::{Errno, FileAttr, INodeNo, Owner};
 use truckee_client::Lease;
 use truckee_directory::{Entry, Error, FileKind, Precondition};
 
-use crate::base_versions::Caller;
 use crate::directory_link::is_directory_link;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
@@ -59,11 +58,11 @@ impl Volume {
         let lease = needs_lease.then(|| pending.get_file().lease_new_file()).transpose()?;
         let (entry, file, status) = pending.write_and_link(attributes, data).await?;
         let (content, location) = (Content::File(kind, file), parent.locate_child(name));
-        let caller = Caller::from_thread(&*self.kernel, creation.caller).await;
+        let caller = self.kernel.get_process_id(creation.caller);
         {
             let path = self.build_base_path(&location);
             let mut table = self.write_back.base_versions.lock_table();
-            let save_base = table.find_base(&caller, &path, None);
+            let save_base = table.find_base(caller, &path);
             table.record_insertion(&location.entry, (entry.file_id, status.content_id), save_base);
         }
         let (node, file_attr) = self.register_node(

@@ -11,9 +11,8 @@ use truckee_directory::{FileHold, FileKind};
 
 use crate::attribute_change::AttributeChange;
 use crate::base_versions::BaseTracker;
-use crate::calls::CallTracker;
 use crate::errno::Result;
-use crate::kernel::ThreadId;
+use crate::kernel::{ProcessId, ThreadId};
 use crate::lock_table::LockRequest;
 use crate::namespace::Creation;
 use crate::nodes::Node;
@@ -27,8 +26,6 @@ pub(crate) struct OpenFile {
     pub(crate) session: Arc<Session>,
     pub(crate) reader: Prefetcher,
     pub(crate) runs: RunTracker,
-    pub(crate) read_calls: CallTracker,
-    pub(crate) write_calls: CallTracker,
     pub(crate) base: BaseTracker,
     pub(crate) can_write: bool,
     _hold: FileHold,
@@ -65,7 +62,7 @@ impl Volume {
         &self,
         node: &Node,
         access: OpenAccMode,
-        caller: ThreadId,
+        opener: (ThreadId, ProcessId),
     ) -> Result<(FileHandle, Arc<Session>)> {
         let can_write = access != OpenAccMode::O_RDONLY;
         if can_write && !node.is_writable() {
@@ -76,8 +73,7 @@ impl Volume {
             Some(view) => view.get_status().clone(),
             None => node.file.get_status().await?,
         };
-        let process = can_write.then(|| self.write_back.kernel.find_pid(caller)).flatten();
-        let descriptor = Descriptor::new(node.number, process, access, &status);
+        let descriptor = Descriptor::new(node.number, opener, access, &status);
         let handle = self.open_files.allocate_handle();
         Ok((handle, Session::join_file(&self.write_back, node, &status, (handle, descriptor))))
     }
@@ -93,8 +89,10 @@ impl Volume {
             true => Source::Pinned(self.join_pin(&node).await?),
             false => Source::Latest(node.file.clone()),
         };
-        let base = self.track_base(&node, flags, caller).await;
-        let (handle, session) = self.join_session(&node, get_access(flags), caller).await?;
+        let process = self.kernel.get_process_id(caller);
+        let base = self.track_base(&node, flags, process);
+        let (handle, session) =
+            self.join_session(&node, get_access(flags), (caller, process)).await?;
         node.state.lock().open_count += 1;
         let open_file = Arc::new(OpenFile {
             _hold: self.directories.hold_file(node.get_file_id()),
@@ -102,11 +100,6 @@ impl Volume {
             session,
             reader: Prefetcher::new(source, self.prefetch_budget.clone()),
             runs: RunTracker::default(),
-            read_calls: CallTracker::default(),
-            write_calls: match can_write {
-                true => CallTracker::from_opener(&*self.kernel, caller),
-                false => CallTracker::default(),
-            },
             base,
             can_write,
         });
@@ -166,12 +159,11 @@ impl Volume {
         // An empty file needs no lease, so a lock file can be opened while another client locks it.
         let is_empty = node.file.get_newest_view().is_some_and(|view| view.get_status().size == 0);
         if is_empty && session.get_size() == 0 {
-            base.check_rewrite(session.get_base().content_id)?;
+            self.check_save(node, session, base).await?;
             return session.buffer_attributes(handle, AttributeChange::from_write(false));
         }
         session.prepare_change(handle, true).await?;
-        self.check_name(node, &session.get_base()).await?;
-        base.check_rewrite(session.get_base().content_id)?;
+        self.check_save(node, session, base).await?;
         session
             .change_extents((handle, caller), RewriteStart::EvenIfEmpty, |changes| {
                 changes.set_size(0)

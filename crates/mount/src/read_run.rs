@@ -1,8 +1,8 @@
 //! Keeps the requests of one large read at one version.
 //!
-//! The kernel splits a large read into requests, and `cat` and `cp` issue requests of the maximum
-//! size themselves. A request that continues such a one belongs to the same *run*. It gets the latest
-//! version only if that version has the bytes that the run has already returned.
+//! The kernel splits a large read into requests, and marks none as the last. So a request that starts
+//! where a maximal one ended belongs to the same *run*. It gets the latest version only if that version
+//! has the bytes that the run has already returned.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,26 +14,25 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use truckee_client::VersionView;
 
-use crate::calls::{CallRequest, MAX_THREAD_COUNT};
 use crate::errno::Result;
-use crate::kernel::{IoCounters, ThreadId};
+use crate::kernel::{ThreadId, is_maximal_request};
 use crate::prefetch::Prefetcher;
 use crate::session::Session;
 
-/// A call of unknown length counts as complete if no request has continued it for this long.
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this gap between two requests, a run no longer returns a replaced version.
+const MAX_REQUEST_GAP: Duration = Duration::from_secs(1);
+/// The unfinished runs that one descriptor remembers.
+const MAX_RUN_COUNT: usize = 256;
 
 /// How a run learns whether a newer version has the bytes that it returned.
 #[derive(Clone)]
 enum Evidence {
-    /// The run has not reached the end of its version, and keeps that version readable.
+    /// The run keeps its version readable.
     Pinned(Arc<Prefetcher>),
     /// The mount has a lease, so no other client is expected to replace the version.
     Leased,
     /// One request has reached the end of the file. This is the hash of its data.
     Digest(blake3::Hash),
-    /// The run lasts only as long as a call of unknown length, which is not worth a pin.
-    Unpinned { counters: Option<IoCounters>, reply_time: Instant },
 }
 
 #[derive(Clone)]
@@ -42,47 +41,25 @@ struct Run {
     evidence: Evidence,
     returned: Range<u64>,
     thread: ThreadId,
-    reads_whole_file: bool,
+    /// Until then, the run may continue in its own version.
+    deadline: Option<Instant>,
+    /// Whether a short reply has ended the call. `cat` confirms the end with one more request.
+    is_at_end: bool,
     /// Whether a newer version has changed the returned bytes.
     is_superseded: bool,
 }
 
-/// What the caller of a request is known to be reading.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum ReadExtent {
-    OnlyRequest,
-    MoreRequests,
-    /// The request may or may not be the last of its call.
-    Unknown,
-    /// The whole file, if the run began at offset 0.
-    WholeFile,
-}
-
-/// The unfinished runs of one descriptor, at most one for each thread, the oldest first.
+/// The unfinished runs of one descriptor, the oldest first.
 #[derive(Default)]
 pub(crate) struct RunTracker(Mutex<Vec<Run>>);
 
 impl Run {
-    fn is_continued_by(&self, request: &CallRequest) -> bool {
-        (self.thread, self.returned.end) == (request.caller, request.bytes.start)
-            && match self.evidence {
-                Evidence::Unpinned { counters, reply_time } => {
-                    counters == request.counters && reply_time.elapsed() < CALL_TIMEOUT
-                }
-                _ => true,
-            }
-    }
-
     async fn can_advance(&self, newer: &VersionView) -> Result<bool> {
         let Range { start, end } = self.returned;
-        match &self.evidence {
-            Evidence::Pinned(_) | Evidence::Leased | Evidence::Unpinned { .. } => {
-                Ok(self.view.has_same_range(newer, start..end).await?)
-            }
-            Evidence::Digest(hash) => {
-                Ok(blake3::hash(&newer.read(start, end - start).await?) == *hash)
-            }
-        }
+        Ok(match &self.evidence {
+            Evidence::Digest(hash) => blake3::hash(&newer.read(start, end - start).await?) == *hash,
+            _ => self.view.has_same_range(newer, start..end).await?,
+        })
     }
 
     async fn read_own_version(&self, bytes: Range<u64>) -> Result<Bytes> {
@@ -90,9 +67,6 @@ impl Run {
             Evidence::Pinned(reader) => Ok(reader.read_range(bytes).await?.1),
             Evidence::Leased => Ok(self.view.read(bytes.start, bytes.end - bytes.start).await?),
             Evidence::Digest(_) => Ok(Bytes::new()),
-            // Asynchronous reads change no counter, so either version could be wrong. The kernel ends
-            // a split call with the bytes that it has, and a separate read is repeated.
-            Evidence::Unpinned { .. } => Err(Errno::EINTR.into()),
         }
     }
 }
@@ -102,75 +76,87 @@ impl RunTracker {
         self.0.lock().clear();
     }
 
-    /// Serves `request`. `find_extent` is called once the data has arrived.
+    /// Returns the runs that a request of `thread` at `offset` may continue, and removes the first.
+    /// Only unmapped threads can have several. The newest version comes first, so that an older one
+    /// remains for whichever thread has read it.
+    fn take_runs(&self, thread: ThreadId, offset: u64) -> Vec<Run> {
+        let runs = &mut *self.0.lock();
+        let is_match = |run: &Run| (run.thread, run.returned.end) == (thread, offset);
+        runs.retain(|run| is_match(run) || run.thread != thread || thread == ThreadId::UNMAPPED);
+        runs.retain(|run| !run.is_at_end || Some(Instant::now()) < run.deadline);
+        let indexes = (0..runs.len()).filter(|index| is_match(&runs[*index]));
+        let Some(index) = indexes.max_by_key(|index| runs[*index].view.get_status().version) else {
+            return Vec::new();
+        };
+        let mut matches = vec![runs.remove(index)];
+        for other in runs.iter_mut().filter(|other| is_match(other)) {
+            if other.view.get_status().content_id != matches[0].view.get_status().content_id {
+                // Either version could be the wrong one for either thread.
+                (other.deadline, matches[0].deadline) = (None, None);
+            }
+            matches.push(other.clone());
+        }
+        matches
+    }
+
+    /// Serves the request of `thread` for `bytes`.
     pub(crate) async fn read_range(
         &self,
         session: &Session,
         reader: &Prefetcher,
-        request: &CallRequest,
-        find_extent: impl FnOnce(&CallRequest) -> ReadExtent,
+        thread: ThreadId,
+        bytes: Range<u64>,
     ) -> Result<(VersionView, Bytes)> {
-        let (thread, bytes) = (request.caller, &request.bytes);
+        // A series of maximal reads at random offsets shares one pin.
+        let last_run = self.0.lock().iter().rfind(|run| run.thread == thread).cloned();
+        let (arrival_time, runs) = (Instant::now(), self.take_runs(thread, bytes.start));
         let read_latest = Box::pin(session.read_range(reader, bytes.clone()));
-        let is_unpinned = |run: &Run| matches!(run.evidence, Evidence::Unpinned { .. });
-        let mut run = {
-            let runs = &mut *self.0.lock();
-            let run = runs.iter().find(|run| run.is_continued_by(request)).cloned();
-            runs.retain(|run| run.thread != thread || !is_unpinned(run));
-            run
+        let mut latest = match runs.iter().any(|run| run.is_superseded) {
+            true => None,
+            false => Some(read_latest.await?),
         };
-        let (view, data, is_buffered) = match &mut run {
-            None => read_latest.await?,
-            Some(run) => 'continuation: {
-                if !run.is_superseded {
-                    let latest = read_latest.await?;
-                    if session.is_current(run.view.get_status())
-                        || run.can_advance(&latest.0).await?
-                    {
-                        break 'continuation latest;
-                    }
-                    run.is_superseded = true;
-                }
+        for run in runs.iter().filter(|run| !session.is_current(run.view.get_status())) {
+            if let Some((view, ..)) = &latest
+                && !run.can_advance(view).await?
+            {
+                latest = None;
+            }
+        }
+        let (run, is_superseded) = (runs.first(), latest.is_none());
+        let (view, data, is_buffered) = match (latest, run) {
+            (Some(latest), _) => latest,
+            (None, Some(run)) if Some(arrival_time) < run.deadline => {
                 (run.view.clone(), run.read_own_version(bytes.clone()).await?, false)
             }
+            // The kernel ends a split call with the bytes that it has, and a new call is repeated.
+            (None, _) => return Err(Errno::EINTR.into()),
         };
-        let (extent, end) = (find_extent(request), bytes.start + data.len() as u64);
-        let runs = &mut *self.0.lock();
-        let previous = runs.extract_if(.., |other| other.thread == thread).next();
-        let start = run.as_ref().map_or(bytes.start, |run| run.returned.start);
-        let reads_whole_file = (extent == ReadExtent::WholeFile && start == 0)
-            || run.as_ref().is_some_and(|run| run.reads_whole_file);
-        // After a short reply, a program confirms the end of the file with one more request.
-        let can_continue = extent == ReadExtent::MoreRequests
-            || reads_whole_file
-            || (run.as_ref().is_some_and(|run| !is_unpinned(run)) && end < bytes.end);
-        let may_be_split = extent == ReadExtent::Unknown && end == bytes.end;
-        if data.is_empty() || is_buffered || !(can_continue || may_be_split) {
+        if data.is_empty() || is_buffered || !is_maximal_request(bytes.end - bytes.start) {
             return Ok((view, data));
         }
-        let evidence = match run.clone().or(previous) {
-            _ if !can_continue => {
-                Evidence::Unpinned { counters: request.counters, reply_time: Instant::now() }
-            }
+        let end = bytes.start + data.len() as u64;
+        let evidence = match run.or(last_run.as_ref()) {
             Some(Run { view: pinned, evidence: evidence @ Evidence::Pinned(_), .. })
                 if pinned.get_status().version == view.get_status().version =>
             {
-                evidence
+                evidence.clone()
             }
             _ if run.is_none() && end < bytes.end => Evidence::Digest(blake3::hash(&data)),
             _ if session.has_lease() => Evidence::Leased,
             _ => Evidence::Pinned(reader.pin_view(&view)),
         };
-        if runs.len() == MAX_THREAD_COUNT {
-            runs.remove(0);
+        let all_runs = &mut *self.0.lock();
+        if all_runs.len() == MAX_RUN_COUNT {
+            all_runs.remove(0);
         }
-        runs.push(Run {
+        all_runs.push(Run {
             view: view.clone(),
             evidence,
-            returned: start..end,
+            returned: run.map_or(bytes.start, |run| run.returned.start)..end,
             thread,
-            reads_whole_file,
-            is_superseded: run.is_some_and(|run| run.is_superseded),
+            deadline: Some(Instant::now() + MAX_REQUEST_GAP),
+            is_at_end: end < bytes.end,
+            is_superseded,
         });
         Ok((view, data))
     }

@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 use truckee_client::FileStatus;
 use truckee_directory::{Entry, Error, FileKind, Precondition, is_rename_source};
 
-use crate::base_versions::{Caller, Contents, SaveBase};
+use crate::base_versions::{Contents, SaveBase};
 use crate::errno::Result;
-use crate::kernel::ThreadId;
+use crate::kernel::{ProcessId, ThreadId};
 use crate::nodes::{EntryKey, Node};
 use crate::session::Session;
 use crate::volume::Volume;
@@ -26,7 +26,7 @@ const MAX_BACKUP_RENAME_COUNT: usize = 4096;
 ///
 /// When such a save is refused, vim and Python's `shutil.move` fall back on a copy and an `unlink`,
 /// which would remove the other client's version.
-pub(crate) struct BackupRenames(Mutex<LruCache<(Option<u32>, EntryKey), ()>>);
+pub(crate) struct BackupRenames(Mutex<LruCache<(ProcessId, EntryKey), ()>>);
 
 impl BackupRenames {
     pub(crate) fn new() -> Self {
@@ -79,11 +79,10 @@ impl Volume {
             new_parent: &*self.get_node(new_parent)?,
             new_name,
             may_replace: flags.is_empty(),
-            thread_id: caller,
-            caller: Caller::from_thread(&*self.kernel, caller).await,
+            caller: self.kernel.get_process_id(caller),
         };
         if rename.is_backup() {
-            let key = (self.kernel.find_pid(caller), rename.parent.locate_child(name).entry);
+            let key = (self.kernel.get_process_id(caller), rename.parent.locate_child(name).entry);
             self.backup_renames.0.lock().insert(key, ());
         }
         for _ in 0..MAX_ATTEMPT_COUNT {
@@ -102,16 +101,16 @@ impl Volume {
         name: &[u8],
         thread_id: ThreadId,
     ) -> Result<Precondition> {
-        let key = (self.kernel.find_pid(thread_id), parent.locate_child(name).entry);
+        let key = (self.kernel.get_process_id(thread_id), parent.locate_child(name).entry);
         if !self.backup_renames.0.lock().contains_key(&key) {
             return Ok(Precondition::Any);
         }
         let entry = parent.get_directory()?.get_entry(name).await?;
         parent.get_directory()?.check_exclusive_lease(&entry).await?;
-        let caller = Caller::from_thread(&*self.kernel, thread_id).await;
+        let caller = self.kernel.get_process_id(thread_id);
         let session = self.write_back.find_session(entry.file_id);
         let contents =
-            run_without_commits(session, self.check_base(parent, &entry, &caller)).await?;
+            run_without_commits(session, self.check_base(parent, &entry, caller)).await?;
         self.backup_renames.0.lock().remove(&key);
         Ok(contents.map_or(Precondition::Any, |(file_id, id)| Precondition::Contents(file_id, id)))
     }
@@ -122,12 +121,12 @@ impl Volume {
         &self,
         parent: &Node,
         entry: &Entry,
-        caller: &Caller,
+        caller: ProcessId,
     ) -> Result<Option<Contents>> {
         let (base_versions, location) =
             (&self.write_back.base_versions, parent.locate_child(&entry.name));
         let path = self.build_base_path(&location);
-        let save_base = base_versions.lock_table().find_base(caller, &path, None);
+        let save_base = base_versions.lock_table().find_base(caller, &path);
         let Some(save_base) = save_base else { return Ok(None) };
         if compare_with_base(parent, entry, &save_base).await?.is_none() {
             let outcome = "the file keeps its name";
@@ -160,8 +159,7 @@ struct Rename<'a> {
     new_parent: &'a Node,
     new_name: &'a [u8],
     may_replace: bool,
-    thread_id: ThreadId,
-    caller: Caller,
+    caller: ProcessId,
 }
 
 impl Rename<'_> {
@@ -191,7 +189,7 @@ impl Rename<'_> {
         }
         if target.is_some() {
             let path = new_parent.locate_child(new_name).path;
-            Box::pin(volume.write_back.check_lost_locks(self.thread_id, &path)).await?;
+            Box::pin(volume.write_back.check_lost_locks(self.caller, &path)).await?;
         }
         // The fixed order keeps two renames from waiting for each other.
         let mut file_ids = [
@@ -208,14 +206,13 @@ impl Rename<'_> {
     async fn replace_target(&self, source: &Entry, target: Option<&Entry>) -> Result<bool> {
         let Self { volume, parent, name, new_parent, new_name, .. } = *self;
         let source_contents = match self.is_backup() {
-            true => volume.check_base(parent, source, &self.caller).await?,
+            true => volume.check_base(parent, source, self.caller).await?,
             false => None,
         };
         let (base_versions, location) =
             (&volume.write_back.base_versions, new_parent.locate_child(new_name));
         let path = volume.build_base_path(&location);
-        let save_base =
-            base_versions.lock_table().find_base(&self.caller, &path, Some(source.file_id));
+        let save_base = base_versions.lock_table().find_base(self.caller, &path);
         let precondition = match (&save_base, target) {
             _ if !self.may_replace => Precondition::Absent,
             (None, _) => Precondition::Any,
@@ -264,12 +261,7 @@ impl Rename<'_> {
         let Some(node) = volume.find_entry_node(self.parent, source) else { return };
         if let Some(contents) = node.get_newest_contents() {
             let old_location = self.parent.locate_child(self.name);
-            let old_path = volume.build_base_path(&old_location);
             let mut table = volume.write_back.base_versions.lock_table();
-            table.forget_savers(source.file_id, &old_path);
-            if let Some(target) = target.filter(|_| save_base.is_some()) {
-                table.inherit_writers(source.file_id, target.file_id);
-            }
             table.record_removal(&old_location.entry, contents);
             table.record_insertion(&location.entry, contents, save_base);
         }

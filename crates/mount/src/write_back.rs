@@ -20,7 +20,7 @@ use truckee_directory::Directories;
 
 use crate::base_versions::BaseVersions;
 use crate::errno::Result;
-use crate::kernel::{Kernel, ThreadId};
+use crate::kernel::{Kernel, ProcessId};
 use crate::lock_waits::LockWaits;
 use crate::recovery::create_directories;
 use crate::session::{FlushScope, Session};
@@ -101,23 +101,14 @@ impl WriteBack {
         self.sessions.lock().values().filter_map(Weak::upgrade).collect()
     }
 
-    /// Fails with `ESTALE` if `caller` or one of its ancestors has a lost lock on any file, which may
-    /// have protected `path`.
-    pub(crate) async fn check_lost_locks(&self, mut caller: ThreadId, path: &str) -> Result<()> {
+    /// Fails with `ESTALE` if `process` has a lost lock on any file, which may have protected `path`.
+    pub(crate) async fn check_lost_locks(&self, process: ProcessId, path: &str) -> Result<()> {
         let sessions = self.list_sessions();
         let locked = sessions.iter().filter(|session| session.has_locks());
         let holders = join_all(locked.map(|session| session.list_lost_holders())).await.concat();
-        while !holders.is_empty()
-            && let Some(process) = self.kernel.find_process(caller).await
-        {
-            if holders.contains(&process.id.pid) {
-                tracing::error!("cannot change {path}: process {} has lost a lock", process.id.pid);
-                return Err(Errno::ESTALE.into());
-            }
-            if process.parent_pid == 0 {
-                break;
-            }
-            caller = ThreadId(process.parent_pid);
+        if holders.contains(&process.pid) {
+            tracing::error!("cannot change {path}: process {} has lost a lock", process.pid);
+            return Err(Errno::ESTALE.into());
         }
         Ok(())
     }
@@ -176,10 +167,10 @@ impl WriteBack {
         }
     }
 
-    /// Commits the buffered changes to all files.
+    /// Commits the buffered changes to all files, but no unfinished rewrite.
     pub(crate) async fn flush_sessions(&self) -> Result<()> {
         let sessions = self.list_sessions();
-        let flushes = sessions.iter().map(|session| session.flush_changes(FlushScope::All));
+        let flushes = sessions.iter().map(|session| session.flush_changes(FlushScope::Ready));
         join_all(flushes).await.into_iter().collect()
     }
 

@@ -1,17 +1,16 @@
 //! What other clients see of a rewrite or a large write, and what survives the mount's death.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Write};
+use std::io::Write;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::process::Stdio;
 use std::thread::sleep;
 use std::time::Duration;
 
 use rustix::process::Signal;
 
-use crate::common::{Grid, Outcome, generate_data};
-use crate::harness::{Mount, can_measure_writes, close_file, read_range, start_grid};
-use crate::shell::build_script;
+use crate::common::{Grid, generate_data};
+use crate::harness::{Mount, close_file, read_range, start_grid};
+use crate::shell::run_script;
 
 /// It exceeds the data that one batch keeps in memory.
 const LARGE_BYTES: usize = 52 << 20;
@@ -60,14 +59,13 @@ fn one_large_write_becomes_one_version() {
     let (mount, target) = (Mount::start(&grid, &root, &[]), format!("{root}/file"));
     fs::write(mount.get_path("file"), "old").unwrap();
     // The second length ends with a maximal request, and must still be durable at once.
-    let lengths = [3 << 20, 4 * truckee_mount::MAX_WRITE_BYTES, LARGE_BYTES];
-    for (length, flags) in lengths.into_iter().zip([libc::O_SYNC, libc::O_SYNC, 0]) {
+    for (length, flags) in [(1020 << 10, libc::O_SYNC), (1 << 20, libc::O_SYNC), (20 << 20, 0)] {
         let (old_version, data) = (get_version(&grid, &target), generate_data(length));
         let file =
             File::options().write(true).custom_flags(flags).open(mount.get_path("file")).unwrap();
         assert_eq!(file.write_at(&data, 1).unwrap(), length);
         let _open_file = (flags == libc::O_SYNC).then_some(file);
-        if flags == 0 || can_measure_writes() {
+        if length != 1 << 20 {
             assert_eq!(get_version(&grid, &target), old_version + 1, "length {length}");
         }
         grid.assert_contents(&target, &[b"o", &data[..]].concat());
@@ -75,19 +73,15 @@ fn one_large_write_becomes_one_version() {
 }
 
 #[test]
-fn mount_that_ends_during_a_redirection_leaves_the_old_contents() {
+fn mount_that_ends_during_a_rewrite_leaves_the_old_contents() {
     let (grid, root) = start_grid();
     for (signal, exit_code) in [(Signal::KILL, None), (Signal::TERM, Some(1))] {
         let mut mount = Mount::start(&grid, &root, &[]);
         fs::write(mount.get_path("scene"), "old").unwrap();
-        let script = "{ echo half; (echo ready >&2); read line; } > scene";
-        let mut shell =
-            build_script("sh", &mount.get_path(""), script).stdin(Stdio::piped()).spawn().unwrap();
-        BufReader::new(shell.stderr.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+        let mut file = File::create(mount.get_path("scene")).unwrap();
+        file.write_all(b"half\n").unwrap();
         sleep(COMMIT_WAIT);
         assert_eq!(mount.stop_process(signal), exit_code);
-        drop(shell.stdin.take());
-        shell.wait().unwrap();
         grid.assert_contents(&format!("{root}/scene"), b"old");
         if exit_code.is_some() {
             assert_eq!(fs::read(mount.find_unsaved_path().join("data")).unwrap(), b"half\n");
@@ -107,22 +101,14 @@ fn truncation_without_a_write_is_durable_at_its_close() {
 }
 
 #[test]
-fn sync_command_makes_all_files_durable() {
+fn sync_command_does_not_publish_the_rewrite_of_another_file() {
     let (grid, root) = start_grid();
-    for operand in [".", "other"] {
-        let mut mount = Mount::start(&grid, &root, &[]);
-        fs::write(mount.get_path("other"), "").unwrap();
-        // A child would commit the writes by closing the inherited descriptor, so it starts first.
-        let mut script =
-            build_script("sh", &mount.get_path(""), &format!("cat; sync -f {operand}"));
-        let mut shell = script.stdin(Stdio::piped()).spawn().unwrap();
-        let mut file = File::create(mount.get_path(&format!("file{operand}"))).unwrap();
-        file.write_all(b"data").unwrap();
-        drop(shell.stdin.take());
-        Outcome::wait_for_child(shell).expect_text();
-        mount.stop_process(Signal::KILL);
-        grid.assert_contents(&format!("{root}/file{operand}"), b"data");
-    }
+    let mount = Mount::start(&grid, &root, &[]);
+    fs::write(mount.get_path("scene"), "old").unwrap();
+    let mut file = File::create(mount.get_path("scene")).unwrap();
+    file.write_all(b"half").unwrap();
+    run_script(&mount.get_path(""), "touch notes; sync notes; sync -f notes");
+    grid.assert_contents(&format!("{root}/scene"), b"old");
 }
 
 #[test]

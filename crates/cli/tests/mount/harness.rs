@@ -17,13 +17,6 @@ pub fn is_long_run() -> bool {
     std::env::var_os("TRUCKEE_LONG_TESTS").is_some()
 }
 
-/// Returns whether a mount learns the length of a split write: as root, or from Linux 6.9.
-pub fn can_measure_writes() -> bool {
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
-    let version = release.split(['.', '-']).map_while(|part| part.parse::<u32>().ok());
-    rustix::process::geteuid().is_root() || version.ge([6, 9])
-}
-
 /// Starts a grid, and returns it with the write capability of an empty directory.
 pub fn start_grid() -> (Grid, String) {
     let grid = Grid::start();

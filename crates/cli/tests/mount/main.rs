@@ -6,6 +6,7 @@ mod common;
 mod atomicity;
 mod benchmark;
 mod caching;
+mod callers;
 mod capacity;
 mod conflicts;
 mod faults;

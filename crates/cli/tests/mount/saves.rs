@@ -284,37 +284,17 @@ fn run_around_remote_change(
 }
 
 #[test]
-fn base_passes_between_the_processes_of_a_script() {
+fn script_is_refused_only_if_the_saving_process_itself_has_read_the_file() {
     let (grid, root) = start_grid();
     let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
-    for shell in ["sh", "bash"] {
-        for (load, save) in [
-            ("sed s/base/edited/ f > t", "mv t f"),
-            ("sed s/base/edited/ < f > t", "mv t f"),
-            ("cat f | sed s/base/edited/ | sort > t", "mv t f"),
-            ("cp f t; sed -i s/base/edited/ t", "mv t f"),
-            ("sed s/base/edited/ f > t", "cat t > f"),
-            ("x=$(sed s/base/edited/ f)", "echo \"$x\" > f"),
-            ("x=$(sed s/base/edited/ f)", "echo \"$x\" | dd of=f"),
-        ] {
-            let second_part = format!("{save} || {{ {load}; {save}; echo repeated; }}");
-            let (outcome, contents) = run_around_remote_change(&mounts, shell, load, &second_part);
-            assert_eq!(contents, "edited\nremote", "{shell}: {load}; {save}");
-            assert_eq!(outcome.expect_text(), "repeated");
-        }
-    }
-}
-
-#[test]
-fn read_whose_output_is_discarded_is_no_base_for_a_script() {
-    let (grid, root) = start_grid();
-    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
-    // With job control, as in an interactive shell, each pipeline has its own process group.
-    for (shell, read) in [("sh", "cat f > /dev/null"), ("bash", "set -m; cat f | wc > /dev/null")] {
-        for save in ["echo new > f", "echo new | sort > t; mv t f"] {
-            let (outcome, contents) = run_around_remote_change(&mounts, shell, read, save);
-            outcome.expect_text();
-            assert_eq!(contents, "new");
-        }
+    for (load, save, expected) in [
+        ("x=$(cat f)", "echo new > f", "new"),
+        ("sed s/base/new/ f > t", "mv t f", "new"),
+        ("x=$(wc -l f)", "mv f f.1; echo new > f", "new"),
+        ("read x < f", "! echo new > f", "base\nremote"),
+    ] {
+        let (outcome, contents) = run_around_remote_change(&mounts, "bash", load, save);
+        outcome.expect_text();
+        assert_eq!(contents, expected, "{load}; {save}");
     }
 }

@@ -1,6 +1,6 @@
 //! The size that the kernel keeps for an inode, which `SEEK_END` and `sendfile` use.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -60,4 +60,32 @@ fn seek_through_an_old_descriptor_finds_each_append_during_other_status_calls() 
             });
         }
     });
+}
+
+#[test]
+#[expect(unsafe_code, reason = "the test maps a file")]
+fn one_thread_gets_the_new_size_of_a_file_that_it_has_mapped() {
+    let (grid, root) = start_grid();
+    let [writer, reader] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    // SAFETY: the file does not change while it is mapped.
+    let read_mapping = |file: &File| unsafe { memmap2::Mmap::map(file) }.unwrap().to_vec();
+    for method in ["seek", "fstat", "stat", "writable", "other descriptor"] {
+        let path = reader.get_path(method);
+        let open_file = || File::options().read(true).write(method == "writable").open(&path);
+        fs::write(writer.get_path(method), [0; 10_000]).unwrap();
+        let mut file = open_file().unwrap();
+        match method {
+            "other descriptor" => read_mapping(&open_file().unwrap()),
+            _ => read_mapping(&file),
+        };
+        for (value, size) in (1..).zip([500_000, 100, 10_100, 10_100, 10_200]) {
+            fs::write(writer.get_path(method), vec![value; size]).unwrap();
+            match method {
+                "seek" => assert_eq!(file.seek(SeekFrom::End(0)).unwrap(), size as u64),
+                "stat" => assert_eq!(path.metadata().unwrap().len(), size as u64),
+                _ => {}
+            }
+            assert!(read_mapping(&file) == vec![value; size], "{method}, size {size}");
+        }
+    }
 }

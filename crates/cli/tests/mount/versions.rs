@@ -87,21 +87,6 @@ fn sequential_reader_advances_only_to_a_version_that_keeps_what_it_read() {
 }
 
 #[test]
-fn read_of_the_reported_size_and_one_byte_finishes_in_its_version() {
-    let (grid, root) = start_grid();
-    let [writer, reader] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
-    fs::write(writer.get_path("file"), "one").unwrap();
-    let file = File::open(reader.get_path("file")).unwrap();
-    assert_eq!(file.metadata().unwrap().len(), 3);
-    fs::write(writer.get_path("file"), "second").unwrap();
-    assert_eq!(read_range(&file, 0, 4).unwrap(), b"seco");
-    fs::write(writer.get_path("file"), "the third").unwrap();
-    assert_eq!(read_range(&file, 4, 99).unwrap(), b"nd");
-    assert_eq!(read_range(&file, 6, 99).unwrap(), b"");
-    assert_eq!(read_range(&file, 6, 99).unwrap(), b"ird");
-}
-
-#[test]
 fn read_only_mapping_keeps_its_version_until_its_own_thread_asks_again() {
     let (grid, root) = start_grid();
     let [writer, reader] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));

@@ -4,13 +4,11 @@
 //! base is what the saving process last read at that path. A process that has read nothing there has
 //! no base, and no conflict.
 
-mod caller;
 mod path;
 mod table;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -18,18 +16,18 @@ use fuser::{Errno, OpenAccMode, OpenFlags};
 use parking_lot::{Mutex, MutexGuard};
 use truckee_client::{ContentId, FileId};
 
-pub(crate) use self::caller::Caller;
 use self::path::BasePath;
 use self::table::BaseTable;
 pub(crate) use self::table::{Contents, SaveBase};
 use crate::errno::{Failure, Result};
-use crate::kernel::{Kernel, ThreadId};
+use crate::kernel::{Kernel, ProcessId, ThreadId};
 use crate::nodes::Node;
+use crate::session::Session;
 use crate::volume::Volume;
 
 pub(crate) struct BaseVersions {
     table: Mutex<BaseTable>,
-    eviction_lock: tokio::sync::Mutex<()>,
+    eviction_lock: Mutex<()>,
 }
 
 impl BaseVersions {
@@ -58,15 +56,10 @@ impl BaseVersions {
     }
 
     /// Evicts records if the table is over its limit.
-    async fn evict_records(&self, kernel: &dyn Kernel) {
-        let Ok(_guard) = self.eviction_lock.try_lock() else { return };
-        let Some(candidates) = self.lock_table().list_eviction_candidates() else { return };
-        let mut exited = BTreeSet::new();
-        for id in candidates {
-            if kernel.find_process(ThreadId(id.pid)).await.is_none_or(|process| process.id != id) {
-                exited.insert(id);
-            }
-        }
+    fn evict_records(&self, kernel: &dyn Kernel) {
+        let Some(_guard) = self.eviction_lock.try_lock() else { return };
+        let Some(mut exited) = self.lock_table().list_eviction_candidates() else { return };
+        exited.retain(|id| kernel.get_process_id(ThreadId(id.pid)) != *id);
         self.lock_table().evict_records(&exited);
     }
 }
@@ -81,7 +74,7 @@ struct ReadPass {
 /// Records and checks the base for one open file, on behalf of the process that opened it.
 pub(crate) struct BaseTracker {
     base_versions: Arc<BaseVersions>,
-    caller: Arc<Caller>,
+    process: ProcessId,
     file_id: FileId,
     path: BasePath,
     display_path: String,
@@ -104,7 +97,7 @@ impl BaseTracker {
         if is_first || is_whole {
             let mut table = self.base_versions.lock_table();
             table.record_read(
-                &self.caller,
+                self.process,
                 &self.path,
                 (self.file_id, content_id),
                 is_whole || size == 0,
@@ -120,8 +113,8 @@ impl BaseTracker {
     }
 
     /// Fails with `ESTALE` unless the process may save over the file, which has `content_id`.
-    pub(crate) fn check_save(&self, content_id: ContentId) -> Result<()> {
-        let save_base = self.base_versions.lock_table().find_base(&self.caller, &self.path, None);
+    fn check_contents(&self, content_id: ContentId) -> Result<()> {
+        let save_base = self.base_versions.lock_table().find_base(self.process, &self.path);
         if let Some(stale) =
             save_base.filter(|base| base.get_contents() != (self.file_id, content_id))
         {
@@ -134,41 +127,43 @@ impl BaseTracker {
         self.has_written.store(true, Ordering::Relaxed);
         Ok(())
     }
-
-    /// Like [`Self::check_save`], for a truncation to 0 bytes.
-    pub(crate) fn check_rewrite(&self, content_id: ContentId) -> Result<()> {
-        self.check_save(content_id)?;
-        self.base_versions.lock_table().record_writer(self.file_id, &self.caller, true);
-        Ok(())
-    }
 }
 
 impl Volume {
-    /// Returns the tracker for a descriptor of `node` that `thread_id` opens with `flags`.
-    pub(crate) async fn track_base(
+    /// Fails with `ESTALE` unless the process of `base` may begin a save in place.
+    pub(crate) async fn check_save(
+        &self,
+        node: &Node,
+        session: &Session,
+        base: &BaseTracker,
+    ) -> Result<()> {
+        self.check_name(node, &session.get_base()).await?;
+        base.check_contents(session.get_base().content_id)
+    }
+
+    /// Returns the tracker for a descriptor of `node` that `process` opens with `flags`.
+    pub(crate) fn track_base(
         &self,
         node: &Node,
         flags: OpenFlags,
-        thread_id: ThreadId,
+        process: ProcessId,
     ) -> BaseTracker {
         let (base_versions, file_id) = (self.write_back.base_versions.clone(), node.get_file_id());
         let (location, (read_pass, has_written)) = (node.get_location(), Default::default());
         let (path, display_path) = (self.build_base_path(&location), location.path);
-        let caller = Arc::new(Caller::from_thread(&*self.kernel, thread_id).await);
         let mut table = base_versions.lock_table();
-        if flags.acc_mode() != OpenAccMode::O_RDONLY {
-            table.record_writer(file_id, &caller, false);
-        } else if let Some(view) = node.file.get_newest_view()
+        if flags.acc_mode() == OpenAccMode::O_RDONLY
+            && let Some(view) = node.file.get_newest_view()
             && view.get_status().size == 0
         {
             // A program that finds a size of 0 may make no `read` call.
-            table.record_read(&caller, &path, (file_id, view.get_status().content_id), true);
+            table.record_read(process, &path, (file_id, view.get_status().content_id), true);
         }
         if table.is_over_limit() {
             let (base_versions, kernel) = (base_versions.clone(), self.kernel.clone());
-            tokio::spawn(async move { base_versions.evict_records(&*kernel).await });
+            tokio::spawn(async move { base_versions.evict_records(&*kernel) });
         }
         drop(table);
-        BaseTracker { base_versions, caller, file_id, path, display_path, read_pass, has_written }
+        BaseTracker { base_versions, process, file_id, path, display_path, read_pass, has_written }
     }
 }

@@ -8,16 +8,14 @@ use hashlink::{LinkedHashMap, LruCache};
 use parking_lot::Mutex;
 use truckee_client::{ContentId, FileId};
 
-use super::caller::{Caller, Reader};
 use super::path::BasePath;
 use crate::kernel::ProcessId;
 use crate::nodes::EntryKey;
 
 /// The pairs of a reader and a name, past which the table is cut to half.
 const MAX_RECORD_COUNT: usize = 1 << 18;
-/// The most recently written files whose writers are remembered.
-const MAX_WRITTEN_FILE_COUNT: usize = 1 << 14;
-const MAX_WRITERS_PER_FILE: usize = 8;
+/// The most recently removed names whose bases are remembered.
+const MAX_REMOVED_ENTRY_COUNT: usize = 1 << 14;
 /// The most recently read bases of one file that follow this mount's changes.
 const MAX_BASES_PER_FILE: usize = 16;
 
@@ -33,9 +31,6 @@ struct Base {
 
 struct Record {
     base: Arc<Base>,
-    /// The saver that a record of [`Reader::Descendants`] has refused. Such a record does not prove
-    /// that a descendant has received the contents, so it refuses no second one.
-    refused_saver: Option<ProcessId>,
     /// Whether the reader has loaded the whole file and has not been refused since. A read of only a
     /// part of other contents then does not replace the record.
     is_whole: bool,
@@ -46,7 +41,6 @@ struct Record {
 /// The record that applies to one save.
 pub(crate) struct SaveBase {
     pub(super) saver: ProcessId,
-    reader: Reader,
     key: EntryKey,
     base: Arc<Base>,
 }
@@ -59,13 +53,11 @@ impl SaveBase {
 
 pub(crate) struct BaseTable {
     /// Each reader's records, the least recently read first.
-    records: BTreeMap<Reader, LinkedHashMap<EntryKey, Record>>,
+    records: BTreeMap<ProcessId, LinkedHashMap<EntryKey, Record>>,
     record_count: usize,
     by_file: BTreeMap<FileId, Vec<Weak<Base>>>,
     /// The bases that were current when this mount removed their name.
     by_removed_entry: LruCache<EntryKey, Vec<Weak<Base>>>,
-    /// The processes that opened each file for writing since its last truncation, the newest first.
-    writers: LruCache<FileId, Vec<Arc<Caller>>>,
     /// How often this mount has created or renamed a directory.
     placement_count: u64,
     /// That count after the last such change to each directory.
@@ -80,8 +72,7 @@ impl BaseTable {
             placement_count: 0,
             placements: LruCache::new(MAX_RECORD_COUNT),
             by_file: BTreeMap::new(),
-            by_removed_entry: LruCache::new(MAX_WRITTEN_FILE_COUNT),
-            writers: LruCache::new(MAX_WRITTEN_FILE_COUNT),
+            by_removed_entry: LruCache::new(MAX_REMOVED_ENTRY_COUNT),
         }
     }
 
@@ -109,7 +100,7 @@ impl BaseTable {
 
     pub(super) fn record_read(
         &mut self,
-        caller: &Caller,
+        reader: ProcessId,
         path: &BasePath,
         contents: Contents,
         is_whole: bool,
@@ -118,24 +109,20 @@ impl BaseTable {
         let base = self.list_bases(contents).find(|base| base.entry == *entry);
         let base = base
             .unwrap_or_else(|| Arc::new(Base { entry: entry.clone(), contents: contents.into() }));
-        for reader in caller.list_recipients() {
-            let loaded_contents = (self.find_path_record(reader, path))
-                .filter(|(_, record)| record.is_whole)
-                .map(|(_, record)| *record.base.contents.lock());
-            if !is_whole && loaded_contents.is_some_and(|loaded| loaded != contents) {
-                continue;
-            }
-            for key in path.list_read_keys() {
-                let record = Record {
-                    base: base.clone(),
-                    refused_saver: None,
-                    is_whole: (is_whole || loaded_contents.is_some())
-                        && contents.1 != ContentId::EMPTY,
-                    placement_count: self.placement_count,
-                };
-                let previous = self.records.entry(reader).or_default().insert(key.clone(), record);
-                self.record_count += usize::from(previous.is_none());
-            }
+        let loaded_contents = (self.find_path_record(reader, path))
+            .filter(|(_, record)| record.is_whole)
+            .map(|(_, record)| *record.base.contents.lock());
+        if !is_whole && loaded_contents.is_some_and(|loaded| loaded != contents) {
+            return;
+        }
+        for key in path.list_read_keys() {
+            let record = Record {
+                base: base.clone(),
+                is_whole: (is_whole || loaded_contents.is_some()) && contents.1 != ContentId::EMPTY,
+                placement_count: self.placement_count,
+            };
+            let previous = self.records.entry(reader).or_default().insert(key.clone(), record);
+            self.record_count += usize::from(previous.is_none());
         }
         self.index_base(contents.0, Arc::downgrade(&base));
     }
@@ -174,33 +161,6 @@ impl BaseTable {
         }
     }
 
-    pub(super) fn record_writer(&mut self, file_id: FileId, caller: &Arc<Caller>, truncates: bool) {
-        let mut writers = self.writers.remove(&file_id).filter(|_| !truncates).unwrap_or_default();
-        writers.retain(|writer| writer.get_process_id() != caller.get_process_id());
-        writers.truncate(MAX_WRITERS_PER_FILE - 1);
-        writers.insert(0, caller.clone());
-        self.writers.insert(file_id, writers);
-    }
-
-    /// Records that `file_id` was derived from `replaced_id`, as in `cp f t; sed -i t; mv t f`.
-    pub(crate) fn inherit_writers(&mut self, file_id: FileId, replaced_id: FileId) {
-        let inherited = self.writers.remove(&replaced_id).unwrap_or_default();
-        if let Some(writers) = self.writers.get_mut(&file_id) {
-            writers.extend(inherited);
-            // The oldest writer is the one that has read the original.
-            writers.drain(..writers.len().saturating_sub(MAX_WRITERS_PER_FILE));
-        }
-    }
-
-    /// Forgets the writers of `file_id` that have a base at `path`, which the file is leaving. Their
-    /// save is complete, so moving the file back does not repeat it.
-    pub(crate) fn forget_savers(&mut self, file_id: FileId, path: &BasePath) {
-        if let Some(mut writers) = self.writers.remove(&file_id) {
-            writers.retain(|writer| self.find_base(writer, path, None).is_none());
-            self.writers.insert(file_id, writers);
-        }
-    }
-
     /// Records that this mount has created or renamed `directory_id`.
     pub(crate) fn record_placement(&mut self, directory_id: FileId) {
         self.placement_count += 1;
@@ -211,7 +171,7 @@ impl BaseTable {
     /// until another client replaced a directory on it.
     fn find_path_record<'a>(
         &self,
-        reader: Reader,
+        reader: ProcessId,
         path: &'a BasePath,
     ) -> Option<(&'a EntryKey, &Record)> {
         let (records, mut last_placement) = (self.records.get(&reader)?, 0);
@@ -230,38 +190,19 @@ impl BaseTable {
     }
 
     fn find_record(&mut self, save_base: &SaveBase) -> Option<&mut Record> {
-        self.records.get_mut(&save_base.reader)?.get_mut(&save_base.key)
+        self.records.get_mut(&save_base.saver)?.get_mut(&save_base.key)
     }
 
-    /// Returns the base of a save by `caller` at `path`. If `caller` has none, and the save
-    /// renames the file `source_id`, it is that of a process that wrote this file.
-    pub(crate) fn find_base(
-        &self,
-        caller: &Caller,
-        path: &BasePath,
-        source_id: Option<FileId>,
-    ) -> Option<SaveBase> {
-        let writers = source_id.and_then(|file_id| self.writers.peek(&file_id));
-        let mut savers =
-            std::iter::once(caller).chain(writers.into_iter().flatten().map(Arc::as_ref));
-        savers.find_map(|caller| {
-            let saver = caller.get_process_id();
-            caller.list_sources().find_map(|reader| {
-                let (key, record) = self.find_path_record(reader, path)?;
-                (reader.get_process_id() == saver
-                    || record.refused_saver.is_none_or(|id| id == saver))
-                .then(|| SaveBase { saver, reader, key: key.clone(), base: record.base.clone() })
-            })
-        })
+    /// Returns the base of a save by `saver` at `path`.
+    pub(crate) fn find_base(&self, saver: ProcessId, path: &BasePath) -> Option<SaveBase> {
+        let (key, record) = self.find_path_record(saver, path)?;
+        Some(SaveBase { saver, key: key.clone(), base: record.base.clone() })
     }
 
     pub(super) fn record_refusal(&mut self, save_base: &SaveBase) {
         let Some(record) = self.find_record(save_base) else { return };
         // Otherwise a program that reloads only the parts that it needs could never save again.
         record.is_whole = false;
-        if matches!(save_base.reader, Reader::Descendants(..)) {
-            record.refused_saver = Some(save_base.saver);
-        }
     }
 
     pub(super) fn is_over_limit(&self) -> bool {
@@ -270,17 +211,15 @@ impl BaseTable {
 
     /// Returns the processes that have records, if there are too many records.
     pub(super) fn list_eviction_candidates(&self) -> Option<BTreeSet<ProcessId>> {
-        self.is_over_limit()
-            .then(|| self.records.keys().map(|reader| reader.get_process_id()).collect())
+        self.is_over_limit().then(|| self.records.keys().copied().collect())
     }
 
     /// Cuts the table to half its limit. The records of `exited` processes go first, the oldest
     /// process first. Then the readers with the most records lose their oldest, so that a scan of
     /// many files evicts nothing of an editor.
     pub(super) fn evict_records(&mut self, exited: &BTreeSet<ProcessId>) {
-        let mut readers: Vec<_> = self.records.keys().copied().collect();
-        readers.retain(|reader| exited.contains(&reader.get_process_id()));
-        readers.sort_by_key(|reader| Reverse(reader.get_process_id().start_time));
+        let mut readers: Vec<_> = exited.iter().copied().collect();
+        readers.sort_by_key(|reader| Reverse(reader.generation));
         let mut max_per_reader = MAX_RECORD_COUNT;
         while self.record_count > MAX_RECORD_COUNT / 2 {
             if let Some(records) = readers.pop().and_then(|reader| self.records.remove(&reader)) {

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use fuser::Errno;
 use truckee_client::Error;
 
 use super::batch::{Batch, BatchKind};
@@ -15,7 +14,7 @@ use super::{FlushScope, Session, WriteRequest};
 use crate::errno::Result;
 
 impl Session {
-    /// Serves the first request of an append. Returns `false` if it remains to be buffered. The
+    /// Serves an append. Returns `false` if it remains to be buffered. The
     /// caller holds `writer`.
     pub(super) async fn begin_append(self: &Arc<Self>, request: &WriteRequest) -> Result<bool> {
         self.verify_leases_for_write().await;
@@ -28,36 +27,10 @@ impl Session {
         }
         match self.flush_changes(FlushScope::Ready).await {
             // In an outage a synchronous append joins the earlier ones, for the next `fsync`.
-            Err(failure) if failure.0 == Errno::EIO && request.is_synchronous => Ok(false),
+            Err(failure) if failure.0 == fuser::Errno::EIO && request.is_synchronous => Ok(false),
             Err(failure) => Err(failure),
-            Ok(()) if request.may_continue() => self.wait_for_other_leases().await.map(|()| false),
             Ok(()) => self.commit_append(request).await,
         }
-    }
-
-    /// Commits an append whose requests were buffered, unless the mount has the exclusive lease.
-    pub(super) async fn finish_append(&self) -> Result<()> {
-        if self.state.lock().exclusive_lease.is_some() {
-            return Ok(());
-        }
-        match self.flush_changes(FlushScope::Ready).await {
-            // The append stays buffered, so its caller must not repeat it.
-            Err(failure) if [Errno::EIO, Errno::EBUSY].contains(&failure.0) => Ok(()),
-            result => result,
-        }
-    }
-
-    async fn wait_for_other_leases(&self) -> Result<()> {
-        let (file, mut poller) = (self.state.lock().file.clone(), LeasePoller::for_write());
-        // An outage is reported by the commit.
-        while let Some(holder) =
-            file.list_leases().await.into_iter().flatten().find(|holder| !holder.is_own)
-        {
-            if !poller.wait_for_retry().await {
-                return Err(self.report_refusal("append to", Error::Leased { holder }));
-            }
-        }
-        Ok(())
     }
 
     /// Commits `request` by itself. Its batch enters the queue only in an outage, so readers never
@@ -85,14 +58,16 @@ impl Session {
                 }
                 Err(error) => error,
             };
-            if error.is_transient() {
+            if matches!(error, Error::Indeterminate { .. })
+                || (error.is_transient() && request.is_synchronous)
+            {
                 let failure = self.record_delay(&mut committer, &error);
                 let state = &mut *self.state.lock();
                 (batch.is_sealed, batch.memory) = (true, Some(memory));
                 state.queue.batches.push_front(batch);
                 state.queue.rebase_appends(state.base.size);
                 self.start_background_task(state)?;
-                return if request.is_synchronous { Err(failure) } else { Ok(true) };
+                return Err(failure);
             }
             drop(committer);
             if !(matches!(error, Error::Leased { .. }) && poller.wait_for_retry().await) {

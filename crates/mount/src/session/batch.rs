@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use crate::attribute_change::AttributeChange;
 use crate::changes::ChangeSet;
 use crate::errno::Result;
-use crate::kernel::{IoCounters, ThreadId};
+use crate::kernel::ThreadId;
 
 /// The batches that wait for the grid, past which a write waits too.
 const MAX_READY_COUNT: usize = 2;
@@ -36,23 +36,9 @@ pub(super) struct Rewrite {
     /// The descriptor that truncated the file.
     pub(super) handle: FileHandle,
     /// The processes that have truncated or written.
-    pub(super) processes: BTreeSet<Option<u32>>,
+    pub(super) processes: BTreeSet<u32>,
     /// The last thread whose process was added.
     pub(super) last_thread: ThreadId,
-}
-
-/// A `write` call of which more requests may follow.
-#[derive(Clone, Copy)]
-pub(super) struct PartialWrite {
-    pub(super) handle: FileHandle,
-    pub(super) thread: ThreadId,
-    /// The thread's counters during the call.
-    pub(super) counters: Option<IoCounters>,
-    /// The kernel's offset of the next request.
-    pub(super) next_offset: u64,
-    /// Whether the call is known to be longer.
-    pub(super) is_certain: bool,
-    pub(super) reply_time: Instant,
 }
 
 /// The changes of one future version.
@@ -66,7 +52,8 @@ pub(super) struct Batch {
     /// Whether a commit of the batch has begun, after which it takes no further change.
     pub(super) is_sealed: bool,
     pub(super) rewrite: Option<Rewrite>,
-    pub(super) partial_write: Option<PartialWrite>,
+    /// When the series of maximal requests began with which the batch ends.
+    pub(super) partial_write: Option<Instant>,
     pub(super) memory: Option<OwnedSemaphorePermit>,
     waiters: Vec<oneshot::Sender<Result<()>>>,
 }

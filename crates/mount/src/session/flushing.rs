@@ -5,28 +5,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, FileHandle};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::Session;
-use super::batch::{Batch, PartialWrite};
+use super::batch::Batch;
 use super::leasing::LeasePoller;
-use super::local_disk::run_disk_operation;
-use super::state::State;
+use super::state::{Descriptor, State};
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 
 /// How long changes wait for a background commit, and the pause between failed attempts.
 const COMMIT_DELAY: Duration = Duration::from_secs(1);
-/// A `write` call counts as complete if no request has continued it for this long.
+/// How long a series of maximal requests can delay its background commit.
 const PARTIAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
-const SAMPLE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Which of the buffered changes a flush covers.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum FlushScope {
-    /// All but an unfinished rewrite or `write` call.
+    /// All but an unfinished rewrite.
     Ready,
-    /// All. It ends a rewrite, and waits for the end of a `write` call.
+    /// All. It ends a rewrite.
     All,
 }
 
@@ -46,15 +44,10 @@ impl Session {
                 () = self.commit_due.notified() => {}
                 () = sleep(COMMIT_DELAY) => {}
             }
-            self.end_finished_call().await;
+            self.complete_batch(|batch| {
+                batch.partial_write.is_some_and(|time| time.elapsed() > PARTIAL_WRITE_TIMEOUT)
+            });
             if let Ok(_writer) = self.writer.try_lock() {
-                self.complete_batch(|batch| {
-                    let partial_write = batch.partial_write;
-                    partial_write.is_some_and(|write| {
-                        write.reply_time.elapsed() > PARTIAL_WRITE_TIMEOUT
-                            && !self.is_in_call(&write)
-                    })
-                });
                 // After a failure the data stays in memory, and the next write reports it.
                 _ = self.spill_if_needed().await;
             }
@@ -69,35 +62,8 @@ impl Session {
         }
     }
 
-    /// Ends the partial write if the counters of its thread show that the call has returned.
-    pub(crate) async fn end_finished_call(&self) {
-        let write = self.state.lock().queue.find_incomplete().and_then(|batch| batch.partial_write);
-        let Some(write) = write.filter(|write| write.counters.is_some()) else { return };
-        // The sample waits for an `execve` in that process, which may be closing a file of the mount.
-        let kernel = self.write_back.kernel.clone();
-        let sample = run_disk_operation(move || Ok(kernel.get_io_counters(write.thread)));
-        if !matches!(timeout(SAMPLE_TIMEOUT, sample).await, Ok(Ok(current)) if current != write.counters)
-        {
-            return;
-        }
-        if let Ok(_writer) = self.writer.try_lock() {
-            self.complete_batch(|batch| {
-                batch.partial_write.is_some_and(|last| {
-                    (last.thread, last.counters) == (write.thread, write.counters)
-                })
-            });
-        }
-    }
-
-    fn is_in_call(&self, write: &PartialWrite) -> bool {
-        write.is_certain && self.write_back.kernel.get_call_length(write.thread).is_some()
-    }
-
     /// An unfinished rewrite is not committed, because that would destroy the old contents.
     async fn commit_at_shutdown(&self) {
-        self.complete_batch(|batch| {
-            batch.partial_write.is_some_and(|write| !self.is_in_call(&write))
-        });
         let result = self.flush_changes(FlushScope::Ready).await;
         let committer = &mut *self.committer.lock().await;
         let is_empty = self.state.lock().queue.is_empty();
@@ -110,7 +76,7 @@ impl Session {
     }
 
     /// Calls `update` on the incomplete batch, if there is one. It returns whether the batch's
-    /// partial write has ended. The caller holds `writer`.
+    /// partial write has ended.
     fn complete_batch(&self, update: impl FnOnce(&mut Batch) -> bool) {
         let queue = &mut self.state.lock().queue;
         if queue.find_incomplete().is_some_and(update) {
@@ -134,7 +100,7 @@ impl Session {
     /// Returns once the grid has acknowledged each change in `scope` that was buffered before the
     /// call. After `EIO` or `EBUSY` the changes stay buffered, and the background task goes on.
     pub(crate) async fn flush_changes(&self, scope: FlushScope) -> Result<()> {
-        self.end_finished_call().await;
+        self.complete_batch(|_| true);
         if scope == FlushScope::All {
             self.lock_and_complete_batch(|batch| {
                 batch.rewrite = None;
@@ -188,53 +154,33 @@ impl Session {
 
     /// Serves `fsync`, which covers the writes through every descriptor of the file.
     pub(crate) async fn sync_descriptor(&self, handle: FileHandle) -> Result<()> {
-        // The kernel holds the inode's lock during `fsync`, so no `write` call is in progress.
-        self.lock_and_complete_batch(|_| true).await;
         self.flush_changes(FlushScope::All).await?;
         self.state.lock().check_writer(handle)
     }
 
     /// Serves a `close` of `handle`, which can write, by `caller`.
-    ///
-    /// Two kinds of `close` do not end a rewrite: that of a process which has only inherited the
-    /// descriptor, and that of a shell which has just duplicated it for a redirection.
     pub(crate) async fn close_descriptor(
         &self,
         handle: FileHandle,
         caller: ThreadId,
     ) -> Result<()> {
-        if self.has_incomplete_batch() {
-            let kernel = &self.write_back.kernel;
-            let (process, is_redirection) =
-                (kernel.find_pid(caller), self.is_redirection(handle, caller));
-            self.lock_and_complete_batch(|batch| {
-                let ends_rewrite = batch.writers.contains(&handle) && !is_redirection;
-                batch
-                    .rewrite
-                    .take_if(|rewrite| ends_rewrite && rewrite.processes.contains(&process));
-                batch.partial_write.is_some_and(|write| {
-                    write.handle == handle && kernel.find_pid(write.thread).or(process) == process
-                })
-            })
-            .await;
-        }
-        self.flush_changes(FlushScope::Ready).await?;
+        let process = self.write_back.kernel.get_process_id(caller);
+        let record_close = |it: &mut Descriptor| it.is_closed_by_opener |= it.process == process;
+        self.state.lock().get_descriptor(handle).map(record_close)?;
+        self.acknowledge_writes(handle, process.pid).await?;
         self.state.lock().get_descriptor(handle)?.check_health()
     }
 
-    /// Returns whether the file is empty, and `caller` keeps a duplicate of `handle` open.
-    fn is_redirection(&self, handle: FileHandle, caller: ThreadId) -> bool {
-        let (kernel, state) = (&self.write_back.kernel, self.state.lock());
-        let Some(closed) = state.descriptors.get(&handle).filter(|_| state.get_size() == 0) else {
-            return false;
-        };
-        let has_other_writer = state.descriptors.iter().any(|(other_handle, other)| {
-            *other_handle != handle
-                && other.can_write
-                && other.close_time.is_none()
-                && other.process == closed.process
-        });
-        !has_other_writer && kernel.has_writable_descriptor(caller, closed.inode)
+    /// Commits the ready changes, and the rewrite if process `pid` takes part in it through `handle`.
+    pub(super) async fn acknowledge_writes(&self, handle: FileHandle, pid: u32) -> Result<()> {
+        let is_opener = self.state.lock().get_descriptor(handle)?.process.pid == pid;
+        self.lock_and_complete_batch(|batch| {
+            let is_writer = batch.writers.contains(&handle);
+            batch.rewrite.take_if(|it| is_writer && (is_opener || it.processes.contains(&pid)));
+            false
+        })
+        .await;
+        self.flush_changes(FlushScope::Ready).await
     }
 
     /// Forgets `handle`, and releases the locks and leases that only it needed.
@@ -244,7 +190,7 @@ impl Session {
         self.state.lock().remove_descriptor(handle);
         self.lock_and_complete_batch(|batch| {
             batch.rewrite.take_if(|rewrite| rewrite.handle == handle);
-            batch.partial_write.is_some_and(|write| write.handle == handle)
+            false
         })
         .await;
         if self.state.lock().queue.batches.iter().any(|batch| batch.writers.contains(&handle)) {

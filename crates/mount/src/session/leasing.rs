@@ -11,7 +11,6 @@ use super::Session;
 use super::committer::Committer;
 use super::state::{Revision, State};
 use crate::errno::{Failure, Result};
-use crate::kernel::ThreadId;
 
 /// How long a write waits for another client's lease before it fails with `EBUSY`.
 pub(super) const WRITE_LEASE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -170,11 +169,12 @@ impl Session {
                 if let Some(lease) = state.exclusive_lease.clone().or(lease.take()) {
                     return Self::claim_lease(state, handle, lease, replaces_contents, is_queued);
                 }
-                let process = state.get_descriptor(handle)?.process.filter(|_| state.base.size > 0);
+                let process =
+                    Some(state.get_descriptor(handle)?.process).filter(|_| state.base.size > 0);
                 (state.file.clone(), state.path.clone(), process)
             };
-            if let Some(pid) = overwriter {
-                Box::pin(self.write_back.check_lost_locks(ThreadId(pid), &path)).await?;
+            if let Some(process) = overwriter {
+                Box::pin(self.write_back.check_lost_locks(process, &path)).await?;
             }
             let (start_time, mode) = (Instant::now(), LeaseMode::Exclusive);
             let acquire = async {

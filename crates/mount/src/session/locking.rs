@@ -12,7 +12,6 @@ use truckee_client::{Lease, LeaseMode};
 use super::state::{Revision, State};
 use super::{FlushScope, Session};
 use crate::errno::Result;
-use crate::kernel::ThreadId;
 use crate::lock_table::{HeldLock, LockKind, LockRequest, LockTable, MAX_LOCK_COUNT};
 
 /// How long a request that must not block waits for a holder that may already have closed its
@@ -73,9 +72,12 @@ impl Session {
         // As in Linux, an upgrade of a `flock` removes the lock first, so two upgrades cannot deadlock.
         if is_conversion || request.lock_type == LockType::Unlock {
             self.write_back.lock_waits.end_waits(request.owner, self.file_id);
+            let holder = (self.state.lock().locks.list_locks().iter())
+                .find_map(|held| (held.lock.owner == request.owner).then_some(held.lock.pid));
             self.remove_locks(|locks| locks.remove_range(&request)).await?;
             if !is_conversion {
-                return Ok(());
+                let Some(pid) = holder else { return Ok(()) };
+                return self.acknowledge_writes(handle, pid).await;
             }
         }
         let lease_mode = self.state.lock().choose_lease_mode(handle, request.lock_type)?;
@@ -102,7 +104,7 @@ impl Session {
         }
         // The new lock may have replaced a stronger one.
         self.locks_changed.notify_waiters();
-        self.refresh_descriptors(handle, ThreadId(request.pid));
+        self.refresh_descriptors(handle, request.pid);
         self.refresh_mappings().await;
         if lease_mode == LeaseMode::Shared && self.state.lock().exclusive_lease.is_some() {
             self.release_unused_leases().await;
@@ -138,15 +140,12 @@ impl Session {
     }
 
     /// Bases `handle`, and the other descriptors of the process that locked it, on the newest version.
-    fn refresh_descriptors(&self, handle: FileHandle, caller: ThreadId) {
+    fn refresh_descriptors(&self, handle: FileHandle, pid: u32) {
         let state = &mut *self.state.lock();
         let (base, lineage_start) = (Revision::from(&state.base), state.lineage_start.version);
-        let mut process = None;
         for (other_handle, descriptor) in &mut state.descriptors {
-            let mut get_process =
-                || *process.get_or_insert_with(|| self.write_back.kernel.find_pid(caller));
             if (descriptor.is_refused || descriptor.base.version < lineage_start)
-                && (*other_handle == handle || descriptor.process == get_process())
+                && (*other_handle == handle || descriptor.process.pid == pid)
             {
                 descriptor.reset_base(base);
             }
@@ -203,7 +202,7 @@ impl Session {
         self.verify_leases_for_write().await;
         let state = self.state.lock();
         let locks = state.locks.list_locks().iter().filter(|_| state.are_locks_lost);
-        let find_opener = |held: &HeldLock| state.descriptors.get(&held.handle)?.process;
+        let find_opener = |held: &HeldLock| Some(state.descriptors.get(&held.handle)?.process.pid);
         locks.flat_map(|held| [Some(held.lock.pid), find_opener(held)]).flatten().collect()
     }
 

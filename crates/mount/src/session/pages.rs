@@ -31,6 +31,8 @@ const MAX_SHORT_READ_WAIT: Duration = Duration::from_secs(5);
 const SHORT_READ_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The kernel raises the size at once, but may then wait for the very read that is being served.
 const EXTENSION_TIMEOUT: Duration = Duration::from_millis(50);
+/// How long a reply may stay in flight to its thread, and then displace a newer one.
+const MAX_REPLY_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) struct CachedPages {
     revision: Revision,
@@ -103,6 +105,14 @@ impl State {
     fn can_keep_pages(&self, inode: INodeNo) -> bool {
         self.list_descriptors(inode)
             .all(|descriptor| !descriptor.can_write && !descriptor.has_locked)
+    }
+
+    /// Returns whether `inode` keeps the pages of a version other than the newest, or than one with
+    /// `size`.
+    fn keeps_other_version(&self, inode: INodeNo, size: u64) -> bool {
+        let has_other_size = self.pages.get(&inode).is_some_and(|it| it.revision.size != size);
+        self.can_keep_pages(inode)
+            && (self.has_stale_pages(inode) || (has_other_size && !self.is_changing()))
     }
 
     /// Records a page read, and returns whether it repeats the descriptor's first. The kernel has
@@ -267,8 +277,13 @@ impl Session {
 
     /// Serves a lookup that has found `inode` with `size`. Returns whether it must get a new inode.
     pub(crate) fn detach_stale_inode(self: &Arc<Self>, inode: INodeNo, size: u64) -> bool {
-        let keeps_pages = self.keep_other_version(inode, size, false);
-        self.state.lock().detached_inodes.extend(keeps_pages.then_some(inode));
+        let state = &mut *self.state.lock();
+        let keeps_pages = state.keeps_other_version(inode, size);
+        if keeps_pages {
+            state.detached_inodes.insert(inode);
+        } else if state.has_stale_pages(inode) {
+            self.drop_pages_in_background(state, inode);
+        }
         keeps_pages
     }
 
@@ -280,15 +295,52 @@ impl Session {
         }
     }
 
-    /// Prepares a reply with the `size` of `inode`, for an `lseek` if `is_seek`. If threads still read
-    /// pages of another version, the kernel passes the reply on without adopting it.
+    /// Prepares a reply to `caller` with the `size` of `inode`, for an `lseek` if `is_seek`. If other
+    /// threads still read pages of another version, the kernel passes the reply on without adopting it.
     pub(crate) async fn prepare_size_reply(
-        self: &Arc<Self>,
+        &self,
         inode: INodeNo,
         size: u64,
+        caller: ThreadId,
         is_seek: bool,
     ) -> Result<()> {
-        if self.keep_other_version(inode, size, is_seek) {
+        let (file, old_sizes, is_contended) = {
+            let state = &mut *self.state.lock();
+            state.size_replies.retain(|it| it.0 != caller && it.1.elapsed() < MAX_REPLY_DELAY);
+            state.size_replies.truncate(1);
+            state.size_replies.insert(0, (caller, Instant::now()));
+            let mut old_sizes: Vec<_> =
+                state.pages.iter().map(|(inode, pages)| (*inode, pages.revision.size)).collect();
+            let inodes = state.remove_pages(|state, descriptor| {
+                let (is_target, other) = (descriptor.inode == inode, descriptor.inode);
+                // The caller's previous copy may not have been released yet.
+                let is_closing =
+                    descriptor.close_time.is_some_and(|time| time.elapsed() < RELEASE_DELAY);
+                let is_reader = descriptor.first_page_read.is_some_and(|it| it.0 == caller)
+                    && (is_target || caller != ThreadId::UNMAPPED)
+                    && !(is_closing && state.list_descriptors(other).count() > 1);
+                let needs_latest = is_seek
+                    || !state.can_keep_pages(other)
+                    || state.list_descriptors(other).all(|it| it.thread == caller);
+                state.has_stale_pages(other) && (is_reader || (is_target && needs_latest))
+            });
+            old_sizes.retain(|(inode, _)| inodes.contains(inode));
+            (state.file.clone(), old_sizes, state.size_replies.len() > 1)
+        };
+        for (stale_inode, old_size) in old_sizes {
+            // A notification would discard this reply, whose new size makes the kernel drop the pages.
+            if stale_inode == inode && old_size != size && !is_contended {
+                continue;
+            }
+            if old_size < size
+                && let Some(last_byte) = file.read(size - 1, 1).await?.data.first()
+            {
+                let extension = self.write_back.kernel.extend_size(stale_inode, size, *last_byte);
+                extension.await.map_err(Errno::from)?;
+            }
+            self.invalidate_inodes([stale_inode]).await;
+        }
+        if !is_seek && self.state.lock().keeps_other_version(inode, size) {
             self.wait_for_short_reads().await;
             self.write_back.kernel.invalidate_attributes(inode).map_err(Errno::from)?;
         }
@@ -321,40 +373,6 @@ impl Session {
 
     pub(crate) fn has_pages(&self, inode: INodeNo) -> bool {
         self.state.lock().pages.contains_key(&inode)
-    }
-
-    /// Drops the stale pages that `caller` has been reading, through any inode of the file. It has
-    /// asked for the attributes, so it is not in the middle of a copy.
-    pub(crate) async fn refresh_caller_pages(&self, caller: ThreadId) {
-        let inodes = self.state.lock().remove_pages(|state, descriptor| {
-            // The caller's previous copy may not have been released yet.
-            let is_closing =
-                descriptor.close_time.is_some_and(|time| time.elapsed() < RELEASE_DELAY);
-            descriptor.first_page_read.is_some_and(|(thread, _)| thread == caller)
-                && !(is_closing && state.list_descriptors(descriptor.inode).count() > 1)
-                && state.has_stale_pages(descriptor.inode)
-                && state.can_keep_pages(descriptor.inode)
-        });
-        self.invalidate_inodes(inodes).await;
-    }
-
-    /// Returns whether `inode` keeps the pages of a version other than the newest, or than one with
-    /// `size`. It drops stale pages that it cannot keep.
-    fn keep_other_version(self: &Arc<Self>, inode: INodeNo, size: u64, is_seek: bool) -> bool {
-        let state = &mut *self.state.lock();
-        if !state.has_stale_pages(inode) {
-            let has_other_size =
-                state.pages.get(&inode).is_some_and(|pages| pages.revision.size != size);
-            return has_other_size
-                && !is_seek
-                && !state.is_changing()
-                && state.can_keep_pages(inode);
-        }
-        let keeps_pages = state.can_keep_pages(inode) && !is_seek;
-        if !keeps_pages {
-            self.drop_pages_in_background(state, inode);
-        }
-        keeps_pages
     }
 
     /// Drops the stale pages of `inode`, which has just been opened, unless it has only readers.

@@ -12,7 +12,7 @@ use truckee_directory::Attributes;
 use super::batch::BatchQueue;
 use super::pages::CachedPages;
 use crate::errno::{Failure, Result};
-use crate::kernel::ThreadId;
+use crate::kernel::{ProcessId, ThreadId};
 use crate::lock_table::LockTable;
 
 /// The contents of one version.
@@ -39,8 +39,9 @@ impl Revision {
 /// One open file description.
 pub(crate) struct Descriptor {
     pub(super) inode: INodeNo,
-    /// The process that opened it, if it can write.
-    pub(super) process: Option<u32>,
+    /// The thread and the process that opened it.
+    pub(super) thread: ThreadId,
+    pub(super) process: ProcessId,
     pub(super) can_read: bool,
     pub(super) can_write: bool,
     /// The contents on which its writes are based.
@@ -54,6 +55,7 @@ pub(crate) struct Descriptor {
     /// Whether it has written outside any lock, and keeps the exclusive lease until it is closed.
     pub(super) holds_lease: bool,
     pub(super) has_locked: bool,
+    pub(super) is_closed_by_opener: bool,
     /// When a process last closed it. The kernel reports the last close only some time afterwards.
     pub(super) close_time: Option<Instant>,
     /// The oldest contents that a mapping of it may have shown.
@@ -65,12 +67,13 @@ pub(crate) struct Descriptor {
 impl Descriptor {
     pub(crate) fn new(
         inode: INodeNo,
-        process: Option<u32>,
+        (thread, process): (ThreadId, ProcessId),
         access: OpenAccMode,
         status: &FileStatus,
     ) -> Self {
         Self {
             inode,
+            thread,
             process,
             can_read: access != OpenAccMode::O_WRONLY,
             can_write: access != OpenAccMode::O_RDONLY,
@@ -80,6 +83,7 @@ impl Descriptor {
             failure: None,
             holds_lease: false,
             has_locked: false,
+            is_closed_by_opener: false,
             close_time: None,
             mapped_base: None,
             first_page_read: None,
@@ -128,6 +132,8 @@ pub(super) struct State {
     pub(super) pages: BTreeMap<INodeNo, CachedPages>,
     /// The inodes that lookups no longer return, whose pages miss this mount's writes too.
     pub(super) detached_inodes: BTreeSet<INodeNo>,
+    /// The last replies with attributes to two different threads, the newest first.
+    pub(super) size_replies: Vec<(ThreadId, Instant)>,
 }
 
 impl State {
@@ -148,6 +154,7 @@ impl State {
             are_locks_lost: false,
             pages: BTreeMap::new(),
             detached_inodes: BTreeSet::new(),
+            size_replies: Vec::new(),
         }
     }
 

@@ -4,21 +4,20 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{Errno, FileHandle};
+use fuser::{Errno, FileHandle, LockType};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use truckee_client::FileStatus;
 
-use super::batch::{Batch, BatchKind, PartialWrite, Rewrite};
+use super::batch::{Batch, BatchKind, Rewrite};
 use super::local_disk::run_disk_operation;
 use super::state::State;
 use super::{FlushScope, Session};
 use crate::attribute_change::AttributeChange;
 use crate::attributes::check_file_size;
-use crate::calls::{Continuation, MAX_WRITE_BYTES};
 use crate::changes::ChangeSet;
 use crate::errno::Result;
-use crate::kernel::{IoCounters, ThreadId};
+use crate::kernel::{MAX_REQUEST_BYTES, ThreadId, is_maximal_request};
 
 /// The separate ranges of a rewrite, past which its writes fail with `ENOSPC`.
 const MAX_REWRITE_EXTENT_COUNT: usize = 1 << 20;
@@ -41,18 +40,12 @@ pub(crate) struct WriteRequest {
     /// For an append, it comes from a size that may be stale.
     pub(crate) offset: u64,
     pub(crate) data: Bytes,
-    pub(crate) continuation: Continuation,
-    pub(crate) counters: Option<IoCounters>,
     pub(crate) is_append: bool,
     pub(crate) is_synchronous: bool,
     pub(crate) drops_privileges: bool,
 }
 
 impl WriteRequest {
-    pub(super) fn may_continue(&self) -> bool {
-        self.continuation != Continuation::None
-    }
-
     /// Adds the data to `batch`, and makes the batch at least of `kind`.
     pub(super) fn extend_batch(&self, batch: &mut Batch, kind: BatchKind) -> Result<()> {
         let offset = if self.is_append { batch.changes.get_size() } else { self.offset };
@@ -122,9 +115,9 @@ impl Session {
 
     /// Returns the changes of the incomplete batch, if they must leave memory.
     fn find_changes_to_spill(&self, state: &mut State) -> Option<Arc<ChangeSet>> {
-        let changes = &state.queue.find_incomplete()?.changes;
+        let changes = &state.queue.find_incomplete().filter(|it| it.rewrite.is_some())?.changes;
         let is_under_pressure =
-            changes.get_byte_count() >= MAX_WRITE_BYTES && self.write_back.is_memory_low();
+            changes.get_byte_count() >= MAX_REQUEST_BYTES && self.write_back.is_memory_low();
         (changes.is_memory_full() || is_under_pressure).then(|| changes.clone())
     }
 
@@ -178,36 +171,25 @@ impl Session {
         Err(Errno::ENOSPC.into())
     }
 
-    /// Returns whether `request` continues the partial write, which it otherwise ends.
-    fn continue_call(&self, request: &WriteRequest) -> bool {
-        let queue = &mut self.state.lock().queue;
-        let partial_write = queue.find_incomplete().and_then(|batch| batch.partial_write);
-        let is_continued = partial_write.is_some_and(|write| {
-            (write.handle, write.thread, write.next_offset, write.counters)
-                == (request.handle, request.caller, request.offset, request.counters)
-        });
-        if !is_continued {
-            queue.end_partial_write();
-        }
-        is_continued
+    fn has_exclusive_lock(&self, caller: ThreadId) -> bool {
+        let state = self.state.lock();
+        let locks = state.locks.list_locks().iter().map(|held| held.lock);
+        let pid = std::cell::LazyCell::new(|| self.write_back.kernel.get_process_id(caller).pid);
+        locks.filter(|lock| lock.lock_type == LockType::Write).any(|lock| lock.pid == *pid)
     }
 
     pub(crate) async fn write_data(self: &Arc<Self>, request: WriteRequest) -> Result<()> {
         let writer = self.writer.lock().await;
-        if !self.continue_call(&request) && request.is_append && self.begin_append(&request).await?
-        {
+        let is_durable_append = request.is_append && !self.has_exclusive_lock(request.caller);
+        if is_durable_append && self.begin_append(&request).await? {
             return Ok(());
         }
         while !self.buffer_request(&request).await? {}
         drop(writer);
-        match request.continuation {
-            // A synchronous write must be durable at any request that may be its last.
-            Continuation::None | Continuation::Possible if request.is_synchronous => {
-                self.sync_descriptor(request.handle).await
-            }
-            Continuation::None if request.is_append => self.finish_append().await,
-            _ => Ok(()),
+        if request.is_synchronous || is_durable_append {
+            self.sync_descriptor(request.handle).await?;
         }
+        Ok(())
     }
 
     /// Returns `false` if the lease ended while the request waited for room.
@@ -227,23 +209,18 @@ impl Session {
             None if needs_lease => return Ok(false),
             None => BatchKind::Append,
         };
-        self.change_batch(state, request.may_continue(), |batch| {
+        let mut may_continue = is_maximal_request(request.data.len() as u64);
+        self.change_batch(state, may_continue, |batch| {
             request.extend_batch(batch, kind)?;
             batch.add_memory(Some(memory));
             self.record_rewriter(batch, request.caller);
-            if request.may_continue() {
-                batch.partial_write = Some(PartialWrite {
-                    handle: request.handle,
-                    thread: request.caller,
-                    counters: request.counters,
-                    next_offset: request.offset + request.data.len() as u64,
-                    is_certain: request.continuation == Continuation::Certain,
-                    reply_time: Instant::now(),
-                });
+            if may_continue {
+                batch.partial_write.get_or_insert_with(Instant::now);
             }
+            may_continue &= !batch.changes.is_full() && !self.write_back.is_memory_low();
             Ok(())
         })?;
-        if !request.may_continue() {
+        if !may_continue {
             state.queue.end_partial_write();
         }
         self.record_change(state);
@@ -254,7 +231,7 @@ impl Session {
         if let Some(rewrite) = &mut batch.rewrite
             && (rewrite.last_thread != caller || rewrite.processes.is_empty())
         {
-            rewrite.processes.insert(self.write_back.kernel.find_pid(caller));
+            rewrite.processes.insert(self.write_back.kernel.get_process_id(caller).pid);
             rewrite.last_thread = caller;
         }
     }
@@ -304,14 +281,11 @@ impl Session {
     /// have failed, because the kernel does not say which descriptor an `fchmod` has used.
     pub(crate) async fn find_writer(&self, caller: ThreadId) -> Result<Option<FileHandle>> {
         self.verify_leases_for_write().await;
-        let (process, kernel) = (self.write_back.kernel.find_pid(caller), &self.write_back.kernel);
+        let process = self.write_back.kernel.get_process_id(caller);
         let state = self.state.lock();
         let writers = state.descriptors.iter().filter(|(_, descriptor)| {
             // The release of a closed descriptor may arrive after the process's next request.
-            descriptor.can_write
-                && descriptor.process == process
-                && (descriptor.close_time.is_none()
-                    || kernel.has_writable_descriptor(caller, descriptor.inode))
+            descriptor.can_write && descriptor.process == process && !descriptor.is_closed_by_opener
         });
         let results =
             writers.map(|(handle, descriptor)| descriptor.check_health().map(|()| *handle));

@@ -1,5 +1,6 @@
 //! File data through a [`truckee_mount::Volume`] on a simulated grid.
 
+mod acknowledgement;
 mod round_trips;
 mod split_calls;
 mod support;

@@ -8,24 +8,19 @@ use bytes::Bytes;
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType, OpenFlags, Owner, WriteFlags};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
-use parking_lot::Mutex;
 use tempfile::TempDir;
 use truckee_client::Capability;
 use truckee_directory::{Attributes, Directories, FileKind};
 use truckee_mount::{
-    Creation, IoCounters, Kernel, LockKind, LockRequest, MountOptions, Process, ThreadId, Volume,
+    Creation, Kernel, LockKind, LockRequest, MountOptions, ProcessId, ThreadId, Volume,
 };
 use truckee_testkit::{GridOptions, Latency, SimulatedGrid};
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(20);
 const CALLER: ThreadId = ThreadId(1);
 
-/// A kernel that has no caches and shows no processes.
-#[derive(Default)]
-pub struct EmptyKernel {
-    /// The counters of every thread.
-    pub counters: Mutex<Option<IoCounters>>,
-}
+/// A kernel that has no caches, and whose processes have one thread each.
+struct EmptyKernel;
 
 impl Kernel for EmptyKernel {
     fn invalidate_attributes(&self, _: INodeNo) -> io::Result<()> {
@@ -40,30 +35,13 @@ impl Kernel for EmptyKernel {
         ready(Ok(())).boxed()
     }
 
-    fn find_process(&self, _: ThreadId) -> BoxFuture<'static, Option<Process>> {
-        ready(None).boxed()
-    }
-
-    fn find_pid(&self, _: ThreadId) -> Option<u32> {
-        None
-    }
-
-    fn has_writable_descriptor(&self, _: ThreadId, _: INodeNo) -> bool {
-        false
-    }
-
-    fn get_call_length(&self, _: ThreadId) -> Option<u64> {
-        None
-    }
-
-    fn get_io_counters(&self, _: ThreadId) -> Option<IoCounters> {
-        *self.counters.lock()
+    fn get_process_id(&self, ThreadId(pid): ThreadId) -> ProcessId {
+        ProcessId { pid, generation: 0 }
     }
 }
 
 pub struct Fixture {
     pub grid: SimulatedGrid,
-    pub kernel: Arc<EmptyKernel>,
     root: Capability,
     recovery_directory: TempDir,
 }
@@ -81,7 +59,7 @@ impl Fixture {
         });
         let root = connect_client(&grid).create_root(Attributes::new(FileKind::Directory)).await;
         let root = root.unwrap().get_capability().clone();
-        Self { grid, kernel: Arc::default(), root, recovery_directory: TempDir::new().unwrap() }
+        Self { grid, root, recovery_directory: TempDir::new().unwrap() }
     }
 
     pub async fn start_volume(&self) -> Volume {
@@ -92,7 +70,7 @@ impl Fixture {
             is_read_only: false,
             allows_other_users: false,
         };
-        Volume::new(root, "/mount".into(), options, self.kernel.clone())
+        Volume::new(root, "/mount".into(), options, Arc::new(EmptyKernel))
     }
 
     /// Pauses all servers for `duration`.
@@ -113,6 +91,7 @@ pub struct Descriptor<'a> {
     volume: &'a Volume,
     handle: FileHandle,
     flags: OpenFlags,
+    caller: ThreadId,
 }
 
 impl<'a> Descriptor<'a> {
@@ -125,7 +104,12 @@ impl<'a> Descriptor<'a> {
             owner,
             caller: CALLER,
         };
-        Self { volume, handle: volume.create_open_file(&creation, flags).await.unwrap().1, flags }
+        Self {
+            volume,
+            handle: volume.create_open_file(&creation, flags).await.unwrap().1,
+            flags,
+            caller: CALLER,
+        }
     }
 
     pub async fn open_file(volume: &'a Volume, name: &str, flags: i32) -> Self {
@@ -135,12 +119,18 @@ impl<'a> Descriptor<'a> {
             volume,
             handle: volume.open_file(file_attr.ino, flags, CALLER).await.unwrap(),
             flags,
+            caller: CALLER,
         }
+    }
+
+    /// Returns the descriptor as process `pid` has inherited it.
+    pub fn to_inherited(&self, pid: u32) -> Self {
+        Self { caller: ThreadId(pid), ..*self }
     }
 
     pub async fn write_bytes(&self, offset: u64, data: impl Into<Bytes>) -> Result<(), Errno> {
         let flags = (self.flags, WriteFlags::empty());
-        let result = self.volume.write_file(self.handle, offset, data.into(), flags, CALLER);
+        let result = self.volume.write_file(self.handle, offset, data.into(), flags, self.caller);
         result.await.map_err(|failure| failure.0)
     }
 
@@ -150,7 +140,7 @@ impl<'a> Descriptor<'a> {
 
     pub async fn try_read(&self, offset: u64, length: u32) -> Result<Bytes, Errno> {
         self.volume
-            .read_file(self.handle, offset, length, CALLER)
+            .read_file(self.handle, offset, length, self.caller)
             .await
             .map_err(|failure| failure.0)
     }
@@ -161,14 +151,19 @@ impl<'a> Descriptor<'a> {
 
     /// Waits for an `fcntl` lock of the whole file.
     pub async fn set_lock(&self, owner: u64, lock_type: LockType) -> Result<(), Errno> {
-        let request = LockRequest::for_whole_file(LockKind::Posix, LockOwner(owner), lock_type, 1);
+        let request = LockRequest::for_whole_file(
+            LockKind::Posix,
+            LockOwner(owner),
+            lock_type,
+            self.caller.0,
+        );
         let result = self.volume.set_lock(self.handle, request, true, Default::default());
         result.await.map_err(|failure| failure.0)
     }
 
     /// Serves `close`. The kernel does not make the caller wait for the release that follows.
     pub async fn close_file(&self) {
-        self.volume.flush_handle(self.handle, LockOwner(0), CALLER).await.unwrap();
+        self.volume.flush_handle(self.handle, LockOwner(0), self.caller).await.unwrap();
     }
 
     pub async fn release_file(self) {

@@ -48,7 +48,7 @@ fn append_whose_outcome_is_unknown_is_applied_once() {
         let first = Descriptor::create_file(&volumes[0], "log", O_RDWR | O_APPEND).await;
         let second = Descriptor::open_file(&volumes[1], "log", O_RDWR | O_APPEND).await;
         let append_in_outage = async {
-            first.write_bytes(0, "a").await.unwrap();
+            assert_eq!(first.write_bytes(0, "a").await, Err(Errno::EIO));
             assert_eq!(first.sync_file().await, Err(Errno::EIO));
             assert_eq!(first.write_bytes(0, "b").await, Err(Errno::EIO));
         };

@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
-use truckee_mount::{IoCounters, Kernel, Process, ProcessId, ThreadId, Volume};
+use truckee_mount::{Kernel, ProcessId, ThreadId, Volume};
 
 use crate::checker::Name;
 use crate::workload::Inode;
@@ -31,31 +31,8 @@ impl Kernel for SimulatedKernel {
         ready(Ok(())).boxed()
     }
 
-    fn find_process(&self, ThreadId(pid): ThreadId) -> BoxFuture<'static, Option<Process>> {
-        let process = Process {
-            id: ProcessId { pid, start_time: 0 },
-            parent_pid: 0,
-            group_id: pid,
-            sends_to_parent: false,
-            receives_from_parent: false,
-        };
-        ready(Some(process)).boxed()
-    }
-
-    fn find_pid(&self, ThreadId(pid): ThreadId) -> Option<u32> {
-        Some(pid)
-    }
-
-    fn has_writable_descriptor(&self, _: ThreadId, _: INodeNo) -> bool {
-        false
-    }
-
-    fn get_call_length(&self, _: ThreadId) -> Option<u64> {
-        None
-    }
-
-    fn get_io_counters(&self, _: ThreadId) -> Option<IoCounters> {
-        None
+    fn get_process_id(&self, ThreadId(pid): ThreadId) -> ProcessId {
+        ProcessId { pid, generation: 0 }
     }
 }
 
