@@ -18,3 +18,16 @@ without a decision does not compile. The 54 frozen vectors were printed by the s
 
 A grid of ten 0.1.0 servers was upgraded one server at a time. At each of the 11 stages an old and a new client each wrote
 and read the other's write.
+
+## Removed
+
+The negotiation worked, and the mixed grid was still wrong. A 0.1.0 server cannot hold a fast proposal or a certified root, so a file
+with such members had fewer usable shares than its placement said, and could lose its tolerance of two racks. Every new message also
+needed an older equivalent, or a reason why a refusal was safe in its place.
+
+A release now speaks one version. That removed the message mapping, the read that waited on the server for a root or an exclusion,
+the manager's check of its targets, and the rule that counted an old peer as synced. The last was also a free lie for any server.
+The cost is an outage for each upgrade that changes a message.
+
+Eight tests had used an old server to get classic proposals on ten racks. Those states still arise, from a migrated store or from a
+file that moved to more racks, so the tests stay and ask the writer for a classic proposal directly. So does every eighth simulated client.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -68,6 +69,7 @@ pub(crate) struct SharedFile {
     pub(crate) timeout: Duration,
     pub(crate) observer: ObserverCell,
     pub(crate) writer: OnceLock<Arc<Writer>>,
+    pub(crate) forces_classic_proposals: Arc<AtomicBool>,
     pub(crate) identity: Arc<ClientIdentity>,
     pub(crate) tenure: TenureSlot,
     pub(crate) segment_cache: Arc<SegmentCache>,
@@ -162,6 +164,7 @@ impl Client {
                     timeout,
                     observer,
                     writer: OnceLock::new(),
+                    forces_classic_proposals: Arc::default(),
                     identity: Arc::new(ClientIdentity::generate(
                         self.0.pool.clone(),
                         &self.0.entropy,

@@ -87,6 +87,15 @@ pub(crate) fn require_version(root: Option<Arc<SignedRoot>>) -> Result<Arc<Signe
 }
 
 impl File {
+    /// Makes this client's edits of the file take two rounds, as they do on fewer than ten racks.
+    ///
+    /// It gains nothing in use. Tests need it to build the classic proposals that a move or a
+    /// migrated store leaves on a larger grid: see journal/wire-negotiation.md.
+    #[doc(hidden)]
+    pub fn force_classic_proposals(&self, is_forced: bool) {
+        self.shared.forces_classic_proposals.store(is_forced, std::sync::atomic::Ordering::Relaxed);
+    }
+
     pub(crate) fn new(shared: Arc<SharedFile>, capability: Capability) -> Self {
         Self { shared, capability: Arc::new(capability), lineage: None }
     }

@@ -9,7 +9,7 @@ use truckee_format::{
     WriteKey, compute_changes,
 };
 use truckee_protocol::{
-    Announcement, Epoch, FileRequest, Incarnation, ManagerBallot, Member, Placement,
+    Announcement, Epoch, FileRequest, HeadRequest, Incarnation, ManagerBallot, Member, Placement,
     PlacementCertificate, PlacementProposal, Quarantine, Reply, Request, Role, ServerId,
     ShareReport, SignedPlacement, StagingStep, Tombstone,
 };
@@ -303,7 +303,12 @@ impl<'a> Sender<'a> {
         let range = SegmentRange::new(start, start + self.choices.choose_item(&[1, 4]));
         let nodes = vec![NodeId::from_segment(start), NodeId { level: 7, index: 0 }, NodeId::ROOT];
         let request = match step {
-            0 => FileRequest::ReadLatest { epoch, known_version: version, range: Some(range) },
+            0 => FileRequest::ReadHead(HeadRequest {
+                epoch,
+                known_version: version,
+                range: Some(range),
+                ..HeadRequest::default()
+            }),
             1 => FileRequest::ReadRange { view, root, range },
             2 => FileRequest::GetNodes { view, root, nodes },
             3 => FileRequest::GetRoots { newest: version, count: 3 },

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 use truckee_format::SignedRoot;
 use truckee_protocol::{
     FileRequest, Incarnation, Member, MembershipState, Placement, Refusal, Reply, Request,
-    ShareReport, VerifiedRoster, WireVersion,
+    ShareReport, VerifiedRoster,
 };
 use truckee_quorum::{Failure, RemoteFile};
 use truckee_transport::Lane;
@@ -114,7 +114,6 @@ impl Manager {
         roster: &VerifiedRoster,
         Reservation { file, plan, .. }: &Reservation<'_>,
     ) -> Result<Placement, MoveError> {
-        self.check_wire_versions(remote, file, plan)?;
         let copies = plan.iter().map(|replacement| self.prepare_target(remote, file, replacement));
         let incarnations = try_join_all(copies).await?;
         let current = &file.placement;
@@ -127,39 +126,6 @@ impl Manager {
         }
         let epoch = current.epoch.get_next();
         Ok(Placement::new(current.file_id, epoch, current.encoding, roster.serial, members)?)
-    }
-
-    /// Fails if a version-1 target would have to decode a certified root, or would leave a file that
-    /// may have a fast proposal with fewer than W members that can recover it.
-    fn check_wire_versions(
-        &self,
-        remote: &RemoteFile,
-        file: &FileState,
-        plan: &Plan,
-    ) -> Result<(), MoveError> {
-        let is_old = |server| self.pool.get_wire_version(server) == Some(WireVersion::V1);
-        let Some(replacement) = plan.iter().find(|replacement| is_old(replacement.target.id))
-        else {
-            return Ok(());
-        };
-        let has_upgraded_quorum = |replacements: &[Replacement]| {
-            let upgraded = file.placement.get_all_shares().iter().filter(|index| {
-                let replacement =
-                    replacements.iter().find(|replacement| replacement.index == *index);
-                !is_old(
-                    replacement
-                        .map_or(file.get_server(*index), |replacement| replacement.target.id),
-                )
-            });
-            file.placement.quorums.is_write_quorum(upgraded.collect())
-        };
-        if remote.get_highest_root().is_some_and(|root| root.is_certified())
-            || (has_upgraded_quorum(&[]) && !has_upgraded_quorum(plan))
-        {
-            let cause = "uses wire version 1, and this file needs version 2".into();
-            return Err(self.reject_target(replacement, cause));
-        }
-        Ok(())
     }
 
     async fn prepare_target(

@@ -53,7 +53,6 @@ impl Model {
 
 impl Transition<'_> {
     pub(crate) fn run_task_step(&mut self, task: usize, step: TaskStep) -> Option<()> {
-        let visibility = self.state.visibility;
         let input = match step {
             TaskStep::Start => self.build_start_input(task)?,
             TaskStep::StartOn(server) => {
@@ -64,7 +63,7 @@ impl Transition<'_> {
                     let share = self.state.get_share(server)?;
                     let placement = get_placement_id(&share.control.placement);
                     let parent = share.latest_root.clone();
-                    Input::StartRecovery { visibility, placement, parent, forged_report: None }
+                    Input::StartRecovery { placement, parent, forged_report: None }
                 }
             }
             TaskStep::StartForged(placement, lie) => {
@@ -72,7 +71,7 @@ impl Transition<'_> {
                 let origin = self.state.history.requests[lie[2]?].get_content();
                 let FileRequest::Propose { parent, .. } = origin else { return None };
                 let (parent, forged_report) = (parent.clone(), Some(Box::new(report)));
-                Input::StartRecovery { visibility, placement, parent, forged_report }
+                Input::StartRecovery { placement, parent, forged_report }
             }
             TaskStep::Exchange { channel, server, lie, delivers_refusal } => {
                 return self.exchange_messages(task, channel, server, lie, delivers_refusal);

@@ -30,7 +30,6 @@ mod takeover;
 mod tombstone;
 mod verification;
 mod votes;
-mod wire_version;
 
 pub use acceptor::{Acceptor, AcceptorReport, get_root_version};
 pub use announcement::{
@@ -77,4 +76,3 @@ pub use votes::{
     Confirmation, FastVotes, Rank, RecoveryBallot, RootCertificate, ServerVote, VoteCertificate,
     VotePhase, VoteSubject,
 };
-pub use wire_version::{WireVersion, downgrade_request, downgrade_response};

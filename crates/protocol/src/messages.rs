@@ -122,16 +122,6 @@ pub enum FileRequest {
         /// The root.
         root: Arc<SignedRoot>,
     },
-    /// Asks for [`Reply::Latest`]. A share that holds a fast proposal answers only once that has a
-    /// root or is excluded.
-    ReadLatest {
-        /// The placement that the reader uses.
-        epoch: Epoch,
-        /// The version of the highest root that the reader has.
-        known_version: Version,
-        /// The segments to return from the applied version.
-        range: Option<SegmentRange>,
-    },
     /// Asks for [`Reply::Range`].
     ReadRange {
         /// The tree to read.
@@ -277,15 +267,6 @@ pub enum Reply {
         proof: Option<TreeProof>,
         /// Whether the server has room for more data.
         has_space: bool,
-    },
-    /// The share's latest root.
-    Latest {
-        /// The root's version.
-        version: Version,
-        /// The root, if its version is above the request's `known_version`.
-        root: Option<Arc<SignedRoot>>,
-        /// The requested segments of the applied version, which may be older than the root.
-        data: Option<RangeData>,
     },
     /// The requested segments.
     Range(RangeData),

@@ -45,7 +45,6 @@ impl FileRequest {
         match self {
             Self::ReadRange { range, .. } => estimate_range_bytes(range),
             Self::ReadHead(request) => request.range.as_ref().map_or(0, estimate_range_bytes),
-            Self::ReadLatest { range, .. } => range.as_ref().map_or(0, estimate_range_bytes),
             Self::GetNodes { nodes, .. } => estimate_hash_bytes(nodes.len()),
             Self::GetRoots { count, .. } => {
                 MAX_ROOT_COUNT.min(*count) as usize * ROOT_ESTIMATE_BYTES

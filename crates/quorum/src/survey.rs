@@ -11,7 +11,7 @@ use truckee_protocol::machine::reader::{
     HeadAnswer, ReadGoal, ReadPlan, Reader, ReaderAction, ReaderEvent, changes_range,
 };
 use truckee_protocol::{
-    AcceptorReport, Epoch, FileRequest, HeadReply, HeadRequest, Reply, ShareSet, get_root_version,
+    Epoch, FileRequest, HeadReply, HeadRequest, Reply, ShareSet, get_root_version,
 };
 use truckee_transport::Lane;
 
@@ -65,14 +65,8 @@ impl RemoteFile {
         known_version: Version,
         (index, reply): (ShareIndex, Reply),
     ) -> Option<Box<HeadAnswer>> {
-        let HeadReply { version, is_root_durable, report, data } = match reply {
-            Reply::Head(reply) => *reply,
-            Reply::Latest { version, root, data } => {
-                let report = AcceptorReport { latest_root: root, ..AcceptorReport::default() };
-                HeadReply { version, is_root_durable: true, report, data }
-            }
-            _ => return None,
-        };
+        let Reply::Head(head) = reply else { return None };
+        let HeadReply { version, is_root_durable, report, data } = *head;
         let root = report.latest_root.as_ref();
         if !root.map_or(version <= known_version, |root| root.version == version)
             || !self.authenticate_report(&report, None)

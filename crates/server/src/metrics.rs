@@ -72,7 +72,7 @@ impl RequestMetrics {
 
     pub(crate) fn count_response(&self, response: &Response) {
         match response {
-            Ok(Reply::Range(data) | Reply::Latest { data: Some(data), .. }) => {
+            Ok(Reply::Range(data)) => {
                 self.sent_bytes.inc_by(data.records.len() as u64);
             }
             Ok(Reply::Head(head)) => {

@@ -14,10 +14,9 @@ use truckee_protocol::{
 };
 use truckee_server::{Server, ServerOptions};
 use truckee_store::{Disk, MemoryDisk, PowerLoss, StoreOptions, StoreUsage};
-use truckee_transport::{Link, Pool, PoolOptions, RosterCell, ServeBudget, serve_link};
+use truckee_transport::{Pool, PoolOptions, RosterCell, ServeBudget, serve_link};
 
 use crate::disk::Fenced;
-use crate::interceptor::limit_wire_version;
 use crate::rot::RotTracker;
 use crate::{Interceptor, InterceptorSlot, Latency, Liar, Node, Process, Random, SimulatedNetwork};
 
@@ -308,16 +307,6 @@ impl SimulatedGrid {
     /// A server that fails to open its store, or stops by itself, is listed by
     /// [`SimulatedGrid::take_exit_errors`].
     pub fn start_server(&self, server: usize) {
-        self.start_server_with_links(server, |link| link);
-    }
-
-    /// Like [`SimulatedGrid::start_server`], but callers get the wire version of release 0.1. Writers
-    /// that have connected to the server then create classic proposals.
-    pub fn start_old_server(&self, server: usize) {
-        self.start_server_with_links(server, limit_wire_version);
-    }
-
-    fn start_server_with_links(&self, server: usize, wrap_link: fn(Link) -> Link) {
         let Machine { key, node, disk, interceptor, rot, .. } = self.get_machine(server);
         let process = self.network.start_process(node);
         let pool = self.create_pool(&process, None);
@@ -339,7 +328,7 @@ impl SimulatedGrid {
         let (handler, budget) =
             (interceptor.wrap_handler(instance.get_handler()), ServeBudget::default());
         process.accept_links(move |link| {
-            let link = interceptor.wrap_link(wrap_link(link));
+            let link = interceptor.wrap_link(link);
             serve_link(link, roster.clone(), handler.clone(), budget.clone())
         });
         process.spawn_task(async move { record_exit(format!("{:?}", instance.run().await)) });

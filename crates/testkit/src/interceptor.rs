@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use truckee_protocol::Request;
 use truckee_transport::{Caller, Handler, Link, Outcome};
 
@@ -36,21 +35,6 @@ where
     ) -> Outcome {
         self(handler, caller, request)
     }
-}
-
-/// Returns a link on which the server negotiates only wire version 1, as release 0.1 does.
-pub(crate) fn limit_wire_version(mut link: Link) -> Link {
-    let (server_end, mut proxy_end) = tokio::io::duplex(1 << 20);
-    let mut caller_stream = std::mem::replace(&mut link.stream, Box::new(server_end));
-    tokio::spawn(async move {
-        // The hello's length, tag and version. A server answers version 0 by offering version 1.
-        let mut header = [0; 7];
-        caller_stream.read_exact(&mut header).await?;
-        header[5] = u8::from(header[5] == 1);
-        proxy_end.write_all(&header).await?;
-        tokio::io::copy_bidirectional(&mut caller_stream, &mut proxy_end).await
-    });
-    link
 }
 
 /// A server's current interceptor. Clones share it, so it outlives the server's restarts.

@@ -61,8 +61,6 @@ async fn collect_replies(
                     answered.insert(index);
                     replies.push(reply);
                 }
-                // A server of release 0.1.0 has no leases, so it has none that conflicts.
-                Event::Failed(index, failure) if is_unsupported(&failure) => answered.insert(index),
                 Event::Failed(index, Failure::Refused(refusal))
                     if refusals.record_refusal(index, &refusal) =>
                 {
@@ -80,10 +78,6 @@ async fn collect_replies(
         let holder = refusals.find_holder(&placement.encoding);
         return Err(holder.map_or(cause.into(), |claim| shared.identity.build_lease_error(claim)));
     }
-}
-
-fn is_unsupported(failure: &Failure) -> bool {
-    matches!(failure, Failure::Call(truckee_transport::CallError::UnsupportedRequest { .. }))
 }
 
 /// Changes the leases on a quorum, and returns the highest version that its shares report.

@@ -1,6 +1,7 @@
 //! The key, the randomness and the knowledge of the file that the writer machine uses.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use truckee_format::{
@@ -9,7 +10,7 @@ use truckee_format::{
 };
 use truckee_protocol::machine::writer::WriterHost;
 use truckee_protocol::{
-    ClientId, Placement, ShareSet, SignedPlacement, TreeProof, WireVersion, get_root_version,
+    ClientId, Placement, ShareSet, SignedPlacement, TreeProof, get_root_version,
 };
 use truckee_quorum::RemoteFile;
 
@@ -28,13 +29,15 @@ pub(super) struct WriteContext {
     pub(super) timeout: Duration,
     pub(super) identity: Arc<ClientIdentity>,
     pub(super) segment_cache: Arc<SegmentCache>,
+    forces_classic_proposals: Arc<AtomicBool>,
 }
 
 impl WriteContext {
     pub(super) fn new(shared: &SharedFile, key: WriteKey) -> Arc<Self> {
         let (remote, identity) = (shared.remote.clone(), shared.identity.clone());
         let (timeout, segment_cache) = (shared.timeout, shared.segment_cache.clone());
-        Arc::new(Self { remote, key, timeout, identity, segment_cache })
+        let forces_classic_proposals = shared.forces_classic_proposals.clone();
+        Arc::new(Self { remote, key, timeout, identity, segment_cache, forces_classic_proposals })
     }
 
     /// Returns a proposal that follows `head` and changes nothing.
@@ -52,19 +55,10 @@ impl WriteContext {
         }
     }
 
-    /// A server of release 0.1 accepts no fast proposal, so one such member keeps the file classic.
     fn allows_fast_proposals(&self) -> bool {
-        let (pool, placement) = (self.remote.get_pool(), self.remote.get_placement());
-        let mut upgraded_shares = ShareSet::default();
-        for index in placement.encoding.list_share_indexes() {
-            match pool.get_wire_version(placement.get_member(index).server) {
-                Some(WireVersion::V1) => return false,
-                Some(_) => upgraded_shares.insert(index),
-                None => {}
-            }
-        }
+        let placement = self.remote.get_placement();
         placement.quorums.supports_fast_proposals(&placement.encoding)
-            && placement.quorums.is_write_quorum(upgraded_shares)
+            && !self.forces_classic_proposals.load(Ordering::Relaxed)
     }
 
     pub(super) fn encrypt_metadata(&self, metadata: &[u8]) -> EncryptedMetadata {

@@ -24,7 +24,7 @@ const MAX_INBOUND_MOVES: usize = 3;
 pub(crate) struct ServerRecord {
     /// Its last answer to a probe.
     pub(crate) status: Option<ServerStatus>,
-    /// Its last account of its own failures. It is empty for a server of release 0.1.
+    /// Its last account of its own failures.
     pub(crate) health: HealthReport,
     /// Its last account of rollbacks and forks. The position in it outlasts an outage.
     pub(crate) sync_status: SyncStatus,

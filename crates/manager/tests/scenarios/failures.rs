@@ -235,7 +235,7 @@ fn file_with_an_undecided_write_stays_readable_until_its_absent_holders_are_lost
         sleep(REPAIR_DELAY).await;
         let holders = grid.list_holders(&modeled.file);
         holders[..3].iter().for_each(|server| wipe_server(&grid, *server));
-        grid.start_old_server(holders[0]);
+        modeled.file.force_classic_proposals(true);
         modeled.file.check().await.unwrap();
         // Two of the other seven accept a classic proposal: too few to rebuild it, too many to exclude it.
         let drop_proposals = |handler: &dyn Handler, caller: &Caller, request| match request {
@@ -249,7 +249,7 @@ fn file_with_an_undecided_write_stays_readable_until_its_absent_holders_are_lost
         }
         modeled.file.write(0, vec![1; 4096]).await.unwrap_err();
         holders[5..].iter().for_each(|server| grid.set_interceptor(*server, None));
-        grid.start_server(holders[0]);
+        modeled.file.force_classic_proposals(false);
 
         let manager = SimulatedManager::start(&grid);
         wait_until("the repair fails", async || manager.get_progress().failed_repairs > 0).await;

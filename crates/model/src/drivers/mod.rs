@@ -50,7 +50,6 @@ pub(crate) enum Input {
     StartWrite,
     StartRead(Visibility, ClientKnowledge),
     StartRecovery {
-        visibility: Visibility,
         placement: PlacementId,
         parent: Option<Arc<SignedRoot>>,
         /// What a lying coordinator pretends that every member has reported.

@@ -3,21 +3,17 @@
 use std::sync::Arc;
 
 use truckee_format::{Hash, RootProof, ShareIndex, SignedRoot};
-use truckee_protocol::machine::reader::ReadGoal;
 use truckee_protocol::machine::recovery::{RecoveryAction, RecoveryEvent, RecoveryMachine};
 use truckee_protocol::{FileRequest, MembershipState, Refusal, Reply, Response, SyncState};
 
 use super::{Context, Input, Output};
 use crate::Milestone;
 use crate::records::PlacementId;
-use crate::state::Visibility;
 
 #[derive(Clone, Hash)]
 struct Attempt {
     machine: RecoveryMachine,
     placement: PlacementId,
-    /// The parent, and the visible version at the start, while an honest coordinator collects reports.
-    inspection: Option<(Option<Arc<SignedRoot>>, Visibility)>,
     /// The votes of the current step. They are numbered by arrival, so that no certificate names a
     /// server.
     vote_count: u8,
@@ -42,7 +38,7 @@ impl RecoveryDriver {
     pub(super) fn handle_input(&mut self, input: &Input, context: &mut Context) {
         let mut actions = Vec::new();
         match (input, &mut self.attempt) {
-            (Input::StartRecovery { visibility, placement, parent, forged_report }, None) => {
+            (Input::StartRecovery { placement, parent, forged_report }, None) => {
                 self.remaining_attempt_count -= 1;
                 let signed = context.model.get_placement(*placement);
                 // A forced attempt does all that any other does.
@@ -56,9 +52,7 @@ impl RecoveryDriver {
                         );
                     }
                 }
-                let inspection = (!self.is_lying).then(|| (parent.clone(), *visibility));
-                self.attempt =
-                    Some(Attempt { machine, placement: *placement, inspection, vote_count: 0 });
+                self.attempt = Some(Attempt { machine, placement: *placement, vote_count: 0 });
             }
             (Input::Response(_, response), Some(attempt)) => {
                 let event = attempt.convert_response(response.get_content(), context);
@@ -78,7 +72,7 @@ impl RecoveryDriver {
             match actions.remove(0) {
                 RecoveryAction::Inspect => context.broadcast_request(id, FileRequest::Inspect),
                 RecoveryAction::RequestVotes(request) => {
-                    (attempt.inspection, attempt.vote_count) = (None, 0);
+                    attempt.vote_count = 0;
                     context.broadcast_request(id, FileRequest::Recover(request));
                 }
                 RecoveryAction::BuildRoot { proposal, .. } => {
@@ -94,12 +88,6 @@ impl RecoveryDriver {
                     context.broadcast_request(id, FileRequest::Commit { epoch, root });
                 }
                 RecoveryAction::SetTimer(timer) => context.outputs.push(Output::SetTimer(timer)),
-                RecoveryAction::ReportExclusion => {
-                    if let Some((root, required)) = attempt.inspection.take() {
-                        let goal = ReadGoal::Version;
-                        context.outputs.push(Output::CheckRead { root, required, goal });
-                    }
-                }
                 RecoveryAction::Commit(_) | RecoveryAction::Finish(_) => {
                     self.attempt = None;
                     context.outputs.push(Output::Finish);

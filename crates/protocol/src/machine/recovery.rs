@@ -49,8 +49,6 @@ pub enum RecoveryAction {
     Commit(Arc<SignedRoot>),
     /// Starts or restarts a timer.
     SetTimer(Timer),
-    /// A read that arrived before this attempt started may return the parent's version.
-    ReportExclusion,
     /// Ends the attempt.
     Finish(RecoveryOutcome),
 }
@@ -183,7 +181,6 @@ impl RecoveryMachine {
             && Evidence::new(&self.placement, reports, version).find_pending().is_none()
         {
             *is_excluded = true;
-            actions.push(RecoveryAction::ReportExclusion);
             if !self.is_forced {
                 return self.finish_attempt(RecoveryOutcome::Excluded, actions);
             }

@@ -39,8 +39,6 @@ pub enum Timer {
 
     /// The longest that a share delays a read that awaits a root.
     RootWait,
-    /// The longest that a share with a pending proposal delays a reader that sees only roots.
-    RootOnlyRead,
 
     /// The silence of all writers after which a share votes in a recovery.
     WriterSilence,
@@ -84,7 +82,6 @@ impl Timer {
             Self::ReducedWriteBack => Duration::from_secs(1),
 
             Self::RootWait => Duration::from_millis(500),
-            Self::RootOnlyRead => Duration::from_secs(5),
 
             Self::WriterSilence => Duration::from_millis(500),
             Self::RecoveryStart => back_off(1000, 32_000),

@@ -1,22 +1,16 @@
-//! The thresholds of fast proposals, their exclusion, and what version-1 peers see of them.
+//! The thresholds of fast proposals and their exclusion.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use truckee_format::{
-    Blob, Encoding, Payload, RootProof, ShareIndex, SignedProposal, SignedRoot, Version, WriteId,
-    encode_to_vec,
-};
+use truckee_format::{Encoding, ShareIndex, SignedProposal, Version, WriteId, encode_to_vec};
 use truckee_protocol::machine::share::{Control, MemoryShare, ShareHost};
 use truckee_protocol::{
-    AcceptorReport, Confirmation, Epoch, Evidence, FastVotes, FileRequest, HeadRequest,
-    PlacementCertificate, Quorums, Rank, Refusal, Reply, Request, SyncState, VoteSubject,
-    WireVersion, downgrade_request, downgrade_response,
+    AcceptorReport, Confirmation, Epoch, Evidence, FastVotes, PlacementCertificate, Quorums, Rank,
+    Refusal, VoteSubject,
 };
 
-use crate::fixtures::{
-    build_body, build_default_placement, create_file_key, get_file_id, sign_proposal, sign_root,
-};
+use crate::fixtures::{build_body, build_default_placement, create_file_key, sign_proposal};
 
 fn sign_fast_proposal(counter: u64, random_bits: u128) -> Arc<SignedProposal> {
     sign_proposal(counter, build_body(None, WriteId::new(random_bits, true).0))
@@ -142,58 +136,4 @@ fn extension_precedes_the_released_bytes_of_a_control_record() {
     assert!(
         borsh::from_slice::<Control>(&[&[0x80, 0, 0, 0, 0], &released_bytes[..]].concat()).is_err()
     );
-}
-
-#[test]
-fn version_1_server_receives_no_fast_proposal_and_no_certified_root() {
-    let (epoch, proposal) = (Epoch(0), sign_fast_proposal(1, 1));
-    let root = sign_root(&proposal.body);
-    let certified_root = Arc::new(SignedRoot {
-        content: root.content.clone(),
-        proof: RootProof::Certificate(Blob::default()),
-    });
-    for (request, expected) in [
-        (
-            FileRequest::Propose {
-                epoch,
-                parent: None,
-                proposal,
-                payload: Payload::default(),
-                include_proof: false,
-            },
-            None,
-        ),
-        (FileRequest::Commit { epoch, root: certified_root }, None),
-        (
-            FileRequest::PublishRoot { epoch, root: root.clone(), siblings: Vec::new() },
-            Some(FileRequest::Commit { epoch, root }),
-        ),
-        (
-            FileRequest::ReadHead(HeadRequest::default()),
-            Some(FileRequest::ReadLatest { epoch, known_version: Version(0), range: None }),
-        ),
-    ] {
-        let actual = downgrade_request(Request::File(get_file_id(), request), WireVersion::V1);
-        assert_eq!(actual, expected.map(|request| Request::File(get_file_id(), request)));
-    }
-}
-
-#[test]
-fn version_1_peer_gets_no_report_while_a_fast_proposal_is_handed_over() {
-    let mut share = create_holder(&sign_fast_proposal(1, 1));
-    let inspect_share = |share: &MemoryShare| {
-        let reply = Reply::PeerShare {
-            report: Box::new(share.build_report()),
-            sync_state: SyncState::Synced,
-            caller_position: None,
-        };
-        downgrade_response(Ok(reply), WireVersion::V1)
-    };
-    assert!(
-        matches!(inspect_share(&share), Ok(Reply::Share(report)) if report.acceptor.fast_votes.is_empty())
-    );
-    let mut next_placement = share.control.placement.clone();
-    Arc::make_mut(&mut next_placement).content.placement.epoch = Epoch(1);
-    share.get_machine().install_placement(&next_placement, None).unwrap();
-    assert_eq!(inspect_share(&share), Err(Refusal::Syncing));
 }

@@ -26,7 +26,6 @@ pub(super) struct Coordinator<'a> {
     remote: RemoteFile,
     placement: Arc<SignedPlacement>,
     parent: Option<Arc<SignedRoot>>,
-    attempt_number: u64,
     failure_count: u32,
 }
 
@@ -43,7 +42,6 @@ impl<'a> Coordinator<'a> {
             remote,
             placement,
             parent,
-            attempt_number: share.state.recovery.attempt_count,
             failure_count: share.state.recovery.failure_count,
         }
     }
@@ -91,11 +89,6 @@ impl<'a> Coordinator<'a> {
                     }
                     RecoveryAction::SetTimer(timer) => {
                         _ = timers.insert(timer, self.compute_deadline(timer))
-                    }
-                    RecoveryAction::ReportExclusion => {
-                        self.hosted.lock(self.server).state.recovery.excluding_attempt =
-                            self.attempt_number;
-                        self.hosted.head_change.notify_waiters();
                     }
                     RecoveryAction::Finish(outcome) => return outcome,
                 }

@@ -51,10 +51,6 @@ pub(crate) struct RecoveryState {
     has_waiting_reader: bool,
     /// The version that such a reader has asked to recover.
     requested_version: Version,
-    /// The number of attempts that have started.
-    pub(crate) attempt_count: u64,
-    /// The value of `attempt_count` in the last attempt that excluded every proposal.
-    pub(crate) excluding_attempt: u64,
 }
 
 impl LockedShare<'_> {
@@ -96,14 +92,11 @@ impl LockedShare<'_> {
         (state.last_writer_time, state.failure_count) = (state.wait_start_time, 0);
     }
 
-    /// Records that a reader waits for the next version's root or exclusion. With `is_forced`, an
-    /// exclusion does not end the attempt.
-    pub(crate) fn request_recovery(&mut self, is_forced: bool) {
+    /// Records that a reader waits for the next version's root, so an exclusion does not end the attempt.
+    pub(crate) fn request_recovery(&mut self) {
         self.state.recovery.has_waiting_reader = true;
-        if is_forced {
-            self.state.recovery.requested_version =
-                get_root_version(self.store.get_latest_root()).get_next();
-        }
+        self.state.recovery.requested_version =
+            get_root_version(self.store.get_latest_root()).get_next();
         self.watch_share();
     }
 
@@ -171,7 +164,6 @@ async fn run_attempt(server: &Server, hosted: Arc<HostedShare>) {
         let is_forced = share.is_recovery_forced();
         let state = &mut share.state.recovery;
         (state.has_waiting_reader, state.requested_version) = (false, Version(0));
-        state.attempt_count += 1;
         (Coordinator::new(&share), is_forced, share.state.recovery.last_writer_time)
     };
     let outcome = Box::pin(coordinator.run_machine(is_forced)).await;

@@ -98,7 +98,7 @@ impl Repair<'_> {
         let timers = request.expiry_times.iter().map(|(timer, time)| (*time, *timer));
         let (expiry_time, timer) = timers.min().expect("every request has a timeout");
         let event = request.round.receive_event(Some(expiry_time)).await;
-        if let Event::Reply(_, Reply::PeerShare { report, .. } | Reply::Share(report)) = &event
+        if let Event::Reply(_, Reply::PeerShare { report, .. }) = &event
             && let Some(root) = &report.acceptor.latest_root
         {
             Box::pin(Prefetch::from_root(root).fill_caches(&self.hosted.store_share)).await;
@@ -107,11 +107,6 @@ impl Repair<'_> {
             Event::Reply(index, Reply::PeerShare { report, sync_state, caller_position }) => {
                 caller_position.inspect(|it| self.server.rollback_detector.check_position(it));
                 self.authenticate_report(index, report, sync_state)?
-            }
-            // A peer on wire version 1 reports no state. It counts as synced, as it does for its own
-            // release, so that an upgrade costs no availability.
-            Event::Reply(index, Reply::Share(report)) => {
-                self.authenticate_report(index, report, SyncState::Synced)?
             }
             Event::Failed(index, Failure::Refused(Refusal::NoSuchShare)) => {
                 RepairEvent::Absent(index)

@@ -77,9 +77,7 @@ impl Server {
                 Event::Reply(_, Reply::PeerShare { sync_state: SyncState::RolledBack, .. }) => {
                     continue;
                 }
-                Event::Reply(index, Reply::Share(report) | Reply::PeerShare { report, .. }) => {
-                    (index, report)
-                }
+                Event::Reply(index, Reply::PeerShare { report, .. }) => (index, report),
                 Event::Failed(_, failure) if failure.get_tombstone().is_some() => {
                     return RoundOutcome::Deleted;
                 }

@@ -9,7 +9,6 @@ use truckee_protocol::{HeadRequest, RecoveryRequest, Refusal, Reply, Response};
 use truckee_store::LogPosition;
 use truckee_transport::Outcome;
 
-use super::heads::DelayedRead;
 use super::reads::PendingRead;
 use crate::Server;
 use crate::error::convert_store_error;
@@ -29,7 +28,6 @@ pub(super) struct Answer {
 /// An authenticated request whose reply waits for other servers.
 pub(super) enum DelayedRequest {
     Head(HeadRequest),
-    Latest(DelayedRead),
     Recovery(RecoveryRequest),
 }
 
@@ -123,7 +121,6 @@ impl Server {
     ) -> Response {
         let response = match request {
             DelayedRequest::Head(request) => self.read_awaited_head(&hosted, request).await,
-            DelayedRequest::Latest(read) => self.read_delayed_latest(&hosted, read).await,
             DelayedRequest::Recovery(request) => {
                 Box::pin(self.vote_in_recovery(&hosted, request)).await
             }

@@ -22,9 +22,7 @@ pub(crate) use queue::RequestQueues;
 use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot};
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{
-    FileRequest, MembershipState, Refusal, Reply, Request, Role, ServerId, WireVersion,
-};
+use truckee_protocol::{FileRequest, MembershipState, Refusal, Reply, Request, Role, ServerId};
 use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::Server;
@@ -35,15 +33,11 @@ pub(crate) struct RequestHandler(pub(crate) Arc<Server>);
 
 /// Returns whether `request` logs nothing, so that it need not wait for a checkpoint.
 fn is_read_only(request: &FileRequest) -> bool {
-    matches!(request, FileRequest::ReadLatest { .. } | FileRequest::ReadHead(_))
+    matches!(request, FileRequest::ReadHead(_))
 }
 
 fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusal> {
     let is_permitted = match request {
-        // A version-1 writer would sign the root after W acceptances, which do not decide it.
-        FileRequest::Propose { proposal, .. } if proposal.body.is_fast() => {
-            caller.is_writer && caller.wire_version >= WireVersion::V2
-        }
         FileRequest::Recover(_) => caller.role == Role::Server,
         FileRequest::Create(_)
         | FileRequest::CreateInReserve(_)
@@ -64,7 +58,6 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         | FileRequest::Commit { .. }
         | FileRequest::PublishRoot { .. }
         | FileRequest::ReadHead(_)
-        | FileRequest::ReadLatest { .. }
         | FileRequest::ReadRange { .. }
         | FileRequest::GetNodes { .. }
         | FileRequest::GetRoots { .. }
@@ -161,10 +154,7 @@ impl Server {
         file_id: FileId,
         request: FileRequest,
     ) -> Answered {
-        if matches!(
-            request,
-            FileRequest::ReadLatest { .. } | FileRequest::ReadHead(_) | FileRequest::Propose { .. }
-        ) {
+        if matches!(request, FileRequest::ReadHead(_) | FileRequest::Propose { .. }) {
             self.repair_limits.move_pacer.count_client_request();
         }
         let hosted = self.find_share(file_id).map_err(convert_store_error)?;
@@ -230,9 +220,6 @@ impl Server {
                 Ok(share.delay_request(DelayedRequest::Recovery(request)))
             }
             FileRequest::Stage { staging_id, step } => share.update_staging(staging_id, step),
-            FileRequest::ReadLatest { epoch, known_version, range } => {
-                share.answer_latest_request(epoch, known_version, range)
-            }
             FileRequest::ReadRange { view, root, range } => {
                 share.receive_root(caller, root.as_ref())?;
                 share.answer_range_request(view, range)

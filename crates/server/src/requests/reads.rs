@@ -5,8 +5,7 @@ use std::sync::Arc;
 use truckee_format::{NodeId, SegmentRange, Version, View};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    Epoch, MAX_ROOT_COUNT, PIN_LIFETIME, Refusal, Reply, Response, TreeProof,
-    get_max_range_segments, get_root_version,
+    MAX_ROOT_COUNT, PIN_LIFETIME, Refusal, Reply, Response, TreeProof, get_max_range_segments,
 };
 use truckee_store::{IoPriority, TreeView};
 
@@ -45,7 +44,6 @@ impl PendingRead {
                 let mut result = view.read_range(range, true).await.map_err(convert_error);
                 result.iter_mut().filter(|_| omits_proof).for_each(|data| data.siblings.clear());
                 match &mut reply {
-                    Reply::Latest { data, .. } => *data = result.ok(),
                     Reply::Head(head) => head.data = result.ok(),
                     _ => return result.map(Reply::Range),
                 }
@@ -89,28 +87,6 @@ impl LockedShare<'_> {
             }
             View::Accepted(_) | View::Version(_) => Ok(()),
         }
-    }
-
-    pub(super) fn read_latest(
-        &mut self,
-        epoch: Epoch,
-        known_version: Version,
-        range: Option<SegmentRange>,
-    ) -> Answered {
-        self.get_machine().check_commit(epoch)?;
-        if self.is_behind() {
-            self.start_repair();
-        }
-        let read = self.start_applied_read(range);
-        let latest_root = self.store.get_latest_root();
-        let version = get_root_version(latest_root);
-        let reply = Reply::Latest {
-            version,
-            root: latest_root.filter(|_| version > known_version).cloned(),
-            data: None,
-        };
-        // The reader counts this share as a durable holder of the root.
-        Ok(Answer { read, ..self.answer_after_root_sync(reply) })
     }
 
     pub(super) fn start_read(

@@ -28,7 +28,7 @@ pub(super) struct Forgery {
 
 fn get_range_data(reply: &mut Reply) -> Option<&mut RangeData> {
     match reply {
-        Reply::Range(data) | Reply::Latest { data: Some(data), .. } => Some(data),
+        Reply::Range(data) => Some(data),
         Reply::Head(head) => head.data.as_mut(),
         _ => None,
     }
@@ -45,20 +45,22 @@ pub(super) fn get_report(reply: &mut Reply) -> Option<&mut AcceptorReport> {
 
 fn get_requested_range(request: &mut FileRequest) -> Option<&mut SegmentRange> {
     match request {
-        FileRequest::ReadRange { range, .. }
-        | FileRequest::ReadLatest { range: Some(range), .. } => Some(range),
+        FileRequest::ReadRange { range, .. } => Some(range),
         FileRequest::ReadHead(request) => request.range.as_mut(),
         _ => None,
     }
+}
+
+/// Returns a head that claims a durable `version` without its root.
+fn build_rootless_head(version: Version, data: Option<RangeData>) -> Response {
+    let report = AcceptorReport::default();
+    Ok(Reply::Head(Box::new(HeadReply { version, is_root_durable: true, report, data })))
 }
 
 /// Makes `response` claim that `replacement` is the share's latest root.
 fn replace_root(response: &mut Response, replacement: Option<Arc<SignedRoot>>) {
     let replacement_version = get_root_version(replacement.as_ref());
     match (response, replacement) {
-        (Ok(Reply::Latest { version, root, .. }), replacement) => {
-            (*version, *root) = (replacement_version, replacement);
-        }
         (Ok(Reply::Head(head)), replacement) => {
             (head.version, head.report.latest_root) = (replacement_version, replacement);
         }
@@ -135,7 +137,6 @@ impl Forgery {
     fn remember_response(&mut self, records: &mut FileRecords, response: &mut Response) {
         let Ok(reply) = response else { return };
         match reply {
-            Reply::Latest { root: Some(root), .. } => push_distinct(&mut records.roots, root),
             Reply::Head(head) => head
                 .report
                 .latest_root
@@ -210,7 +211,6 @@ impl Forgery {
                 }
             }
             Lie::SwapPositions
-            | Lie::ClaimOldWireVersion
             | Lie::AcknowledgeWithoutStoring
             | Lie::WithholdReplies
             | Lie::StaySilent
@@ -428,8 +428,8 @@ impl Forgery {
             Ok(Reply::Roots(Vec::new())),
             Ok(Reply::Range(RangeData::default())),
             Ok(Reply::Accepted { proof: None, has_space: false }),
-            Ok(Reply::Latest { version: Version(0), root: None, data: Some(RangeData::default()) }),
-            Ok(Reply::Latest { version: Version(u64::MAX), root: None, data: None }),
+            build_rootless_head(Version(0), Some(RangeData::default())),
+            build_rootless_head(Version(u64::MAX), None),
         ];
         self.random.choose_item(&responses)
     }

@@ -19,7 +19,6 @@ use truckee_protocol::{Request, Role};
 use truckee_transport::{Caller, Handler, Link, Outcome, Pool};
 use wire::LyingStream;
 
-use crate::interceptor::limit_wire_version;
 use crate::{Interceptor, Random};
 
 /// One way to deviate from the protocol.
@@ -75,8 +74,6 @@ pub enum Lie {
     CoordinateRecoveries,
     /// Refuses writers with leases that it forged or replayed, and reports leases as revoked.
     InventLeases,
-    /// Negotiates wire version 1.
-    ClaimOldWireVersion,
 }
 
 impl Lie {
@@ -198,10 +195,6 @@ impl Interceptor for Liar {
             (Some(lie), random) if lie.affects_stream() => {
                 self.coalition.count_lie();
                 Link { stream: Box::new(LyingStream::new(link.stream, lie, random)), ..link }
-            }
-            (Some(Lie::ClaimOldWireVersion), _) => {
-                self.coalition.count_lie();
-                limit_wire_version(link)
             }
             _ => link,
         }

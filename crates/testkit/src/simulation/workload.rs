@@ -94,6 +94,8 @@ impl Actor {
 
     pub(super) async fn open_file(&self, index: usize) -> Result<RecordedFile<'_>, Error> {
         let file = self.client.open_file(&self.world.files[index].capability).await?;
+        // Classic and fast proposals meet in one file after a move or a migration.
+        file.force_classic_proposals(self.number.is_multiple_of(8));
         Ok(RecordedFile { actor: self, index, file })
     }
 

@@ -55,6 +55,7 @@ async fn run_dying_writer(
     data: Vec<u8>,
     last_phase: Phase,
     reached: &[usize],
+    is_classic: bool,
 ) {
     let writer = grid.create_client();
     let writer_key = writer.key.get_public_key();
@@ -72,6 +73,7 @@ async fn run_dying_writer(
         grid.set_interceptor(server, Some(Arc::new(filter)));
     }
     let handle = writer.open_file(file.get_capability()).await.unwrap();
+    handle.force_classic_proposals(is_classic);
     let is_staged = data.len() as u64 >= STAGED_BYTES;
     writer.process.spawn_task(async move {
         match is_staged {
@@ -86,7 +88,7 @@ async fn run_dying_writer(
 /// Returns the number of rack pairs, modulo which `pair_index` is taken.
 async fn run_case(
     rack_count: usize,
-    old_server_count: usize,
+    is_classic: bool,
     phase: Phase,
     reached_count: usize,
     pair_index: usize,
@@ -96,8 +98,7 @@ async fn run_case(
     let mut random = grid.fork_generator();
     let (file, old_contents) = create_filled_file(&grid, FILE_BYTES).await;
     let holders = grid.list_holders(&file);
-    if old_server_count > 0 {
-        holders[..old_server_count].iter().for_each(|server| grid.start_old_server(*server));
+    if is_classic {
         wait_until_current(&file).await;
     }
     let labels: Vec<_> = holders.iter().map(|server| grid.get_rack(*server)).collect();
@@ -120,7 +121,7 @@ async fn run_case(
     let new_contents = random.generate_bytes(write_bytes as usize);
     let recipients = if phase == Phase::Confirm { &holders[..write_quorum] } else { &holders };
     let reached = random.choose_subset(recipients, reached_count);
-    run_dying_writer(&grid, &file, new_contents.clone(), phase, &reached).await;
+    run_dying_writer(&grid, &file, new_contents.clone(), phase, &reached, is_classic).await;
     for server in &down {
         match pair_index % 2 {
             0 => grid.cut_power(*server, PowerLoss::TearUnsynced),
@@ -129,7 +130,7 @@ async fn run_case(
     }
 
     let (encoding, progress) = (file.get_encoding(), (phase, reached_count));
-    let is_fast = old_server_count == 0 && quorums.supports_fast_proposals(&encoding);
+    let is_fast = !is_classic && quorums.supports_fast_proposals(&encoding);
     // No server lies, so the reports can never exclude a proposal that W shares hold.
     let is_complete = progress >= (Phase::Propose, write_quorum);
     let is_decodable = progress >= (Phase::Propose, encoding.needed_shares());
@@ -165,7 +166,7 @@ async fn run_case(
     pairs.count()
 }
 
-fn run_all_cases(rack_count: usize, old_server_count: usize, phase: Phase) {
+fn run_all_cases(rack_count: usize, is_classic: bool, phase: Phase) {
     let max_reached_count = if phase == Phase::Confirm { 7 } else { 10 };
     for reached_count in 0..=max_reached_count {
         let (mut pair_index, mut pair_count) = (0, 1);
@@ -173,7 +174,7 @@ fn run_all_cases(rack_count: usize, old_server_count: usize, phase: Phase) {
             println!("reached_count {reached_count}, pair_index {pair_index}");
             pair_count = run_simulation(run_case(
                 rack_count,
-                old_server_count,
+                is_classic,
                 phase,
                 reached_count,
                 pair_index,
@@ -191,7 +192,7 @@ fn run_staged_cases(rack_count: usize) {
             println!("reached_count {reached_count}, {phase:?}");
             run_simulation(run_case(
                 rack_count,
-                0,
+                false,
                 phase,
                 reached_count,
                 reached_count,
@@ -217,15 +218,12 @@ async fn wipe_holder_during_takeover(becomes_target: bool, is_fast: bool) {
     let grid = start_grid(10, 0);
     let (file, _) = create_filled_file(&grid, FILE_BYTES).await;
     let (network, holders) = (grid.get_network(), grid.list_holders(&file));
-    if !is_fast {
-        holders[6..].iter().for_each(|server| grid.start_old_server(*server));
-    }
     wait_until_current(&file).await;
     let contents = grid.fork_generator().generate_bytes(FILE_BYTES as usize);
     let acceptors = &holders[..if is_fast { 8 } else { 7 }];
     let (honest_holders, liars) = acceptors.split_at(acceptors.len() - 2);
     let silent_holders = &honest_holders[..honest_holders.len() - 2];
-    run_dying_writer(&grid, &file, contents.clone(), Phase::Propose, acceptors).await;
+    run_dying_writer(&grid, &file, contents.clone(), Phase::Propose, acceptors, !is_fast).await;
     for server in liars {
         let strategy = Strategy::from_lie(Lie::PromiseEveryWriter);
         let liar = Liar::new(strategy, &Coalition::default(), grid.fork_generator());
@@ -276,22 +274,21 @@ fn target_on_a_wiped_holder_does_not_deny_a_complete_proposal() {
     }
 }
 
-/// Four old servers leave fewer than W newer ones, so every proposal is classic.
 #[test]
 fn dies_in_classic_propose_on_10_racks() {
-    run_all_cases(10, 4, Phase::Propose);
+    run_all_cases(10, true, Phase::Propose);
 }
 
 #[test]
 fn dies_in_classic_commit_on_10_racks() {
-    run_all_cases(10, 4, Phase::Commit);
+    run_all_cases(10, true, Phase::Commit);
 }
 
 macro_rules! define_tests {
     ($($name:ident: $rack_count:expr, $phase:ident;)*) => {$(
         #[test]
         fn $name() {
-            run_all_cases($rack_count, 0, Phase::$phase);
+            run_all_cases($rack_count, false, Phase::$phase);
         }
     )*};
 }

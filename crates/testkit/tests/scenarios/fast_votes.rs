@@ -7,17 +7,14 @@ use tokio::time::{sleep, timeout};
 use truckee_format::{Hash, ShareIndex, Version};
 use truckee_protocol::{
     Epoch, Evidence, FileRequest, RecoveryRequest, RecoveryStep, Refusal, Reply, RootCertificate,
-    ServerVote, VoteCertificate, VotePhase, WireVersion, downgrade_response,
+    ServerVote, VoteCertificate, VotePhase,
 };
 use truckee_testkit::run_simulation;
-use truckee_transport::{Caller, Handler};
 
 use crate::raw_writer::RawWriter;
 
 /// Longer than the silence that a recovery vote needs, and shorter than the servers' own timers.
 const WRITER_SILENCE: Duration = Duration::from_millis(600);
-const READ_LATEST: FileRequest =
-    FileRequest::ReadLatest { epoch: Epoch(0), known_version: Version(0), range: None };
 
 #[test]
 fn confirmation_needs_an_acceptance_under_the_highest_promised_ballot() {
@@ -74,43 +71,10 @@ fn published_root_answers_the_reads_that_wait_for_it() {
             };
             writer.send_request(0, request).await.unwrap();
         };
-        let reads = async {
-            tokio::join!(biased; writer.read_head(0, Some(Version(2))), writer.send_request(0, READ_LATEST), publish_root)
-        };
-        let (head, latest, ()) = timeout(Duration::from_millis(300), reads).await.unwrap();
+        let reads =
+            async { tokio::join!(biased; writer.read_head(0, Some(Version(2))), publish_root) };
+        let (head, ()) = timeout(Duration::from_millis(300), reads).await.unwrap();
         assert_eq!((head.report.latest_root, head.report.accepted), (Some(root), None));
-        assert!(matches!(latest, Ok(Reply::Latest { version: Version(2), .. })), "{latest:?}");
-    });
-}
-
-#[test]
-fn root_only_reader_needs_an_exclusion_that_follows_its_request() {
-    run_simulation(async {
-        let writer = RawWriter::start().await;
-        let edit = writer.build_edit(1);
-        writer.propose_edit(0..4, &edit, 10).await;
-        let latest = writer.send_request(0, READ_LATEST).await;
-        assert!(matches!(latest, Ok(Reply::Latest { version: Version(1), .. })), "{latest:?}");
-        // The writer was only slow, and now acknowledges the edit.
-        writer.propose_edit(4..8, &edit, 10).await;
-        let latest = writer.send_request(0, READ_LATEST).await;
-        assert!(matches!(latest, Ok(Reply::Latest { version: Version(2), .. })), "{latest:?}");
-        assert!(matches!(downgrade_response(latest, WireVersion::V1), Err(Refusal::Invalid(_))));
-    });
-}
-
-#[test]
-fn version_1_writer_cannot_propose_a_fast_body() {
-    run_simulation(async {
-        let writer = RawWriter::start().await;
-        let use_version_1 = |handler: &dyn Handler, caller: &Caller, request| {
-            handler.handle_request(&Caller { wire_version: WireVersion::V1, ..*caller }, request)
-        };
-        writer.grid.set_interceptor(writer.holders[0], Some(Arc::new(use_version_1)));
-        assert_eq!(
-            writer.send_proposal(0, &writer.build_edit(1), 10).await,
-            Err(Refusal::Forbidden)
-        );
     });
 }
 
@@ -183,9 +147,7 @@ fn recovery_step_needs_seven_distinct_votes_of_the_step_before() {
         writer.collect_votes(9..10, &with_step(RecoveryStep::Accept(promises))).await;
         let rival_request = FileRequest::Recover(writer.build_recovery(&rival, 12, 11));
         assert_eq!(writer.send_as_member(9, rival_request).await, Err(Refusal::Recovering));
-        let promised = writer.send_promise(9, 13).await;
-        assert!(promised.is_ok());
-        assert_eq!(downgrade_response(promised, WireVersion::V1), Err(Refusal::Syncing));
+        writer.send_promise(9, 13).await.unwrap();
     });
 }
 

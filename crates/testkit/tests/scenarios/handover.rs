@@ -110,16 +110,15 @@ fn members_catch_up_from_former_members() {
 fn former_member_keeps_an_accepted_version_until_its_successor_has_it() {
     run_simulation(async {
         let mut fixture = Fixture::prepare_move(1).await;
-        let (former, last_holder) = (fixture.holders[0], fixture.holders[9]);
+        let former = fixture.holders[0];
         // A share asks its peers for the root of a fast proposal, so the write must be classic.
-        fixture.grid.start_old_server(last_holder);
+        fixture.file.force_classic_proposals(true);
         assert_shares_sound(&fixture.file).await;
         drop_requests(&fixture.grid, &[former], |request| {
             matches!(request, FileRequest::Commit { .. } | FileRequest::PublishRoot { .. })
         });
         fixture.overwrite_file().await;
         let (grid, holders) = (&fixture.grid, &fixture.holders);
-        grid.start_server(last_holder);
         sleep(SETTLING_TIME).await;
         // The successor joins, but cannot catch up.
         drop_requests(grid, holders, |request| matches!(request, FileRequest::ReadRange { .. }));

@@ -58,12 +58,11 @@ struct Fixture {
 }
 
 impl Fixture {
-    async fn start(old_server_count: usize) -> Self {
+    async fn start() -> Self {
         let (grid, counter) = (start_uniform_grid(10), RequestCounter::default());
         for server in grid.list_servers() {
             grid.set_interceptor(server, Some(Arc::new(counter.clone())));
         }
-        (0..old_server_count).for_each(|server| grid.start_old_server(server));
         let (file, contents) = create_filled_file(&grid, 256 * KIB).await;
         let fixture = Self { grid, file, contents, counter };
         sleep(Duration::from_secs(10)).await;
@@ -118,7 +117,7 @@ impl Fixture {
 fn aligned_edit_takes_one_round_trip_and_one_sync_with_up_to_two_racks_down() {
     for down_count in 0..=2 {
         run_simulation(async {
-            let mut fixture = Fixture::start(0).await;
+            let mut fixture = Fixture::start().await;
             (0..down_count).for_each(|server| fixture.grid.kill_server(server));
             let live_count = 10 - down_count as u64;
             let proposals = ("propose", EDIT_COUNT * live_count);
@@ -137,7 +136,7 @@ fn aligned_edit_takes_one_round_trip_and_one_sync_with_up_to_two_racks_down() {
 #[test]
 fn edit_takes_two_rounds_with_two_racks_down_and_a_silent_server() {
     run_simulation(async {
-        let mut fixture = Fixture::start(0).await;
+        let mut fixture = Fixture::start().await;
         (0..2).for_each(|server| fixture.grid.kill_server(server));
         fixture.grid.get_network().set_paused(fixture.grid.get_node(2), true);
         // Only the first edit waits for the hedge delay, which is three measured round trips.
@@ -151,18 +150,16 @@ fn edit_takes_two_rounds_with_two_racks_down_and_a_silent_server() {
 }
 
 #[test]
-fn edits_take_two_rounds_until_the_last_old_server_is_upgraded() {
+fn classic_edit_takes_two_rounds_and_a_fast_edit_can_follow_it() {
     run_simulation(async {
-        let mut fixture = Fixture::start(3).await;
-        for server in 0..3 {
-            assert_eq!(fixture.count_edit_round_trips(0, 4 * KIB).await, 2);
-            assert_eq!(fixture.take_counts().await, [("commit", 10), ("propose", 10)]);
-            fixture.grid.start_server(server);
-            fixture.count_edit_round_trips(4 * KIB, 4 * KIB).await;
-            assert_shares_sound(&fixture.file).await;
-            fixture.assert_readable().await;
-            fixture.take_counts().await;
-        }
+        let mut fixture = Fixture::start().await;
+        fixture.file.force_classic_proposals(true);
+        assert_eq!(fixture.count_edit_round_trips(0, 4 * KIB).await, 2);
+        assert_eq!(fixture.take_counts().await, [("commit", 10), ("propose", 10)]);
+        fixture.file.force_classic_proposals(false);
+        assert_shares_sound(&fixture.file).await;
+        fixture.assert_readable().await;
+        fixture.take_counts().await;
         assert_eq!(fixture.count_edit_round_trips(0, 4 * KIB).await, 1);
         assert_eq!(fixture.take_counts().await, [("propose", 10), ("publish", 10)]);
     });
@@ -171,7 +168,7 @@ fn edits_take_two_rounds_until_the_last_old_server_is_upgraded() {
 #[test]
 fn partial_edit_of_a_recent_segment_adds_no_round_trip() {
     run_simulation(async {
-        let mut fixture = Fixture::start(0).await;
+        let mut fixture = Fixture::start().await;
         assert_eq!(fixture.count_edit_round_trips(100, 10).await, 2, "an unknown segment");
         assert_eq!(fixture.count_edit_round_trips(200, 10).await, 1, "a written segment");
         fixture.file.read(16 * KIB + 1, 32 * KIB).await.unwrap();
@@ -191,7 +188,7 @@ fn partial_edit_of_a_recent_segment_adds_no_round_trip() {
 #[test]
 fn partial_edit_never_restores_replaced_bytes() {
     run_simulation(async {
-        let mut fixture = Fixture::start(0).await;
+        let mut fixture = Fixture::start().await;
         let rival = reopen_file(&fixture.grid, &fixture.file).await;
         for learns_rival_version in [false, true] {
             fixture.file.read(0, 256 * KIB).await.unwrap();
@@ -216,7 +213,7 @@ fn partial_edit_never_restores_replaced_bytes() {
 #[test]
 fn flush_delivers_the_signed_root_before_the_process_exits() {
     run_simulation(async {
-        let Fixture { grid, file, .. } = Fixture::start(0).await;
+        let Fixture { grid, file, .. } = Fixture::start().await;
         let client = grid.create_client();
         let handle = client.open_file(file.get_capability()).await.unwrap();
         handle.write(0, vec![1; 4096]).await.unwrap();

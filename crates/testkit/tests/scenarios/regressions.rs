@@ -169,11 +169,11 @@ fn read_moves_to_a_root_that_only_a_refusal_has_shown() {
         let (file, mut contents) = create_filled_file(&grid, 4 * KIB).await;
         let holders = grid.list_holders(&file);
         let (ahead, behind) = holders.split_at(4);
-        // Readers see a fast proposal without its root, so the write must be classic.
-        ahead.iter().for_each(|server| grid.start_old_server(*server));
         drop_requests(&grid, behind, |request| matches!(request, FileRequest::Commit { .. }));
         let writer = grid.create_client();
         let writer_file = writer.open_file(file.get_capability()).await.unwrap();
+        // Readers see a fast proposal without its root, so the write must be classic.
+        writer_file.force_classic_proposals(true);
         writer_file.write(0, vec![7; 100]).await.unwrap_err();
         contents[..100].fill(7);
         grid.get_network().isolate_nodes(&[writer.process.get_node()]);

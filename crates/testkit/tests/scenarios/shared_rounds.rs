@@ -32,11 +32,9 @@ async fn create_outdated_reader(grid: &SimulatedGrid) -> File {
 /// Returns the requests of 16 concurrent reads that start `idle_duration` after the client's write.
 async fn count_read_requests(idle_duration: Duration, is_classic: bool) -> u64 {
     let grid = start_grid(10, 0);
-    if is_classic {
-        grid.start_old_server(0);
-    }
     let client = grid.create_client();
     let file = client.allocate_file(Encoding::default()).await.unwrap();
+    file.force_classic_proposals(is_classic);
     let contents = grid.fork_generator().generate_bytes(64 << 10);
     file.write(0, contents.clone()).await.unwrap();
     sleep(idle_duration).await;

@@ -7,14 +7,14 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
-use truckee_protocol::{Reply, Response, WireVersion, downgrade_request};
+use truckee_protocol::{Reply, Response};
 
 use super::peer::{Call, LaneGuard, Peer, QueuedCall};
 use super::{CallError, Lane, Traffic};
-use crate::Rejection;
 use crate::roster_cell::RosterListener;
 use crate::wire::{
     Channel, Frame, HEARTBEAT_INTERVAL, MAX_FRAMES_PER_POLL, MAX_HELLO_BYTES, ProofCache,
+    WIRE_VERSION,
 };
 
 /// How often a connection checks its timeouts.
@@ -23,12 +23,11 @@ const TICK_INTERVAL: Duration = HEARTBEAT_INTERVAL;
 /// Connects, then carries the lane's requests until it fails or is idle.
 pub(super) async fn run_connection(mut guard: LaneGuard) {
     let connect_timeout = guard.peer.shared.options.connect_timeout;
-    let opened = timeout(connect_timeout, Box::pin(negotiate_channel(&guard.peer))).await;
+    let opened = timeout(connect_timeout, Box::pin(open_channel(&guard.peer))).await;
     let (channel, proofs, round_trip) = match opened.unwrap_or(Err(CallError::TimedOut)) {
         Ok(opened) => opened,
         Err(error) => return guard.close_with_error(&error),
     };
-    guard.peer.state.lock().wire_version = Some(channel.wire_version);
     guard.record_connected(round_trip);
     let mut connection = Connection::new(guard, channel, proofs);
     let result = poll_fn(|context| connection.poll_until_closed(context)).await;
@@ -42,25 +41,8 @@ pub(super) async fn run_connection(mut guard: LaneGuard) {
     }
 }
 
-/// Opens a channel with the newest wire version that both sides support.
-///
-/// The result is not remembered, so the first connection after a server's upgrade uses its new version.
-async fn negotiate_channel(peer: &Peer) -> Result<(Channel, ProofCache, Duration), CallError> {
-    match open_channel(peer, WireVersion::MAX).await {
-        Err(CallError::Rejected(Rejection::UnsupportedVersion { server_version }))
-            if server_version.is_supported() =>
-        {
-            open_channel(peer, server_version).await
-        }
-        result => result,
-    }
-}
-
 /// Returns an admitted channel and the round trip of its hello.
-async fn open_channel(
-    peer: &Peer,
-    wire_version: WireVersion,
-) -> Result<(Channel, ProofCache, Duration), CallError> {
+async fn open_channel(peer: &Peer) -> Result<(Channel, ProofCache, Duration), CallError> {
     let shared = &peer.shared;
     let roster = shared.roster.get();
     let entry = roster.get_live_server(&peer.id).ok_or(CallError::RevokedServer)?;
@@ -71,9 +53,8 @@ async fn open_channel(
     }
     let start_time = Instant::now();
     let mut channel = Channel::new(link.stream, shared.roster.clone());
-    channel.wire_version = wire_version;
     channel.writer.push_frame(&Frame::Hello {
-        wire_version,
+        wire_version: WIRE_VERSION,
         roster_serial: shared.roster.get_serial(),
         credential: shared.credential.clone(),
     });
@@ -215,11 +196,6 @@ impl Connection {
     }
 
     fn encode_request(&mut self, QueuedCall { call, request, writer_key, .. }: QueuedCall) {
-        let server_version = self.channel.wire_version;
-        let Some(request) = downgrade_request(request, server_version) else {
-            self.guard.peer.state.lock().get_lane(self.guard.lane).record_no_response();
-            return call.complete_with(Err(CallError::UnsupportedRequest { server_version }));
-        };
         // The serial is read after the dequeue, so a request never overtakes a roster that its caller
         // had seen.
         self.channel.share_roster();

@@ -3,15 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
-use truckee_protocol::{MAX_MESSAGE_BYTES, WireVersion};
+use truckee_protocol::MAX_MESSAGE_BYTES;
 
 use crate::Rejection;
 
 /// Why a request has no response. Each message follows a server's name.
 ///
-/// After any error but [`QueueFull`](Self::QueueFull), [`TooLarge`](Self::TooLarge) and
-/// [`UnsupportedRequest`](Self::UnsupportedRequest), assume that the server may have carried out the
-/// request.
+/// After any error but [`QueueFull`](Self::QueueFull) and [`TooLarge`](Self::TooLarge), assume that
+/// the server may have carried out the request.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
     /// The last connection attempt failed with this cause.
@@ -29,12 +28,6 @@ pub enum CallError {
     /// The request is over [`MAX_MESSAGE_BYTES`].
     #[error("cannot take a request of over {MAX_MESSAGE_BYTES} bytes")]
     TooLarge,
-    /// The connection's wire version lacks the request, so it was not sent. Later requests are.
-    #[error("runs an older release: wire version {server_version} lacks the request")]
-    UnsupportedRequest {
-        /// The version that the server claims, which may be a lie.
-        server_version: WireVersion,
-    },
     /// The server does not admit this caller.
     #[error("rejects the connection: {0}")]
     Rejected(Rejection),

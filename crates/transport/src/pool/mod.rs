@@ -17,9 +17,7 @@ use parking_lot::RwLock;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use truckee_format::SigningKey;
-use truckee_protocol::{
-    BootTime, Request, Response, ServerId, SignedCredential, VerifiedRoster, WireVersion,
-};
+use truckee_protocol::{BootTime, Request, Response, ServerId, SignedCredential, VerifiedRoster};
 
 use crate::wire::measure_bytes;
 use crate::{Network, RosterCell};
@@ -185,11 +183,6 @@ impl Pool {
     /// connection attempt if the backoff has passed.
     pub fn estimate_latency(&self, server: ServerId) -> Option<Duration> {
         self.find_peer(server)?.estimate_latency()
-    }
-
-    /// Returns the wire version of the last connection to `server`, or `None` before the first.
-    pub fn get_wire_version(&self, server: ServerId) -> Option<WireVersion> {
-        self.find_peer(server)?.state.lock().wire_version
     }
 
     /// Returns the totals over all connections.

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use truckee_format::SigningKey;
-use truckee_protocol::{MAX_MESSAGE_BYTES, Request, Response, ServerId, WireVersion};
+use truckee_protocol::{MAX_MESSAGE_BYTES, Request, Response, ServerId};
 
 use super::connection::run_connection;
 use super::{CallError, Lane, Shared};
@@ -97,8 +97,6 @@ pub(super) struct PeerState {
     /// The serial of the last roster in which the server was live.
     live_serial: Option<u64>,
     pub(super) is_pool_dropped: bool,
-    /// The wire version of the last connection.
-    pub(super) wire_version: Option<WireVersion>,
 }
 
 impl PeerState {

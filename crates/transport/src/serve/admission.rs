@@ -10,7 +10,9 @@ use truckee_protocol::{CredentialError, Role, ServerId, SignedCredential, Verifi
 
 use super::ServeBudget;
 use crate::Rejection;
-use crate::wire::{Channel, Frame, MAX_FRAME_BYTES, MAX_HELLO_BYTES, create_format_error};
+use crate::wire::{
+    Channel, Frame, MAX_FRAME_BYTES, MAX_HELLO_BYTES, WIRE_VERSION, create_format_error,
+};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a rejected caller has to read the reason.
@@ -42,11 +44,14 @@ async fn read_hello(
     else {
         return Err(create_format_error("expected a hello frame"));
     };
-    if !wire_version.is_supported() {
-        let server_version = wire_version.clamp_to_supported();
-        return Ok(Err(Rejection::UnsupportedVersion { server_version }));
+    if wire_version != WIRE_VERSION {
+        // The rejection's text names this build's version as the caller's, so it suits only the caller.
+        reject_caller(channel, Rejection::UnsupportedVersion { server_version: WIRE_VERSION })
+            .await;
+        return Err(create_format_error(format!(
+            "the caller uses wire version {wire_version}, expected {WIRE_VERSION}"
+        )));
     }
-    channel.wire_version = wire_version;
     channel.peer_serial = roster_serial;
     let decide = |channel: &Channel| find_role(&channel.roster.get(), key, credential.as_ref());
     let decision = decide(channel);

@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, Sleep, sleep, timeout};
-use truckee_protocol::{MAX_MESSAGE_BYTES, Refusal, Request, Response, Role, downgrade_response};
+use truckee_protocol::{MAX_MESSAGE_BYTES, Refusal, Request, Response, Role};
 
 use super::admission::{check_revocation, reject_caller};
 use super::budget::{ConnectionBudget, Reservation};
@@ -242,11 +242,10 @@ impl Connection {
         &mut self,
         context: &mut Context<'_>,
         slot: ReplySlot,
-        response: Response,
+        mut response: Response,
     ) -> Result<(), CloseReason> {
         self.check_roster()?;
         self.channel.share_roster();
-        let mut response = downgrade_response(response, self.channel.wire_version);
         let response_bytes = measure_bytes(&response);
         if response_bytes > MAX_MESSAGE_BYTES {
             let text = format!("reply of {response_bytes} bytes, limit {MAX_MESSAGE_BYTES}");

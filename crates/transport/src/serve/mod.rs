@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use truckee_format::PublicKey;
-use truckee_protocol::{Request, Response, Role, WireVersion};
+use truckee_protocol::{Request, Response, Role};
 
 use crate::wire::{Channel, ProofCache};
 use crate::{Link, RosterCell};
@@ -27,8 +27,6 @@ pub struct Caller {
     pub key: PublicKey,
     /// Whether it proved the key of this request's file.
     pub is_writer: bool,
-    /// The wire version of its connection.
-    pub wire_version: WireVersion,
 }
 
 /// A handler's answer to one request.
@@ -66,7 +64,7 @@ pub async fn serve_link(
         Ok(role) => role,
         Err(error) => return tracing::debug!(caller = ?key, %error, "caller not admitted"),
     };
-    let caller = Caller { role, key, is_writer: false, wire_version: channel.wire_version };
+    let caller = Caller { role, key, is_writer: false };
     let proofs = ProofCache::new(link.channel_binding);
     Connection::new(channel, caller, proofs, handler, budget.open_account(key))
         .run_until_closed()

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::task::{Context, Poll, ready};
 
-use truckee_protocol::{SignedRoster, WireVersion};
+use truckee_protocol::SignedRoster;
 
 use super::reader::FrameReader;
 use super::writer::FrameWriter;
@@ -16,8 +16,6 @@ pub(crate) struct Channel {
     pub(crate) reader: FrameReader,
     pub(crate) writer: FrameWriter,
     pub(crate) roster: RosterCell,
-    /// The version in the hello.
-    pub(crate) wire_version: WireVersion,
     /// The highest serial that the peer has announced, sent or been sent.
     pub(crate) peer_serial: u64,
     /// The serial of the last roster that the peer sent.
@@ -35,7 +33,6 @@ impl Channel {
             reader,
             writer,
             roster,
-            wire_version: WireVersion::MIN,
             peer_serial: 0,
             received_serial: None,
             announced_serial,

@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::Signature;
-use truckee_protocol::{
-    MAX_MESSAGE_BYTES, Request, Response, SignedCredential, SignedRoster, WireVersion,
-};
+use truckee_protocol::{MAX_MESSAGE_BYTES, Request, Response, SignedCredential, SignedRoster};
 
+/// The only version of frames and messages that this release speaks.
+pub(crate) const WIRE_VERSION: u16 = 3;
 pub(crate) const LENGTH_BYTES: usize = 4;
 /// The bytes that decide a frame's limit: its length and its variant tag.
 pub(crate) const HEADER_BYTES: usize = LENGTH_BYTES + 1;
@@ -20,15 +20,13 @@ const ROSTER_TAG: u8 = 4;
 /// Why a server does not admit a caller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Rejection {
-    /// The server does not support the hello's wire version.
+    /// The server has another wire version than the caller.
     #[error(
-        "it uses wire version {server_version}, expected {} to {}",
-        WireVersion::MIN,
-        WireVersion::MAX
+        "the server uses wire version {server_version} and the caller {WIRE_VERSION}; upgrade all processes together"
     )]
     UnsupportedVersion {
-        /// The server's closest version to that of the hello.
-        server_version: WireVersion,
+        /// The server's wire version.
+        server_version: u16,
     },
     /// Another authority signed the credential.
     #[error("the credential is not signed by its grid's authority")]
@@ -48,11 +46,11 @@ pub enum Rejection {
 }
 
 /// The first two variants keep their encoding in every wire version, so that any two releases can
-/// negotiate a version or report a mismatch.
+/// report a mismatch.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Frame {
     /// The caller's first frame.
-    Hello { wire_version: WireVersion, roster_serial: u64, credential: Option<SignedCredential> },
+    Hello { wire_version: u16, roster_serial: u64, credential: Option<SignedCredential> },
     /// The server's last frame.
     Rejected(Rejection),
     /// Admits the caller.

@@ -8,7 +8,9 @@ mod writer;
 
 pub(crate) use channel::Channel;
 pub use frame::Rejection;
-pub(crate) use frame::{Frame, MAX_FRAME_BYTES, MAX_HELLO_BYTES, encode_frame, measure_bytes};
+pub(crate) use frame::{
+    Frame, MAX_FRAME_BYTES, MAX_HELLO_BYTES, WIRE_VERSION, encode_frame, measure_bytes,
+};
 pub(crate) use proof::ProofCache;
 pub(crate) use reader::READ_BUFFER_BYTES;
 

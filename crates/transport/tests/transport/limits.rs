@@ -69,7 +69,7 @@ impl Server {
 
     async fn open_admitted_stream(&self, key: u8) -> DuplexStream {
         let mut stream = self.open_stream(key, 0);
-        stream.write_all(&encode_hello(1, key)).await.unwrap();
+        stream.write_all(&encode_hello(3, key)).await.unwrap();
         assert_eq!(read_frame(&mut stream).await.unwrap()[0], 2, "expected a welcome");
         stream
     }
@@ -177,7 +177,7 @@ async fn server_closes_on_malformed_input() {
         stream.write_all(&bytes).await.unwrap();
         assert!(read_frame(&mut stream).await.is_err());
     }
-    for bytes in [vec![0, 1, 0x40, 0, 6], encode_frame(6, 1_u8), encode_hello(1, CLIENT)] {
+    for bytes in [vec![0, 1, 0x40, 0, 6], encode_frame(6, 1_u8), encode_hello(3, CLIENT)] {
         let (mut stream, start_time) = (server.open_admitted_stream(CLIENT).await, Instant::now());
         stream.write_all(&[bytes, request.clone()].concat()).await.unwrap();
         assert!(read_frame(&mut stream).await.is_err() && start_time.elapsed().is_zero());
@@ -186,18 +186,18 @@ async fn server_closes_on_malformed_input() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn server_admits_its_range_of_wire_versions_and_names_the_closest_one() {
+async fn server_admits_only_its_wire_version_and_names_it() {
     let server = Server::new(RecordingHandler::new(echo_request));
     let welcome = vec![2, 1, 0, 0, 0, 0, 0, 0, 0];
-    let expected_frames = [vec![1, 0, 1, 0], welcome.clone(), welcome, vec![1, 0, 2, 0]];
-    for (wire_version, expected_frame) in (0..).zip(expected_frames) {
+    for wire_version in 0..=4 {
+        let expected_frame = if wire_version == 3 { welcome.clone() } else { vec![1, 0, 3, 0] };
         let mut stream = server.open_stream(CLIENT, 0);
         stream.write_all(&encode_hello(wire_version, CLIENT)).await.unwrap();
         assert_eq!(read_frame(&mut stream).await.unwrap(), expected_frame);
     }
 }
 
-/// Returns a pool whose server admits only `server_version`, as release 0.1 does.
+/// Returns a pool whose server admits only `server_version`.
 fn create_exact_version_pool(server_version: u16) -> Pool {
     create_pool(move || {
         let (client_stream, mut stream) = duplex(STREAM_BYTES);
@@ -214,18 +214,13 @@ fn create_exact_version_pool(server_version: u16) -> Pool {
 }
 
 #[tokio::test(start_paused = true)]
-async fn caller_negotiates_a_common_wire_version_without_delay() {
-    let start_time = Instant::now();
-    for server_version in [1, 2] {
+async fn caller_of_another_wire_version_reports_both_versions() {
+    assert_eq!(create_exact_version_pool(3).probe(get_server_id()).await, Ok(Ok(Reply::Done)));
+    for server_version in [1, 2, 4] {
         let result = create_exact_version_pool(server_version).probe(get_server_id()).await;
-        assert_eq!(result, Ok(Ok(Reply::Done)));
+        let expected = format!("the server uses wire version {server_version} and the caller 3");
+        assert!(result.unwrap_err().to_string().contains(&expected));
     }
-    assert!(start_time.elapsed().is_zero());
-    let error = create_exact_version_pool(3).probe(get_server_id()).await.unwrap_err();
-    assert_eq!(
-        error.to_string(),
-        "rejects the connection: it uses wire version 3, expected 1 to 2"
-    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
-use truckee_protocol::{MAX_MESSAGE_BYTES, Reply, Role, WireVersion};
+use truckee_protocol::{MAX_MESSAGE_BYTES, Reply, Role};
 use truckee_transport::*;
 
 use crate::support::*;
@@ -43,8 +43,7 @@ async fn carries_every_frame_size_with_a_writer_proof() {
         assert!(response.await == Ok(create_range_reply(size)), "size {size}");
     }
     let key = create_key(CLIENT).get_public_key();
-    let expected =
-        Caller { role: Role::Client, key, is_writer: true, wire_version: WireVersion::MAX };
+    let expected = Caller { role: Role::Client, key, is_writer: true };
     assert!(handler.calls.lock().iter().all(|(caller, _)| *caller == expected));
     assert_eq!(handler.count_calls(), 206);
 }
