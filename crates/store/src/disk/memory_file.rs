@@ -72,7 +72,11 @@ impl FileContent {
         let fails = split_into_pages(offset, length).any(|(index, range, _)| {
             self.unreadable_pages.contains(&index) && (!is_write || range.len() < PAGE_BYTES)
         });
-        if fails { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
+        if fails && (is_write || offset < self.length) {
+            Err(rustix::io::Errno::IO.into())
+        } else {
+            Ok(())
+        }
     }
 
     pub fn read_bytes(&self, offset: u64, buffer: &mut [u8]) {

@@ -13,10 +13,13 @@ use crate::error::is_data_loss;
 /// Keeps one repair from zeroing a page that another has just repaired and written.
 static REPAIR_LOCK: Mutex<()> = Mutex::new(());
 
-fn is_page_unreadable(file: &dyn DiskFile, page_offset: u64) -> bool {
-    (page_offset..).step_by(SECTOR_BYTES).take(PAGE_BYTES / SECTOR_BYTES).all(|offset| {
+/// Sectors past the end of the file always read as zeros, so they do not count.
+fn is_page_unreadable(file: &dyn DiskFile, page_offset: u64) -> io::Result<bool> {
+    let end = file.get_length()?.min(page_offset + PAGE_BYTES as u64);
+    let is_unreadable = |offset| {
         file.read_at(offset, &mut [0; SECTOR_BYTES]).is_err_and(|error| is_data_loss(&error))
-    })
+    };
+    Ok(page_offset < end && (page_offset..end).step_by(SECTOR_BYTES).all(is_unreadable))
 }
 
 /// Calls `write`, which writes `length` bytes at `offset` of `file` and does not sync. If it fails with
@@ -36,7 +39,7 @@ pub(super) fn write_with_repair(
         let page_offset = bound - bound % PAGE_BYTES as u64;
         if page_offset < bound {
             let _repair_lock = REPAIR_LOCK.lock();
-            if is_page_unreadable(file, page_offset) {
+            if is_page_unreadable(file, page_offset)? {
                 tracing::warn!(page_offset, "overwriting an unreadable page");
                 file.write_at(page_offset, &[0; PAGE_BYTES])?;
             }
