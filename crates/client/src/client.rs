@@ -14,7 +14,7 @@ use truckee_protocol::{ServerId, ServerStatus};
 use truckee_quorum::RemoteFile;
 use truckee_transport::Pool;
 
-use crate::lease::{ClientIdentity, TenureSlot};
+use crate::lease::{ClientIdentity, LeaseSlot};
 use crate::observer::ObserverCell;
 use crate::segment_cache::SegmentCache;
 use crate::write::Writer;
@@ -71,7 +71,7 @@ pub(crate) struct SharedFile {
     pub(crate) writer: OnceLock<Arc<Writer>>,
     pub(crate) forces_classic_proposals: Arc<AtomicBool>,
     pub(crate) identity: Arc<ClientIdentity>,
-    pub(crate) tenure: TenureSlot,
+    pub(crate) lease_slot: LeaseSlot,
     pub(crate) segment_cache: Arc<SegmentCache>,
 }
 
@@ -170,7 +170,7 @@ impl Client {
                         &self.0.entropy,
                         self.0.host_name.clone(),
                     )),
-                    tenure: TenureSlot::default(),
+                    lease_slot: LeaseSlot::default(),
                     segment_cache: self.0.segment_cache.clone(),
                 })
             })

@@ -62,5 +62,5 @@ pub use stream::StreamPosition;
 pub use truckee_format::{
     Capability, Encoding, FileId, MAX_FILE_BYTES, MAX_METADATA_BYTES, ShareIndex, Version,
 };
-pub use truckee_protocol::{LEASE_LIFETIME, LeaseMode};
+pub use truckee_protocol::{LEASE_LIFETIME, LeaseMode, LockedRanges};
 pub use truckee_quorum::Unavailable;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select_all;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, UnixListener, UnixSocket, UnixStream};
 use tokio::time::{sleep, timeout};
@@ -23,6 +24,11 @@ const MAX_CONNECTION_COUNT: usize = 128;
 /// How long a shutdown waits for running requests.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Frees the connection of a client that vanished without a FIN or RST after 50 s of silence.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(20))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(6);
 const LISTEN_BACKLOG: u32 = 1024;
 
 /// Where to listen.
@@ -132,6 +138,7 @@ impl Listener {
                     check_peer_user(stream.local_addr()?, peer_address, allowed_user_ids).await?;
                 }
                 stream.set_nodelay(true)?;
+                SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
                 Ok(Box::new(stream))
             }
             Socket::Unix(listener, _) => Ok(Box::new(listener.accept().await?.0)),

@@ -13,10 +13,9 @@ mod fork;
 mod health;
 mod layout;
 mod lease;
-mod lease_refusals;
-mod lease_table;
 pub mod machine;
 mod messages;
+mod notice;
 mod placement;
 mod position;
 mod quorums;
@@ -43,13 +42,9 @@ pub use fast_messages::{HeadReply, HeadRequest, RecoveryRequest, RecoveryStep};
 pub use fork::Fork;
 pub use health::HealthReport;
 pub use layout::RackLayout;
-pub use lease::{
-    ClientId, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseClaim, LeaseMode, LeaseRequest,
-    MAX_HOST_NAME_BYTES,
-};
-pub use lease_refusals::LeaseRefusals;
-pub use lease_table::{LeaseCaller, LeaseTable, MAX_FILE_LEASES, MIN_READER_EXCLUSION};
+pub use lease::*;
 pub use messages::*;
+pub use notice::{ConnectionId, Notice};
 pub use placement::{
     Epoch, Incarnation, Member, Placement, PlacementCertificate, PlacementError, SignedPlacement,
 };

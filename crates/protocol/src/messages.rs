@@ -283,6 +283,13 @@ pub enum Reply {
         /// The version of the share's highest root.
         latest_version: Version,
     },
+    /// The state of a wait for a lease.
+    LeaseQueued {
+        /// The highest ticket of the file's waiters, or 0.
+        last_ticket: u64,
+        /// Whether the caller may acquire the lease.
+        state: crate::WaitState,
+    },
     /// The leases that exclude other clients.
     Leases(Vec<Arc<LeaseClaim>>),
     /// What a server receives in place of [`Reply::Share`].

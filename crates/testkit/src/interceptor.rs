@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use truckee_protocol::Request;
-use truckee_transport::{Caller, Handler, Link, Outcome};
+use truckee_transport::{Caller, Handler, Link, NoticeSender, Outcome};
 
 /// Stands between a server's connections and its production handler.
 pub trait Interceptor: Send + Sync + 'static {
@@ -76,6 +76,10 @@ impl Handler for InterceptedHandler {
             Some(interceptor) => interceptor.intercept_request(&*self.inner, caller, request),
             None => self.inner.handle_request(caller, request),
         }
+    }
+
+    fn get_notice_sender(&self) -> NoticeSender {
+        self.inner.get_notice_sender()
     }
 
     fn wait_for_capacity(&self, request: &Request) -> Option<BoxFuture<'static, ()>> {

@@ -15,8 +15,8 @@ mod wire;
 pub use link::{Link, Network, Stream};
 #[cfg(feature = "memory-network")]
 pub use memory::MemoryNetwork;
-pub use pool::{CallError, Lane, PendingResponse, Pool, PoolOptions, Traffic};
+pub use pool::{CallError, Lane, NoticeSubscription, PendingResponse, Pool, PoolOptions, Traffic};
 pub use roster_cell::RosterCell;
-pub use serve::{Caller, Handler, Outcome, ServeBudget, serve_link};
+pub use serve::{Caller, Handler, NoticeSender, Outcome, ServeBudget, serve_link};
 pub use tls::{TlsListener, TlsNetwork};
 pub use wire::Rejection;

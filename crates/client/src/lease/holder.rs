@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use truckee_format::Entropy;
 use truckee_protocol::{
-    BootTime, ClientId, LEASE_LIFETIME, LeaseClaim, LeaseMode, MAX_HOST_NAME_BYTES,
+    BootTime, ClientId, LEASE_LIFETIME, LeaseClaim, LeaseMode, LeaseRevision, LockedRanges,
+    MAX_HOST_NAME_BYTES,
 };
 use truckee_transport::Pool;
 
@@ -22,6 +23,8 @@ pub struct LeaseHolder {
     pub host: String,
     /// The lease's mode.
     pub mode: LeaseMode,
+    /// The bytes that it has locked under a shared lease.
+    pub ranges: LockedRanges,
     /// Whether it is the client that asked.
     pub is_own: bool,
 }
@@ -88,17 +91,21 @@ impl ClientIdentity {
         self.next_generation.fetch_add(1, Ordering::Relaxed)
     }
 
-    pub(crate) fn build_claim(&self, generation: u64, mode: LeaseMode) -> Result<Arc<LeaseClaim>> {
+    /// Builds a claim on the whole file that belongs to no session.
+    pub(crate) fn build_claim(&self, mode: LeaseMode, ticket: u64) -> Result<LeaseClaim> {
         let reason = "a lease needs a client credential, and the pool has none";
         let credential = self.pool.get_credential().ok_or(Error::Rejected { reason })?.clone();
         let host = truncate_host_name(&self.host_name);
-        Ok(Arc::new(LeaseClaim {
+        Ok(LeaseClaim {
             client_id: self.retain_client_id(),
-            generation,
+            generation: 0,
             mode,
+            revision: LeaseRevision::default(),
+            ranges: LockedRanges::default(),
+            ticket,
             credential,
             host,
-        }))
+        })
     }
 
     pub(crate) fn describe_holder(&self, claim: &LeaseClaim) -> LeaseHolder {
@@ -108,7 +115,7 @@ impl ClientIdentity {
         };
         let (host, is_own) =
             (truncate_host_name(&claim.host), claim.client_id == self.get_client_id());
-        LeaseHolder { credential, host, mode: claim.mode, is_own }
+        LeaseHolder { credential, host, mode: claim.mode, ranges: claim.ranges.clone(), is_own }
     }
 
     pub(crate) fn build_lease_error(&self, claim: &LeaseClaim) -> Error {

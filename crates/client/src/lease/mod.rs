@@ -1,43 +1,44 @@
 //! Leases, with which clients take turns on a file.
 //!
-//! `holder` names the clients that servers report, `tenure` renews and releases one client's lease,
-//! and `requests` runs the rounds. An exclusive lease is acquired by the writer's promise round.
+//! `holder` names the clients that servers report, `session` renews and releases one client's lease,
+//! `waiting` queues for one, and `requests` runs the rounds. An exclusive lease is acquired by the
+//! writer's promise round.
 
 mod holder;
 mod requests;
-mod tenure;
+mod session;
+mod waiting;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use tokio::time::{Instant, sleep, sleep_until};
-use truckee_format::SignedRoot;
-use truckee_protocol::{LeaseMode, LeaseRefusals, LeaseRequest};
+use tokio::time::sleep;
+use truckee_format::{SignedRoot, SigningKey};
+use truckee_protocol::machine::lease::LeaseEvent;
+use truckee_protocol::{LeaseClaim, LeaseMode, LeaseRefusals, LeaseRequest, LockedRanges};
 
 pub(crate) use self::holder::ClientIdentity;
 pub use self::holder::LeaseHolder;
-use self::tenure::TenureGuard;
-pub(crate) use self::tenure::TenureSlot;
+use self::requests::{run_round, send_once};
+pub(crate) use self::session::LeaseSlot;
+use self::session::SessionGuard;
 use crate::file::require_version;
 use crate::write::generate_delay;
 use crate::{Client, Error, File, FileStatus, Result};
 
 /// The attempts of one acquisition that meets a split vote, in which no rival may have a quorum.
 const MAX_SPLIT_VOTE_ATTEMPTS: u32 = 4;
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(4);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A claim on the client's lease of one file. The client renews the lease while any claim exists,
 /// in the strongest of their modes.
 pub struct Lease {
-    guard: TenureGuard,
+    guard: SessionGuard,
     status: FileStatus,
 }
 
 impl Lease {
     /// Returns the mode that was acquired.
     pub fn get_mode(&self) -> LeaseMode {
-        self.guard.get_mode()
+        self.guard.mode
     }
 
     /// Returns the attributes of the version that was latest when the lease was acquired.
@@ -48,13 +49,13 @@ impl Lease {
     /// Returns whether the lease is known to be broken, or taken by another client after it expired.
     /// That is final.
     pub fn is_lost(&self) -> bool {
-        self.guard.is_lost()
+        self.guard.driver.is_lost()
     }
 
     /// Returns whether the client still holds the lease. It asks the servers only if renewals have
-    /// not succeeded lately, as after a pause or an outage.
+    /// not succeeded lately, as after a pause or an outage, or if they lack a locked range.
     pub async fn verify_held(&self) -> Result<bool> {
-        self.guard.verify_held().await
+        self.guard.driver.verify_held().await
     }
 
     /// Ends the claim, and waits briefly for the servers, so that another client can acquire the
@@ -72,7 +73,9 @@ impl Client {
             &self.0.entropy,
             self.0.host_name.clone(),
         );
-        Ok(identity.describe_holder(&*identity.build_claim(0, LeaseMode::Exclusive)?))
+        Ok(identity.describe_holder(
+            &identity.build_claim(LeaseMode::Exclusive, LeaseClaim::FIRST_TICKET)?,
+        ))
     }
 }
 
@@ -85,11 +88,20 @@ impl File {
     ///
     /// # Errors
     ///
-    /// [`Error::Leased`] if another client holds a conflicting lease.
+    /// [`Error::Leased`] if another client holds a conflicting lease, or if `mode` is exclusive and
+    /// another client is waiting.
     pub async fn acquire_lease(&self, mode: LeaseMode) -> Result<Lease> {
+        let ticket = match mode {
+            LeaseMode::Shared => LeaseClaim::FIRST_TICKET,
+            LeaseMode::Exclusive => LeaseClaim::LAST_TICKET,
+        };
+        self.acquire_with_ticket(mode, ticket).await
+    }
+
+    async fn acquire_with_ticket(&self, mode: LeaseMode, ticket: u64) -> Result<Lease> {
         // The task outlives a cancelled caller, so the release always follows the grant.
         let file = self.clone();
-        match tokio::spawn(async move { file.run_acquisition(mode).await }).await {
+        match tokio::spawn(async move { file.run_acquisition(mode, ticket).await }).await {
             Ok(result) => result,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             // The task is cancelled only when the runtime shuts down.
@@ -97,23 +109,10 @@ impl File {
         }
     }
 
-    /// Like [`File::acquire_lease`], but waits for other clients' leases until `deadline`, if any.
-    pub async fn wait_for_lease(
-        &self,
-        mode: LeaseMode,
-        deadline: Option<Instant>,
-    ) -> Result<Lease> {
-        let mut interval = MIN_POLL_INTERVAL;
-        loop {
-            match self.acquire_lease(mode).await {
-                Err(Error::Leased { .. }) if deadline.is_none_or(|end| Instant::now() < end) => {}
-                result => return result,
-            }
-            let poll_time =
-                Instant::now() + generate_delay(self.shared.remote.get_entropy(), interval);
-            sleep_until(deadline.map_or(poll_time, |deadline| deadline.min(poll_time))).await;
-            interval = MAX_POLL_INTERVAL.min(interval * 3 / 2);
-        }
+    /// Sets the ranges that other clients find in this client's current and later shared leases.
+    /// [`Lease::verify_held`] publishes added ones, and the next renewal removed ones.
+    pub fn set_locked_ranges(&self, ranges: LockedRanges) {
+        self.shared.lease_slot.set_locked_ranges(ranges);
     }
 
     /// Takes the exclusive lease of a file from [`crate::Client::allocate_file`], whose capability no
@@ -123,8 +122,11 @@ impl File {
         self.get_write_key()?;
         // The creator's ballot names this identifier.
         self.shared.identity.retain_client_id();
-        let guard = TenureGuard::join_tenure(self, LeaseMode::Exclusive);
-        guard.assume_grant();
+        let guard = SessionGuard::join_session(self, LeaseMode::Exclusive);
+        // No rival can exist, and a renewal passes a restarted server's grace period.
+        let terms = guard.driver.begin_acquisition(LeaseMode::Exclusive);
+        send_once(&self.shared, guard.driver.build_renewal(&terms)?, self.find_signing_key());
+        guard.driver.apply_event(LeaseEvent::Granted(terms));
         let status = match self.shared.remote.get_highest_root() {
             Some(root) => self.build_status(&root)?,
             None => FileStatus::UNCREATED,
@@ -134,36 +136,41 @@ impl File {
 
     /// Returns the clients that hold a lease on the file.
     pub async fn list_leases(&self) -> Result<Vec<LeaseHolder>> {
-        let claims = requests::list_claims(&self.shared).await?;
+        let (round, result) = run_round(&self.shared, LeaseRequest::List, None).await;
+        let claims = result.map(|()| round.list_claims())?;
         Ok(claims.iter().map(|claim| self.shared.identity.describe_holder(claim)).collect())
     }
 
     /// Revokes every lease on the file. It needs a write capability.
     pub async fn break_leases(&self) -> Result<()> {
         let key = self.get_write_key()?.get_signing_key();
-        let refusals = &mut LeaseRefusals::default();
-        let claim = self.shared.identity.build_claim(0, LeaseMode::Exclusive)?;
-        requests::update_leases(&self.shared, LeaseRequest::Break(claim), Some(key), refusals)
-            .await?;
-        Ok(())
+        let claim =
+            self.shared.identity.build_claim(LeaseMode::Exclusive, LeaseClaim::FIRST_TICKET)?;
+        run_round(&self.shared, LeaseRequest::Break(Arc::new(claim)), Some(key)).await.1
     }
 
-    async fn run_acquisition(&self, mode: LeaseMode) -> Result<Lease> {
-        let _acquisition_guard = self.shared.tenure.acquisition_lock.lock().await;
+    fn find_signing_key(&self) -> Option<&Arc<SigningKey>> {
+        self.get_capability().get_write_key().map(|key| key.get_signing_key())
+    }
+
+    async fn run_acquisition(&self, mode: LeaseMode, ticket: u64) -> Result<Lease> {
+        let _acquisition_guard = self.shared.lease_slot.acquisition_lock.lock().await;
         let mut attempt_count = 0;
         loop {
-            let guard = TenureGuard::join_tenure(self, mode);
-            if guard.is_granted() {
-                if !guard.verify_held().await? {
+            let guard = SessionGuard::join_session(self, mode);
+            if guard.driver.get_granted_mode() >= Some(mode) {
+                if !guard.driver.verify_held().await? {
                     continue;
                 }
                 return Ok(Lease { guard, status: self.get_status().await? });
             }
-            let start_time = self.shared.remote.get_pool().get_boot_time();
-            let mut refusals = LeaseRefusals::default();
-            let error = match self.request_lease(&guard, &mut refusals).await {
+            let (terms, mut refusals) =
+                (guard.driver.begin_acquisition(mode), LeaseRefusals::default());
+            let claim = guard.driver.build_claim(&terms, ticket)?;
+            let error = match self.request_lease(claim, guard.driver.get_key(), &mut refusals).await
+            {
                 Ok(root) => {
-                    guard.record_grant(start_time);
+                    guard.driver.apply_event(LeaseEvent::Granted(terms));
                     return Ok(Lease { guard, status: self.build_status(&root)? });
                 }
                 Err(error) => error,
@@ -172,7 +179,7 @@ impl File {
             // The shared lease that this call tried to strengthen may be revoked.
             let is_revoked = refusals.is_revoked(&self.get_encoding());
             if is_revoked {
-                guard.mark_lost();
+                guard.driver.apply_event(LeaseEvent::Lost);
             }
             drop(guard);
             let is_split_vote = matches!(error, Error::Leased { .. }) && refusals.has_grant();
@@ -185,20 +192,24 @@ impl File {
         }
     }
 
-    /// Asks the servers for the lease of `guard`, and returns a root that is not older than the grant.
+    /// Asks the servers for `claim`, and returns a root that is not older than the grant.
     async fn request_lease(
         &self,
-        guard: &TenureGuard,
+        claim: Arc<LeaseClaim>,
+        key: Option<Arc<SigningKey>>,
         refusals: &mut LeaseRefusals,
     ) -> Result<Arc<SignedRoot>> {
-        let (claim, key) = (guard.build_claim()?, guard.get_key());
         if claim.mode == LeaseMode::Exclusive {
             let (result, observed) = self.get_writer()?.acquire_lease(claim).await;
             *refusals = observed;
             return require_version(result?);
         }
-        let request = LeaseRequest::Acquire(claim);
-        let grant = requests::update_leases(&self.shared, request, key.as_ref(), refusals);
+        let grant = async {
+            let (round, result) =
+                run_round(&self.shared, LeaseRequest::Acquire(claim), key.as_ref()).await;
+            *refusals = round.get_refusals().clone();
+            result.map(|()| round.get_latest_version())
+        };
         let (granted_version, root) = tokio::try_join!(biased; grant, self.fetch_latest_root())?;
         // The previous holder may have committed between the read and the grant.
         if root.version < granted_version { self.fetch_latest_root().await } else { Ok(root) }

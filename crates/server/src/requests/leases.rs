@@ -8,9 +8,9 @@ use truckee_format::{Ballot, FileId, SignedBallot};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
     BootTime, ClientId, Epoch, LeaseCaller, LeaseClaim, LeaseRequest, LeaseTable,
-    MAX_HOST_NAME_BYTES, Refusal, Reply, get_root_version,
+    MAX_HOST_NAME_BYTES, MAX_LOCKED_RANGES, Notice, Refusal, Reply, get_root_version,
 };
-use truckee_transport::{Caller, Pool};
+use truckee_transport::{Caller, NoticeSender, Pool};
 
 use super::Answered;
 use crate::hosted_share::LockedShare;
@@ -21,6 +21,7 @@ const MAX_CREDENTIAL_NAME_BYTES: usize = 4096;
 /// A server's lease table and its clock.
 pub(crate) struct Leases {
     table: Mutex<LeaseTable>,
+    pub(super) notices: NoticeSender,
     pool: Pool,
     start_time: BootTime,
 }
@@ -29,6 +30,7 @@ impl Leases {
     pub(crate) fn new(pool: Pool, is_restart: bool) -> Self {
         Self {
             table: Mutex::new(LeaseTable::new(is_restart)),
+            notices: NoticeSender::default(),
             start_time: pool.get_boot_time(),
             pool,
         }
@@ -54,6 +56,12 @@ fn check_claim(caller: &Caller, claim: &LeaseClaim) -> Result<(), Refusal> {
         return Err(Refusal::Invalid(format!(
             "the lease's host and credential names have {host_bytes} and {name_bytes} bytes; the \
              limits are {MAX_HOST_NAME_BYTES} and {MAX_CREDENTIAL_NAME_BYTES}"
+        )));
+    }
+    let range_count = claim.ranges.count_ranges();
+    if range_count > MAX_LOCKED_RANGES {
+        return Err(Refusal::Invalid(format!(
+            "the lease has {range_count} locked ranges; the limit is {MAX_LOCKED_RANGES}"
         )));
     }
     Ok(())
@@ -82,16 +90,38 @@ impl LockedShare<'_> {
         let (file_id, now) = (self.hosted.get_file_id(), self.server.leases.get_uptime());
         let holder = LeaseCaller { key: caller.key, is_writer: caller.is_writer };
         let mut table = self.server.leases.table.lock();
+        let notify_waiters = |table: &LeaseTable| {
+            for connection_id in table.list_unblocked_waiters(file_id, now) {
+                self.server.leases.notices.send_notice(
+                    connection_id,
+                    file_id,
+                    Notice::LeaseAvailable,
+                );
+            }
+        };
         match &request {
-            // These two take effect on a share that may not vote, too.
-            LeaseRequest::Release { client_id, generation, keeps_shared } => {
-                table.release_lease(file_id, (holder, *client_id), *generation, *keeps_shared);
+            // These three take effect on a share that may not vote, too.
+            LeaseRequest::Release { client_id, generation } => {
+                table.release_lease(file_id, holder, *client_id, *generation);
+                notify_waiters(&table);
+                vote?;
+            }
+            LeaseRequest::EndWait(claim) => {
+                table.end_wait(file_id, holder, claim);
+                notify_waiters(&table);
                 vote?;
             }
             LeaseRequest::Break(claim) => {
                 check_claim(caller, claim)?;
                 table.break_leases(file_id, claim, now);
+                notify_waiters(&table);
                 vote?;
+            }
+            LeaseRequest::Wait { claim, is_upgrade } => {
+                vote.and(check_claim(caller, claim))?;
+                let (waiter, is_upgrade) =
+                    ((holder, caller.connection_id), *is_upgrade && caller.is_writer);
+                return Ok(table.record_wait(file_id, waiter, claim, is_upgrade, now).into());
             }
             LeaseRequest::Acquire(claim) => {
                 vote.and(check_claim(caller, claim))?;

@@ -23,7 +23,7 @@ use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{FileRequest, MembershipState, Refusal, Reply, Request, Role, ServerId};
-use truckee_transport::{Caller, Handler, Outcome};
+use truckee_transport::{Caller, Handler, NoticeSender, Outcome};
 
 use crate::Server;
 use crate::error::convert_store_error;
@@ -97,6 +97,10 @@ impl Handler for RequestHandler {
             },
         };
         server.build_outcome(answered)
+    }
+
+    fn get_notice_sender(&self) -> NoticeSender {
+        self.0.leases.notices.clone()
     }
 
     fn wait_for_capacity(&self, request: &Request) -> Option<BoxFuture<'static, ()>> {

@@ -6,7 +6,7 @@ use truckee_format::{SignedProposal, SigningKey, Version};
 use truckee_protocol::{
     AcceptorReport, ClientId, Confirmation, Credential, Epoch, FastVotes, FileRequest, LeaseClaim,
     LeaseMode, Rank, RecoveryBallot, Refusal, Reply, Response, Role, ServerVote, VoteCertificate,
-    VotePhase, VoteSubject,
+    VotePhase, VoteSubject, WaitState,
 };
 
 use super::coalition::FileRecords;
@@ -107,12 +107,18 @@ impl Forgery {
                 client_id: ClientId(1),
                 generation: u64::MAX,
                 mode: LeaseMode::Exclusive,
+                revision: Default::default(),
+                ranges: Default::default(),
+                ticket: LeaseClaim::FIRST_TICKET,
                 credential: key.sign_record(credential),
                 host: name,
             })
         });
         match response {
             Ok(Reply::Leases(claims)) => claims.push(claim),
+            Ok(Reply::LeaseQueued { last_ticket, state }) => {
+                (*last_ticket, *state) = (u64::MAX, WaitState::Deadlocked)
+            }
             Ok(Reply::LeaseUpdated { latest_version }) if self.random.generate_bool(30) => {
                 *latest_version = Version(u64::MAX)
             }

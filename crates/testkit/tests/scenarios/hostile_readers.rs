@@ -90,7 +90,7 @@ fn reader_with_the_writers_credential_cannot_change_its_lease() {
         let (client_id, generation) = (claim.client_id, u64::MAX);
         let renewal =
             LeaseRequest::Renew(Arc::new(LeaseClaim { generation, mode: Shared, ..claim }));
-        let release = LeaseRequest::Release { client_id, generation, keeps_shared: false };
+        let release = LeaseRequest::Release { client_id, generation };
         send_without_key(&grid, &client, &file, release).await.unwrap();
         let response = send_without_key(&grid, &client, &file, renewal.clone()).await;
         assert_eq!(response, Err(Refusal::Forbidden));

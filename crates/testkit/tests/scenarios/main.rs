@@ -16,6 +16,7 @@ mod handover;
 mod hostile_readers;
 mod interrupted_moves;
 mod keyless_recovery;
+mod lease_waiters;
 mod leases;
 mod liars;
 mod old_disks;

@@ -139,6 +139,7 @@ impl Connection {
                 }
                 Frame::Roster(signed) => self.channel.receive_roster(signed)?,
                 Frame::RosterSerial(serial) => self.channel.receive_serial(serial),
+                Frame::Notice(file_id, notice) => self.guard.peer.deliver_notice(file_id, notice),
                 Frame::Heartbeat => {}
                 Frame::Rejected(rejection) => return Err(CallError::Rejected(rejection)),
                 _ => return Err(CallError::MalformedReply),

@@ -2,9 +2,11 @@
 
 mod connection;
 mod error;
+mod notices;
 mod peer;
 
 pub use error::CallError;
+pub use notices::NoticeSubscription;
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
@@ -82,6 +84,7 @@ struct Shared {
     credential: Option<SignedCredential>,
     roster: RosterCell,
     options: PoolOptions,
+    subscribers: RwLock<notices::Subscribers>,
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
     request_count: AtomicU64,
@@ -119,6 +122,7 @@ impl Pool {
             credential,
             roster,
             options,
+            subscribers: RwLock::default(),
             bytes_sent,
             bytes_received,
             request_count,

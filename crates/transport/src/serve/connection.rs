@@ -17,6 +17,7 @@ use truckee_protocol::{MAX_MESSAGE_BYTES, Refusal, Request, Response, Role};
 use super::admission::{check_revocation, reject_caller};
 use super::budget::{ConnectionBudget, Reservation};
 use super::monitor::TransferMonitor;
+use super::notices::NoticeReceiver;
 use super::request::{PendingReply, ReceivedRequest, ReplySlot};
 use super::{Caller, Handler, Outcome};
 use crate::Rejection;
@@ -50,6 +51,7 @@ pub(super) struct Connection {
     caller: Caller,
     proofs: ProofCache,
     handler: Arc<dyn Handler>,
+    notices: NoticeReceiver,
     budget: ConnectionBudget,
     roster_listener: RosterListener,
     /// The serial of the last roster that was checked for the caller's revocation.
@@ -76,6 +78,7 @@ impl Connection {
         caller: Caller,
         proofs: ProofCache,
         handler: Arc<dyn Handler>,
+        notices: NoticeReceiver,
         budget: ConnectionBudget,
     ) -> Self {
         Self {
@@ -84,6 +87,7 @@ impl Connection {
             caller,
             proofs,
             handler,
+            notices,
             budget,
             checked_serial: None,
             awaited_reservation: None,
@@ -136,9 +140,15 @@ impl Connection {
             self.pending_estimate_bytes -= slot.estimated_bytes;
             self.queue_response(context, slot, response)?;
         }
+        let is_output_full = self.is_output_full();
+        if !is_output_full {
+            for (file_id, notice) in self.notices.take_notices(context) {
+                self.channel.writer.push_frame(&Frame::Notice(file_id, notice));
+            }
+        }
         self.check_timer(context)?;
         self.write_replies(context)?;
-        if is_paused && !self.is_backlogged() {
+        if is_paused && !self.is_backlogged() || is_output_full && !self.is_output_full() {
             context.waker().wake_by_ref();
         }
         Ok(())
@@ -153,6 +163,10 @@ impl Connection {
             self.channel.announce_roster(self.caller.role == Role::Server);
         }
         Ok(())
+    }
+
+    fn is_output_full(&self) -> bool {
+        self.channel.writer.get_queued_bytes() >= MAX_REPLY_BACKLOG_BYTES
     }
 
     /// Returns whether dispatch must wait for this connection's own replies to drain.

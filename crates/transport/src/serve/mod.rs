@@ -4,15 +4,17 @@ mod admission;
 mod budget;
 mod connection;
 mod monitor;
+mod notices;
 mod request;
 
 pub use budget::ServeBudget;
+pub use notices::NoticeSender;
 
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use truckee_format::PublicKey;
-use truckee_protocol::{Request, Response, Role};
+use truckee_protocol::{ConnectionId, Request, Response, Role};
 
 use crate::wire::{Channel, ProofCache};
 use crate::{Link, RosterCell};
@@ -27,6 +29,8 @@ pub struct Caller {
     pub key: PublicKey,
     /// Whether it proved the key of this request's file.
     pub is_writer: bool,
+    /// Its connection, for [`NoticeSender::send_notice`].
+    pub connection_id: ConnectionId,
 }
 
 /// A handler's answer to one request.
@@ -43,6 +47,11 @@ pub trait Handler: Send + Sync + 'static {
     /// Starts `request`. The requests of one connection arrive in the order in which they were sent.
     /// If the request expects no response, the outcome is dropped.
     fn handle_request(&self, caller: &Caller, request: Request) -> Outcome;
+
+    /// Returns the sender through which the handler reaches its callers.
+    fn get_notice_sender(&self) -> NoticeSender {
+        NoticeSender::default()
+    }
 
     /// Returns a future that must complete before `request`, or any later request of its
     /// connection, is dispatched.
@@ -64,9 +73,10 @@ pub async fn serve_link(
         Ok(role) => role,
         Err(error) => return tracing::debug!(caller = ?key, %error, "caller not admitted"),
     };
-    let caller = Caller { role, key, is_writer: false };
+    let notices = handler.get_notice_sender().add_connection();
+    let caller = Caller { role, key, connection_id: notices.connection_id, is_writer: false };
     let proofs = ProofCache::new(link.channel_binding);
-    Connection::new(channel, caller, proofs, handler, budget.open_account(key))
+    Connection::new(channel, caller, proofs, handler, notices, budget.open_account(key))
         .run_until_closed()
         .await;
 }

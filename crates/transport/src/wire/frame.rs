@@ -1,8 +1,10 @@
 //! A frame is a little-endian `u32` body length, then the Borsh encoding of a [`Frame`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::Signature;
-use truckee_protocol::{MAX_MESSAGE_BYTES, Request, Response, SignedCredential, SignedRoster};
+use truckee_format::{FileId, Signature};
+use truckee_protocol::{
+    MAX_MESSAGE_BYTES, Notice, Request, Response, SignedCredential, SignedRoster,
+};
 
 /// The only version of frames and messages that this release speaks.
 pub(crate) const WIRE_VERSION: u16 = 3;
@@ -67,6 +69,8 @@ pub(crate) enum Frame {
     Response { id: u64, response: Response },
     /// The sender has the roster with this serial, and needs no copy of it.
     RosterSerial(u64),
+    /// A server's message that answers no request.
+    Notice(FileId, Notice),
 }
 
 /// Returns the largest frame, header included, with variant `tag`.

@@ -43,7 +43,8 @@ async fn carries_every_frame_size_with_a_writer_proof() {
         assert!(response.await == Ok(create_range_reply(size)), "size {size}");
     }
     let key = create_key(CLIENT).get_public_key();
-    let expected = Caller { role: Role::Client, key, is_writer: true };
+    let expected =
+        Caller { role: Role::Client, key, connection_id: Default::default(), is_writer: true };
     assert!(handler.calls.lock().iter().all(|(caller, _)| *caller == expected));
     assert_eq!(handler.count_calls(), 206);
 }

@@ -3,12 +3,20 @@
 //! A lease decides only which client waits. The version condition of each commit remains the fence,
 //! so no safety property depends on the lifetimes here.
 
+mod queue;
+mod ranges;
+mod refusals;
+mod table;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::Ballot;
 
+pub use self::ranges::{LockedRanges, MAX_LOCKED_RANGES};
+pub use self::refusals::LeaseRefusals;
+pub use self::table::{LeaseCaller, LeaseTable, MAX_FILE_LEASES, MIN_READER_EXCLUSION};
 use crate::SignedCredential;
 
 /// How long a lease excludes other clients after a server last heard from its holder.
@@ -62,6 +70,41 @@ pub enum LeaseMode {
     Exclusive,
 }
 
+/// Orders the requests of one lease, so that a late one changes nothing.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct LeaseRevision {
+    /// Rises with each acquisition and downgrade.
+    pub mode_serial: u64,
+    /// Rises with each change of the locked ranges.
+    pub range_serial: u64,
+}
+
+/// What a share tells a client that waits for a lease. The order is by severity.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub enum WaitState {
+    /// It would grant the lease now.
+    #[default]
+    Available,
+    /// A holder or an earlier waiter conflicts.
+    Blocked,
+    /// An earlier waiter and this one each keep a shared lease until they get the exclusive one.
+    Deadlocked,
+}
+
 /// One client's lease on one file.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct LeaseClaim {
@@ -71,10 +114,27 @@ pub struct LeaseClaim {
     pub generation: u64,
     /// The lease's mode.
     pub mode: LeaseMode,
+    /// Orders the claims of one generation.
+    pub revision: LeaseRevision,
+    /// The bytes that the holder has locked.
+    pub ranges: LockedRanges,
+    /// The position among the file's waiters. An acquisition yields to those with a lower ticket.
+    pub ticket: u64,
     /// The credential of the holder's connection.
     pub credential: SignedCredential,
     /// The name that the holder gives for its machine.
     pub host: String,
+}
+
+impl LeaseClaim {
+    /// The ticket that precedes all waiters.
+    pub const FIRST_TICKET: u64 = 0;
+    /// The ticket that follows all waiters.
+    pub const LAST_TICKET: u64 = u64::MAX;
+
+    fn excludes_client(&self, client_id: ClientId, mode: LeaseMode) -> bool {
+        self.client_id != client_id && self.mode.max(mode) == LeaseMode::Exclusive
+    }
 }
 
 /// A request about the leases of one file.
@@ -82,17 +142,26 @@ pub struct LeaseClaim {
 pub enum LeaseRequest {
     /// Starts or strengthens a lease. An exclusive one needs the file's key.
     Acquire(Arc<LeaseClaim>),
-    /// Extends a lease, also on a server that does not know it. An exclusive one needs the file's key.
+    /// Extends or downgrades a lease, also on a server that does not know it. An exclusive one needs
+    /// the file's key.
     Renew(Arc<LeaseClaim>),
-    /// Ends or weakens the caller's lease.
+    /// Ends the caller's lease.
     Release {
         /// The holder.
         client_id: ClientId,
         /// The lease's generation.
         generation: u64,
-        /// Whether a shared lease remains.
-        keeps_shared: bool,
     },
+    /// Takes or keeps the position of the claim's ticket, and asks for [`crate::Reply::LeaseQueued`].
+    /// [`LeaseClaim::LAST_TICKET`] takes none.
+    Wait {
+        /// The lease for which the caller waits.
+        claim: Arc<LeaseClaim>,
+        /// Whether it keeps a shared lease meanwhile.
+        is_upgrade: bool,
+    },
+    /// Gives that position up.
+    EndWait(Arc<LeaseClaim>),
     /// Revokes all leases. Needs the file's key. For a while, clients without that key are refused
     /// with this claim.
     Break(Arc<LeaseClaim>),
@@ -106,7 +175,7 @@ impl LeaseRequest {
         match self {
             Self::Acquire(claim) | Self::Renew(claim) => claim.mode == LeaseMode::Exclusive,
             Self::Break(_) => true,
-            Self::Release { .. } | Self::List => false,
+            Self::Release { .. } | Self::Wait { .. } | Self::EndWait(_) | Self::List => false,
         }
     }
 }

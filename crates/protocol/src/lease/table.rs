@@ -11,7 +11,11 @@ use std::time::Duration;
 
 use truckee_format::{FileId, PublicKey, encode_to_vec};
 
-use crate::{ClientId, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseClaim, LeaseMode, Refusal};
+use super::queue::{WaitQueues, Waiter};
+use crate::{
+    ClientId, ConnectionId, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseClaim, LeaseMode, Refusal,
+    Reply, WaitState,
+};
 
 /// The most leases on one file that a server records. This limit and the next two apply separately
 /// to holders with and without the file's key.
@@ -41,7 +45,7 @@ pub struct LeaseCaller {
 }
 
 /// The last break of a file's leases.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Break {
     /// Names the client that sent it.
     claim: Arc<LeaseClaim>,
@@ -49,7 +53,7 @@ struct Break {
     exclusion_end: Duration,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Grant {
     claim: Arc<LeaseClaim>,
     caller: LeaseCaller,
@@ -66,17 +70,14 @@ impl Grant {
     fn is_held_by(&self, key: &PublicKey, client_id: ClientId) -> bool {
         self.claim.client_id == client_id && self.caller.key == *key
     }
-
-    fn excludes_client(&self, client_id: ClientId, mode: LeaseMode) -> bool {
-        self.claim.client_id != client_id && self.claim.mode.max(mode) == LeaseMode::Exclusive
-    }
 }
 
 /// The leases of all files on one server.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct LeaseTable {
     files: BTreeMap<FileId, Vec<Grant>>,
     breaks: BTreeMap<FileId, Break>,
+    queues: WaitQueues,
     caller_counts: BTreeMap<LeaseCaller, usize>,
     /// Indexed by [`LeaseCaller::is_writer`].
     grant_counts: [usize; 2],
@@ -90,6 +91,7 @@ impl LeaseTable {
         Self {
             files: BTreeMap::new(),
             breaks: BTreeMap::new(),
+            queues: WaitQueues::default(),
             caller_counts: BTreeMap::new(),
             grant_counts: [0; 2],
             grace_end: if is_restart { GRACE_PERIOD } else { Duration::ZERO },
@@ -108,10 +110,14 @@ impl LeaseTable {
         if now < self.grace_end {
             return Err(Refusal::Syncing);
         }
+        if let Some(blocker) = self.find_blocker(file_id, claim, now) {
+            self.check_own_grant(file_id, caller, claim)?;
+            return Err(Refusal::Leased(blocker));
+        }
         self.renew_lease(file_id, caller, claim, now)
     }
 
-    /// Extends the lease that `claim` describes, or records it. It never weakens a lease.
+    /// Extends the lease that `claim` describes, or records it.
     pub fn renew_lease(
         &mut self,
         file_id: FileId,
@@ -120,26 +126,8 @@ impl LeaseTable {
         now: Duration,
     ) -> Result<(), Refusal> {
         self.sweep_expired(now);
-        let own = self.find_grant(file_id, &caller.key, claim.client_id);
-        let is_recorded = own.as_ref().is_some_and(|own| own.caller == caller);
-        match own {
-            Some(own) if own.caller.is_writer && !caller.is_writer => {
-                return Err(Refusal::Forbidden);
-            }
-            Some(own) if own.claim.generation == claim.generation && own.is_revoked => {
-                return Err(Refusal::LeaseRevoked);
-            }
-            Some(own) if own.claim.generation > claim.generation && is_recorded => {
-                return Err(Refusal::LeaseRevoked);
-            }
-            _ => {}
-        }
-        if let Some(last) = self.breaks.get(&file_id)
-            && !caller.is_writer
-            && now < last.exclusion_end
-        {
-            return Err(Refusal::Leased(last.claim.clone()));
-        }
+        let is_recorded = self.check_own_grant(file_id, caller, claim)?;
+        self.check_break(file_id, caller, now)?;
         self.admit_client(file_id, claim.client_id, claim.mode, now)?;
         if !is_recorded {
             if self.is_full(file_id, caller) {
@@ -151,13 +139,10 @@ impl LeaseTable {
         let grant = Grant { claim: claim.clone(), caller, expiry, is_revoked: false };
         match self.find_grant(file_id, &caller.key, claim.client_id) {
             Some(own)
-                if own.claim.generation == claim.generation && own.claim.mode > claim.mode =>
+                if (own.claim.generation, own.claim.revision)
+                    > (claim.generation, claim.revision) =>
             {
-                // Only the holder's exclusive renewals extend an exclusive lease, so one whose
-                // downgrade never arrived ends by itself.
-                if now >= own.expiry - LEASE_RENEWAL_INTERVAL {
-                    *own = grant;
-                }
+                own.expiry = expiry
             }
             Some(own) => *own = grant,
             None => {
@@ -169,21 +154,61 @@ impl LeaseTable {
         Ok(())
     }
 
-    /// Ends or weakens the lease `generation` of the client `client_id`.
+    /// Ends the lease `generation` of the client `client_id`.
     pub fn release_lease(
         &mut self,
         file_id: FileId,
-        (caller, client_id): (LeaseCaller, ClientId),
+        caller: LeaseCaller,
+        client_id: ClientId,
         generation: u64,
-        keeps_shared: bool,
     ) {
-        let own = self.find_grant(file_id, &caller.key, client_id);
-        let Some(own) = own.filter(|own| caller.is_writer || !own.caller.is_writer) else { return };
-        if keeps_shared && own.claim.generation == generation {
-            Arc::make_mut(&mut own.claim).mode = LeaseMode::Shared;
-        } else if !keeps_shared && own.claim.generation <= generation {
-            self.remove_grants(file_id, |grant| grant.is_held_by(&caller.key, client_id));
+        self.remove_grants(file_id, |grant| {
+            grant.is_held_by(&caller.key, client_id)
+                && grant.claim.generation <= generation
+                && (caller.is_writer || !grant.caller.is_writer)
+        });
+    }
+
+    /// Answers [`crate::LeaseRequest::Wait`].
+    pub fn record_wait(
+        &mut self,
+        file_id: FileId,
+        (caller, connection_id): (LeaseCaller, ConnectionId),
+        claim: &Arc<LeaseClaim>,
+        is_upgrade: bool,
+        now: Duration,
+    ) -> Reply {
+        self.sweep_expired(now);
+        let is_excluded = self.check_break(file_id, caller, now).is_err();
+        if !is_excluded
+            && (LeaseClaim::FIRST_TICKET + 1..LeaseClaim::LAST_TICKET).contains(&claim.ticket)
+        {
+            let waiter =
+                Waiter { claim: claim.clone(), connection_id, is_upgrade, request_time: now };
+            self.queues.add_waiter(file_id, caller, waiter);
         }
+        let mut predecessors = self.queues.list_predecessors(file_id, claim, now);
+        let state = if is_upgrade && predecessors.any(|waiter| waiter.is_upgrade) {
+            WaitState::Deadlocked
+        } else if is_excluded || self.find_blocker(file_id, claim, now).is_some() {
+            WaitState::Blocked
+        } else {
+            WaitState::Available
+        };
+        let last = self.queues.list_waiters(file_id, now).next_back();
+        Reply::LeaseQueued { last_ticket: last.map_or(0, |waiter| waiter.claim.ticket), state }
+    }
+
+    /// Answers [`crate::LeaseRequest::EndWait`].
+    pub fn end_wait(&mut self, file_id: FileId, caller: LeaseCaller, claim: &LeaseClaim) {
+        self.queues.remove_waiter(file_id, caller, claim);
+    }
+
+    /// Returns the connections of the waiters whose lease is available.
+    pub fn list_unblocked_waiters(&self, file_id: FileId, now: Duration) -> Vec<ConnectionId> {
+        let waiters = self.queues.list_waiters(file_id, now);
+        let unblocked = waiters.filter(|it| self.find_blocker(file_id, &it.claim, now).is_none());
+        unblocked.map(|waiter| waiter.connection_id).collect()
     }
 
     /// Revokes every lease on the file, for the writer that `claim` names.
@@ -193,6 +218,7 @@ impl LeaseTable {
             has_reader |= grant.is_active(now) && !grant.caller.is_writer;
             grant.is_revoked = true;
         }
+        self.queues.remove_readers(file_id);
         let last = self.breaks.get(&file_id);
         let exclusion_duration = last.map_or(MIN_READER_EXCLUSION, |last| {
             MAX_READER_EXCLUSION.min(last.exclusion_duration * if has_reader { 2 } else { 1 })
@@ -229,6 +255,59 @@ impl LeaseTable {
         self.admit_client(file_id, client_id, LeaseMode::Exclusive, now)
     }
 
+    /// Returns a holder or an earlier waiter that conflicts with `claim`. A holder passes the
+    /// waiters, which may be waiting for it.
+    fn find_blocker(
+        &self,
+        file_id: FileId,
+        claim: &LeaseClaim,
+        now: Duration,
+    ) -> Option<Arc<LeaseClaim>> {
+        let mut is_holder = false;
+        for grant in self.files.get(&file_id).into_iter().flatten().filter(|it| it.is_active(now)) {
+            if grant.claim.excludes_client(claim.client_id, claim.mode) {
+                return Some(grant.claim.clone());
+            }
+            is_holder |= grant.claim.client_id == claim.client_id;
+        }
+        let waiter = self.queues.list_predecessors(file_id, claim, now).next();
+        waiter.filter(|_| !is_holder).map(|waiter| waiter.claim.clone())
+    }
+
+    /// Fails if the recorded grant of the claim's client forbids it. Otherwise returns whether that
+    /// grant is counted under `caller`.
+    fn check_own_grant(
+        &mut self,
+        file_id: FileId,
+        caller: LeaseCaller,
+        claim: &LeaseClaim,
+    ) -> Result<bool, Refusal> {
+        let Some(own) = self.find_grant(file_id, &caller.key, claim.client_id) else {
+            return Ok(false);
+        };
+        if own.caller.is_writer && !caller.is_writer {
+            Err(Refusal::Forbidden)
+        } else if (own.claim.generation == claim.generation && own.is_revoked)
+            || (own.claim.generation > claim.generation && own.caller == caller)
+        {
+            Err(Refusal::LeaseRevoked)
+        } else {
+            Ok(own.caller == caller)
+        }
+    }
+
+    /// Fails if a break excludes `caller`.
+    fn check_break(
+        &self,
+        file_id: FileId,
+        caller: LeaseCaller,
+        now: Duration,
+    ) -> Result<(), Refusal> {
+        let last =
+            self.breaks.get(&file_id).filter(|it| !caller.is_writer && now < it.exclusion_end);
+        last.map_or(Ok(()), |last| Err(Refusal::Leased(last.claim.clone())))
+    }
+
     /// Fails if an active lease excludes `mode`. Otherwise revokes the expired ones that would.
     fn admit_client(
         &mut self,
@@ -238,12 +317,12 @@ impl LeaseTable {
         now: Duration,
     ) -> Result<(), Refusal> {
         let Some(grants) = self.files.get_mut(&file_id) else { return Ok(()) };
-        let mut rivals = grants.iter().filter(|grant| grant.excludes_client(client_id, mode));
+        let mut rivals = grants.iter().filter(|grant| grant.claim.excludes_client(client_id, mode));
         if let Some(holder) = rivals.find(|grant| grant.is_active(now)) {
             return Err(Refusal::Leased(holder.claim.clone()));
         }
         for grant in grants {
-            grant.is_revoked |= grant.excludes_client(client_id, mode);
+            grant.is_revoked |= grant.claim.excludes_client(client_id, mode);
         }
         Ok(())
     }
@@ -286,6 +365,7 @@ impl LeaseTable {
             return;
         }
         self.next_sweep = now + LEASE_LIFETIME;
+        self.queues.remove_expired(now);
         self.breaks.retain(|_, last| now < last.exclusion_end + EXPIRED_LEASE_RETENTION);
         let is_table_crowded = self.grant_counts.iter().sum::<usize>() >= MAX_CREDENTIAL_LEASES / 2;
         let files = self.files.iter().map(|(file_id, grants)| (*file_id, grants.len()));

@@ -1,0 +1,74 @@
+//! Random runs of the lease machines. Unlike the main model, these have clocks.
+//!
+//! Each run draws its own weights for the kinds of steps, so some runs have no faults and others
+//! have several kinds at once. Messages are lost, duplicated, delayed and reordered.
+
+mod locks;
+
+use std::sync::Arc;
+
+use rand::rngs::ChaCha8Rng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use truckee_format::Encoding;
+use truckee_protocol::{Epoch, Incarnation, Member, Placement, Quorums, SignedPlacement};
+
+pub use self::locks::{LockMutation, check_lock_leases};
+use crate::records::{FILE_ID, build_server_id, replace_quorums};
+
+/// The result of one run: how often a client relied on a lease, or the violated property.
+pub type LeaseRunResult = Result<u64, &'static str>;
+
+struct Scheduler<S> {
+    random: ChaCha8Rng,
+    weights: Vec<(S, u32)>,
+}
+
+impl<S: Copy> Scheduler<S> {
+    /// Scales each of `weights` by a random factor. Steps of weight 1 are faults, and may get 0.
+    fn new(seed: u64, weights: &[(S, u32)]) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let scale_weight = |&(step, weight): &(S, u32)| {
+            (step, weight * [0, 1, 2, 4][random.random_range(usize::from(weight > 1)..4)])
+        };
+        Self { weights: weights.iter().map(scale_weight).collect(), random }
+    }
+
+    fn choose_step(&mut self) -> S {
+        self.weights.choose_weighted(&mut self.random, |it| it.1).expect("a weight is positive").0
+    }
+
+    fn choose_index(&mut self, count: usize) -> usize {
+        self.random.random_range(0..count)
+    }
+
+    /// Returns any message. One in 16 stays in `network`, to arrive again.
+    fn take_message<M: Clone>(&mut self, network: &mut Vec<M>) -> Option<M> {
+        let index = self.choose_index(network.len().max(1));
+        let message = network.get(index)?;
+        Some(if self.choose_index(16) == 0 { message.clone() } else { network.swap_remove(index) })
+    }
+}
+
+fn build_placement(
+    epoch: Epoch,
+    servers: &[usize],
+    liar_count: u8,
+    write: u8,
+) -> Arc<SignedPlacement> {
+    let share_count = servers.len() as u8;
+    let build_member = |server: &usize| Member {
+        server: build_server_id(*server),
+        rack: String::new(),
+        incarnation: Incarnation(1),
+    };
+    let placement = Placement {
+        file_id: FILE_ID,
+        epoch,
+        encoding: Encoding::new(1, share_count, liar_count, 4096).expect("the encoding is valid"),
+        roster_serial: 0,
+        members: servers.iter().map(build_member).collect(),
+        quorums: Quorums { write, read: share_count - write + liar_count + 1, two_rack_shares: 0 },
+    };
+    replace_quorums(&placement, |_| {})
+}

@@ -1,0 +1,31 @@
+//! The lease machines are safe in random runs, and the same runs catch each unsafe variant.
+
+use std::fmt::Debug;
+
+use clap::ValueEnum;
+use rayon::prelude::*;
+use truckee_model::{LeaseRunResult, check_lock_leases};
+
+const SEED_COUNT: u64 = 20_000;
+
+fn check_machines_and_mutations<M: ValueEnum + Copy + Debug + Sync>(
+    run_seed: fn(u64, Option<M>) -> LeaseRunResult,
+) {
+    let count_uses =
+        |seed| run_seed(seed, None).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    let leased_count = (0..SEED_COUNT).into_par_iter().filter(|seed| count_uses(*seed) > 0).count();
+    assert!(leased_count as u64 > SEED_COUNT / 2, "only {leased_count} runs used a lease");
+    let is_missed = |mutation: &&M| {
+        let seeds = (0..SEED_COUNT).into_par_iter();
+        let seed = seeds.find_first(|seed| run_seed(*seed, Some(**mutation)).is_err());
+        println!("{mutation:?}: first failing seed {seed:?}");
+        seed.is_none()
+    };
+    let missed: Vec<_> = M::value_variants().iter().filter(is_missed).collect();
+    assert!(missed.is_empty(), "{missed:?} are not caught");
+}
+
+#[test]
+fn shared_and_exclusive_leases_exclude_each_other() {
+    check_machines_and_mutations(check_lock_leases);
+}

@@ -1,0 +1,61 @@
+//! The byte ranges that the holder of a shared lease has locked.
+
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The most ranges in [`LockedRanges`].
+pub const MAX_LOCKED_RANGES: usize = 16;
+
+/// Ascending, disjoint ranges with inclusive ends. They only answer `F_GETLK` on other clients: a
+/// lease always excludes writers from the whole file. The default is the whole file.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct LockedRanges(Vec<(u64, u64)>);
+
+impl Default for LockedRanges {
+    fn default() -> Self {
+        Self(vec![(0, u64::MAX)])
+    }
+}
+
+impl FromIterator<RangeInclusive<u64>> for LockedRanges {
+    /// Joins the ranges past [`MAX_LOCKED_RANGES`] into one. No range at all yields the default.
+    fn from_iter<I: IntoIterator<Item = RangeInclusive<u64>>>(ranges: I) -> Self {
+        let mut ranges: Vec<_> = ranges.into_iter().map(RangeInclusive::into_inner).collect();
+        ranges.sort_unstable();
+        let mut joined: Vec<(u64, u64)> = Vec::new();
+        for (start, end) in ranges {
+            let is_full = joined.len() == MAX_LOCKED_RANGES;
+            match joined.last_mut() {
+                Some(last) if is_full || start <= last.1.saturating_add(1) => {
+                    last.1 = last.1.max(end)
+                }
+                _ => joined.push((start, end)),
+            }
+        }
+        if joined.is_empty() { Self::default() } else { Self(joined) }
+    }
+}
+
+impl LockedRanges {
+    /// No byte.
+    pub const NONE: Self = Self(Vec::new());
+
+    /// Returns the number of ranges.
+    pub fn count_ranges(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Returns whether any byte of `range` is locked.
+    pub fn has_overlap(&self, range: &RangeInclusive<u64>) -> bool {
+        self.0.iter().any(|(start, end)| start <= range.end() && range.start() <= end)
+    }
+
+    /// Returns whether every byte of `other` is locked.
+    pub fn contains_ranges(&self, other: &Self) -> bool {
+        other
+            .0
+            .iter()
+            .all(|inner| self.0.iter().any(|outer| outer.0 <= inner.0 && inner.1 <= outer.1))
+    }
+}

@@ -1,0 +1,159 @@
+//! The replies of one placement's shares to one lease request.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use truckee_format::{ShareIndex, Version, encode_to_vec};
+
+use crate::{
+    LeaseClaim, LeaseRefusals, LeaseRequest, Refusal, Reply, ShareSet, SignedPlacement, WaitState,
+};
+
+/// What the driver of a [`LeaseRound`] does next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeaseRoundStep {
+    /// It waits for further replies.
+    Wait,
+    /// It waits for at most one hedge delay, counted from the first such step.
+    WaitForStragglers,
+    /// It ends the round.
+    Finish,
+}
+
+/// The tally of one request that was sent to all shares.
+///
+/// A request that needs the file's key takes a write quorum, and any other a read quorum. So the
+/// quorums of two conflicting leases have an honest share in common.
+#[derive(Clone, Debug)]
+pub struct LeaseRound {
+    placement: Arc<SignedPlacement>,
+    needed_count: usize,
+    /// Whether the result is more complete with the stragglers' replies.
+    awaits_all: bool,
+    replies: BTreeMap<ShareIndex, Reply>,
+    refusals: LeaseRefusals,
+}
+
+impl LeaseRound {
+    /// Starts the tally of `request`.
+    pub fn new(placement: Arc<SignedPlacement>, request: &LeaseRequest) -> Self {
+        let quorums = placement.quorums;
+        Self {
+            placement,
+            needed_count: if request.needs_writer_key() { quorums.write } else { quorums.read }
+                .into(),
+            awaits_all: matches!(request, LeaseRequest::List | LeaseRequest::Break(_)),
+            replies: BTreeMap::new(),
+            refusals: LeaseRefusals::default(),
+        }
+    }
+
+    /// Records that the share `index` has carried out the request.
+    pub fn record_reply(&mut self, index: ShareIndex, reply: Reply) {
+        self.refusals.record_grant(index);
+        self.replies.insert(index, reply);
+    }
+
+    /// Records `refusal` if a lease caused it, and returns whether one did. The driver then asks that
+    /// share again, because a rival without a quorum withdraws.
+    pub fn record_refusal(&mut self, index: ShareIndex, refusal: &Refusal) -> bool {
+        self.refusals.record_refusal(index, refusal)
+    }
+
+    /// Returns the next step, given the shares that have neither answered nor failed.
+    pub fn decide_step(&self, awaited_shares: ShareSet) -> LeaseRoundStep {
+        let possible_count = self.get_answered_shares().union(awaited_shares).count_shares();
+        let is_final = if self.has_quorum() {
+            !self.awaits_all || awaited_shares.is_empty()
+        } else if self.refusals.is_credible(&self.placement.encoding) {
+            possible_count < self.needed_count
+        } else {
+            return LeaseRoundStep::Wait;
+        };
+        if is_final { LeaseRoundStep::Finish } else { LeaseRoundStep::WaitForStragglers }
+    }
+
+    /// Returns the size of the quorum.
+    pub fn get_needed_count(&self) -> usize {
+        self.needed_count
+    }
+
+    /// Returns the shares that have carried out the request.
+    pub fn get_answered_shares(&self) -> ShareSet {
+        self.replies.keys().copied().collect()
+    }
+
+    /// Returns whether the request has succeeded.
+    pub fn has_quorum(&self) -> bool {
+        self.replies.len() >= self.needed_count
+    }
+
+    /// Returns the lease refusals.
+    pub fn get_refusals(&self) -> &LeaseRefusals {
+        &self.refusals
+    }
+
+    /// Returns whether a renewal without a quorum shows that the lease is lost, and not an outage.
+    pub fn is_lease_lost(&self) -> bool {
+        let remaining =
+            self.placement.get_all_shares().difference(self.refusals.get_refusing_shares());
+        self.refusals.is_credible(&self.placement.encoding)
+            && !self.placement.quorums.is_write_quorum(remaining)
+    }
+
+    /// Returns the highest version that a granting share reports.
+    pub fn get_latest_version(&self) -> Version {
+        let versions = self.replies.values().map(|reply| match reply {
+            Reply::LeaseUpdated { latest_version } => *latest_version,
+            _ => Version(0),
+        });
+        versions.max().unwrap_or_default()
+    }
+
+    /// Returns the highest value that over f shares reach, so that liars cannot raise it.
+    fn select_credible<T: Ord + Copy + Default>(
+        &self,
+        get_value: impl Fn(&Reply) -> Option<T>,
+    ) -> T {
+        let mut values: Vec<_> = self.replies.values().filter_map(get_value).collect();
+        values.sort_unstable();
+        values.into_iter().nth_back(self.placement.encoding.tolerated_liars()).unwrap_or_default()
+    }
+
+    /// Returns the ticket that follows those of the current waiters.
+    pub fn get_next_ticket(&self) -> u64 {
+        let last_ticket = self.select_credible(|reply| match reply {
+            Reply::LeaseQueued { last_ticket, .. } => Some(*last_ticket),
+            _ => None,
+        });
+        last_ticket.saturating_add(1).min(LeaseClaim::LAST_TICKET - 1)
+    }
+
+    /// Returns the state of the caller's wait.
+    pub fn get_wait_state(&self) -> WaitState {
+        self.select_credible(|reply| match reply {
+            Reply::LeaseQueued { state, .. } => Some(*state),
+            _ => None,
+        })
+    }
+
+    /// Returns each holder's newest claim that over f shares list, so that liars cannot invent one.
+    pub fn list_claims(&self) -> Vec<Arc<LeaseClaim>> {
+        let mut reports = BTreeMap::new();
+        for (index, reply) in &self.replies {
+            let Reply::Leases(claims) = reply else { continue };
+            for claim in claims {
+                let key = (claim.generation, claim.revision, encode_to_vec(claim));
+                reports.entry(key).or_insert((claim, ShareSet::default())).1.insert(*index);
+            }
+        }
+        let (liar_count, mut holders) =
+            (self.placement.encoding.tolerated_liars(), BTreeMap::new());
+        for (claim, reporters) in reports.into_values() {
+            if reporters.count_shares() > liar_count {
+                holders.insert((claim.client_id, claim.credential.key), claim.clone());
+            }
+        }
+        holders.into_values().collect()
+    }
+}

@@ -1,0 +1,169 @@
+//! One uninterrupted lease of one client on one file: its users, its renewals and its release.
+
+use std::time::Duration;
+
+use crate::{
+    BootTime, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseMode, LeaseRevision, LockedRanges,
+};
+
+/// How long after a successful request was sent the holder relies on its lease. The rest of
+/// [`LEASE_LIFETIME`] is for the work that it then starts.
+const VALIDITY_DURATION: Duration = LEASE_LIFETIME.checked_div(2).expect("the divisor is not 0");
+/// The pause after a renewal that failed.
+const RENEWAL_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// What one request asks for, and when it left.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LeaseTerms {
+    /// The mode.
+    pub mode: LeaseMode,
+    /// Orders the request among the session's others.
+    pub revision: LeaseRevision,
+    /// The locked ranges.
+    pub ranges: LockedRanges,
+    /// A time before any share received the request.
+    pub request_time: BootTime,
+}
+
+/// An input of a [`LeaseSession`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LeaseEvent {
+    /// A caller needs the lease in this mode.
+    Joined(LeaseMode),
+    /// Such a caller no longer needs it, or has failed to acquire it.
+    Left(LeaseMode),
+    /// The locked ranges have changed.
+    RangesChanged(LockedRanges),
+    /// A quorum has granted an acquisition or a renewal.
+    Granted(LeaseTerms),
+    /// A renewal has ended at this time without a quorum.
+    RenewalFailed(BootTime),
+    /// The lease was broken, or another client has used the file since it expired.
+    Lost,
+}
+
+/// An output of a [`LeaseSession`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LeaseAction {
+    /// Cancels the scheduled or running renewal, and schedules the next one for this time, if any.
+    ScheduleRenewal(Option<BootTime>),
+    /// Sends [`LeaseSession::build_renewal`] to all shares once, which makes the lease shared.
+    Downgrade,
+    /// Sends a release to all shares once.
+    Release,
+}
+
+/// The lease that all of a client's users of one file share. It has the strongest of their modes.
+#[derive(Clone, Debug, Default)]
+pub struct LeaseSession {
+    /// The users of each mode, including those whose acquisition is in progress.
+    user_counts: [usize; 2],
+    /// The highest revision so far.
+    revision: LeaseRevision,
+    ranges: LockedRanges,
+    grant: Option<LeaseTerms>,
+    is_lost: bool,
+}
+
+impl LeaseSession {
+    /// Returns the strongest mode that a user needs. Once that is `None` again, the session is over.
+    pub fn get_needed_mode(&self) -> Option<LeaseMode> {
+        let is_needed = |mode: &LeaseMode| self.user_counts[*mode as usize] > 0 && !self.is_lost;
+        [LeaseMode::Exclusive, LeaseMode::Shared].into_iter().find(is_needed)
+    }
+
+    /// Returns the mode that a quorum has granted, however long ago.
+    pub fn get_granted_mode(&self) -> Option<LeaseMode> {
+        self.grant.as_ref().map(|grant| grant.mode)
+    }
+
+    /// Returns whether the holder may rely on the granted mode without a renewal.
+    pub fn is_valid(&self, now: BootTime) -> bool {
+        self.grant.as_ref().is_some_and(|grant| now < grant.request_time + VALIDITY_DURATION)
+    }
+
+    /// Returns whether the lease is known to be lost. That is final.
+    pub fn is_lost(&self) -> bool {
+        self.is_lost
+    }
+
+    /// Returns whether another client could find a locked byte unlocked until the next renewal.
+    pub fn has_unpublished_ranges(&self) -> bool {
+        self.grant.as_ref().is_some_and(|grant| {
+            grant.mode == LeaseMode::Shared && !grant.ranges.contains_ranges(&self.ranges)
+        })
+    }
+
+    /// Returns the terms of an acquisition. Only one may be in progress at a time.
+    pub fn begin_acquisition(&mut self, mode: LeaseMode, now: BootTime) -> LeaseTerms {
+        self.revision.mode_serial += 1;
+        LeaseTerms { mode, revision: self.revision, ranges: self.ranges.clone(), request_time: now }
+    }
+
+    /// Returns the terms of a renewal, if there is a grant.
+    ///
+    /// They keep the grant's `mode_serial`, so they cannot undo an upgrade that is in progress.
+    pub fn build_renewal(&mut self, now: BootTime) -> Option<LeaseTerms> {
+        let grant = self.grant.as_mut()?;
+        if grant.revision.range_serial < self.revision.range_serial {
+            // Shares may now drop ranges, so only the reply to this request shows what they have.
+            grant.revision.range_serial = self.revision.range_serial;
+            grant.ranges = LockedRanges::NONE;
+        }
+        Some(LeaseTerms { ranges: self.ranges.clone(), request_time: now, ..*grant })
+    }
+
+    /// Applies `event`, and appends what the driver must do to `actions`.
+    pub fn handle_event(&mut self, event: LeaseEvent, actions: &mut Vec<LeaseAction>) {
+        let previous_mode = self.get_needed_mode();
+        match event {
+            LeaseEvent::Joined(mode) => self.user_counts[mode as usize] += 1,
+            LeaseEvent::Left(mode) => self.user_counts[mode as usize] -= 1,
+            LeaseEvent::RangesChanged(ranges) => {
+                self.revision.range_serial += u64::from(ranges != self.ranges);
+                self.ranges = ranges;
+            }
+            LeaseEvent::Granted(terms) => self.record_grant(terms, actions),
+            LeaseEvent::RenewalFailed(now) => {
+                let retry_time = self.grant.as_ref().map(|_| now + RENEWAL_RETRY_DELAY);
+                actions.push(LeaseAction::ScheduleRenewal(retry_time));
+            }
+            LeaseEvent::Lost => self.is_lost = true,
+        }
+        if self.get_needed_mode() < previous_mode {
+            self.weaken_lease(actions);
+        }
+    }
+
+    fn record_grant(&mut self, mut terms: LeaseTerms, actions: &mut Vec<LeaseAction>) {
+        let is_current = self.grant.as_ref().is_none_or(|grant| grant.revision <= terms.revision);
+        if is_current && Some(terms.mode) <= self.get_needed_mode() {
+            if let Some(grant) = &self.grant
+                && grant.mode == terms.mode
+            {
+                terms.request_time = terms.request_time.max(grant.request_time);
+            }
+            self.grant = Some(terms);
+        }
+        self.schedule_renewal(actions);
+    }
+
+    fn weaken_lease(&mut self, actions: &mut Vec<LeaseAction>) {
+        let needed_mode = self.get_needed_mode();
+        self.grant = self.grant.take().filter(|_| needed_mode.is_some());
+        self.schedule_renewal(actions);
+        if let Some(grant) = &mut self.grant {
+            self.revision.mode_serial += 1;
+            (grant.mode, grant.revision.mode_serial) =
+                (LeaseMode::Shared, self.revision.mode_serial);
+            actions.push(LeaseAction::Downgrade);
+        } else if needed_mode.is_none() {
+            actions.push(LeaseAction::Release);
+        }
+    }
+
+    fn schedule_renewal(&self, actions: &mut Vec<LeaseAction>) {
+        let time = self.grant.as_ref().map(|grant| grant.request_time + LEASE_RENEWAL_INTERVAL);
+        actions.push(LeaseAction::ScheduleRenewal(time));
+    }
+}
