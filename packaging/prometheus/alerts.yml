@@ -49,6 +49,12 @@ groups:
         annotations:
           summary: A server has stopped serving its metrics
           runbook: docs/runbook.md#dead-server
+      - alert: TruckeeDiskHung
+        expr: truckee_server_disk_hung == 1
+        for: 1m
+        annotations:
+          summary: A server's disk completes no write
+          runbook: docs/runbook.md#failing-or-behind-server
       - alert: TruckeeCheckpointFailing
         expr: truckee_server_checkpoint_failing == 1
         for: 1m

@@ -18,7 +18,7 @@ use truckee_format::{
 };
 use truckee_protocol::{
     FileRequest, Fork, MAX_NODE_COUNT, MembershipState, Refusal, Reply, Request, ServerId,
-    ServerState, TreeProof, get_max_range_segments, is_valid_proposal,
+    ServerState, TreeProof, get_max_range_segments, get_root_version, is_valid_proposal,
 };
 use truckee_quorum::{Failure, RangeCollector, Unavailable, VerifiedRange};
 use truckee_transport::{Lane, Pool};
@@ -116,12 +116,10 @@ impl Client {
             Some(server) => vec![survivors.get_applied_root(server)?],
             None => survivors.list_consistent_roots().await?,
         };
-        let roots: BTreeMap<_, _> = roots.into_iter().map(|root| (root.version, root)).collect();
-        let mut candidates = match branch_server {
-            Some(_) => Vec::new(),
-            None => survivors.build_pending_roots(roots.values().next_back()).await,
+        let candidates = match branch_server {
+            Some(_) => roots.iter().map(|root| root.content.clone()).collect(),
+            None => survivors.list_candidates(roots).await,
         };
-        candidates.extend(roots.values().rev().map(|root| root.content.clone()));
         let highest = candidates.first().ok_or(Error::NoVersion)?;
         if highest.deleted {
             return Err(Error::Deleted);
@@ -216,11 +214,16 @@ impl Survivors {
         root.cloned().ok_or(Error::NoVersion)
     }
 
-    /// Returns the holders' roots, unless they contradict each other or a holder's history.
+    /// Returns the roots of the holders' latest, applied and accepted versions, unless they contradict
+    /// each other or a holder's history.
     async fn list_consistent_roots(&self) -> Result<Vec<Arc<SignedRoot>>> {
-        let roots: Vec<_> = self.holders.iter().flat_map(|holder| holder.roots.clone()).collect();
+        let mut roots: Vec<_> =
+            self.holders.iter().flat_map(|holder| holder.roots.clone()).collect();
+        let proposals = self.holders.iter().filter_map(|holder| holder.accepted.as_ref());
+        let mut versions: BTreeSet<_> = proposals.map(|held| held.body.version).collect();
+        versions.extend(roots.iter().map(|root| root.version));
         let mut fetches = Vec::new();
-        for version in BTreeSet::from_iter(roots.iter().map(|root| root.version)) {
+        for version in versions {
             let newer = self.holders.iter().filter(|holder| holder.applied_version > version);
             fetches.extend(newer.map(|holder| self.fetch_root(holder.server, version)));
         }
@@ -232,7 +235,25 @@ impl Survivors {
                 return Err(Error::Forked { version: fork.get_version() });
             }
         }
+        let is_valid =
+            |root: &Arc<SignedRoot>| self.pool.get_roster().is_valid_root(&self.file_id, root);
+        roots.extend(historic_roots.into_iter().flatten().filter(is_valid));
         Ok(roots)
+    }
+
+    /// Returns `roots`, and the pending roots of the versions that have none, newest first.
+    async fn list_candidates(&self, mut roots: Vec<Arc<SignedRoot>>) -> Vec<Root> {
+        // A proposal names the writer-signed form of its parent, so that form replaces the other.
+        roots.sort_by_key(|root| !root.is_certified());
+        let roots: BTreeMap<_, _> = roots.into_iter().map(|root| (root.version, root)).collect();
+        let mut candidates = Vec::new();
+        for parent in roots.values().rev().map(Some).chain([None]) {
+            if !roots.contains_key(&get_root_version(parent).get_next()) {
+                candidates.extend(self.build_pending_roots(parent).await);
+            }
+            candidates.extend(parent.map(|root| root.content.clone()));
+        }
+        candidates
     }
 
     /// Returns the roots that the fast proposals after `head` would get, highest ballot first. Such a

@@ -72,6 +72,8 @@ impl SyntheticServer {
                 size: 1 << 30,
                 stored_bytes: 400 << 20,
                 deleted: false,
+                needs_write_back: false,
+                has_open_proposal: false,
             }
         };
         files.map(build_summary).collect()

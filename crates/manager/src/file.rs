@@ -24,13 +24,23 @@ pub(crate) enum ShareCondition {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FileKind {
-    /// It has a version, and is not deleted.
+    /// It has a version, or a first proposal that may be acknowledged, and is not deleted.
     Live,
     Deleted,
     /// It has no version yet. Its servers remove it if none follows.
     Unfinished,
     /// So few servers list it, and so many members deny it, that a liar may have invented it.
     Unconfirmed,
+}
+
+/// What a file's versions allow, whatever the number of its voters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Availability {
+    Writable,
+    /// The voters cannot tell whether an unfinished write is complete.
+    ReadOnly,
+    /// The file is forked, or a proposal that may be acknowledged gets no root.
+    Blocked,
 }
 
 #[derive(Clone, Debug)]
@@ -46,6 +56,11 @@ pub(crate) struct FileState {
     pub(crate) stale_holders: Vec<ServerId>,
     /// Whether another server holds the copy for a move, which may have been decided.
     pub(crate) has_target: bool,
+    /// The members that list a proposal without a root, or a first version that too few confirm.
+    pub(crate) unconfirmed_holders: ShareSet,
+    /// Whether a client's first read of the latest root needs W voters instead of R.
+    pub(crate) needs_write_back: bool,
+    pub(crate) availability: Availability,
 }
 
 impl FileState {
@@ -71,10 +86,12 @@ impl FileState {
         self.select_shares(&[ShareCondition::Sound]).iter().filter(is_trusted).collect()
     }
 
-    /// Returns the voters whose servers can log a vote.
+    /// Returns the voters whose servers can log a vote and are not quarantined.
     pub(crate) fn select_responsive(&self, servers: &ServerTable) -> ShareSet {
-        let is_responsive =
-            |index: &ShareIndex| !servers.get_record(&self.get_server(*index)).health.is_log_full;
+        let is_responsive = |index: &ShareIndex| {
+            let record = servers.get_record(&self.get_server(*index));
+            !record.health.is_log_full && record.get_evidence().is_none()
+        };
         self.select_voters().iter().filter(is_responsive).collect()
     }
 

@@ -6,7 +6,7 @@ use serde::Serialize;
 use truckee_format::Encoding;
 use truckee_protocol::{Quorums, ShareSet, VerifiedRoster, count_rack_sizes};
 
-use crate::file::{FileKind, FileState, ShareCondition};
+use crate::file::{Availability, FileKind, FileState, ShareCondition};
 use crate::servers::ServerTable;
 
 const MAX_LISTED_FILES: usize = 10;
@@ -22,9 +22,10 @@ pub struct FileCounts {
     /// The number of files for each number of further server failures that their data survives.
     /// The key is negative where fewer than k shares are reachable.
     pub by_survivable_failures: BTreeMap<i32, u64>,
-    /// Those that lack the voters or the k current shares for a new client's read.
+    /// Those that lack the voters or the k current shares for a new client's read, are forked, or
+    /// have an unfinished write that blocks reads.
     pub unreadable: u64,
-    /// Those with fewer than W voters that can store a write now.
+    /// Those with fewer than W voters that can store a write now, a fork, or an undecided write.
     pub unwritable: u64,
     /// Those that some two racks would leave with fewer than k shares.
     pub lost_after_two_racks: u64,
@@ -109,10 +110,18 @@ impl FileCounts {
                 .skip(2)
                 .sum()
         };
-        let (responsive, writable) =
-            (file.select_responsive(servers), file.select_writable(servers));
+        let (responsive, writable) = match file.availability {
+            Availability::Writable => {
+                (file.select_responsive(servers), file.select_writable(servers))
+            }
+            Availability::ReadOnly => (file.select_responsive(servers), ShareSet::default()),
+            Availability::Blocked => Default::default(),
+        };
         let current = file.select_shares(&[ShareCondition::Sound]).intersection(responsive);
-        let is_readable = |voter_count: usize| quorums.is_readable_with(encoding, voter_count);
+        let is_readable = |voter_count: usize| match file.needs_write_back {
+            true => quorums.is_readable_with(encoding, voter_count),
+            false => voter_count >= quorums.read.into(),
+        };
         self.unreadable += u64::from(
             current.count_shares() < needed_count || !is_readable(responsive.count_shares()),
         );

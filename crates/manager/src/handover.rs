@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use truckee_protocol::{ShareSet, Takeover, TakeoverStep, VerifiedRoster};
+use truckee_protocol::{ShareSet, TakeoverStep, VerifiedRoster};
 use truckee_quorum::RemoteFile;
 
 use crate::inspect::Inspection;
@@ -22,26 +22,11 @@ fn find_awaited_shares(
     roster: &VerifiedRoster,
     inspection: &Inspection,
 ) -> ShareSet {
-    let placement = &inspection.placement;
-    let live = placement.get_live_shares(roster);
-    let (mut takeover, mut non_voters) = (Takeover::new(placement, live), ShareSet::default());
-    for (index, report) in &inspection.reports {
-        if report.is_non_voter_in(placement, *index) {
-            non_voters.insert(*index);
-        } else if report.has_voted_in(placement, *index) {
-            let mut acceptor = report.acceptor.clone();
-            // The inspection has authenticated the root, and the rule ignores the promise.
-            acceptor.promised = None;
-            if remote.authenticate_report(&acceptor, None) {
-                takeover.add_report(*index, acceptor);
-            }
-        }
-    }
-    takeover.set_abstainers(non_voters, non_voters);
+    let (placement, takeover) = (&inspection.placement, inspection.build_takeover(remote));
     let reporters = takeover.get_reporters();
     if placement.quorums.is_write_quorum(reporters) && takeover.decide_step() == TakeoverStep::Wait
     {
-        live.difference(reporters)
+        placement.get_live_shares(roster).difference(reporters)
     } else {
         ShareSet::default()
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use truckee_format::{ShareIndex, Version};
 use truckee_protocol::{
-    FileRequest, MembershipState, Placement, Quorums, Refusal, Reply, ServerId, ShareReport,
-    ShareSet, SignedPlacement, SignedTombstone,
+    Epoch, FileRequest, MembershipState, Placement, Quorums, Refusal, Reply, ServerId, ShareReport,
+    ShareSet, SignedPlacement, SignedTombstone, Takeover,
 };
 use truckee_quorum::{Event, Failure, RemoteFile, Round};
 use truckee_transport::Lane;
@@ -59,6 +59,41 @@ impl Inspection {
         if self.tombstone.is_some() || remote.get_highest_root().is_some_and(|root| root.deleted) {
             file.kind = FileKind::Deleted;
         }
+    }
+
+    /// Returns whether the file has a root, or a first proposal that may be acknowledged.
+    pub(crate) fn may_have_version(&self, remote: &RemoteFile) -> bool {
+        remote.get_highest_root().is_some()
+            || self.has_pending_proposal(remote)
+            // Only such a file moves, and joining members have not adopted its proposal yet.
+            || (self.placement.epoch > Epoch(0)
+                && !self.placement.quorums.is_read_quorum(self.build_takeover(remote).get_reporters()))
+    }
+
+    /// Returns whether a proposal after the highest root may be acknowledged.
+    pub(crate) fn has_pending_proposal(&self, remote: &RemoteFile) -> bool {
+        self.build_takeover(remote).get_evidence().find_pending().is_some()
+    }
+
+    /// Feeds the authentic reports to the takeover rule.
+    pub(crate) fn build_takeover(&self, remote: &RemoteFile) -> Takeover {
+        let placement = &self.placement;
+        let live = placement.get_live_shares(&remote.get_pool().get_roster());
+        let (mut takeover, mut non_voters) = (Takeover::new(placement, live), ShareSet::default());
+        for (index, report) in &self.reports {
+            if report.is_non_voter_in(placement, *index) {
+                non_voters.insert(*index);
+            } else if report.has_voted_in(placement, *index) {
+                let mut acceptor = report.acceptor.clone();
+                // The rule ignores the promise.
+                acceptor.promised = None;
+                if remote.authenticate_report(&acceptor, None) {
+                    takeover.add_report(*index, acceptor);
+                }
+            }
+        }
+        takeover.set_abstainers(non_voters, non_voters);
+        takeover
     }
 }
 

@@ -12,12 +12,12 @@ use futures::stream::{self, StreamExt};
 use truckee_format::{FileId, ShareIndex, Version};
 use truckee_protocol::{
     CredentialError, Epoch, MAX_LISTED_SHARES, MembershipState, PlacementError, RackLayout, Reply,
-    Request, ServerId, ShareSummary, SignedPlacement, VerifiedRoster,
+    Request, ServerId, ShareSet, ShareSummary, SignedPlacement, VerifiedRoster,
 };
 use truckee_transport::Lane;
 
 use crate::Manager;
-use crate::file::{FileKind, FileState, ShareCondition};
+use crate::file::{Availability, FileKind, FileState, ShareCondition};
 
 const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_PAGES: usize = 32;
@@ -57,6 +57,8 @@ struct Claim {
     applied_version: Version,
     stored_bytes: u64,
     is_deleted: bool,
+    needs_write_back: bool,
+    has_open_proposal: bool,
 }
 
 struct WindowEntry {
@@ -201,6 +203,8 @@ impl<'a> Inventory<'a> {
                 applied_version: summary.applied_version,
                 stored_bytes: summary.stored_bytes,
                 is_deleted: summary.deleted,
+                needs_write_back: summary.needs_write_back,
+                has_open_proposal: summary.has_open_proposal,
             });
         }
     }
@@ -252,11 +256,21 @@ impl<'a> Inventory<'a> {
                 && live.iter().filter(is_unreachable).count() < placement.encoding.needed_shares()
         };
         let has_read_quorum = members.len() >= placement.quorums.read.into();
+        let has_unconfirmed_data = |claim: &&&Claim| {
+            (claim.has_open_proposal && claim.latest_version >= version)
+                || (version == Version(0) && claim.latest_version > version)
+        };
+        let unconfirmed_holders: ShareSet = (members.iter().filter(has_unconfirmed_data))
+            .filter_map(|claim| placement.find_share_index(&claim.server))
+            .collect();
+        let may_be_invented = !is_confirmed && 2 * denial_count >= conditions.len();
         let kind = if members.iter().filter(|claim| claim.is_deleted).count() > liar_count {
             FileKind::Deleted
+        } else if may_be_invented && !unconfirmed_holders.is_empty() {
+            FileKind::Unconfirmed
         } else if version == Version(0) && (has_read_quorum || has_no_data()) {
             FileKind::Unfinished
-        } else if !is_confirmed && 2 * denial_count >= conditions.len() {
+        } else if may_be_invented {
             FileKind::Unconfirmed
         } else {
             FileKind::Live
@@ -273,6 +287,12 @@ impl<'a> Inventory<'a> {
             has_target: others
                 .iter()
                 .any(|claim| claim.membership_state == MembershipState::Target),
+            unconfirmed_holders,
+            needs_write_back: select_credible(
+                members.iter().map(|it| it.needs_write_back),
+                liar_count,
+            ),
+            availability: Availability::Writable,
             placement,
         }
     }

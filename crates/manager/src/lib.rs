@@ -7,6 +7,7 @@
 //! the queue from the servers' inventories, `repair` drains it, and `audit` checks random blocks.
 
 mod audit;
+mod availability;
 mod batch;
 mod challenge;
 mod consensus;

@@ -90,8 +90,13 @@ impl Manager {
             self.probe_sync_status(server),
         )
         .await;
+        let health = match health {
+            Some(Reply::Health(health)) => health.escape_texts(),
+            _ => HealthReport::default(),
+        };
+        // A server whose disk is hung answers probes from memory, and casts no vote.
         let status = match status {
-            Some(Reply::Status(status)) => Some(status),
+            Some(Reply::Status(status)) if health.disk_error.is_none() => Some(status),
             _ => None,
         };
         let mut state = self.state.lock();
@@ -102,10 +107,6 @@ impl Manager {
             tracing::info!(server, is_up, "a server's reachability changed");
         }
         record.record_probe(status);
-        let health = match health {
-            Some(Reply::Health(health)) => health.escape_texts(),
-            _ => HealthReport::default(),
-        };
         if let (None, Some(problem)) = (record.health.describe_problem(), health.describe_problem())
         {
             let server = self.pool.get_roster().get_server_name(&server);

@@ -158,7 +158,7 @@ impl Manager {
         let signer = current.manager.as_ref().map(|credential| credential.key);
         let is_done = match goal {
             Goal::Resign(key) => signer != Some(key),
-            _ => remote.get_highest_root().is_none(),
+            _ => !inspection.may_have_version(remote),
         };
         let rule = QuorumRule::new(current, &roster, goal == Goal::Recover);
         // The current members must have taken over from the previous ones before they hand over.

@@ -6,6 +6,7 @@ use serde::Serialize;
 use truckee_protocol::{MAX_LISTED_FORKS, Reply, Request, ServerId, SyncStatus, VerifiedRoster};
 use truckee_transport::Lane;
 
+use crate::file::FileState;
 use crate::probe::PROBE_TIMEOUT;
 use crate::servers::ServerTable;
 use crate::{Manager, ServerHealth};
@@ -65,6 +66,13 @@ impl Manager {
 }
 
 impl ServerTable {
+    /// Returns whether a member of `file` has proved a fork of it.
+    pub(crate) fn has_reported_fork(&self, file: &FileState) -> bool {
+        let records = file.placement.members.iter().map(|member| self.get_record(&member.server));
+        let mut forks = records.flat_map(|record| &record.sync_status.forks);
+        forks.any(|fork| fork.roots[0].file_id == file.placement.file_id)
+    }
+
     /// Returns the forks that the live servers of `roster` have proved.
     pub(crate) fn list_forked_files(&self, roster: &VerifiedRoster) -> Vec<ForkedFile> {
         let mut files = BTreeMap::new();

@@ -8,7 +8,7 @@ use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use truckee_format::Encoding;
-use truckee_protocol::{RackLayout, ServerId, VerifiedRoster};
+use truckee_protocol::{Epoch, RackLayout, ServerId, VerifiedRoster};
 
 use crate::file::{FileKind, FileState, ShareCondition};
 use crate::inventory::Inventory;
@@ -161,16 +161,20 @@ impl Manager {
         });
     }
 
-    /// Returns whether a server that is up seems to lack a sound share. Listings are taken at
-    /// different times, so a write, a creation or a move in between looks the same.
+    /// Returns whether `file` has an unfinished write, or a server that is up seems to lack a sound
+    /// share. Listings are taken at different times, so a write or a move in between looks the same.
     fn is_doubtful(&self, file: &FileState) -> bool {
         let state = self.state.lock();
         let mut members = file.placement.members.iter().zip(&file.conditions);
-        file.kind == FileKind::Live
-            && members.any(|(member, condition)| {
-                *condition != ShareCondition::Sound
-                    && state.servers.get_record(&member.server).is_up()
-            })
+        let has_unsound_share = members.any(|(member, condition)| {
+            *condition != ShareCondition::Sound && state.servers.get_record(&member.server).is_up()
+        });
+        let has_unfinished_write = !file.unconfirmed_holders.is_empty();
+        match file.kind {
+            FileKind::Live => has_unfinished_write || has_unsound_share,
+            FileKind::Unfinished => has_unfinished_write || file.placement.epoch > Epoch(0),
+            FileKind::Deleted | FileKind::Unconfirmed => false,
+        }
     }
 
     /// Inspects `file`. A server that lets one inspection time out delays no other in this scan.
@@ -183,11 +187,22 @@ impl Manager {
             (self.open_remote_file(&file.placement), silent_servers.lock().clone());
         let inspection = self.inspect_file(&remote, &ignored).await;
         inspection.update_file(&remote, &mut file);
-        let mut silent_servers = silent_servers.lock();
         for server in inspection.silent_shares.iter().map(|index| file.get_server(index)) {
+            let mut silent_servers = silent_servers.lock();
             if !silent_servers.contains(&server) {
                 silent_servers.push(server);
             }
+        }
+        let unreachable = file.select_shares(&[ShareCondition::Unreachable]);
+        let unchecked_count = file.unconfirmed_holders.intersection(unreachable).count_shares();
+        if file.kind == FileKind::Unfinished
+            && (unchecked_count > file.placement.encoding.tolerated_liars()
+                || inspection.may_have_version(&remote))
+        {
+            file.kind = FileKind::Live;
+        }
+        if file.kind == FileKind::Live {
+            file.availability = self.assess_availability(&remote, &file, &inspection).await;
         }
         file
     }

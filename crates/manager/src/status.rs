@@ -48,6 +48,8 @@ pub enum ServerHealth {
     Lost,
     /// A manager has caught it dropping or altering data.
     Quarantined,
+    /// Its disk completes no write, or its store has stopped. It is treated as down.
+    Hung,
     /// It has been down for the grace period.
     Dead,
     /// It did not answer the last probe.
@@ -181,6 +183,7 @@ impl ServerTable {
         match entry.state {
             ServerState::Lost => ServerHealth::Lost,
             _ if record.get_evidence().is_some() => ServerHealth::Quarantined,
+            _ if record.health.disk_error.is_some() => ServerHealth::Hung,
             _ if self.is_dead(&entry.id) => ServerHealth::Dead,
             _ if !record.is_up() => ServerHealth::Down,
             _ if record.health.checkpoint_error.is_some() => ServerHealth::Failing,

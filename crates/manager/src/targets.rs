@@ -1,14 +1,13 @@
 //! The first step of a move: the targets copy their shares from the members, without voting.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
-use truckee_format::SignedRoot;
+use truckee_format::Version;
 use truckee_protocol::{
     FileRequest, Incarnation, Member, MembershipState, Placement, Refusal, Reply, Request,
-    ShareReport, VerifiedRoster,
+    ShareReport, VerifiedRoster, get_root_version,
 };
 use truckee_quorum::{Failure, RemoteFile};
 use truckee_transport::Lane;
@@ -138,8 +137,10 @@ impl Manager {
         let mut pass_count = 0;
         loop {
             let (root, start_time) = (remote.get_highest_root(), Instant::now());
-            let root = root.expect("only a file with a root moves");
-            let incarnation = self.wait_for_copy(remote, file, replacement, &root).await?;
+            let version = get_root_version(root.as_ref());
+            let incarnation = self.wait_for_copy(remote, file, replacement, version).await?;
+            // A first version without a root has no tree to copy. The handover transfers its blocks.
+            let Some(root) = root else { return Ok(incarnation) };
             pass_count += 1;
             if start_time.elapsed() > MAX_FINAL_PASS_TIME && pass_count < MAX_PASS_COUNT {
                 self.inspect_file(remote, &[]).await;
@@ -170,13 +171,13 @@ impl Manager {
         MoveError::TargetFailed { server: target.name.clone(), cause }
     }
 
-    /// Polls the target until its data is at least as new as `root`.
+    /// Polls the target until its data is at least as new as `version`.
     async fn wait_for_copy(
         &self,
         remote: &RemoteFile,
         file: &FileState,
         replacement: &Replacement,
-        root: &Arc<SignedRoot>,
+        version: Version,
     ) -> Result<Incarnation, MoveError> {
         let (server, start_time) = (replacement.target.id, Instant::now());
         let (mut interval, mut answer_time, mut backlog_bytes) =
@@ -187,7 +188,7 @@ impl Manager {
                 return Err(MoveError::Preempted);
             }
             match result {
-                Ok(report) if report.acceptor.applied_version >= root.version => {
+                Ok(report) if report.acceptor.applied_version >= version => {
                     return Ok(report.incarnation);
                 }
                 Ok(_) => answer_time = Instant::now(),

@@ -7,6 +7,8 @@ use crate::refusal::escape_text;
 /// A server's own account of the background work that it cannot do.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HealthReport {
+    /// Why the disk completes no write. A manager then treats the server as down.
+    pub disk_error: Option<String>,
     /// Why the last round of checkpoints failed.
     pub checkpoint_error: Option<String>,
     /// Whether that has filled the log, so that the server can record no vote.
@@ -21,6 +23,7 @@ impl HealthReport {
     /// Escapes and shortens the texts of a report from an untrusted server.
     pub fn escape_texts(self) -> Self {
         Self {
+            disk_error: self.disk_error.as_deref().map(escape_text),
             checkpoint_error: self.checkpoint_error.as_deref().map(escape_text),
             catch_up_error: self.catch_up_error.as_deref().map(escape_text),
             ..self
@@ -29,6 +32,9 @@ impl HealthReport {
 
     /// Describes the most serious failure, if there is one.
     pub fn describe_problem(&self) -> Option<String> {
+        if let Some(error) = &self.disk_error {
+            return Some(error.clone());
+        }
         Some(match (&self.checkpoint_error, &self.catch_up_error) {
             (Some(error), _) if self.is_log_full => {
                 format!("cannot checkpoint, and its log is full: {error}")

@@ -375,6 +375,10 @@ pub struct ShareSummary {
     pub stored_bytes: u64,
     /// Whether that root deletes the file.
     pub deleted: bool,
+    /// Whether a client's first read of that root needs W voters instead of R.
+    pub needs_write_back: bool,
+    /// Whether it holds a proposal for a version above `latest_version`.
+    pub has_open_proposal: bool,
 }
 
 /// Everything that a peer or a manager may learn of one share.

@@ -77,9 +77,10 @@ impl Server {
         }
     }
 
-    /// Returns the server's account of the checkpoints and catch-ups that fail.
+    /// Returns the server's account of the writes, checkpoints and catch-ups that fail.
     pub(crate) fn get_health(&self) -> HealthReport {
         self.prune_catch_up_failures();
+        self.disk_watchdog.request_probe();
         let checkpoint_error = self.store.get_checkpoint_error().map(|error| match error {
             // Checkpoints ignore the quota, and ENOSPC has both meanings.
             StoreError::DiskFull => "the file system has no free blocks or no free inodes".into(),
@@ -88,6 +89,7 @@ impl Server {
         let table = self.catch_up_failures.0.lock();
         let mut errors = table.failures.values().filter_map(|failure| failure.stall_error.as_ref());
         HealthReport {
+            disk_error: self.disk_watchdog.get_error(&self.store),
             is_log_full: checkpoint_error.is_some() && !self.store.has_log_space(),
             checkpoint_error,
             stalled_share_count: errors.clone().count() as u64,

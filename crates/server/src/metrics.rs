@@ -134,6 +134,7 @@ impl Server {
             (Gauge, "used_bytes", "The disk space of the store", usage.used_bytes),
             (Gauge, "shares", "Shares, including tombstones", usage.share_count),
             (Gauge, "accepts_new_shares", "0 if the server is full", self.has_space().into()),
+            (Gauge, "disk_hung", "1 if the disk completes no write", health.disk_error.is_some().into()),
             (Gauge, "checkpoint_failing", "1 if checkpoints fail", health.checkpoint_error.is_some().into()),
             (Gauge, "log_full", "1 if failing checkpoints have filled the log", health.is_log_full.into()),
             (Gauge, "stalled_shares", "Shares that cannot catch up", health.stalled_share_count),

@@ -14,6 +14,7 @@ use truckee_store::{Disk, Store, StoreError, StoreUsage};
 use truckee_transport::{Handler, Pool};
 
 use crate::backlog::BACKLOG_BYTES;
+use crate::disk_watchdog::DiskWatchdog;
 use crate::health::CatchUpFailures;
 use crate::hosted_share::HostedShare;
 use crate::metrics::{RepairMetrics, RequestMetrics};
@@ -46,6 +47,7 @@ pub struct Server {
     pub(crate) request_metrics: RequestMetrics,
     pub(crate) repair_metrics: RepairMetrics,
     pub(crate) catch_up_failures: CatchUpFailures,
+    pub(crate) disk_watchdog: DiskWatchdog,
     pub(crate) repair_limits: RepairLimits,
     pub(crate) repair_queue: mpsc::Sender<Arc<HostedShare>>,
     pub(crate) announcements: Mutex<Announcements>,
@@ -93,6 +95,7 @@ impl Server {
             id: ServerId(key.get_public_key()),
             key: key.clone(),
             watch_list: WatchList::default(),
+            disk_watchdog: DiskWatchdog::new(disk.clone()),
             witness_table: WitnessTable::open(disk.clone())?,
             rollback_detector: RollbackDetector::open(key, disk, store.clone(), entropy.clone())?,
             blocked_files: BlockedFiles::default(),
@@ -124,7 +127,7 @@ impl Server {
     pub async fn run(&self) -> ServerError {
         let receiver = self.repair_receiver.lock().take().expect("run is called once");
         let background = async {
-            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self));
+            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self), self.disk_watchdog.watch_store(&self.store));
             std::future::pending().await
         };
         let requests = self.request_queues.run_tasks().then(|()| std::future::pending());

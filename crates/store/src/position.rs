@@ -1,13 +1,23 @@
-//! What a server needs to know of its log in order to detect a rollback.
+//! What a server needs to know of its log in order to detect a rollback or a hung disk.
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use crate::Store;
+use crate::{Store, StoreError};
 
 impl Store {
     /// Returns the position of the last durable mutation. It never falls while the store is open.
     pub fn get_durable_position(&self) -> u64 {
         self.get_context().log.get_durable_position().0
+    }
+
+    /// Returns the position of the last mutation, which may not be durable yet.
+    pub fn get_last_position(&self) -> u64 {
+        self.get_context().log.get_last_position().0
+    }
+
+    /// Returns the error that has stopped the store.
+    pub fn get_failure(&self) -> Option<StoreError> {
+        self.get_context().log.check_health().err()
     }
 
     /// Returns the position at which the log ended when the store was opened. It is at least every

@@ -66,6 +66,22 @@ fn servers_that_alter_data_are_named_with_evidence_and_replaced() {
 }
 
 #[test]
+fn quarantined_servers_do_not_count_toward_a_write_quorum() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        ModeledFile::create(&grid, 32 * KIB).await;
+        install_liars(&grid, &[0, 1], &Strategy::from_lie(Lie::CorruptBlocks));
+        let manager = SimulatedManager::start(&grid);
+        wait_until("both are caught", async || manager.list_quarantined_servers() == [0, 1]).await;
+        sleep(REPAIR_DELAY).await;
+        for (server, expected_count) in [(2, 0), (3, 1)] {
+            grid.kill_server(server);
+            assert_eq!(survey_grid(&grid).await.files.unwritable, expected_count);
+        }
+    });
+}
+
+#[test]
 fn quarantine_outlasts_a_restart_of_its_manager() {
     run_simulation(async {
         let grid = start_grid(12, 12, 0);
@@ -208,6 +224,8 @@ fn endless_listing_of_invented_files_is_cut_off() {
                 size: 1,
                 stored_bytes: 1 << 40,
                 deleted: false,
+                needs_write_back: false,
+                has_open_proposal: false,
             }
         };
         let mut invented: Vec<_> = (0..1000).map(invent_file).collect();

@@ -11,3 +11,4 @@ mod reclamation;
 mod rollbacks;
 mod status;
 mod support;
+mod unfinished_writes;

@@ -65,6 +65,7 @@ fn fork_is_reported_and_neither_repaired_nor_blamed_on_a_server() {
         assert_eq!(forked.file_id, file.get_capability().get_file_id().to_string());
         assert_eq!((forked.version, forked.servers.len()), (2, 10));
         assert!(!status.can_lose_two_racks);
+        assert_eq!((status.files.unreadable, status.files.unwritable), (1, 1));
         assert_eq!((manager.count_all_moves(), manager.list_quarantined_servers()), (0, vec![]));
     });
 }

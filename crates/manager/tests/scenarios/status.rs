@@ -12,6 +12,8 @@ use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::support::*;
 
+const HUNG_DISK_DELAY: Duration = Duration::from_secs(1 << 24);
+
 fn count_servers(status: &GridStatus, health: ServerHealth) -> usize {
     status.servers.iter().filter(|server| server.health == health).count()
 }
@@ -269,5 +271,50 @@ fn status_says_what_each_encoding_survives() {
         .await;
         let expected = vec![("2-of-12".into(), None, 1), ("3-of-10".into(), None, 2)];
         assert_eq!(list_classes().await, (3, expected));
+    });
+}
+
+#[test]
+fn hung_disks_make_a_file_unwritable() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        sleep(Duration::from_secs(60)).await;
+        (0..4).for_each(|server| grid.get_disk(server).set_max_delay(HUNG_DISK_DELAY));
+        assert!(modeled.file.write(0, vec![1; 4096]).await.is_err());
+        sleep(Duration::from_secs(12)).await;
+
+        let status = survey_grid(&grid).await;
+        assert_eq!((count_servers(&status, ServerHealth::Hung), status.files.unwritable), (4, 1));
+        assert!(status.servers[0].get_cause().unwrap().contains("has completed no write"));
+    });
+}
+
+#[test]
+fn shares_leave_a_hung_disk_that_no_client_writes_to() {
+    run_simulation(async {
+        let grid = start_grid(11, 11, 0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        let (manager, server) =
+            (SimulatedManager::start(&grid), grid.list_holders(&modeled.file)[0]);
+        sleep(Duration::from_secs(60)).await;
+        grid.get_disk(server).set_max_delay(HUNG_DISK_DELAY);
+        wait_until("the share has moved", async || manager.count_all_moves() == 1).await;
+        assert_eq!(manager.get_status().servers[server].health, ServerHealth::Hung);
+        assert!(!modeled.list_holders(&grid).await.contains(&server));
+    });
+}
+
+#[test]
+fn file_with_a_read_quorum_is_readable_and_unwritable() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        sleep(Duration::from_secs(1)).await;
+        (0..4).for_each(|server| grid.kill_server(server));
+        let files = survey_grid(&grid).await.files;
+        assert_eq!((files.unreadable, files.unwritable), (0, 1));
+        let file = grid.create_client().open_file(modeled.file.get_capability()).await.unwrap();
+        assert!(file.read(0, 4 * KIB).await.unwrap().data == modeled.contents);
     });
 }

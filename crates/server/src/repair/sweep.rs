@@ -7,10 +7,10 @@ use std::time::Duration;
 use futures::stream::{self, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use truckee_format::{FileId, Version};
+use truckee_format::{FileId, SignedProposal, Version};
 use truckee_protocol::machine::repair::{InspectionMachine, RepairOutcome};
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{Evidence, MembershipState, ShareSet};
+use truckee_protocol::{Epoch, Evidence, MembershipState, ShareSet};
 use truckee_quorum::RemoteFile;
 
 use super::{Repair, RepairError, RepairResult, repair_share};
@@ -191,23 +191,32 @@ impl Sweep<'_> {
         if has_root(hosted) {
             return Ok(server.is_share_redundant(placement).await);
         }
-        // A fast first version may be acknowledged although no share has its root.
-        let own_report =
-            (hosted.store_share.get_share_index(), hosted.lock(server).build_acceptor_report());
-        let reports = peers.list_reports().map(|(index, report)| (index, report.acceptor.clone()));
-        let reports = reports.chain([own_report]).collect();
-        let evidence = Evidence::new(&placement, &reports, Version(1));
-        if evidence.find_pending().is_some_and(|pending| {
-            evidence.select_holders(&pending.body).count_shares()
-                >= placement.encoding.needed_shares()
-        }) {
-            return Ok(false);
-        }
         let live_shares = placement.get_live_shares(&server.pool.get_roster());
         let own_share: ShareSet = placement.find_share_index(&server.id).into_iter().collect();
         let answered = peers.get_answered_shares();
+        let has_silent_peer = !live_shares.difference(answered.union(own_share)).is_empty();
+        // A fast first version may be acknowledged although no share has its root. Only voters can
+        // exclude it: a target or a joining member has not adopted it yet.
+        let (own_report, voters) = (hosted.lock(server).build_report(), peers.select_voters());
+        let own_vote = own_share.iter().filter(|index| own_report.has_voted_in(&placement, *index));
+        let reports = (peers.list_reports().filter(|(index, _)| voters.contains(*index)))
+            .chain(own_vote.map(|index| (index, &own_report)));
+        let reports: BTreeMap<_, _> =
+            reports.map(|(index, report)| (index, report.acceptor.clone())).collect();
+        let evidence = Evidence::new(&placement, &reports, Version(1));
+        let has_moved = placement.epoch > Epoch(0);
+        let may_be_recoverable = |pending: &Arc<SignedProposal>| {
+            let holder_count = evidence.select_holders(&pending.body).count_shares();
+            has_silent_peer || has_moved || holder_count >= placement.encoding.needed_shares()
+        };
+        // Until a handover has ended, only former members may hold the version.
+        let is_handing_over =
+            has_moved && !placement.quorums.is_write_quorum(reports.keys().copied().collect());
+        if is_handing_over || evidence.find_pending().is_some_and(may_be_recoverable) {
+            return Ok(false);
+        }
         // A silent peer may have the root that commits this share's proposal.
-        Ok(live_shares.difference(answered.union(own_share)).is_empty()
+        Ok(!has_silent_peer
             || (placement.quorums.is_sync_quorum(answered)
                 && hosted.store_share.lock().get_accepted().is_none()))
     }

@@ -64,6 +64,8 @@ impl LockedShare<'_> {
         let state = server.rollback_detector.get_recorded_state(self.get_control().synced_boot_id);
         let is_blocked = state > SyncState::Restarted
             || server.blocked_files.is_waiting(&file_id)
+            // A sweep takes long to reach every share while each attempt to sync times out.
+            || (!self.is_synced() && server.blocked_files.count_waiting_shares() > 0)
             || self.check_fork().is_err();
         match self.get_membership_state() {
             MembershipState::Voting if is_blocked => MembershipState::Joining,

@@ -3,7 +3,7 @@
 mod blocked_files;
 mod detector;
 mod publisher;
-mod state_file;
+pub(crate) mod state_file;
 mod witness;
 
 pub(crate) use blocked_files::BlockedFiles;

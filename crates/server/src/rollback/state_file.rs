@@ -15,7 +15,7 @@ type StateVersion = VersionByte<1>;
 
 /// Returns the contents of `path`, or `None` if the file is missing or corrupt. An intact file that
 /// does not decode is an error.
-pub(super) fn read_state_file<T: BorshDeserialize>(
+pub(crate) fn read_state_file<T: BorshDeserialize>(
     disk: &dyn Disk,
     path: &str,
 ) -> Result<Option<T>, StoreError> {
@@ -38,7 +38,7 @@ pub(super) fn read_state_file<T: BorshDeserialize>(
 }
 
 /// Durably replaces the contents of `path` with `state`. Blocks.
-pub(super) fn write_state_file(
+pub(crate) fn write_state_file(
     disk: &dyn Disk,
     path: &str,
     state: &impl BorshSerialize,
@@ -53,7 +53,7 @@ pub(super) fn write_state_file(
 }
 
 /// Runs [`write_state_file`] off the event loop.
-pub(super) async fn save_state_file(
+pub(crate) async fn save_state_file(
     disk: &Arc<dyn Disk>,
     path: &'static str,
     state: impl BorshSerialize + Send + 'static,

@@ -9,12 +9,15 @@ use truckee_client::Error;
 use truckee_format::{Capability, Hash, ShareIndex, Version, WriteKey};
 use truckee_protocol::{
     Epoch, FileRequest, Member, Placement, PlacementCertificate, RecoveryRequest, RecoveryStep,
-    RootCertificate,
+    Role, RootCertificate,
 };
 use truckee_testkit::{GridOptions, run_simulation};
+use truckee_transport::{Caller, Handler};
 
 use crate::raw_writer::RawWriter;
-use crate::support::{assert_contents, assert_shares_sound, drop_requests, reopen_file};
+use crate::support::{
+    assert_contents, assert_shares_sound, drop_request, drop_requests, reopen_file,
+};
 
 fn block_recoveries(writer: &RawWriter) {
     drop_requests(&writer.grid, &writer.grid.list_servers(), |request| {
@@ -176,6 +179,14 @@ fn share_that_was_down_catches_up_to_a_certified_head() {
     });
 }
 
+async fn assert_salvaged(writer: &RawWriter, expected_version: Version, expected: &[u8]) {
+    let client = writer.grid.create_client();
+    let salvaged = client.salvage_file(writer.file.get_capability()).await.unwrap();
+    let chunk = salvaged.stream_contents().next().await.unwrap().unwrap();
+    assert_eq!(salvaged.get_version(), expected_version);
+    assert!(chunk.data == expected);
+}
+
 #[test]
 fn salvage_returns_an_acknowledged_version_with_or_without_a_certified_root() {
     for is_certified in [false, true] {
@@ -185,17 +196,55 @@ fn salvage_returns_an_acknowledged_version_with_or_without_a_certified_root() {
             writer.propose_edit(0..8, &edit, 10).await;
             sleep(Duration::from_secs(if is_certified { 3 } else { 0 })).await;
             writer.holders[3..].iter().for_each(|server| writer.grid.kill_server(*server));
-            let salvaged = writer
-                .grid
-                .create_client()
-                .salvage_file(writer.file.get_capability())
-                .await
-                .unwrap();
-            let chunk = salvaged.stream_contents().next().await.unwrap().unwrap();
-            assert_eq!(salvaged.get_version(), Version(2));
-            assert!(chunk.data == edit.contents);
+            assert_salvaged(&writer, Version(2), &edit.contents).await;
         });
     }
+}
+
+#[test]
+fn salvage_returns_an_acknowledged_version_whose_parent_is_certified_on_one_survivor() {
+    for unreached_index in 0..4 {
+        run_simulation(async {
+            let writer = RawWriter::start().await;
+            let (grid, holders) = (&writer.grid, &writer.holders);
+            writer.propose_edit(0..10, &writer.build_edit(1), 10).await;
+            sleep(Duration::from_secs(3)).await;
+            drop_requests(grid, holders, |request| {
+                matches!(request, FileRequest::PublishRoot { .. } | FileRequest::Recover(_))
+            });
+            drop_requests(grid, &holders[unreached_index..][..1], |request| {
+                !matches!(request, FileRequest::Inspect | FileRequest::ReadRange { .. })
+            });
+            let contents = vec![3; 12 << 10];
+            reopen_file(grid, &writer.file).await.write(0, contents.clone()).await.unwrap();
+            sleep(Duration::from_millis(100)).await;
+            holders[4..].iter().for_each(|server| grid.kill_server(*server));
+            assert_salvaged(&writer, Version(3), &contents).await;
+        });
+    }
+}
+
+#[test]
+fn salvage_returns_a_pending_version_below_one_that_it_cannot_rebuild() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let (grid, holders, edit) = (&writer.grid, &writer.holders, writer.build_edit(1));
+        writer.propose_edit(0..10, &edit, 10).await;
+        holders[..3].iter().for_each(|server| grid.kill_server(*server));
+        reopen_file(grid, &writer.file).await.write(0, vec![3; 4096]).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        holders[4..].iter().for_each(|server| grid.kill_server(*server));
+        // The restarted shares must not learn the roots from the fourth survivor.
+        let refuse_servers = |handler: &dyn Handler, caller: &Caller, request| match caller.role {
+            Role::Server => drop_request(),
+            _ => handler.handle_request(caller, request),
+        };
+        for server in &holders[..4] {
+            grid.set_interceptor(*server, Some(Arc::new(refuse_servers)));
+        }
+        holders[..3].iter().for_each(|server| grid.start_server(*server));
+        assert_salvaged(&writer, Version(2), &edit.contents).await;
+    });
 }
 
 #[test]

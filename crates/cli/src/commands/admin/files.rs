@@ -25,8 +25,9 @@ fn compute_total_bytes(file: &ListedFile) -> u64 {
 ///
 /// Every file has a current share outside any two racks.
 pub fn describe_listing_gap(status: &GridStatus) -> Option<String> {
-    let down_servers = (status.servers.iter())
-        .filter(|server| matches!(server.health, ServerHealth::Down | ServerHealth::Dead));
+    let down_servers = (status.servers.iter()).filter(|server| {
+        matches!(server.health, ServerHealth::Down | ServerHealth::Dead | ServerHealth::Hung)
+    });
     let down_racks: BTreeSet<_> = down_servers.map(|server| &server.rack).collect();
     (down_racks.len() > 2 || !status.is_inventory_complete).then(|| {
         format!(

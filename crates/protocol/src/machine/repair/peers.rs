@@ -106,7 +106,7 @@ impl PeerRound {
     }
 
     /// Returns the peers that have voted in the placement, except those that were rolled back.
-    pub(super) fn select_voters(&self) -> ShareSet {
+    pub fn select_voters(&self) -> ShareSet {
         let voters = self.reports.iter().filter(|(index, (report, state))| {
             report.has_voted_in(&self.placement, **index) && *state != SyncState::RolledBack
         });
