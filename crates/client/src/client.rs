@@ -54,6 +54,8 @@ pub(crate) struct ClientState {
     segment_cache: Arc<SegmentCache>,
     /// The last answer of each server that a creation probed, and when it came.
     pub(crate) server_statuses: Mutex<BTreeMap<ServerId, (Instant, Option<ServerStatus>)>>,
+    /// The quarantined servers that each server named at its last probe.
+    pub(crate) reported_quarantines: Mutex<BTreeMap<ServerId, Vec<ServerId>>>,
 }
 
 #[derive(Default)]
@@ -107,6 +109,7 @@ impl Client {
             observer,
             files,
             segment_cache,
+            reported_quarantines: Mutex::default(),
             server_statuses,
         }))
     }

@@ -5,7 +5,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 use truckee_format::Encoding;
-use truckee_protocol::{RackLayout, Reply, Request, ServerId, ServerState, ServerStatus};
+use truckee_protocol::{
+    MAX_QUARANTINE_COUNT, Placement, RackLayout, Reply, Request, ServerId, ServerState,
+    ServerStatus,
+};
 use truckee_transport::{CallError, Lane};
 
 use crate::Client;
@@ -70,10 +73,34 @@ impl Client {
                 }
             }
         };
-        match timeout_at(deadline.min(now + PROBE_TIMEOUT), response).await {
-            Ok(Ok(Ok(Reply::Status(status)))) => self.remember_status(server, Some(status)),
-            _ => self.remember_status(server, None),
+        let deadline = deadline.min(now + PROBE_TIMEOUT);
+        let Ok(Ok(Ok(Reply::Status(status)))) = timeout_at(deadline, response).await else {
+            return self.remember_status(server, None);
+        };
+        let quarantines = match status.has_quarantines {
+            true => self.fetch_quarantines(server, deadline).await,
+            false => Vec::new(),
+        };
+        self.0.reported_quarantines.lock().insert(server, quarantines);
+        self.remember_status(server, Some(status));
+    }
+
+    async fn fetch_quarantines(&self, server: ServerId, deadline: Instant) -> Vec<ServerId> {
+        let response = self.0.pool.send(server, Lane::Interactive, Request::GetQuarantines, None);
+        match timeout_at(deadline, response).await {
+            Ok(Ok(Ok(Reply::Quarantines(servers)))) => {
+                servers.iter().take(MAX_QUARANTINE_COUNT).copied().collect()
+            }
+            _ => Vec::new(),
         }
+    }
+
+    /// Returns whether more members of `placement` than it tolerates liars call `server` quarantined.
+    pub(crate) fn is_quarantined(&self, server: &ServerId, placement: &Placement) -> bool {
+        let reports = self.0.reported_quarantines.lock();
+        let reports = placement.members.iter().filter_map(|member| reports.get(&member.server));
+        reports.filter(|servers| servers.contains(server)).count()
+            > placement.encoding.tolerated_liars()
     }
 
     pub(crate) fn remember_status(&self, server: ServerId, status: Option<ServerStatus>) {

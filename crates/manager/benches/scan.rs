@@ -87,6 +87,7 @@ impl Handler for SyntheticServer {
                 capacity_bytes: 16 << 40,
                 free_bytes: 12 << 40,
                 share_count: self.file_indexes.len() as u64,
+                has_quarantines: false,
                 accepts_new_shares: true,
             })),
             Request::ListShares { after } => Ok(Reply::Shares(self.list_shares(after))),

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use truckee_format::Encoding;
-use truckee_protocol::{Quorums, ShareSet, VerifiedRoster, count_rack_sizes};
+use truckee_format::{Encoding, ShareIndex};
+use truckee_protocol::{Quorums, ServerState, ShareSet, VerifiedRoster, count_rack_sizes};
 
 use crate::file::{Availability, FileKind, FileState, ShareCondition};
 use crate::servers::ServerTable;
@@ -37,6 +37,8 @@ pub struct FileCounts {
     pub weak: u64,
     /// What the encodings and racks survive with all shares present, for up to 64 combinations.
     pub by_durability: Vec<DurabilityClass>,
+    /// The disk space of their shares that are missing, or on unreachable, quarantined or draining servers.
+    pub unrepaired_bytes: u64,
     /// The ten most endangered of the degraded ones.
     pub most_endangered: Vec<EndangeredFile>,
     /// The deleted files, of which only tombstones remain.
@@ -134,6 +136,15 @@ impl FileCounts {
             u64::from(count_remaining(trusted.intersection(writable)) < quorums.write.into());
         let two_rack_shares = (racks.len() - count_remaining(placement.get_all_shares())) as u8;
         self.add_durability(encoding, Quorums { two_rack_shares, ..quorums });
+        let is_settled = |index: &ShareIndex| {
+            let server = file.get_server(*index);
+            roster.get_server(&server).is_some_and(|entry| entry.state == ServerState::Active)
+                && servers.get_record(&server).get_evidence().is_none()
+        };
+        let settled = file.select_voters().union(file.select_lagging()).iter().filter(is_settled);
+        let unrepaired_bytes =
+            file.stored_bytes.saturating_mul((racks.len() - settled.count()) as u64);
+        self.unrepaired_bytes = self.unrepaired_bytes.saturating_add(unrepaired_bytes);
         let survivable_failures = file.count_spare_shares(servers);
         *self.by_survivable_failures.entry(survivable_failures).or_default() += 1;
         if trusted != placement.get_all_shares() {

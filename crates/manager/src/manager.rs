@@ -58,7 +58,7 @@ impl Manager {
     /// Probes, scans, repairs and audits until the future is dropped. Call it once.
     pub async fn run(&self) -> Infallible {
         self.probe_grid(true).await;
-        // The first announcement lacked the quarantines that its replies have restored.
+        // The first exchange only restored the quarantines.
         self.exchange_announcements(&self.pool.get_roster(), true).await;
         let loops = [
             self.run_probes(true).boxed(),

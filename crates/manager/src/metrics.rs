@@ -65,6 +65,7 @@ impl Collector for StatusCollector {
             ("forked_files", "Files with two roots for one version", status.forked_files.len() as f64),
             ("weak_files", "Files that do not survive two racks and f liars", files.weak as f64),
             ("unconfirmed_files", "Files that at most two servers list", files.unconfirmed as f64),
+            ("unrepaired_bytes", "The disk space of the shares to rebuild", files.unrepaired_bytes as f64),
             ("queued_files", "Files that wait for a repair", progress.queued_files as f64),
             ("active_files", "Files that are being repaired", progress.active_files as f64),
             ("blocked_files", "Files whose move has no quorum or no target", progress.blocked_files as f64),

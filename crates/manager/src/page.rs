@@ -37,6 +37,10 @@ pub(crate) fn render_page(status: &GridStatus, progress: &RepairProgress) -> Str
                         (format!(" The last scan took {:.1} s and ended {age:.0} s ago.", status.scan_seconds))
                     }
                 }
+                table {
+                    (render_row("Capacity", status.describe_capacity()))
+                    (render_row("Repair", status.describe_repair()))
+                }
                 div.columns { (render_files(&status.files)) (render_progress(progress)) }
                 h2 { "Quarantined and failing servers" }
                 @if causes.is_empty() { p.note { "None." } }

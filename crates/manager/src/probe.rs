@@ -9,7 +9,7 @@ use futures::future::{join_all, join3};
 use tokio::time::{sleep, timeout};
 use truckee_format::PublicKey;
 use truckee_protocol::{
-    Announcement, HealthReport, MAX_MANAGER_COUNT, MAX_QUARANTINE_COUNT, Quarantine, Reply,
+    Announcement, MAX_MANAGER_COUNT, MAX_QUARANTINE_COUNT, Quarantine, RelayedAnnouncement, Reply,
     Request, ServerId, SignedAnnouncement, VerifiedRoster,
 };
 use truckee_quorum::Failure;
@@ -25,14 +25,15 @@ const RELAY_SERVER_COUNT: usize = 9;
 /// Returns the quarantines that over half of `reply_count` relays report in their `copies` of one
 /// manager's announcement, each with its median remaining time.
 fn select_agreed_quarantines(
-    copies: &[Arc<SignedAnnouncement>],
+    copies: &[RelayedAnnouncement],
     reply_count: usize,
 ) -> Vec<Quarantine> {
-    let mut mentions: Vec<_> = copies.iter().flat_map(|copy| &copy.quarantines).collect();
-    mentions.sort_by_key(|quarantine| (quarantine.server, quarantine.remaining_seconds));
-    let groups = mentions.chunk_by(|a, b| a.server == b.server);
+    let mut mentions: Vec<_> = copies.iter().flat_map(|copy| copy.list_quarantines()).collect();
+    mentions.sort_by_key(|(quarantine, remaining_seconds)| (quarantine.server, *remaining_seconds));
+    let groups = mentions.chunk_by(|a, b| a.0.server == b.0.server);
     let agreed = groups.filter(|group| 2 * group.len() > reply_count);
-    agreed.map(|group| group[group.len() / 2].clone()).collect()
+    let medians = agreed.map(|group| group[group.len() / 2]);
+    medians.map(|(it, remaining_seconds)| Quarantine { remaining_seconds, ..it.clone() }).collect()
 }
 
 impl Manager {
@@ -91,12 +92,13 @@ impl Manager {
         )
         .await;
         let health = match health {
-            Some(Reply::Health(health)) => health.escape_texts(),
-            _ => HealthReport::default(),
+            Some(Reply::Health(health)) => Some(health.escape_texts()),
+            _ => None,
         };
         // A server whose disk is hung answers probes from memory, and casts no vote.
+        let is_hung = health.as_ref().is_some_and(|health| health.disk_error.is_some());
         let status = match status {
-            Some(Reply::Status(status)) if health.disk_error.is_none() => Some(status),
+            Some(Reply::Status(status)) if !is_hung => Some(status),
             _ => None,
         };
         let mut state = self.state.lock();
@@ -107,12 +109,12 @@ impl Manager {
             tracing::info!(server, is_up, "a server's reachability changed");
         }
         record.record_probe(status);
-        if let (None, Some(problem)) = (record.health.describe_problem(), health.describe_problem())
-        {
+        let had_problem = record.health.describe_problem().is_some();
+        record.record_health(health);
+        if let Some(problem) = record.health.describe_problem().filter(|_| !had_problem) {
             let server = self.pool.get_roster().get_server_name(&server);
             tracing::warn!(server, problem, "a server reports a problem");
         }
-        record.health = health;
     }
 
     /// Returns whether `failure` shows only that `server` is down or out of reach.
@@ -144,24 +146,31 @@ impl Manager {
     }
 
     pub(crate) async fn exchange_announcements(&self, roster: &VerifiedRoster, is_announced: bool) {
-        let own = is_announced.then(|| self.build_announcement(roster));
-        let relays = self.list_up_servers(roster).into_iter().take(RELAY_SERVER_COUNT);
-        let replies = join_all(relays.map(|server| {
-            let request = Request::ExchangeAnnouncements(own.clone());
-            self.call_server(server, Lane::Interactive, request, PROBE_TIMEOUT)
+        // An announcement replaces the one from which this process has to restore its quarantines.
+        let may_announce = is_announced && self.state.lock().has_restored_quarantines;
+        let own = may_announce.then(|| self.build_announcement(roster));
+        let has_quarantines = own.as_ref().is_some_and(|own| !own.quarantines.is_empty());
+        let (servers, request) =
+            (self.list_up_servers(roster), Request::ExchangeAnnouncements(own));
+        for server in servers.iter().skip(RELAY_SERVER_COUNT).filter(|_| has_quarantines) {
+            drop(self.pool.send(*server, Lane::Interactive, request.clone(), None));
+        }
+        let replies = join_all(servers.iter().take(RELAY_SERVER_COUNT).map(|server| {
+            self.call_server(*server, Lane::Interactive, request.clone(), PROBE_TIMEOUT)
         }));
         let mut reply_count = 0;
-        let mut copies = BTreeMap::<PublicKey, Vec<Arc<SignedAnnouncement>>>::new();
+        let mut copies = BTreeMap::<PublicKey, Vec<RelayedAnnouncement>>::new();
         for reply in replies.await {
             let Some(Reply::Announcements(announcements)) = reply else { continue };
             reply_count += 1;
             let valid = announcements.into_iter().take(MAX_MANAGER_COUNT);
-            let valid = valid.filter(|announcement| roster.is_valid_announcement(announcement));
-            for (key, announcement) in BTreeMap::from_iter(valid.map(|it| (it.manager.key, it))) {
+            let valid = valid.filter(|it| roster.is_valid_announcement(&it.announcement));
+            for (key, announcement) in
+                BTreeMap::from_iter(valid.map(|it| (it.announcement.manager.key, it)))
+            {
                 copies.entry(key).or_default().push(announcement);
             }
         }
-        copies.retain(|_, copies| 2 * copies.len() > reply_count);
 
         let (mut state, mut evidence_by_server) = (self.state.lock(), BTreeMap::new());
         for (key, copies) in &copies {
@@ -181,7 +190,11 @@ impl Manager {
             state.servers.get_record_mut(entry.id).announced_evidence =
                 evidence_by_server.remove(&entry.id);
         }
-        let managers = copies.iter().map(|(key, copies)| (*key, copies[0].manager.name.clone()));
+        copies.retain(|_, copies| {
+            2 * copies.iter().filter(|it| it.is_current()).count() > reply_count
+        });
+        let managers =
+            copies.iter().map(|(key, copies)| (*key, copies[0].announcement.manager.name.clone()));
         let managers: BTreeMap<_, _> = managers.collect();
         if is_announced && managers != state.managers {
             tracing::info!(managers = ?managers.values(), "the set of running managers changed");

@@ -38,6 +38,14 @@ pub(crate) struct ScanSummary {
     pub(crate) end_time: Instant,
 }
 
+/// The shares that placements assign to one server.
+#[derive(Default)]
+struct AssignedShares {
+    share_count: u64,
+    lagging_count: u64,
+    byte_count: u64,
+}
+
 impl Manager {
     pub(crate) async fn run_scans(&self) -> Infallible {
         loop {
@@ -126,13 +134,18 @@ impl Manager {
             for file in files {
                 counts.add_file(&roster, &self.state.lock().servers, &file);
                 // Members are roster servers, except in a placement that a liar has invented.
-                let members = file.placement.members.iter().filter(|member| {
+                let members = file.placement.members.iter().zip(&file.conditions);
+                let members = members.filter(|(member, _)| {
                     file.kind == FileKind::Live && roster.get_server(&member.server).is_some()
                 });
-                for member in members {
-                    let (shares, bytes): &mut (u64, u64) =
-                        assignments.entry(member.server).or_default();
-                    (*shares, *bytes) = (*shares + 1, bytes.saturating_add(file.stored_bytes));
+                for (member, condition) in members {
+                    let totals: &mut AssignedShares = assignments.entry(member.server).or_default();
+                    totals.share_count += 1;
+                    totals.lagging_count += u64::from(matches!(
+                        condition,
+                        ShareCondition::Behind | ShareCondition::Joining
+                    ));
+                    totals.byte_count = totals.byte_count.saturating_add(file.stored_bytes);
                 }
                 visit_file(file);
             }
@@ -140,8 +153,10 @@ impl Manager {
         let (roster, mut state) = (self.pool.get_roster(), self.state.lock());
         for entry in &roster.servers {
             let record = state.servers.get_record_mut(entry.id);
-            (record.assigned_shares, record.assigned_bytes) =
-                assignments.remove(&entry.id).unwrap_or_default();
+            let totals = assignments.remove(&entry.id).unwrap_or_default();
+            record.assigned_shares = totals.share_count;
+            record.lagging_shares = totals.lagging_count;
+            record.assigned_bytes = totals.byte_count;
         }
         state.servers.update_totals(&roster);
         let duration = start_time.elapsed();

@@ -2,12 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use bytesize::ByteSize;
 use serde::Serialize;
 use truckee_protocol::{ServerEntry, ServerState};
 
 use crate::rollbacks::assess_sync_status;
 use crate::servers::ServerTable;
 use crate::{FileCounts, ForkedFile, Manager, MoveReason};
+
+/// A lower rate is the decaying average of repairs that have ended.
+const MIN_REPAIR_BYTES_PER_SECOND: u64 = 4096;
 
 /// The state of a grid as of the last probes and the last scan.
 #[derive(Clone, Debug, Serialize)]
@@ -26,6 +30,14 @@ pub struct GridStatus {
     pub may_have_unlisted_files: bool,
     /// The roster's serial.
     pub roster_serial: u64,
+    /// The disk space of the servers that are up, as they report it.
+    pub capacity_bytes: u64,
+    /// The part of it that is free.
+    pub free_bytes: u64,
+    /// The rate at which those servers say that they rebuild records.
+    pub repair_bytes_per_second: u64,
+    /// The time that `files.unrepaired_bytes` take at that rate, or `None` if no repair runs.
+    pub remaining_repair_seconds: Option<u64>,
     /// The files.
     pub files: FileCounts,
     /// The files with two histories, up to eight from each server.
@@ -87,6 +99,8 @@ pub struct ServerSummary {
     pub assigned_bytes: u64,
     /// The number of those shares. A draining server can be removed when it is 0.
     pub assigned_shares: u64,
+    /// Those of them that it holds, and that do not vote or are not current yet.
+    pub lagging_shares: u64,
     /// Why it is quarantined.
     pub evidence: Option<String>,
     /// Why it cannot checkpoint, catch up or vote, in its own words.
@@ -136,6 +150,26 @@ impl std::fmt::Display for ServerHealth {
 }
 
 impl GridStatus {
+    /// Says how much is left to rebuild, and how long that takes at the current rate.
+    pub fn describe_repair(&self) -> String {
+        let size = ByteSize(self.files.unrepaired_bytes);
+        match self.remaining_repair_seconds.map(|seconds| seconds.div_ceil(60)) {
+            _ if size.0 == 0 => "nothing to rebuild".into(),
+            None => format!("{size} to rebuild, and no copy is running"),
+            Some(minutes) => format!(
+                "{size} to rebuild, about {} h {} min at {}/s",
+                minutes / 60,
+                minutes % 60,
+                ByteSize(self.repair_bytes_per_second)
+            ),
+        }
+    }
+
+    /// Says how much disk space the servers that are up have.
+    pub fn describe_capacity(&self) -> String {
+        format!("{} in total, {} free", ByteSize(self.capacity_bytes), ByteSize(self.free_bytes))
+    }
+
     /// Answers "can I lose two racks right now?" in one sentence.
     pub fn describe_answer(&self) -> String {
         let FileCounts { total, lost_after_two_racks, unwritable_after_two_racks, .. } = self.files;
@@ -212,6 +246,7 @@ impl Manager {
                 free_bytes: record.status.map_or(0, |status| status.free_bytes),
                 assigned_bytes: record.assigned_bytes,
                 assigned_shares: record.assigned_shares,
+                lagging_shares: record.lagging_shares,
                 evidence: record.get_evidence().cloned(),
                 problem: record
                     .health
@@ -229,7 +264,20 @@ impl Manager {
             && (files.total > 0 || !may_have_unlisted_files)
             && files.lost_after_two_racks == 0;
         let forked_files = state.servers.list_forked_files(&roster);
+        let up_records = (roster.servers.iter().filter(|entry| entry.state != ServerState::Lost))
+            .map(|entry| state.servers.get_record(&entry.id))
+            .filter(|record| record.is_up());
+        let statuses = up_records.clone().filter_map(|record| record.status);
+        let rate = up_records.map(|record| record.rebuilt_bytes_per_second).sum::<f64>() as u64;
+        let is_repairing = files.unrepaired_bytes > 0 && rate >= MIN_REPAIR_BYTES_PER_SECOND;
         GridStatus {
+            capacity_bytes: statuses
+                .clone()
+                .map(|it| it.capacity_bytes)
+                .fold(0, u64::saturating_add),
+            free_bytes: statuses.map(|it| it.free_bytes).fold(0, u64::saturating_add),
+            repair_bytes_per_second: rate,
+            remaining_repair_seconds: is_repairing.then(|| files.unrepaired_bytes.div_ceil(rate)),
             can_lose_two_racks: data_survives_two_racks
                 && forked_files.is_empty()
                 && files.unwritable_after_two_racks + files.unopenable == 0,

@@ -1,5 +1,7 @@
 //! How managers learn of each other: each leaves a signed announcement on a few servers.
+//! One with quarantines goes to every server, which stores it and tells clients.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,8 +9,7 @@ use truckee_format::{Signable, Signed};
 
 use crate::{ServerId, SignedCredential, VerifiedRoster};
 
-/// How long a server returns an announcement that is not renewed. Its own manager gets it back at any
-/// age, in exchange for the next one.
+/// The age up to which an announcement shows that its manager is running.
 pub const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(20);
 /// The most managers whose announcements a server keeps.
 pub const MAX_MANAGER_COUNT: usize = 16;
@@ -43,6 +44,29 @@ impl Signable for Announcement {
 
 /// An announcement signed by its manager.
 pub type SignedAnnouncement = Signed<Announcement>;
+
+/// An announcement as a server returns it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RelayedAnnouncement {
+    /// The time since it arrived, without the time for which the server was stopped.
+    pub age_seconds: u32,
+    /// The announcement.
+    pub announcement: Arc<SignedAnnouncement>,
+}
+
+impl RelayedAnnouncement {
+    /// Returns whether it shows that its manager is running.
+    pub fn is_current(&self) -> bool {
+        u64::from(self.age_seconds) < ANNOUNCEMENT_LIFETIME.as_secs()
+    }
+
+    /// Lists the quarantines that have not ended, each with its remaining seconds.
+    pub fn list_quarantines(&self) -> impl Iterator<Item = (&Quarantine, u32)> {
+        let quarantines = self.announcement.quarantines.iter();
+        let unexpired = quarantines.filter(|it| it.remaining_seconds > self.age_seconds);
+        unexpired.map(|it| (it, it.remaining_seconds - self.age_seconds))
+    }
+}
 
 impl VerifiedRoster {
     /// Returns whether an authorized manager signed `announcement`, and it is within the limits.

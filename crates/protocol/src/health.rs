@@ -4,9 +4,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::refusal::escape_text;
 
-/// A server's own account of the background work that it cannot do.
+/// A server's own account of its release, its repairs and its failures.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HealthReport {
+    /// The release that it runs.
+    pub software_version: String,
+    /// The record bytes that it has rebuilt from peers since it started.
+    pub rebuilt_bytes: u64,
     /// Why the disk completes no write. A manager then treats the server as down.
     pub disk_error: Option<String>,
     /// Why the last round of checkpoints failed.
@@ -23,6 +27,7 @@ impl HealthReport {
     /// Escapes and shortens the texts of a report from an untrusted server.
     pub fn escape_texts(self) -> Self {
         Self {
+            software_version: escape_text(&self.software_version),
             disk_error: self.disk_error.as_deref().map(escape_text),
             checkpoint_error: self.checkpoint_error.as_deref().map(escape_text),
             catch_up_error: self.catch_up_error.as_deref().map(escape_text),

@@ -33,7 +33,7 @@ mod votes;
 pub use acceptor::{Acceptor, AcceptorReport, get_root_version};
 pub use announcement::{
     ANNOUNCEMENT_LIFETIME, Announcement, MAX_EVIDENCE_BYTES, MAX_MANAGER_COUNT,
-    MAX_QUARANTINE_COUNT, Quarantine, SignedAnnouncement,
+    MAX_QUARANTINE_COUNT, Quarantine, RelayedAnnouncement, SignedAnnouncement,
 };
 pub use boot_time::BootTime;
 pub use credential::{Credential, CredentialError, Role, SignedCredential};

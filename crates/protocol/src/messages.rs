@@ -13,8 +13,8 @@ use truckee_format::{
 use crate::{
     AcceptorReport, DurablePosition, Epoch, HeadReply, HeadRequest, HealthReport, Incarnation,
     LeaseClaim, LeaseRequest, Placement, PlacementRegister, RecoveryRequest, Refusal,
-    SignedAnnouncement, SignedManagerBallot, SignedPlacement, SignedPlacementProposal,
-    SignedPosition, SignedTombstone, SyncState, SyncStatus, VoteSubject,
+    RelayedAnnouncement, ServerId, SignedAnnouncement, SignedManagerBallot, SignedPlacement,
+    SignedPlacementProposal, SignedPosition, SignedTombstone, SyncState, SyncStatus, VoteSubject,
 };
 
 /// The largest encoded request or reply.
@@ -70,6 +70,8 @@ pub enum Request {
     TrustDisk,
     /// Asks for [`Reply::Health`]. Only a manager may.
     GetHealth,
+    /// Asks for [`Reply::Quarantines`].
+    GetQuarantines,
 }
 
 impl Request {
@@ -276,8 +278,10 @@ pub enum Reply {
     Roots(Vec<Arc<SignedRoot>>),
     /// The placement register after a promise.
     Register(Box<PlacementRegister>),
-    /// The unexpired announcement of each manager.
-    Announcements(Vec<Arc<SignedAnnouncement>>),
+    /// The last announcement of each manager that runs, or whose quarantines have not ended.
+    Announcements(Vec<RelayedAnnouncement>),
+    /// The servers that any manager has quarantined.
+    Quarantines(Vec<ServerId>),
     /// The file's leases are changed as requested.
     LeaseUpdated {
         /// The version of the share's highest root.
@@ -333,6 +337,8 @@ pub struct ServerStatus {
     pub share_count: u64,
     /// Whether it has room for a new share.
     pub accepts_new_shares: bool,
+    /// Whether it knows of a quarantined server.
+    pub has_quarantines: bool,
 }
 
 impl ServerStatus {

@@ -31,6 +31,7 @@ impl Request {
             Self::File(_, request) => request.estimate_reply_bytes(),
             Self::ListShares { .. } => MAX_LISTED_SHARES as usize * SUMMARY_ESTIMATE_BYTES,
             Self::GetStatus
+            | Self::GetQuarantines
             | Self::ExchangeAnnouncements(_)
             | Self::KeepPosition { .. }
             | Self::GetSyncStatus(_)

@@ -89,6 +89,8 @@ impl Server {
         let table = self.catch_up_failures.0.lock();
         let mut errors = table.failures.values().filter_map(|failure| failure.stall_error.as_ref());
         HealthReport {
+            software_version: env!("CARGO_PKG_VERSION").into(),
+            rebuilt_bytes: self.repair_metrics.rebuilt_bytes.get(),
             disk_error: self.disk_watchdog.get_error(&self.store),
             is_log_full: checkpoint_error.is_some() && !self.store.has_log_space(),
             checkpoint_error,

@@ -50,7 +50,7 @@ pub struct Server {
     pub(crate) disk_watchdog: DiskWatchdog,
     pub(crate) repair_limits: RepairLimits,
     pub(crate) repair_queue: mpsc::Sender<Arc<HostedShare>>,
-    pub(crate) announcements: Mutex<Announcements>,
+    pub(crate) announcements: Announcements,
     pub(crate) leases: Leases,
     pub(crate) request_queues: RequestQueues,
     repair_receiver: Mutex<Option<mpsc::Receiver<Arc<HostedShare>>>>,
@@ -96,6 +96,7 @@ impl Server {
             key: key.clone(),
             watch_list: WatchList::default(),
             disk_watchdog: DiskWatchdog::new(disk.clone()),
+            announcements: Announcements::open(disk.clone())?,
             witness_table: WitnessTable::open(disk.clone())?,
             rollback_detector: RollbackDetector::open(key, disk, store.clone(), entropy.clone())?,
             blocked_files: BlockedFiles::default(),
@@ -112,7 +113,6 @@ impl Server {
             request_queues: RequestQueues::new(),
             repair_queue,
             repair_receiver: Mutex::new(Some(repair_receiver)),
-            announcements: Mutex::default(),
             shares: Mutex::default(),
         }))
     }
@@ -127,7 +127,7 @@ impl Server {
     pub async fn run(&self) -> ServerError {
         let receiver = self.repair_receiver.lock().take().expect("run is called once");
         let background = async {
-            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self), self.disk_watchdog.watch_store(&self.store));
+            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves());
             std::future::pending().await
         };
         let requests = self.request_queues.run_tasks().then(|()| std::future::pending());
@@ -250,6 +250,7 @@ impl Server {
             capacity_bytes: usage.capacity_bytes,
             free_bytes: usage.free_bytes,
             share_count: usage.share_count,
+            has_quarantines: self.announcements.has_quarantines(),
             accepts_new_shares: can_checkpoint
                 && usage.free_bytes > ServerStatus::compute_reserve(usage.capacity_bytes),
         }

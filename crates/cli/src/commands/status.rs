@@ -64,6 +64,8 @@ fn print_status(status: &GridStatus) -> Result<()> {
         status.managers.iter().map(|name| name.escape_debug().to_string()).collect();
     let managers = if managers.is_empty() { "none running".into() } else { managers.join(", ") };
     print_line(format_args!("Managers: {managers}"))?;
+    print_line(format_args!("Capacity: {}", status.describe_capacity()))?;
+    print_line(format_args!("Repair:   {}", status.describe_repair()))?;
     print_line(format_args!(
         "Files:    {} in total, {} degraded, {} not readable now, {} not writable now",
         files.total, files.degraded, files.unreadable, files.unwritable

@@ -62,7 +62,8 @@ fn plan_placement(
 }
 
 impl Client {
-    /// Picks N servers in rendezvous order, skipping those that are full or down while it can.
+    /// Picks N servers in rendezvous order, skipping those that are full, down or quarantined
+    /// while it can.
     pub(super) async fn choose_placement(
         &self,
         file_id: FileId,
@@ -85,7 +86,10 @@ impl Client {
             probed.retain(|server| !skipped.contains(server));
             join_all(probed.iter().map(|server| self.probe_server(*server, deadline))).await;
             let skipped_count = skipped.len();
-            skipped.extend(probed.into_iter().filter(|server| !self.has_room(server)));
+            skipped.extend(probed.into_iter().filter(|server| {
+                !self.has_room(server)
+                    || result.as_ref().is_ok_and(|placement| self.is_quarantined(server, placement))
+            }));
             if skipped.len() == skipped_count && roster.serial == self.0.pool.get_roster().serial {
                 return Ok(result?);
             }

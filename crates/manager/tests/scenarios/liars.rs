@@ -10,9 +10,9 @@ use truckee_format::{Entropy, FileId, SigningKey};
 use truckee_manager::{ManagerOptions, MoveReason};
 use truckee_protocol::{
     Epoch, FileRequest, Incarnation, Member, MembershipState, Placement, PlacementCertificate,
-    Refusal, Reply, Request, Role, ShareSummary,
+    Refusal, Reply, Request, Role, ServerStatus, ShareSummary,
 };
-use truckee_testkit::{Coalition, Liar, Lie, SimulatedGrid, Strategy, run_simulation};
+use truckee_testkit::{Coalition, Liar, Lie, PowerLoss, SimulatedGrid, Strategy, run_simulation};
 use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::support::*;
@@ -26,6 +26,12 @@ fn install_liars(grid: &SimulatedGrid, servers: &[usize], strategy: &Strategy) {
         );
         grid.get_network().reset_connections(grid.get_node(*server), 100);
     }
+}
+
+/// Returns whether any of 20 new files gets a share on `server`.
+async fn is_placed_on(grid: &SimulatedGrid, server: usize) -> bool {
+    let files = ModeledFile::create_many(grid, 20, KIB).await;
+    files.iter().any(|modeled| grid.list_holders(&modeled.file).contains(&server))
 }
 
 #[test]
@@ -98,6 +104,53 @@ fn quarantine_outlasts_a_restart_of_its_manager() {
             sleep(Duration::from_secs(600)).await;
             assert!(survey_grid(&grid).await.managers.is_empty());
         }
+    });
+}
+
+#[test]
+fn clients_avoid_a_quarantined_server_after_every_process_has_restarted() {
+    run_simulation(async {
+        let grid = start_grid(20, 20, 0);
+        let modeled = ModeledFile::create(&grid, 32 * KIB).await;
+        let liar = grid.list_holders(&modeled.file)[0];
+        install_liars(&grid, &[liar], &Strategy::from_lie(Lie::CorruptBlocks));
+        let manager = SimulatedManager::start(&grid);
+        wait_until("the liar is caught", async || manager.list_quarantined_servers() == [liar])
+            .await;
+        sleep(REPAIR_DELAY).await;
+        manager.client.process.kill_process();
+        (0..20).for_each(|server| grid.cut_power(server, PowerLoss::DropUnsynced));
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(600)).await;
+
+        assert!(!is_placed_on(&grid, liar).await);
+        let status = survey_grid(&grid).await;
+        assert!(status.managers.is_empty() && status.servers[liar].evidence.is_some());
+        publish_roster(&grid, |roster| roster.revoked_keys.push(manager.client.credential.key))
+            .await;
+        assert!(is_placed_on(&grid, liar).await);
+        assert!(survey_grid(&grid).await.servers[liar].evidence.is_none());
+    });
+}
+
+#[test]
+fn two_liars_cannot_keep_clients_off_an_honest_server() {
+    run_simulation(async {
+        let grid = start_grid(11, 11, 0);
+        let honest_server = grid.get_server_id(10);
+        let accuse = move |handler: &dyn Handler, caller: &Caller, request: Request| match handler
+            .handle_request(caller, request)
+        {
+            Outcome::Ready(Ok(Reply::Status(status))) => {
+                Outcome::Ready(Ok(Reply::Status(ServerStatus { has_quarantines: true, ..status })))
+            }
+            Outcome::Ready(Ok(Reply::Quarantines(_))) => {
+                Outcome::Ready(Ok(Reply::Quarantines(vec![honest_server; 10])))
+            }
+            outcome => outcome,
+        };
+        (0..2).for_each(|server| grid.set_interceptor(server, Some(Arc::new(accuse))));
+        assert!(is_placed_on(&grid, 10).await);
     });
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use truckee_client::{Encoding, Error};
 use truckee_manager::{GridStatus, ManagerOptions, ServerHealth};
 use truckee_protocol::{FileRequest, HealthReport, Refusal, Reply, Request, ServerState};
@@ -122,6 +122,7 @@ fn server_without_room_to_catch_up_says_so() {
 
         let status = survey_grid(&grid).await;
         assert_eq!(status.servers[0].health, ServerHealth::Behind);
+        assert_eq!((status.servers[0].lagging_shares, status.servers[1].lagging_shares), (1, 0));
         let expected = "1 shares cannot catch up: the disk or the storage quota is full";
         assert_eq!(status.servers[0].get_cause(), Some(expected));
         grid.get_disk(0).set_capacity(1 << 30);
@@ -316,5 +317,30 @@ fn file_with_a_read_quorum_is_readable_and_unwritable() {
         assert_eq!((files.unreadable, files.unwritable), (0, 1));
         let file = grid.create_client().open_file(modeled.file.get_capability()).await.unwrap();
         assert!(file.read(0, 4 * KIB).await.unwrap().data == modeled.contents);
+    });
+}
+
+#[test]
+fn status_shows_the_capacity_and_predicts_the_end_of_a_repair() {
+    run_simulation(async {
+        let mut options = build_grid_options(10, 10, 0);
+        options.server.move_bytes_per_second = 16 << 10;
+        let grid = SimulatedGrid::start(options);
+        ModeledFile::create_many(&grid, 40, 256 * KIB).await;
+        sleep(Duration::from_secs(60)).await;
+        grid.add_server(10);
+        grid.kill_server(0);
+        let manager = SimulatedManager::start(&grid);
+        sleep(Duration::from_secs(60)).await;
+
+        let (status, start_time) = (manager.get_status(), Instant::now());
+        let capacities = status.servers[1..].iter().map(|server| server.capacity_bytes);
+        assert_eq!(status.capacity_bytes, capacities.sum::<u64>());
+        wait_until("all shares have moved", async || manager.count_all_moves() == 40).await;
+        let ratio =
+            status.remaining_repair_seconds.unwrap() as f64 / start_time.elapsed().as_secs_f64();
+        assert!((0.75..1.25).contains(&ratio), "{ratio}: {}", status.describe_repair());
+        wait_until_healthy(&grid).await;
+        assert_eq!(survey_grid(&grid).await.describe_repair(), "nothing to rebuild");
     });
 }

@@ -76,6 +76,9 @@ impl Handler for RequestHandler {
         server.request_metrics.count_request(&request);
         let answered = match request {
             Request::GetStatus => Ok(Reply::Status(server.get_status()).into()),
+            Request::GetQuarantines => {
+                Ok(Reply::Quarantines(server.list_quarantined_servers()).into())
+            }
             Request::ListShares { after } if caller.role == Role::Manager => {
                 return server.start_listing(after);
             }
@@ -105,7 +108,10 @@ impl Handler for RequestHandler {
 
     fn wait_for_capacity(&self, request: &Request) -> Option<BoxFuture<'static, ()>> {
         let needs_log_space = match request {
-            Request::GetStatus | Request::GetHealth | Request::ListShares { .. } => return None,
+            Request::GetStatus
+            | Request::GetQuarantines
+            | Request::GetHealth
+            | Request::ListShares { .. } => return None,
             Request::File(_, request) if is_read_only(request) => false,
             _ => !self.0.store.has_log_space(),
         };

@@ -1,11 +1,14 @@
 //! Lists servers, and makes the roster changes that can be undone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use serde_json::json;
+use tokio::time::timeout;
 use truckee_inventory::{check_new_labels, parse_address};
-use truckee_protocol::{Roster, ServerEntry, ServerId, ServerState};
+use truckee_protocol::{Reply, Request, Roster, ServerEntry, ServerId, ServerState};
+use truckee_transport::Lane;
 
 use super::racks::print_rack_change;
 use super::session::AdminSession;
@@ -129,11 +132,25 @@ fn get_state_name(state: ServerState) -> &'static str {
     }
 }
 
-/// Prints the roster with each server's own account of its fill.
+async fn fetch_software_version(
+    session: &AdminSession,
+    server: ServerId,
+) -> Option<(ServerId, String)> {
+    let response = session.pool.send(server, Lane::Interactive, Request::GetHealth, None);
+    match timeout(session.timeout, response).await {
+        Ok(Ok(Ok(Reply::Health(health)))) => Some((server, health.escape_texts().software_version)),
+        _ => None,
+    }
+}
+
+/// Prints the roster with each server's own account of its release and its fill.
 pub async fn print_servers(session: &AdminSession, is_json: bool) -> Result<()> {
     let report = session.probe_servers().await;
     let roster = session.pool.get_roster();
     let get_status = |entry: &ServerEntry| report.results.get(&entry.id)?.as_ref().ok().copied();
+    let reachable = roster.servers.iter().filter(|entry| get_status(entry).is_some());
+    let versions = join_all(reachable.map(|entry| fetch_software_version(session, entry.id))).await;
+    let versions: BTreeMap<_, _> = versions.into_iter().flatten().collect();
     if is_json {
         let build_object = |entry: &ServerEntry| {
             let status = get_status(entry);
@@ -145,6 +162,7 @@ pub async fn print_servers(session: &AdminSession, is_json: bool) -> Result<()> 
                 "weight": entry.weight,
                 "state": get_state_name(entry.state),
                 "reachable": status.is_some(),
+                "version": versions.get(&entry.id),
                 "share_count": status.map(|status| status.share_count),
                 "capacity_bytes": status.map(|status| status.capacity_bytes),
                 "free_bytes": status.map(|status| status.free_bytes),
@@ -165,10 +183,22 @@ pub async fn print_servers(session: &AdminSession, is_json: bool) -> Result<()> 
         };
         let ServerEntry { name, address, rack, weight, state, .. } = entry.clone();
         let state = get_state_name(state).into();
-        [name, address, rack, weight.to_string(), state, reachable, shares, free, capacity]
+        let version = versions.get(&entry.id).map_or("-", String::as_str).into();
+        [name, address, rack, weight.to_string(), state, reachable, shares, free, capacity, version]
     };
     print_table(
-        ["SERVER", "ADDRESS", "RACK", "WEIGHT", "STATE", "REACHABLE", "SHARES", "FREE", "CAPACITY"],
+        [
+            "SERVER",
+            "ADDRESS",
+            "RACK",
+            "WEIGHT",
+            "STATE",
+            "REACHABLE",
+            "SHARES",
+            "FREE",
+            "CAPACITY",
+            "VERSION",
+        ],
         roster.servers.iter().map(build_row),
     )
 }
