@@ -14,7 +14,7 @@ use crate::attribute_change::{AttributeChange, SET_GROUP_ID, TimeChange};
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::nodes::Node;
-use crate::session::{FlushScope, RewriteStart, Session};
+use crate::session::{Change, FlushScope, Session, SizeRequest};
 use crate::volume::Volume;
 
 /// `st_blksize`, by which programs size their buffers. Each read request costs a round trip.
@@ -135,9 +135,9 @@ impl Volume {
             if handle.is_some() && node.get_pin().is_none() && !session.has_pages(number) {
                 Box::pin(self.raise_kernel_size(&node, file_attr.size)).await?;
             }
-            let reply =
-                session.prepare_size_reply(number, file_attr.size, caller, handle.is_some());
-            Box::pin(reply).await?;
+            let (size, is_seek) = (file_attr.size, handle.is_some());
+            let request = SizeRequest { inode: number, size, caller, is_seek };
+            Box::pin(session.prepare_size_reply(request)).await?;
         }
         Ok(file_attr)
     }
@@ -176,7 +176,10 @@ impl Volume {
             (Some(size), Some(handle), _) => {
                 let open_file = self.open_files.get_handle(handle)?;
                 if size == 0 {
-                    open_file.session.prepare_change(handle, false).await?;
+                    open_file
+                        .session
+                        .apply_change((handle, caller), Change::Claim(Some(0..0)))
+                        .await?;
                     self.check_save(&node, &open_file.session, &open_file.base).await?;
                 }
                 buffer_truncation(&open_file.session, (handle, caller), size, change).await?;
@@ -185,7 +188,8 @@ impl Volume {
             (Some(size), None, _) => Some(self.truncate_file(&node, caller, size, change).await?),
             (None, _, Some(session)) => match session.find_writer(caller).await? {
                 Some(handle) => {
-                    session.buffer_attributes(handle, change).map(|()| Some(session))?
+                    session.apply_change((handle, caller), Change::Attributes(change)).await?;
+                    Some(session)
                 }
                 None => session.commit_attributes(change).await.map(|()| None)?,
             },
@@ -212,7 +216,7 @@ impl Volume {
         let (handle, session) =
             self.join_session(node, OpenAccMode::O_WRONLY, (caller, process)).await?;
         let truncate = async {
-            session.prepare_change(handle, true).await?;
+            session.apply_change((handle, caller), Change::Claim(None)).await?;
             if size == 0 {
                 self.check_save(node, &session, &base).await?;
             }
@@ -231,9 +235,6 @@ async fn buffer_truncation(
     size: u64,
     change: AttributeChange,
 ) -> Result<()> {
-    let rewrite_start = if size == 0 { RewriteStart::IfNotEmpty } else { RewriteStart::Never };
-    session
-        .change_extents((handle, caller), rewrite_start, |changes| changes.set_size(size))
-        .await?;
-    session.buffer_attributes(handle, change)
+    session.apply_change((handle, caller), Change::Truncate(size)).await?;
+    session.apply_change((handle, caller), Change::Attributes(change)).await.map(drop)
 }

@@ -9,7 +9,7 @@ use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::open_file::{OpenFile, has_flag};
 use crate::prefetch::Source;
-use crate::session::{FlushScope, RewriteStart, WriteRequest};
+use crate::session::{Change, FlushScope, WriteRequest};
 use crate::volume::Volume;
 
 impl Volume {
@@ -24,16 +24,17 @@ impl Volume {
         let open_file = self.open_files.get_handle(handle)?;
         let OpenFile { session, reader, runs, base, .. } = &*open_file;
         let bytes = offset..offset.saturating_add(length.into());
-        session.check_reader(handle)?;
+        session.inspect_state(|state| state.check_reader(handle, false))?;
         let (view, data) = match reader.is_pinned() {
             true => reader.read_range(bytes.clone()).await?,
-            false => runs.read_range(session, reader, caller, bytes).await?,
+            false => runs.read_range(session, reader, caller, bytes.clone()).await?,
         };
-        if self.options.pins_open_files && open_file.can_write {
-            session.check_base(handle)?;
-        }
-        session.finish_read(handle, view.get_status())?;
+        let needs_base = self.options.pins_open_files && open_file.can_write;
+        session.inspect_state(|state| state.check_reader(handle, needs_base))?;
         base.record_read(offset, data.len(), view.get_status().content_id, session.get_size());
+        if open_file.can_write {
+            session.record_read(handle, bytes, view);
+        }
         Ok(data)
     }
 
@@ -64,13 +65,15 @@ impl Volume {
             && data.len() < length as usize
             && sizes.iter().any(|size| *size > offset + data.len() as u64)
         {
-            open_file.session.forget_page_read(handle)?;
+            open_file.session.forget_page_read(handle);
             return Err(Errno::EAGAIN.into());
         }
         if data.is_empty() {
             // This reply lowers the size to `offset`, which voids the short read before it. A failed
             // readahead changes no size, whichever reply arrives first.
-            let size = open_file.session.get_page_cache_size(open_file.node.number);
+            let size = open_file
+                .session
+                .inspect_state(|state| state.get_page_cache_size(open_file.node.number));
             if u64::from(length) > procfs::page_size() && size.is_some_and(|size| size < offset) {
                 return Err(Errno::EAGAIN.into());
             }
@@ -91,15 +94,19 @@ impl Volume {
     ) -> Result<()> {
         let OpenFile { node, session, runs, base, .. } = &*self.open_files.get_handle(handle)?;
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            return session.write_pages(handle, offset, data).await;
+            let result =
+                session.apply_change((handle, caller), Change::Pages { offset, data }).await;
+            if result.is_err() {
+                session.wait_for_saves().await;
+            }
+            return result.map(drop);
         }
         runs.end_runs();
         let (is_append, is_synchronous) =
             (has_flag(flags, OFlags::APPEND), has_flag(flags, OFlags::SYNC));
-        node.record_extension(offset.saturating_add(data.len() as u64));
+        let end = offset.saturating_add(data.len() as u64);
+        node.record_extension(end);
         let request = WriteRequest {
-            handle,
-            caller,
             offset,
             data,
             is_append,
@@ -107,10 +114,10 @@ impl Volume {
             drops_privileges: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
         };
         if !request.is_append && base.begin_write(offset) {
-            session.prepare_change(handle, false).await?;
+            session.apply_change((handle, caller), Change::Claim(Some(0..end))).await?;
             self.check_save(node, session, base).await?;
         }
-        session.write_data(request).await
+        session.write_data((handle, caller), request).await
     }
 
     /// Extends the file or zeroes a range. The grid reserves no space.
@@ -130,14 +137,9 @@ impl Volume {
         let min_size = if keeps_size { 0 } else { check_file_size(end)? };
         open_file.node.record_extension(min_size);
         let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
-        let result =
-            open_file.session.change_extents((handle, caller), RewriteStart::Never, |changes| {
-                changes.set_size(changes.get_size().max(min_size));
-                if mode.intersects(zeroing) {
-                    changes.zero_range(offset..end);
-                }
-            });
-        result.await
+        let zeros = if mode.intersects(zeroing) { offset..end } else { 0..0 };
+        let change = Change::Allocate { min_size, zeros };
+        open_file.session.apply_change((handle, caller), change).await.map(drop)
     }
 
     /// Returns the first offset from `offset` on that is data, or that is in a hole.
@@ -151,7 +153,7 @@ impl Volume {
         let pin = match open_file.reader.get_source() {
             Source::Pinned(pin) => pin.clone(),
             // A flush would publish an unfinished rewrite, so all of it counts as data.
-            Source::Latest(_) if open_file.session.has_incomplete_batch() => {
+            Source::Latest(_) if open_file.session.inspect_state(|state| state.has_rewrite()) => {
                 let size = Some(open_file.session.get_size()).filter(|size| offset < *size);
                 let size = size.ok_or(Errno::ENXIO)?;
                 return Ok(if whence == Whence::Data { offset } else { size });

@@ -30,7 +30,6 @@ impl Volume {
         if let Some(node) = nodes.find_node(&key) {
             let session = self.write_back.find_session(node.get_file_id());
             if node.is_renamed_to(&location.entry, is_owner) {
-                session.inspect(|session| session.detach_inode(node.number));
                 nodes.detach_node(&node);
             } else if node
                 .get_pin()

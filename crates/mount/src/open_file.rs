@@ -18,7 +18,7 @@ use crate::namespace::Creation;
 use crate::nodes::Node;
 use crate::prefetch::{Prefetcher, Source};
 use crate::read_run::RunTracker;
-use crate::session::{Descriptor, FlushScope, RewriteStart, Session};
+use crate::session::{Change, Descriptor, FlushScope, Session};
 use crate::volume::Volume;
 
 pub(crate) struct OpenFile {
@@ -69,13 +69,14 @@ impl Volume {
             return Err(Errno::EACCES.into());
         }
         // The lookup or the permission check of this call has run a freshness round.
-        let status = match node.file.get_newest_view() {
-            Some(view) => view.get_status().clone(),
-            None => node.file.get_status().await?,
+        let view = match node.file.get_newest_view() {
+            Some(view) => view,
+            None => node.file.fetch_latest_view().await?,
         };
-        let descriptor = Descriptor::new(node.number, opener, access, &status);
+        let status = view.get_status().clone();
+        let descriptor = Descriptor::new(node.number, opener, access, view);
         let handle = self.open_files.allocate_handle();
-        Ok((handle, Session::join_file(&self.write_back, node, &status, (handle, descriptor))))
+        Ok((handle, Session::join_file(&self.write_back, node, status, (handle, descriptor))))
     }
 
     async fn register_open_file(
@@ -98,7 +99,7 @@ impl Volume {
             _hold: self.directories.hold_file(node.get_file_id()),
             node,
             session,
-            reader: Prefetcher::new(source, self.prefetch_budget.clone()),
+            reader: Prefetcher::new(source, self.write_back.prefetch_budget.clone()),
             runs: RunTracker::default(),
             base,
             can_write,
@@ -118,7 +119,8 @@ impl Volume {
             session.flush_changes(FlushScope::Ready).await?;
         }
         let pin = Arc::new(node.file.pin_latest().await?);
-        if !find_session().is_some_and(|session| session.has_writers()) {
+        if !find_session().is_some_and(|session| session.inspect_state(|state| state.has_writers()))
+        {
             node.state.lock().pin = Arc::downgrade(&pin);
         }
         Ok(pin)
@@ -158,18 +160,14 @@ impl Volume {
         }
         // An empty file needs no lease, so a lock file can be opened while another client locks it.
         let is_empty = node.file.get_newest_view().is_some_and(|view| view.get_status().size == 0);
-        if is_empty && session.get_size() == 0 {
-            self.check_save(node, session, base).await?;
-            return session.buffer_attributes(handle, AttributeChange::from_write(false));
-        }
-        session.prepare_change(handle, true).await?;
+        let change = if is_empty && session.get_size() == 0 {
+            Change::Attributes(AttributeChange::from_write(false))
+        } else {
+            session.apply_change((handle, caller), Change::Claim(None)).await?;
+            Change::Rewrite
+        };
         self.check_save(node, session, base).await?;
-        session
-            .change_extents((handle, caller), RewriteStart::EvenIfEmpty, |changes| {
-                changes.set_size(0)
-            })
-            .await?;
-        Ok(())
+        session.apply_change((handle, caller), change).await.map(drop)
     }
 
     /// Creates a regular file and opens it.
@@ -233,15 +231,11 @@ impl Volume {
         caller: ThreadId,
     ) -> Result<()> {
         let open_file = self.open_files.get_handle(handle)?;
-        let result = match open_file.can_write {
-            true => open_file.session.close_descriptor(handle, caller).await,
-            false => Ok(()),
-        };
-        result.and(open_file.session.remove_owner(handle, owner).await)
+        open_file.session.close_descriptor((handle, caller), owner).await
     }
 
-    /// Ends `handle`. Writes from a mapping may follow the last `flush_handle`. The background task
-    /// commits them.
+    /// Ends `handle`. Writes from a mapping may follow the last `flush_handle`. They are committed in
+    /// the background.
     pub async fn release_file(&self, handle: FileHandle) {
         if let Some(open_file) = self.open_files.remove_handle(handle) {
             open_file.session.release_descriptor(handle).await;

@@ -102,7 +102,7 @@ impl RunTracker {
     /// Serves the request of `thread` for `bytes`.
     pub(crate) async fn read_range(
         &self,
-        session: &Session,
+        session: &Arc<Session>,
         reader: &Prefetcher,
         thread: ThreadId,
         bytes: Range<u64>,
@@ -142,7 +142,7 @@ impl RunTracker {
                 evidence.clone()
             }
             _ if run.is_none() && end < bytes.end => Evidence::Digest(blake3::hash(&data)),
-            _ if session.has_lease() => Evidence::Leased,
+            _ if session.inspect_state(|state| state.has_lease()) => Evidence::Leased,
             _ => Evidence::Pinned(reader.pin_view(&view)),
         };
         let all_runs = &mut *self.0.lock();

@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use fuser::{Errno, FileHandle, INodeNo};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use truckee_directory::{Directories, Directory, escape_name};
 
 use crate::MountOptions;
@@ -16,7 +15,6 @@ use crate::kernel::Kernel;
 use crate::listing::Listing;
 use crate::nodes::{Content, Location, Node, NodeKey, NodeTable};
 use crate::open_file::OpenFile;
-use crate::prefetch::MAX_CHUNK_COUNT;
 use crate::rename::BackupRenames;
 use crate::write_back::WriteBack;
 
@@ -70,7 +68,6 @@ pub struct Volume {
     pub(crate) listings: HandleTable<Listing>,
     pub(crate) backup_renames: BackupRenames,
     pub(crate) write_back: Arc<WriteBack>,
-    pub(crate) prefetch_budget: Arc<Semaphore>,
     /// Held by the task that locates listed files.
     pub(crate) location_lock: Arc<tokio::sync::Mutex<()>>,
     pub(crate) kernel: Arc<dyn Kernel>,
@@ -105,7 +102,6 @@ impl Volume {
             listings: HandleTable::new(),
             backup_renames: BackupRenames::new(),
             write_back: Arc::new(write_back),
-            prefetch_budget: Arc::new(Semaphore::new(MAX_CHUNK_COUNT)),
             location_lock: Arc::default(),
             kernel,
             user_id: rustix::process::geteuid().as_raw(),

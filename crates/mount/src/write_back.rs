@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -14,7 +13,6 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
 use truckee_client::FileId;
 use truckee_directory::Directories;
 
@@ -22,6 +20,7 @@ use crate::base_versions::BaseVersions;
 use crate::errno::Result;
 use crate::kernel::{Kernel, ProcessId};
 use crate::lock_waits::LockWaits;
+use crate::prefetch::MAX_CHUNK_COUNT;
 use crate::recovery::create_directories;
 use crate::session::{FlushScope, Session};
 
@@ -30,7 +29,7 @@ const MAX_BUFFERED_BYTES: usize = 256 << 20;
 /// With less free memory than this, data that cannot be committed yet goes to the local disk.
 const MIN_FREE_BYTES: usize = 64 << 20;
 /// How long a write waits through failed commits before it fails too.
-const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct WriteBack {
     /// A session removes itself when it is dropped.
@@ -40,15 +39,12 @@ pub(crate) struct WriteBack {
     pub(crate) kernel: Arc<dyn Kernel>,
     pub(crate) lock_waits: LockWaits,
     pub(crate) recovery_directory: PathBuf,
-    /// One task for each session that has uncommitted changes. The lock orders them with `shutdown`.
-    tasks: Mutex<TaskTracker>,
+    pub(crate) prefetch_budget: Arc<Semaphore>,
     /// It is cancelled before the last write-back of mapped pages, which then exceed the budget.
     pub(crate) unmounting: CancellationToken,
     pub(crate) shutdown: CancellationToken,
     /// Signals each failure that will be tried again.
     transient_failure: Notify,
-    /// The sessions whose changes could not be committed at shutdown.
-    unsaved_count: AtomicUsize,
     budget: Arc<Semaphore>,
 }
 
@@ -65,11 +61,10 @@ impl WriteBack {
             kernel,
             lock_waits: LockWaits::default(),
             recovery_directory,
-            tasks: Mutex::default(),
+            prefetch_budget: Arc::new(Semaphore::new(MAX_CHUNK_COUNT)),
             unmounting: CancellationToken::new(),
             shutdown: CancellationToken::new(),
             transient_failure: Notify::new(),
-            unsaved_count: AtomicUsize::new(0),
             budget: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
         }
     }
@@ -113,21 +108,6 @@ impl WriteBack {
         Ok(())
     }
 
-    /// Fails if the mount has stopped. Otherwise it spawns `task`, for which the shutdown waits.
-    pub(crate) fn admit_change(
-        &self,
-        task: Option<impl Future<Output = ()> + Send + 'static>,
-    ) -> Result<()> {
-        let tasks = self.tasks.lock();
-        if self.shutdown.is_cancelled() {
-            return Err(Errno::ENOTCONN.into());
-        }
-        if let Some(task) = task {
-            tasks.spawn(task);
-        }
-        Ok(())
-    }
-
     pub(crate) async fn reserve_memory(&self, byte_count: usize) -> OwnedSemaphorePermit {
         let permit = self.budget.clone().acquire_many_owned(byte_count as u32).await;
         permit.expect("the semaphore is never closed")
@@ -145,10 +125,6 @@ impl WriteBack {
 
     pub(crate) fn record_failure(&self) {
         self.transient_failure.notify_waiters();
-    }
-
-    pub(crate) fn record_unsaved_file(&self) {
-        self.unsaved_count.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Waits for `progress`. It fails at the first failed commit after [`STALL_TIMEOUT`].
@@ -177,14 +153,8 @@ impl WriteBack {
     /// Refuses further changes, commits the buffered ones and releases all leases. Returns the
     /// number of files whose changes went to the recovery directory instead.
     pub(crate) async fn shut_down(&self) -> usize {
-        let tasks = {
-            let tasks = self.tasks.lock();
-            self.shutdown.cancel();
-            tasks.clone()
-        };
-        tasks.close();
-        tasks.wait().await;
-        join_all(self.list_sessions().iter().map(|session| session.release_all_leases())).await;
-        self.unsaved_count.load(Ordering::Relaxed)
+        self.shutdown.cancel();
+        let results = join_all(self.list_sessions().iter().map(Session::shut_down)).await;
+        results.into_iter().filter(|has_unsaved_changes| *has_unsaved_changes).count()
     }
 }

@@ -17,9 +17,10 @@ fn write_on_a_stale_base_fails_until_the_file_is_read_again() {
     let [loser, winner] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
     fs::write(loser.get_path("scene"), "original").unwrap();
     let file = open_read_write(&loser.get_path("scene"));
+    assert_eq!(read_range(&file, 0, 4).unwrap(), b"orig");
     fs::write(winner.get_path("scene"), "the winner's version").unwrap();
 
-    // The program may still rely on the size at its open, as one that appends to an archive does.
+    // The program may still rely on its first read.
     assert_eq!(read_range(&file, 0, 100).unwrap(), b"the winner's version");
     assert_errno(file.write_all_at(b"lost", 2), Errno::STALE);
     assert_errno(file.sync_all(), Errno::STALE);

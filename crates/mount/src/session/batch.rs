@@ -1,21 +1,24 @@
 //! The uncommitted changes to one file, as a queue of future versions.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use fuser::FileHandle;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use fuser::{FileHandle, INodeNo};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
+use super::event::Reply;
 use crate::attribute_change::AttributeChange;
 use crate::changes::ChangeSet;
 use crate::errno::Result;
-use crate::kernel::ThreadId;
 
 /// The batches that wait for the grid, past which a write waits too.
 const MAX_READY_COUNT: usize = 2;
 /// The buffered data that starts a background commit at once.
 const COMMIT_THRESHOLD_BYTES: usize = 8 << 20;
+/// How long a series of maximal requests can delay its background commit.
+const PARTIAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a batch requires of its parent version. Each kind may include changes of the earlier ones.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,41 +34,34 @@ pub(super) enum BatchKind {
     Replacement,
 }
 
-/// A truncation to zero and the writes after it, until the first `fsync` or `close`.
-pub(super) struct Rewrite {
-    /// The descriptor that truncated the file.
-    pub(super) handle: FileHandle,
-    /// The processes that have truncated or written.
-    pub(super) processes: BTreeSet<u32>,
-    /// The last thread whose process was added.
-    pub(super) last_thread: ThreadId,
-}
-
 /// The changes of one future version.
 #[derive(Default)]
 pub(super) struct Batch {
     pub(super) kind: BatchKind,
     pub(super) changes: Arc<ChangeSet>,
     pub(super) attributes: AttributeChange,
-    /// The descriptors that fail if the batch does.
-    pub(super) writers: BTreeSet<FileHandle>,
+    /// The descriptors that fail if the batch does, with their inodes.
+    pub(super) writers: BTreeMap<FileHandle, INodeNo>,
     /// Whether a commit of the batch has begun, after which it takes no further change.
     pub(super) is_sealed: bool,
-    pub(super) rewrite: Option<Rewrite>,
+    /// Whether the batches up to this one are to be committed now.
+    pub(super) is_requested: bool,
+    /// The descriptor that has truncated the file to 0 bytes, until that is acknowledged.
+    pub(super) rewriter: Option<FileHandle>,
     /// When the series of maximal requests began with which the batch ends.
     pub(super) partial_write: Option<Instant>,
     pub(super) memory: Option<OwnedSemaphorePermit>,
-    waiters: Vec<oneshot::Sender<Result<()>>>,
+    pub(super) waiters: Vec<Reply<Result<()>>>,
 }
 
 impl Batch {
-    pub(super) fn new(size: u64) -> Self {
-        Self { changes: Arc::new(ChangeSet::new(size)), ..Self::default() }
+    pub(super) fn from_changes(changes: ChangeSet) -> Self {
+        Self { changes: Arc::new(changes), ..Self::default() }
     }
 
     /// Returns whether committing the batch now would publish part of a rewrite or of a call.
     pub(super) fn is_incomplete(&self) -> bool {
-        self.rewrite.is_some() || self.partial_write.is_some()
+        self.rewriter.is_some() || self.partial_write.is_some()
     }
 
     fn can_grow(&self) -> bool {
@@ -84,17 +80,9 @@ impl Batch {
         }
     }
 
-    /// Returns a receiver of the batch's final outcome.
-    pub(super) fn add_waiter(&mut self) -> oneshot::Receiver<Result<()>> {
-        let (sender, receiver) = oneshot::channel();
-        self.waiters.retain(|waiter| !waiter.is_closed());
-        self.waiters.push(sender);
-        receiver
-    }
-
-    pub(super) fn report_outcome(self, outcome: Result<()>) {
-        // A waiter may have timed out.
-        self.waiters.into_iter().for_each(|waiter| _ = waiter.send(outcome));
+    pub(super) fn report_outcome(&mut self, outcome: Result<()>) {
+        self.is_requested = false;
+        self.waiters.drain(..).for_each(|waiter| waiter.send(outcome));
     }
 
     fn merge_batch(&mut self, mut later: Self) {
@@ -102,7 +90,6 @@ impl Batch {
         self.edit_changes().merge_changes(Arc::unwrap_or_clone(later.changes));
         self.attributes.merge_change(later.attributes);
         self.writers.append(&mut later.writers);
-        self.waiters.append(&mut later.waiters);
         self.add_memory(later.memory);
     }
 }
@@ -111,6 +98,8 @@ impl Batch {
 #[derive(Default)]
 pub(super) struct BatchQueue {
     pub(super) batches: VecDeque<Batch>,
+    /// How often batches have left the queue without a commit.
+    pub(super) drop_count: u64,
 }
 
 impl BatchQueue {
@@ -123,12 +112,22 @@ impl BatchQueue {
         self.batches.iter().any(|batch| batch.kind >= BatchKind::Positional)
     }
 
-    pub(super) fn find_incomplete(&mut self) -> Option<&mut Batch> {
-        self.batches.back_mut().filter(|batch| batch.is_incomplete())
+    pub(super) fn find_rewrite(&self) -> Option<&Batch> {
+        self.batches.back().filter(|batch| batch.rewriter.is_some())
     }
 
-    pub(super) fn find_last_ready(&mut self) -> Option<&mut Batch> {
-        self.batches.iter_mut().rfind(|batch| !batch.is_incomplete())
+    /// Declares the rewrite complete if `predicate` holds for its batch.
+    pub(super) fn end_rewrite(&mut self, predicate: impl FnOnce(&Batch) -> bool) {
+        if let Some(batch) = self.batches.back_mut().filter(|batch| predicate(batch)) {
+            batch.rewriter = None;
+        }
+    }
+
+    /// Requests the commit of all ready batches, and returns the last.
+    pub(super) fn request_commit(&mut self) -> Option<&mut Batch> {
+        let batch = self.batches.iter_mut().rfind(|batch| !batch.is_incomplete())?;
+        batch.is_requested = true;
+        Some(batch)
     }
 
     /// Returns whether a write may be buffered without waiting for a commit.
@@ -143,7 +142,7 @@ impl BatchQueue {
             batch.changes.get_byte_count() >= COMMIT_THRESHOLD_BYTES || batch.changes.is_full()
         };
         let mut unsealed = self.batches.iter().filter(|batch| !batch.is_sealed);
-        unsealed.any(|batch| !batch.is_incomplete() && is_due(batch))
+        !self.has_room() || unsealed.any(|batch| !batch.is_incomplete() && is_due(batch))
     }
 
     /// Returns the batch that takes the next change. With `needs_own_batch`, it is a new one unless
@@ -152,9 +151,16 @@ impl BatchQueue {
         let last = self.batches.back();
         if !last.is_some_and(|last| last.is_incomplete() || (last.can_grow() && !needs_own_batch)) {
             let size = last.map_or(base_size, |last| last.changes.get_size());
-            self.batches.push_back(Batch::new(size));
+            self.batches.push_back(Batch::from_changes(ChangeSet::new(size)));
         }
         self.batches.back_mut().expect("the queue has a batch")
+    }
+
+    pub(super) fn end_expired_partial_write(&mut self) {
+        let start_time = self.batches.back().and_then(|last| last.partial_write);
+        if start_time.is_some_and(|time| time.elapsed() > PARTIAL_WRITE_TIMEOUT) {
+            self.end_partial_write();
+        }
     }
 
     /// Declares the partial write complete, and adds it to the previous batch if it fits.

@@ -1,20 +1,21 @@
 //! What all descriptors of one file on this mount share: buffered changes, leases, locks and pages.
 //!
+//! [`State`] owns all of it, and changes only by one [`Event`] at a time. It never waits: it starts
+//! [`Job`](job::Job)s, whose results are events too. [`Session`] is the asynchronous interface to it.
+//!
 //! Changes collect in a queue of batches on top of the session's *base*, the newest version that it
 //! knows. One batch is committed at a time, so at most one version is in doubt. Leases make other
 //! clients wait, but the condition on each commit is what keeps their versions whole.
-//!
-//! The lock order is `writer`, `committer`, `state`.
 
-mod appending;
+mod admission;
+mod attempt;
 mod batch;
-mod committer;
-mod failure;
-mod flushing;
-mod leasing;
-mod local_disk;
+mod commits;
+mod descriptor;
+mod event;
+mod job;
 mod locking;
-mod mapped_writes;
+mod page_reads;
 mod pages;
 mod reading;
 mod state;
@@ -24,28 +25,21 @@ use std::sync::Arc;
 
 use fuser::FileHandle;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use truckee_client::{FileId, FileStatus};
 
-use self::committer::Committer;
-pub(crate) use self::flushing::FlushScope;
-pub(crate) use self::state::Descriptor;
+pub(crate) use self::descriptor::Descriptor;
+pub(crate) use self::event::{Change, FlushScope, WriteRequest};
+use self::event::{Event, Reply};
+pub(crate) use self::pages::SizeRequest;
 use self::state::State;
-pub(crate) use self::writing::{RewriteStart, WriteRequest};
 use crate::nodes::Node;
 use crate::write_back::WriteBack;
 
 pub(crate) struct Session {
     write_back: Arc<WriteBack>,
     file_id: FileId,
-    /// Held while a change of the data waits for room or is spilled.
-    writer: tokio::sync::Mutex<()>,
-    committer: tokio::sync::Mutex<Committer>,
     state: Mutex<State>,
-    /// Wakes the background task.
-    commit_due: Notify,
-    /// Signals that a batch has become ready or has left the queue.
-    queue_advanced: Notify,
     locks_changed: Notify,
     /// Each page read that may reach the end of the file holds a clone.
     short_reads: Arc<()>,
@@ -56,37 +50,56 @@ impl Session {
     pub(crate) fn join_file(
         write_back: &Arc<WriteBack>,
         node: &Node,
-        status: &FileStatus,
+        status: FileStatus,
         (handle, descriptor): (FileHandle, Descriptor),
     ) -> Arc<Self> {
-        let (file_id, path) = (node.get_file_id(), node.get_location().path);
+        let (file_id, file, path) =
+            (node.get_file_id(), node.file.clone(), node.get_location().path);
         let session = write_back.find_or_insert_session(file_id, || Self {
             write_back: write_back.clone(),
             file_id,
-            writer: Default::default(),
-            committer: Default::default(),
-            state: Mutex::new(State::new(node.file.clone(), status.clone())),
-            commit_due: Notify::new(),
-            queue_advanced: Notify::new(),
+            state: Mutex::new(State::new(write_back.clone(), file.clone(), status.clone())),
             locks_changed: Notify::new(),
             short_reads: Arc::default(),
         });
-        let committer = session.committer.try_lock();
-        let mut state = session.state.lock();
-        if committer.is_ok() && state.queue.is_empty() && !state.has_lease() {
-            state.advance_base(status);
-        }
-        if node.is_writable() {
-            state.file = node.file.clone();
-        }
-        state.path = path;
-        state.descriptors.insert(handle, descriptor);
-        drop((state, committer));
+        let descriptor = Box::new(descriptor);
+        session.send_event(Event::Open { handle, descriptor, file, path, status });
         session
     }
 
-    pub(crate) fn has_writers(&self) -> bool {
-        self.state.lock().descriptors.values().any(|descriptor| descriptor.can_write)
+    /// Applies `event` on the calling thread, so that a buffered write needs no other.
+    fn send_event(self: &Arc<Self>, event: Event) {
+        let jobs = self.state.lock().handle_event(event);
+        jobs.into_iter().for_each(|job| job.spawn_task(self.clone()));
+    }
+
+    /// Sends the event of `build_event` at once, and returns its reply.
+    fn send_request<T>(
+        self: &Arc<Self>,
+        build_event: impl FnOnce(Reply<T>) -> Event,
+    ) -> impl Future<Output = T> {
+        let (sender, receiver) = oneshot::channel();
+        self.send_event(build_event(Reply(sender)));
+        async {
+            match receiver.await {
+                Ok(value) => value,
+                // A reply is dropped only with its job, when the runtime shuts down.
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+
+    pub(crate) fn inspect_state<T>(&self, inspect: impl FnOnce(&State) -> T) -> T {
+        inspect(&self.state.lock())
+    }
+
+    pub(crate) fn get_base(&self) -> FileStatus {
+        self.inspect_state(|state| state.base.clone())
+    }
+
+    /// Returns the size of the base with all buffered changes.
+    pub(crate) fn get_size(&self) -> u64 {
+        self.inspect_state(State::get_size)
     }
 }
 

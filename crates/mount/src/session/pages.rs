@@ -3,34 +3,24 @@
 //! Mappings use those pages, and so do `sendfile`, `splice` and `copy_file_range` in most kernels.
 //! The first page fixes the version. After another client's change, an inode that has only readers
 //! keeps that version, and later lookups get a new inode. Any other inode drops its pages.
-//!
-//! The kernel's size of the inode must match that version. The mount can raise it. The kernel lowers
-//! it at a short read, but only if the attributes were not invalidated while that read was in flight.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use fuser::{Errno, FileHandle, INodeNo};
-use tokio::time::{Instant, sleep, timeout};
+use fuser::{FileHandle, INodeNo};
+use tokio::time::Instant;
 use truckee_client::{ContentId, FileStatus, VersionView};
 
-use super::Session;
+use super::batch::Batch;
+use super::descriptor::{Descriptor, Revision};
+use super::job::Job;
 use super::locking::RELEASE_DELAY;
-use super::state::{Descriptor, Revision, State};
+use super::state::State;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::prefetch::{Prefetcher, Source};
 
-/// How often the first page is read while its version is replaced before the read returns.
-const MAX_FIRST_READ_COUNT: usize = 4;
-/// How long an invalidation of the attributes waits for short reads.
-const MAX_SHORT_READ_WAIT: Duration = Duration::from_secs(5);
-const SHORT_READ_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// The kernel raises the size at once, but may then wait for the very read that is being served.
-const EXTENSION_TIMEOUT: Duration = Duration::from_millis(50);
 /// How long a reply may stay in flight to its thread, and then displace a newer one.
 const MAX_REPLY_DELAY: Duration = Duration::from_secs(1);
 
@@ -38,58 +28,44 @@ pub(super) struct CachedPages {
     revision: Revision,
     /// It reads `revision` after another client has replaced it.
     pinned_reader: Option<Arc<Prefetcher>>,
+    /// Whether lookups no longer return the inode.
+    is_detached: bool,
 }
 
-impl Descriptor {
-    pub(super) fn has_writable_mapping(&self) -> bool {
-        self.can_write && self.mapped_base.is_some()
-    }
+#[derive(Clone, Copy)]
+pub(super) struct PageRead {
+    handle: FileHandle,
+    pub(super) inode: INodeNo,
+    pub(super) can_write: bool,
+    /// Whether it repeats the descriptor's first. The kernel has then dropped the pages, as it does
+    /// for each new mapping.
+    is_remapped: bool,
+}
+
+/// Replaced contents, and their reader.
+pub(super) type PageSource = (ContentId, Arc<Prefetcher>);
+
+/// What becomes of pages that were read from the latest version.
+pub(super) enum PageVerdict {
+    Retry,
+    Serve,
+    /// They are the first of an inode that has only readers, so the kernel's size may be older.
+    ServeAndFixSize,
+}
+
+/// A `getattr` by `caller` that has found `inode` with `size`.
+#[derive(Clone, Copy)]
+pub(crate) struct SizeRequest {
+    pub(crate) inode: INodeNo,
+    pub(crate) size: u64,
+    pub(crate) caller: ThreadId,
+    pub(crate) is_seek: bool,
 }
 
 impl State {
-    fn list_descriptors(&self, inode: INodeNo) -> impl Iterator<Item = &Descriptor> {
-        self.descriptors.values().filter(move |descriptor| descriptor.inode == inode)
-    }
-
-    pub(super) fn remove_descriptor(&mut self, handle: FileHandle) {
-        // The kernel drops the pages at the next open.
-        if let Some(Descriptor { inode, .. }) = self.descriptors.remove(&handle)
-            && self.list_descriptors(inode).next().is_none()
-        {
-            self.pages.remove(&inode);
-            self.detached_inodes.remove(&inode);
-        }
-    }
-
-    /// Forgets the pages of the inodes of the descriptors that `predicate` selects, and returns
-    /// those inodes.
-    fn remove_pages(
-        &mut self,
-        predicate: impl Fn(&Self, &Descriptor) -> bool,
-    ) -> BTreeSet<INodeNo> {
-        let selected = self.descriptors.values().filter(|descriptor| predicate(self, descriptor));
-        let inodes: BTreeSet<_> = selected.map(|descriptor| descriptor.inode).collect();
-        self.pages.retain(|inode, _| !inodes.contains(inode));
-        inodes
-    }
-
-    /// Returns the inodes that may have dirty pages.
-    pub(super) fn list_writable_mappings(&self) -> BTreeSet<INodeNo> {
-        let mapped =
-            self.descriptors.values().filter(|descriptor| descriptor.has_writable_mapping());
-        mapped.map(|descriptor| descriptor.inode).collect()
-    }
-
-    /// Follows a commit of this mount. The kernel has dropped the pages that it changed.
-    pub(super) fn advance_pages(&mut self, old: &FileStatus, new: &FileStatus) {
-        for (inode, pages) in &mut self.pages {
-            if !self.detached_inodes.contains(inode)
-                && pages.revision.content_id == old.content_id
-                && old.content_id != new.content_id
-            {
-                (pages.revision, pages.pinned_reader) = (new.into(), None);
-            }
-        }
+    /// Returns the size of the version whose pages `inode` caches.
+    pub(crate) fn get_page_cache_size(&self, inode: INodeNo) -> Option<u64> {
+        Some(self.pages.get(&inode)?.revision.size)
     }
 
     fn is_changing(&self) -> bool {
@@ -109,295 +85,200 @@ impl State {
 
     /// Returns whether `inode` keeps the pages of a version other than the newest, or than one with
     /// `size`.
-    fn keeps_other_version(&self, inode: INodeNo, size: u64) -> bool {
-        let has_other_size = self.pages.get(&inode).is_some_and(|it| it.revision.size != size);
-        self.can_keep_pages(inode)
-            && (self.has_stale_pages(inode) || (has_other_size && !self.is_changing()))
+    pub(super) fn keeps_other_version(&self, inode: INodeNo, size: u64) -> bool {
+        let has_other_size = self.get_page_cache_size(inode).is_some_and(|cached| cached != size);
+        (self.has_stale_pages(inode) || (has_other_size && !self.is_changing()))
+            && self.can_keep_pages(inode)
     }
 
-    /// Records a page read, and returns whether it repeats the descriptor's first. The kernel has
-    /// then dropped the pages, as it does for each new mapping.
-    fn record_page_read(
+    /// Forgets the pages of the inodes of the descriptors that `predicate` selects, and returns
+    /// those inodes.
+    fn remove_pages(
+        &mut self,
+        predicate: impl Fn(&Self, &Descriptor) -> bool,
+    ) -> BTreeSet<INodeNo> {
+        let selected = self.descriptors.values().filter(|descriptor| predicate(self, descriptor));
+        let inodes: BTreeSet<_> = selected.map(|descriptor| descriptor.inode).collect();
+        self.pages.retain(|inode, _| !inodes.contains(inode));
+        inodes
+    }
+
+    fn drop_pages_in_background(&mut self, inode: INodeNo) {
+        self.pages.remove(&inode);
+        self.jobs.push(Job::InvalidatePages(inode));
+    }
+
+    pub(super) fn begin_page_read(
         &mut self,
         handle: FileHandle,
         caller: ThreadId,
         offset: u64,
-    ) -> Result<bool> {
-        let first_read = &mut self.get_descriptor(handle)?.first_page_read;
-        let is_repeated = first_read.is_some_and(|(_, first_offset)| first_offset == offset);
-        first_read.get_or_insert((caller, offset));
-        Ok(is_repeated)
-    }
-}
-
-impl Session {
-    /// Reads `bytes` into the page cache of the inode of `handle`, and returns them with the
-    /// contents that they come from. The kernel's size is at least `min_size`.
-    pub(crate) async fn read_pages(
-        self: &Arc<Self>,
-        (handle, caller): (FileHandle, ThreadId),
-        reader: &Prefetcher,
-        bytes: Range<u64>,
-        min_size: u64,
-    ) -> Result<(ContentId, Bytes)> {
-        let (inode, is_remapped, _short_read) = {
-            let mut state = self.state.lock();
-            let inode = state.get_descriptor(handle)?.inode;
-            let is_repeated = state.record_page_read(handle, caller, bytes.start)?;
-            let may_be_short =
-                state.pages.get(&inode).is_none_or(|pages| bytes.end > pages.revision.size);
-            let is_remapped = is_repeated && state.list_descriptors(inode).count() == 1;
-            (inode, is_remapped, may_be_short.then(|| self.short_reads.clone()))
-        };
-        let find_old_version = |state: &State| {
-            let pages = state.pages.get(&inode)?;
-            // A process must see what its own mount has written through the same inode.
-            let needs_latest = is_remapped || (state.is_changing() && !state.can_keep_pages(inode));
-            let reader = pages.pinned_reader.clone().filter(|_| !needs_latest)?;
-            state.has_stale_pages(inode).then_some((pages.revision.content_id, reader))
-        };
-        let mut attempt_count = 0;
-        loop {
-            attempt_count += 1;
-            let old_version = {
-                let state = &mut *self.state.lock();
-                Self::record_mappings(state, inode, handle);
-                find_old_version(state)
-            };
-            if let Some((content_id, reader)) = old_version {
-                return Ok((content_id, reader.read_range(bytes).await?.1));
-            }
-            let (view, data, _) = self.read_range(reader, bytes.clone()).await?;
-            let status = view.get_status();
-            let needs_extension = {
-                let state = &mut *self.state.lock();
-                let cached = state.pages.get(&inode).map(|pages| pages.revision);
-                let is_current = state.is_current(status.into());
-                match cached {
-                    // The kernel may already have the size of a newer version.
-                    None if !is_current && attempt_count < MAX_FIRST_READ_COUNT => continue,
-                    None => {}
-                    Some(cached)
-                        if cached.content_id == status.content_id
-                            || (is_current && !state.has_stale_pages(inode)) =>
-                    {
-                        return Ok((status.content_id, data));
-                    }
-                    Some(cached) if cached.version > status.version => continue,
-                    Some(_) if find_old_version(state).is_some() => continue,
-                    Some(_) => self.drop_pages_in_background(state, inode),
-                }
-                Self::start_pages(state, (inode, handle), reader, &view);
-                min_size < status.size && !state.is_changing() && state.can_keep_pages(inode)
-            };
-            if needs_extension {
-                self.extend_kernel_size(inode, &view).await?;
-            }
-            return Ok((status.content_id, data));
-        }
-    }
-
-    async fn extend_kernel_size(&self, inode: INodeNo, view: &VersionView) -> Result<()> {
-        let size = view.get_status().size;
-        let extension =
-            self.write_back.kernel.extend_size(inode, size, view.read(size - 1, 1).await?[0]);
-        Ok(timeout(EXTENSION_TIMEOUT, extension).await.unwrap_or(Ok(())).map_err(Errno::from)?)
-    }
-
-    /// Records that the first cached page of `inode` comes from `view`.
-    fn start_pages(
-        state: &mut State,
-        (inode, handle): (INodeNo, FileHandle),
-        reader: &Prefetcher,
-        view: &VersionView,
-    ) {
-        let status = view.get_status();
-        // This mount may have committed since the read.
-        let is_current = state.is_current(status.into());
-        let revision = Revision::from(if is_current { &state.base } else { status });
-        let needs_pin = !state.is_changing() && revision.content_id == status.content_id;
-        let pinned_reader = needs_pin.then(|| reader.pin_view(view));
-        state.pages.insert(inode, CachedPages { revision, pinned_reader });
-        Self::record_mappings(state, inode, handle);
+    ) -> Result<PageRead> {
+        let Descriptor { inode, can_write, ref mut first_page_read, .. } =
+            *self.edit_descriptor(handle)?;
+        let is_repeated = first_page_read.is_some_and(|(_, first_offset)| first_offset == offset);
+        first_page_read.get_or_insert((caller, offset));
+        let is_remapped = is_repeated && self.list_descriptors(inode).count() == 1;
+        Ok(PageRead { handle, inode, can_write, is_remapped })
     }
 
     /// The kernel does not say which descriptors are mapped, so each that can be counts.
-    fn record_mappings(state: &mut State, inode: INodeNo, reader: FileHandle) {
-        let Some(revision) = state.pages.get(&inode).map(|pages| pages.revision) else { return };
-        for (handle, descriptor) in &mut state.descriptors {
+    pub(super) fn record_mappings(&mut self, read: PageRead) {
+        let Some(pages) = self.pages.get(&read.inode) else { return };
+        for (handle, descriptor) in &mut self.descriptors {
             let can_map_for_writing = descriptor.can_read && descriptor.can_write;
-            if descriptor.inode == inode && (*handle == reader || can_map_for_writing) {
-                descriptor.mapped_base.get_or_insert(revision);
+            if descriptor.inode == read.inode && (*handle == read.handle || can_map_for_writing) {
+                descriptor.mapped_base.get_or_insert(pages.revision);
             }
         }
     }
 
-    /// Makes the kernel write back and drop the pages of `inodes`.
-    pub(super) async fn invalidate_inodes(&self, inodes: impl IntoIterator<Item = INodeNo>) {
-        for inode in inodes {
-            if let Err(error) = self.write_back.kernel.invalidate_pages(inode).await {
-                tracing::debug!("cannot invalidate inode {inode}: {error}");
+    /// Returns the replaced version that `read` must come from, if any.
+    pub(super) fn find_old_source(&self, read: PageRead) -> Option<PageSource> {
+        let pages = self.pages.get(&read.inode)?;
+        // A process must see what its own mount has written through the same inode.
+        let needs_latest =
+            read.is_remapped || (self.is_changing() && !self.can_keep_pages(read.inode));
+        let reader = pages.pinned_reader.clone().filter(|_| !needs_latest)?;
+        self.has_stale_pages(read.inode).then_some((pages.revision.content_id, reader))
+    }
+
+    pub(super) fn finish_page_read(
+        &mut self,
+        read: PageRead,
+        view: &VersionView,
+        may_retry: bool,
+    ) -> PageVerdict {
+        let (inode, status) = (read.inode, view.get_status());
+        let is_current = self.is_current(status.into());
+        match self.pages.get(&inode).map(|pages| pages.revision) {
+            // The kernel may already have the size of a newer version.
+            None if !is_current && may_retry => return PageVerdict::Retry,
+            None => {}
+            Some(cached) if cached.content_id == status.content_id => return PageVerdict::Serve,
+            Some(_) if is_current && !self.has_stale_pages(inode) => return PageVerdict::Serve,
+            Some(cached) if cached.version > status.version => return PageVerdict::Retry,
+            Some(_) if self.find_old_source(read).is_some() => return PageVerdict::Retry,
+            Some(_) => self.drop_pages_in_background(inode),
+        }
+        // This mount may have committed since the read.
+        let revision = Revision::from(if is_current { &self.base } else { status });
+        let needs_pin = !self.is_changing() && revision.content_id == status.content_id;
+        let pinned_reader = needs_pin.then(|| self.pin_view(view));
+        self.pages.insert(inode, CachedPages { revision, pinned_reader, is_detached: false });
+        self.record_mappings(read);
+        let has_only_readers = !self.is_changing() && self.can_keep_pages(inode);
+        if has_only_readers { PageVerdict::ServeAndFixSize } else { PageVerdict::Serve }
+    }
+
+    fn pin_view(&self, view: &VersionView) -> Arc<Prefetcher> {
+        let source = Source::Pinned(Arc::new(view.request_pin()));
+        Arc::new(Prefetcher::new(source, self.write_back.prefetch_budget.clone()))
+    }
+
+    /// Follows the commit of `batch` onto `parent`. The kernel has dropped the pages that it changed,
+    /// but only of the inode through which it was written.
+    pub(super) fn advance_pages(&mut self, parent: ContentId, batch: &Batch) {
+        for inode in Vec::from_iter(self.pages.keys().copied()) {
+            let is_only_writer = batch.writers.values().all(|written| *written == inode);
+            if parent == self.base.content_id || self.pages[&inode].revision.content_id != parent {
+                continue;
+            } else if let Some(pages) = self.pages.get_mut(&inode).filter(|_| is_only_writer) {
+                (pages.revision, pages.pinned_reader) = ((&self.base).into(), None);
+            } else if !self.can_keep_pages(inode) {
+                self.drop_pages_in_background(inode);
             }
         }
     }
 
-    fn drop_pages_in_background(self: &Arc<Self>, state: &mut State, inode: INodeNo) {
-        state.pages.remove(&inode);
-        let session = self.clone();
-        tokio::spawn(async move { session.invalidate_inodes([inode]).await });
-    }
-
-    /// Moves the pages of each inode to the version of `view`, if that has only grown the file.
-    pub(super) async fn extend_pages(&self, view: &VersionView) {
-        let status = view.get_status();
-        let readers: Vec<_> = {
-            let state = self.state.lock();
-            let find_pin = |(inode, pages): (&INodeNo, &CachedPages)| {
-                let reader = pages.pinned_reader.clone()?;
-                (!state.detached_inodes.contains(inode) && pages.revision.is_superseded(status))
-                    .then_some((*inode, reader))
+    /// Returns the pinned versions that are older and shorter than `status`, with their inodes.
+    pub(super) fn list_shorter_pages(&self, status: &FileStatus) -> Vec<(INodeNo, VersionView)> {
+        let find_view = |(inode, pages): (&INodeNo, &CachedPages)| {
+            let Source::Pinned(pin) = pages.pinned_reader.as_ref()?.get_source() else {
+                return None;
             };
-            state.pages.iter().filter_map(find_pin).collect()
+            let is_shorter =
+                pages.revision.is_superseded(status) && pages.revision.size < status.size;
+            (is_shorter && !pages.is_detached).then(|| (*inode, pin.to_view()))
         };
-        for (inode, reader) in readers {
-            let Source::Pinned(pin) = reader.get_source() else { continue };
-            let old = pin.get_status();
-            if old.size < status.size
-                && pin.to_view().has_same_range(view, 0..old.size).await.unwrap_or(false)
-                && let state = &mut *self.state.lock()
-                && state.can_keep_pages(inode)
-                && let Some(pages) = state.pages.get_mut(&inode)
-                && pages.revision.content_id == old.content_id
-            {
-                (pages.revision, pages.pinned_reader) =
-                    (status.into(), Some(reader.pin_view(view)));
-            }
+        self.pages.iter().filter_map(find_view).collect()
+    }
+
+    pub(super) fn extend_pages(
+        &mut self,
+        inode: INodeNo,
+        old_contents: ContentId,
+        view: &VersionView,
+    ) {
+        if let Some(pages) = self.pages.get(&inode)
+            && pages.revision.content_id == old_contents
+            && self.can_keep_pages(inode)
+        {
+            let (revision, pinned_reader) = (view.get_status().into(), Some(self.pin_view(view)));
+            self.pages.insert(inode, CachedPages { revision, pinned_reader, ..*pages });
         }
     }
 
-    /// Serves a lookup that has found `inode` with `size`. Returns whether it must get a new inode.
-    pub(crate) fn detach_stale_inode(self: &Arc<Self>, inode: INodeNo, size: u64) -> bool {
-        let state = &mut *self.state.lock();
-        let keeps_pages = state.keeps_other_version(inode, size);
+    pub(super) fn detach_stale_inode(&mut self, inode: INodeNo, size: u64) -> bool {
+        let keeps_pages = self.keeps_other_version(inode, size);
         if keeps_pages {
-            state.detached_inodes.insert(inode);
-        } else if state.has_stale_pages(inode) {
-            self.drop_pages_in_background(state, inode);
+            self.pages.entry(inode).and_modify(|pages| pages.is_detached = true);
+        } else if self.has_stale_pages(inode) {
+            self.drop_pages_in_background(inode);
         }
         keeps_pages
     }
 
-    /// Records that later lookups get another inode, whose writes do not reach the pages of `inode`.
-    pub(crate) fn detach_inode(&self, inode: INodeNo) {
-        let state = &mut *self.state.lock();
-        if state.list_descriptors(inode).next().is_some() {
-            state.detached_inodes.insert(inode);
-        }
-    }
-
-    /// Prepares a reply to `caller` with the `size` of `inode`, for an `lseek` if `is_seek`. If other
-    /// threads still read pages of another version, the kernel passes the reply on without adopting it.
-    pub(crate) async fn prepare_size_reply(
-        &self,
-        inode: INodeNo,
-        size: u64,
-        caller: ThreadId,
-        is_seek: bool,
-    ) -> Result<()> {
-        let (file, old_sizes, is_contended) = {
-            let state = &mut *self.state.lock();
-            state.size_replies.retain(|it| it.0 != caller && it.1.elapsed() < MAX_REPLY_DELAY);
-            state.size_replies.truncate(1);
-            state.size_replies.insert(0, (caller, Instant::now()));
-            let mut old_sizes: Vec<_> =
-                state.pages.iter().map(|(inode, pages)| (*inode, pages.revision.size)).collect();
-            let inodes = state.remove_pages(|state, descriptor| {
-                let (is_target, other) = (descriptor.inode == inode, descriptor.inode);
-                // The caller's previous copy may not have been released yet.
-                let is_closing =
-                    descriptor.close_time.is_some_and(|time| time.elapsed() < RELEASE_DELAY);
-                let is_reader = descriptor.first_page_read.is_some_and(|it| it.0 == caller)
-                    && (is_target || caller != ThreadId::UNMAPPED)
-                    && !(is_closing && state.list_descriptors(other).count() > 1);
-                let needs_latest = is_seek
-                    || !state.can_keep_pages(other)
-                    || state.list_descriptors(other).all(|it| it.thread == caller);
-                state.has_stale_pages(other) && (is_reader || (is_target && needs_latest))
-            });
-            old_sizes.retain(|(inode, _)| inodes.contains(inode));
-            (state.file.clone(), old_sizes, state.size_replies.len() > 1)
-        };
-        for (stale_inode, old_size) in old_sizes {
-            // A notification would discard this reply, whose new size makes the kernel drop the pages.
-            if stale_inode == inode && old_size != size && !is_contended {
-                continue;
+    /// Forgets the stale pages that the caller has been reading, through any inode of the file. It has
+    /// asked for the attributes, so it is not in the middle of a copy.
+    pub(super) fn take_caller_pages(&mut self, request: SizeRequest) -> Vec<(INodeNo, u64)> {
+        let SizeRequest { inode: target, size, caller, is_seek } = request;
+        self.size_replies
+            .retain(|(thread, time)| *thread != caller && time.elapsed() < MAX_REPLY_DELAY);
+        self.size_replies.truncate(1);
+        self.size_replies.insert(0, (caller, Instant::now()));
+        let mut old_sizes: Vec<_> =
+            self.pages.iter().map(|(inode, pages)| (*inode, pages.revision.size)).collect();
+        let inodes = self.remove_pages(|state, descriptor| {
+            let Descriptor { inode, close_time, first_page_read, .. } = *descriptor;
+            if !state.has_stale_pages(inode) {
+                return false;
             }
-            if old_size < size
-                && let Some(last_byte) = file.read(size - 1, 1).await?.data.first()
-            {
-                let extension = self.write_back.kernel.extend_size(stale_inode, size, *last_byte);
-                extension.await.map_err(Errno::from)?;
-            }
-            self.invalidate_inodes([stale_inode]).await;
-        }
-        if !is_seek && self.state.lock().keeps_other_version(inode, size) {
-            self.wait_for_short_reads().await;
-            self.write_back.kernel.invalidate_attributes(inode).map_err(Errno::from)?;
-        }
-        Ok(())
-    }
-
-    pub(crate) async fn wait_for_short_reads(&self) {
-        let deadline = Instant::now() + MAX_SHORT_READ_WAIT;
-        // A second idle poll covers a reply that is being sent, and a request that is being read.
-        let mut idle_count = 0;
-        loop {
-            idle_count = if Arc::strong_count(&self.short_reads) > 1 { 0 } else { idle_count + 1 };
-            if idle_count == 2 || Instant::now() >= deadline {
-                return;
-            }
-            sleep(SHORT_READ_POLL_INTERVAL).await;
-        }
-    }
-
-    /// Keeps the repetition of a failed first read from counting as a new mapping.
-    pub(crate) fn forget_page_read(&self, handle: FileHandle) -> Result<()> {
-        self.state.lock().get_descriptor(handle)?.first_page_read = None;
-        Ok(())
-    }
-
-    /// Returns the size of the version whose pages `inode` caches.
-    pub(crate) fn get_page_cache_size(&self, inode: INodeNo) -> Option<u64> {
-        Some(self.state.lock().pages.get(&inode)?.revision.size)
-    }
-
-    pub(crate) fn has_pages(&self, inode: INodeNo) -> bool {
-        self.state.lock().pages.contains_key(&inode)
-    }
-
-    /// Drops the stale pages of `inode`, which has just been opened, unless it has only readers.
-    pub(crate) async fn refresh_pages(&self, inode: INodeNo) {
-        let is_dropped = {
-            let mut state = self.state.lock();
-            state.has_stale_pages(inode)
-                && !state.can_keep_pages(inode)
-                && state.pages.remove(&inode).is_some()
-        };
-        self.invalidate_inodes(is_dropped.then_some(inode)).await;
-    }
-
-    /// Makes the mappings of writers and lock holders show the newest version, and lets them write.
-    pub(super) async fn refresh_mappings(&self) {
-        let inodes = self.state.lock().remove_pages(|state, descriptor| {
-            (state.has_stale_pages(descriptor.inode)
-                || descriptor.mapped_base.is_some_and(|base| !state.is_current(base)))
-                && !state.can_keep_pages(descriptor.inode)
+            // The caller's previous copy may not have been released yet.
+            let is_closing = close_time.is_some_and(|time| time.elapsed() < RELEASE_DELAY);
+            let is_reader = first_page_read.is_some_and(|(thread, _)| thread == caller)
+                && (inode == target || caller != ThreadId::UNMAPPED)
+                && !(is_closing && state.list_descriptors(inode).count() > 1);
+            let needs_latest = is_seek
+                || !state.can_keep_pages(inode)
+                || state.list_descriptors(inode).all(|other| other.thread == caller);
+            is_reader || (inode == target && needs_latest)
         });
-        self.invalidate_inodes(inodes.clone()).await;
-        let state = &mut *self.state.lock();
-        for descriptor in state.descriptors.values_mut() {
+        // A notification would discard the reply, whose new size makes the kernel drop the pages.
+        let is_adopted =
+            |inode, old_size| inode == target && old_size != size && self.size_replies.len() == 1;
+        old_sizes
+            .retain(|(inode, old_size)| inodes.contains(inode) && !is_adopted(*inode, *old_size));
+        old_sizes
+    }
+
+    pub(super) fn take_stale_pages(&mut self, target: Option<INodeNo>) -> BTreeSet<INodeNo> {
+        self.remove_pages(|state, &Descriptor { inode, mapped_base, .. }| {
+            let is_stale = match target {
+                Some(target) => inode == target && state.has_stale_pages(inode),
+                None => {
+                    state.has_stale_pages(inode)
+                        || mapped_base.is_some_and(|base| !state.is_current(base))
+                }
+            };
+            is_stale && !state.can_keep_pages(inode)
+        })
+    }
+
+    pub(super) fn refresh_mappings(&mut self, inodes: &BTreeSet<INodeNo>) {
+        for descriptor in self.descriptors.values_mut() {
             if inodes.contains(&descriptor.inode) && descriptor.mapped_base.is_some() {
-                descriptor.mapped_base = Some((&state.base).into());
+                descriptor.mapped_base = Some((&self.base).into());
             }
         }
     }

@@ -1,114 +1,31 @@
-//! The state of a session, and the rule for which descriptors may write.
+//! The state of a session, and the dispatch of its events.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use fuser::{Errno, FileHandle, INodeNo, OpenAccMode};
+use fuser::{Errno, FileHandle, INodeNo};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
-use truckee_client::{ContentId, File, FileStatus, Lease, LeaseMode, Version};
+use truckee_client::{Error, File, FileStatus, Lease, LeaseMode, VersionView};
 use truckee_directory::Attributes;
 
+use super::admission::WaitingChange;
 use super::batch::BatchQueue;
+use super::commits::CommitState;
+use super::descriptor::{Descriptor, Revision};
+use super::event::Event;
+use super::job::Job;
 use super::pages::CachedPages;
-use crate::errno::{Failure, Result};
-use crate::kernel::{ProcessId, ThreadId};
+use crate::errno::Result;
+use crate::kernel::ThreadId;
 use crate::lock_table::LockTable;
+use crate::recovery::RecoveryFiles;
+use crate::write_back::WriteBack;
 
-/// The contents of one version.
-#[derive(Clone, Copy)]
-pub(super) struct Revision {
-    pub(super) version: Version,
-    pub(super) size: u64,
-    pub(super) content_id: ContentId,
-}
-
-impl From<&FileStatus> for Revision {
-    fn from(status: &FileStatus) -> Self {
-        Self { version: status.version, size: status.size, content_id: status.content_id }
-    }
-}
-
-impl Revision {
-    /// Returns whether `status` is newer and has other contents.
-    pub(super) fn is_superseded(&self, status: &FileStatus) -> bool {
-        status.version > self.version && status.content_id != self.content_id
-    }
-}
-
-/// One open file description.
-pub(crate) struct Descriptor {
-    pub(super) inode: INodeNo,
-    /// The thread and the process that opened it.
-    pub(super) thread: ThreadId,
-    pub(super) process: ProcessId,
-    pub(super) can_read: bool,
-    pub(super) can_write: bool,
-    /// The contents on which its writes are based.
-    pub(super) base: Revision,
-    /// Whether it has read or written.
-    pub(super) is_used: bool,
-    /// Whether a write was refused because `base` is stale. A read or a lock clears that.
-    pub(super) is_refused: bool,
-    /// Why writes that it had buffered were dropped. That is final.
-    pub(super) failure: Option<Failure>,
-    /// Whether it has written outside any lock, and keeps the exclusive lease until it is closed.
-    pub(super) holds_lease: bool,
-    pub(super) has_locked: bool,
-    pub(super) is_closed_by_opener: bool,
-    /// When a process last closed it. The kernel reports the last close only some time afterwards.
-    pub(super) close_time: Option<Instant>,
-    /// The oldest contents that a mapping of it may have shown.
-    pub(super) mapped_base: Option<Revision>,
-    /// The thread and the offset of its first read into the page cache.
-    pub(super) first_page_read: Option<(ThreadId, u64)>,
-}
-
-impl Descriptor {
-    pub(crate) fn new(
-        inode: INodeNo,
-        (thread, process): (ThreadId, ProcessId),
-        access: OpenAccMode,
-        status: &FileStatus,
-    ) -> Self {
-        Self {
-            inode,
-            thread,
-            process,
-            can_read: access != OpenAccMode::O_WRONLY,
-            can_write: access != OpenAccMode::O_RDONLY,
-            base: status.into(),
-            is_used: false,
-            is_refused: false,
-            failure: None,
-            holds_lease: false,
-            has_locked: false,
-            is_closed_by_opener: false,
-            close_time: None,
-            mapped_base: None,
-            first_page_read: None,
-        }
-    }
-
-    pub(super) fn reset_base(&mut self, base: Revision) {
-        (self.base, self.is_refused) = (base, false);
-    }
-
-    /// A read moves the base only after a refusal. Until then, the program may rely on a size or on
-    /// bytes of the old one.
-    pub(super) fn record_read(&mut self, status: &FileStatus) {
-        self.is_used = true;
-        if self.is_refused {
-            self.reset_base(status.into());
-        }
-    }
-
-    pub(super) fn check_health(&self) -> Result<()> {
-        self.failure.or(self.is_refused.then_some(Errno::ESTALE.into())).map_or(Ok(()), Err)
-    }
-}
-
-pub(super) struct State {
+pub(crate) struct State {
+    pub(super) write_back: Arc<WriteBack>,
     /// It has the write capability if any descriptor's inode does.
     pub(super) file: File,
     /// The file's path, for messages.
@@ -118,59 +35,306 @@ pub(super) struct State {
     /// The modification time of `base`, unless another client has set it under the queue.
     pub(super) base_time: SystemTime,
     /// From this version up to `base`, only this mount has changed the contents.
-    pub(super) lineage_start: Revision,
-    pub(super) queue: BatchQueue,
-    pub(super) has_background_task: bool,
-    /// Whether too few servers have answered since the queue was last empty or advanced.
-    pub(super) is_in_outage: bool,
+    pub(super) last_foreign_change: Revision,
     pub(super) descriptors: BTreeMap<FileHandle, Descriptor>,
+    /// The changes that are not in `queue` yet, in order of arrival.
+    pub(super) waiting_changes: VecDeque<WaitingChange>,
+    /// Whether they wait for a job: an acquisition, a comparison or a spill.
+    pub(super) is_preparing: bool,
+    pub(super) queue: BatchQueue,
+    pub(super) commits: CommitState,
+    /// The running jobs that write to the recovery directory.
+    pub(super) save_count: usize,
+    /// The files of the last permanent failure, which also take the mapped pages that follow it.
+    pub(super) recovery: Option<RecoveryFiles>,
     pub(super) exclusive_lease: Option<Arc<Lease>>,
     pub(super) shared_lease: Option<Arc<Lease>>,
     pub(super) locks: LockTable,
     /// Whether the lease under `locks` was lost. It is cleared with the last of them.
     pub(super) are_locks_lost: bool,
     pub(super) pages: BTreeMap<INodeNo, CachedPages>,
-    /// The inodes that lookups no longer return, whose pages miss this mount's writes too.
-    pub(super) detached_inodes: BTreeSet<INodeNo>,
     /// The last replies with attributes to two different threads, the newest first.
     pub(super) size_replies: Vec<(ThreadId, Instant)>,
+    /// The events for which [`Self::must_defer`] held.
+    deferred_events: Vec<Event>,
+    /// The jobs that the current event has started.
+    pub(super) jobs: Vec<Job>,
+    has_timer: bool,
+    is_stopped: bool,
 }
 
 impl State {
-    pub(super) fn new(file: File, base: FileStatus) -> Self {
+    pub(super) fn new(write_back: Arc<WriteBack>, file: File, base: FileStatus) -> Self {
         Self {
+            write_back,
             file,
             path: String::new(),
             base_time: Attributes::from_metadata(&base.metadata).modification_time,
-            lineage_start: (&base).into(),
+            last_foreign_change: (&base).into(),
             base,
-            queue: BatchQueue::default(),
-            has_background_task: false,
-            is_in_outage: false,
             descriptors: BTreeMap::new(),
+            waiting_changes: VecDeque::new(),
+            is_preparing: false,
+            queue: BatchQueue::default(),
+            commits: CommitState::default(),
+            save_count: 0,
+            recovery: None,
             exclusive_lease: None,
             shared_lease: None,
             locks: LockTable::default(),
             are_locks_lost: false,
             pages: BTreeMap::new(),
-            detached_inodes: BTreeSet::new(),
             size_replies: Vec::new(),
+            deferred_events: Vec::new(),
+            jobs: Vec::new(),
+            has_timer: false,
+            is_stopped: false,
         }
     }
 
-    pub(super) fn get_descriptor(&mut self, handle: FileHandle) -> Result<&mut Descriptor> {
+    /// Applies `event` and all that it unblocks, and returns the jobs to start.
+    pub(super) fn handle_event(&mut self, event: Event) -> Vec<Job> {
+        self.apply_event(event);
+        take(&mut self.deferred_events).into_iter().for_each(|event| self.apply_event(event));
+        self.admit_changes();
+        self.start_commit(self.commits.is_in_doubt() && !self.deferred_events.is_empty());
+        let needs_pin =
+            || !self.has_lease() && self.descriptors.values().any(Descriptor::needs_pin);
+        if !self.has_timer && (!self.queue.is_empty() || needs_pin()) {
+            self.has_timer = true;
+            self.jobs.push(Job::Sleep);
+        }
+        take(&mut self.jobs)
+    }
+
+    /// While a commit is in doubt, a newer version may be this mount's own, and its batch must stay.
+    /// A failure is reported only once the unsaved data is durable.
+    fn must_defer(&self, event: &Event) -> bool {
+        match event {
+            Event::Observe(status, _) => {
+                self.commits.is_in_doubt() && Revision::from(&self.base).is_superseded(status)
+            }
+            Event::LeaseLost(..) => self.commits.is_in_doubt(),
+            Event::Pause(_) => self.commits.is_in_doubt() || self.commits.is_paused,
+            Event::Flush(..) | Event::WaitForSaves(_) => self.save_count > 0,
+            Event::Stop(_) => self.commits.is_running,
+            _ => false,
+        }
+    }
+
+    /// Fails the events that wait for the outcome of a commit, which `error` keeps unknown.
+    pub(super) fn fail_deferred_events(&mut self, error: &Error) {
+        for event in take(&mut self.deferred_events) {
+            match event {
+                Event::Observe(_, reply) | Event::LeaseLost(_, reply) => {
+                    reply.send(Err(error.clone()))
+                }
+                Event::Pause(reply) => reply.send(Err(error.clone())),
+                event => self.deferred_events.push(event),
+            }
+        }
+    }
+
+    fn apply_event(&mut self, event: Event) {
+        if self.must_defer(&event) {
+            return self.deferred_events.push(event);
+        }
+        match event {
+            Event::Open { handle, descriptor, file, path, status } => {
+                if self.queue.is_empty() && !self.commits.is_in_doubt() && !self.has_lease() {
+                    self.observe_status(&status);
+                }
+                if file.get_capability().get_write_key().is_some() {
+                    self.file = file;
+                }
+                self.path = path;
+                self.descriptors.insert(handle, *descriptor);
+            }
+            Event::Read { handle, bytes, view, is_explicit } => {
+                if let Ok(reader) = self.edit_descriptor(handle)
+                    && (is_explicit || !reader.is_refused)
+                {
+                    reader.record_read(bytes, view);
+                }
+            }
+            Event::Close { handle, process } => {
+                self.descriptors.entry(handle).and_modify(|descriptor| {
+                    descriptor.close_time = Some(Instant::now());
+                    descriptor.is_closed_by_opener |= process == Some(descriptor.process);
+                });
+            }
+            Event::Release(handle) => self.remove_descriptor(handle),
+
+            Event::Change(change) => self.waiting_changes.push_back(change),
+            Event::Flush(scope, reply) => self.begin_flush(scope, reply),
+            Event::Observe(status, reply) => {
+                self.observe_status(&status);
+                reply.send(Ok(()));
+            }
+            Event::Pause(reply) => {
+                let (pause, receiver) = oneshot::channel();
+                self.commits.is_paused = true;
+                self.jobs.push(Job::WaitForResume(receiver));
+                reply.send(Ok(pause));
+            }
+            Event::AttributesCommitted(change) => {
+                self.queue
+                    .batches
+                    .iter_mut()
+                    .for_each(|batch| batch.attributes.merge_change(change));
+            }
+            Event::WaitForSaves(reply) => reply.send(()),
+            Event::Stop(reply) => {
+                reply.send(!self.queue.is_empty());
+                self.drop_batches(0, Errno::ENOTCONN.into(), "the mount was stopped");
+                (self.is_stopped, self.are_locks_lost) = (true, true);
+            }
+
+            Event::LeaseCreated(lease) => _ = self.exclusive_lease.get_or_insert(lease),
+            Event::LeaseLost(lease, reply) => {
+                if self.get_lease().is_some_and(|current| Arc::ptr_eq(&current, &lease)) {
+                    self.mark_leases_lost("the lease was broken, or expired");
+                }
+                reply.send(Ok(()));
+            }
+            Event::TakeUnusedLeases(reply) => reply.send(self.take_unused_leases()),
+            Event::Lock(new, lease, reply) => reply.send(self.try_lock(new, lease)),
+            Event::Unlock(selector, reply) => reply.send(self.remove_locks(selector)),
+
+            Event::BeginPageRead { handle, caller, offset, reply } => {
+                reply.send(self.begin_page_read(handle, caller, offset));
+            }
+            Event::FindPageSource(read, reply) => {
+                self.record_mappings(read);
+                reply.send(self.find_old_source(read));
+            }
+            Event::FinishPageRead { read, view, may_retry, reply } => {
+                reply.send(self.finish_page_read(read, &view, may_retry));
+            }
+            Event::FailPageRead(handle) => {
+                self.descriptors.entry(handle).and_modify(|reader| reader.first_page_read = None);
+            }
+            Event::ExtendPages { inode, old_contents, view } => {
+                self.extend_pages(inode, old_contents, &view);
+            }
+            Event::LookUp(inode, size, reply) => reply.send(self.detach_stale_inode(inode, size)),
+            Event::ReportSize(request, reply) => reply.send(self.take_caller_pages(request)),
+            Event::TakeStalePages(inode, reply) => reply.send(self.take_stale_pages(inode)),
+            Event::MappingsRefreshed(inodes) => self.refresh_mappings(&inodes),
+
+            Event::Tick => {
+                self.has_timer = false;
+                self.handle_tick();
+            }
+            Event::Resumed => {
+                // Waiting commits go before the next pause.
+                self.commits.is_paused = false;
+                self.admit_changes();
+                self.start_commit(false);
+            }
+            Event::LeaseAcquired(result) => self.finish_acquisition(result),
+            Event::Compared { handle, current, is_unchanged } => {
+                self.finish_comparison(handle, current, is_unchanged);
+            }
+            Event::Committed(attempt, result) => self.finish_commit(&attempt, result),
+            Event::Spilled { original, result } => self.finish_spill(&original, result),
+            Event::Saved(files) => (self.recovery, self.save_count) = (files, self.save_count - 1),
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        self.queue.end_expired_partial_write();
+        self.queue.request_commit();
+        self.start_spill();
+        drop(self.take_unused_leases());
+        if !self.has_lease() {
+            self.descriptors.values_mut().for_each(Descriptor::pin_base);
+        }
+    }
+
+    fn remove_descriptor(&mut self, handle: FileHandle) {
+        let Some(Descriptor { inode, .. }) = self.descriptors.remove(&handle) else { return };
+        // The kernel drops the pages at the next open.
+        if self.list_descriptors(inode).next().is_none() {
+            self.pages.remove(&inode);
+        }
+        self.queue.end_rewrite(|batch| batch.rewriter == Some(handle));
+        if self.queue.batches.iter().any(|batch| batch.writers.contains_key(&handle)) {
+            self.queue.request_commit();
+        }
+    }
+
+    /// Moves the base to `status`, if that is newer. Other contents are another client's.
+    fn observe_status(&mut self, status: &FileStatus) {
+        if status.version <= self.base.version {
+            return;
+        }
+        if status.content_id != self.base.content_id {
+            if self.has_lease() || self.queue.is_positional() {
+                let conflict = Error::Conflict { base: self.base.version, current: status.version };
+                self.mark_leases_lost(&conflict.to_string());
+            }
+            self.last_foreign_change = status.into();
+            self.queue.rebase_appends(status.size);
+        }
+        if self.queue.is_empty() {
+            self.base_time = Attributes::from_metadata(&status.metadata).modification_time;
+        }
+        self.base = status.clone();
+    }
+
+    pub(super) fn take_unused_leases(&mut self) -> Vec<Arc<Lease>> {
+        let is_writing = self.queue.is_positional()
+            || !self.waiting_changes.is_empty()
+            || self.descriptors.values().any(|descriptor| descriptor.holds_lease);
+        let needs_exclusive = is_writing || self.locks.needs_lease(LeaseMode::Exclusive);
+        let needs_shared = self.locks.needs_lease(LeaseMode::Shared);
+        let shared = self.shared_lease.take_if(|_| self.is_stopped || !needs_shared);
+        let exclusive = self.exclusive_lease.take_if(|_| self.is_stopped || !needs_exclusive);
+        if exclusive.is_some() {
+            self.advance_descriptors();
+        }
+        shared.into_iter().chain(exclusive).collect()
+    }
+
+    /// Moves each current descriptor past this mount's changes, so that a later comparison finds only
+    /// those of other clients.
+    fn advance_descriptors(&mut self) {
+        let (base, start) = (Revision::from(&self.base), self.last_foreign_change.version);
+        for descriptor in self.descriptors.values_mut() {
+            if descriptor.can_write && descriptor.base.version >= start {
+                let is_base = |view: &VersionView| view.get_status().content_id == base.content_id;
+                descriptor.advance_base(base, self.file.get_newest_view().filter(is_base));
+            }
+        }
+    }
+
+    pub(super) fn get_descriptor(&self, handle: FileHandle) -> Result<&Descriptor> {
+        Ok(self.descriptors.get(&handle).ok_or(Errno::EBADF)?)
+    }
+
+    pub(super) fn edit_descriptor(&mut self, handle: FileHandle) -> Result<&mut Descriptor> {
         Ok(self.descriptors.get_mut(&handle).ok_or(Errno::EBADF)?)
     }
 
-    pub(super) fn get_lease_slot(&mut self, mode: LeaseMode) -> &mut Option<Arc<Lease>> {
-        match mode {
-            LeaseMode::Exclusive => &mut self.exclusive_lease,
-            LeaseMode::Shared => &mut self.shared_lease,
-        }
+    pub(super) fn list_descriptors(&self, inode: INodeNo) -> impl Iterator<Item = &Descriptor> {
+        self.descriptors.values().filter(move |descriptor| descriptor.inode == inode)
     }
 
-    pub(super) fn has_lease(&self) -> bool {
+    pub(crate) fn has_writers(&self) -> bool {
+        self.descriptors.values().any(|descriptor| descriptor.can_write)
+    }
+
+    pub(super) fn get_lease(&self) -> Option<Arc<Lease>> {
+        self.exclusive_lease.as_ref().or(self.shared_lease.as_ref()).cloned()
+    }
+
+    pub(crate) fn has_lease(&self) -> bool {
         self.exclusive_lease.is_some() || self.shared_lease.is_some()
+    }
+
+    pub(crate) fn has_rewrite(&self) -> bool {
+        self.queue.find_rewrite().is_some()
     }
 
     /// Returns the size with all buffered changes.
@@ -180,31 +344,27 @@ impl State {
 
     /// Returns whether `base` differs from `revision` only by this mount's changes.
     pub(super) fn is_current(&self, revision: Revision) -> bool {
-        revision.version >= self.lineage_start.version
-            || [self.lineage_start.content_id, self.base.content_id].contains(&revision.content_id)
+        let start = self.last_foreign_change;
+        revision.version >= start.version
+            || [start.content_id, self.base.content_id].contains(&revision.content_id)
     }
 
     /// Fails if the writes of `handle` cannot succeed, whatever the grid holds.
-    pub(super) fn check_writer(&mut self, handle: FileHandle) -> Result<()> {
+    pub(super) fn check_writer(&self, handle: FileHandle) -> Result<()> {
         if self.are_locks_lost {
             return Err(Errno::ESTALE.into());
         }
         self.get_descriptor(handle)?.check_health()
     }
 
-    /// Moves the base to `status`, if that is newer. Other contents count as another client's, and
-    /// require that the queue is not positional.
-    pub(super) fn advance_base(&mut self, status: &FileStatus) {
-        if status.version <= self.base.version {
-            return;
+    /// Fails if `handle` has a lock whose lease is lost or, with `needs_base`, if another client is
+    /// known to have changed the file since its base.
+    pub(crate) fn check_reader(&self, handle: FileHandle, needs_base: bool) -> Result<()> {
+        let has_lock = || self.locks.list_locks().iter().any(|held| held.handle == handle);
+        let is_stale = needs_base && !self.is_current(self.get_descriptor(handle)?.base);
+        if is_stale || (self.are_locks_lost && has_lock()) {
+            return Err(Errno::ESTALE.into());
         }
-        if status.content_id != self.base.content_id {
-            self.lineage_start = status.into();
-            self.queue.rebase_appends(status.size);
-        }
-        if self.queue.is_empty() {
-            self.base_time = Attributes::from_metadata(&status.metadata).modification_time;
-        }
-        self.base = status.clone();
+        Ok(())
     }
 }

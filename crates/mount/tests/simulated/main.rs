@@ -3,5 +3,6 @@
 mod acknowledgement;
 mod round_trips;
 mod split_calls;
+mod stale_descriptors;
 mod support;
 mod waiting;

@@ -1,0 +1,329 @@
+//! Moves changes into the queue, in order, once each has its lease, a current base and room.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{Errno, FileHandle};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
+use truckee_client::{Error, Lease, LeaseMode};
+
+use super::batch::{Batch, BatchKind};
+use super::descriptor::Revision;
+use super::event::{Change, ChangeOutcome, Reply, WriteRequest};
+use super::job::Job;
+use super::state::State;
+use crate::attribute_change::AttributeChange;
+use crate::attributes::check_file_size;
+use crate::changes::ChangeSet;
+use crate::errno::{Failure, Result};
+use crate::kernel::{MAX_REQUEST_BYTES, ThreadId, is_maximal_request};
+
+/// The separate ranges of a rewrite, past which its writes fail with `ENOSPC`.
+const MAX_REWRITE_EXTENT_COUNT: usize = 1 << 20;
+
+pub(super) struct WaitingChange {
+    pub(super) handle: FileHandle,
+    pub(super) caller: ThreadId,
+    pub(super) change: Change,
+    pub(super) memory: Option<OwnedSemaphorePermit>,
+    pub(super) arrival_time: Instant,
+    /// Why the exclusive lease could not be acquired for it.
+    pub(super) lease_error: Option<Error>,
+    pub(super) reply: Reply<Result<ChangeOutcome>>,
+}
+
+enum Admission {
+    Wait,
+    Buffer,
+    /// Without a lease, another client may lock or replace the file at any time. So an append is
+    /// committed outside the queue, and readers never see one that is refused.
+    CommitAppend,
+}
+
+impl Change {
+    /// Returns the bytes that it replaces, or `None` if it does not depend on the contents.
+    fn get_target(&self) -> Option<Range<u64>> {
+        match self {
+            Self::Claim(target) => target.clone(),
+            Self::Write(WriteRequest { offset, data, is_append: false, .. }) => {
+                Some(*offset..offset.saturating_add(data.len() as u64))
+            }
+            Self::Truncate(0) => Some(0..0),
+            Self::Truncate(size) => Some(*size..u64::MAX),
+            Self::Allocate { zeros, .. } => Some(zeros.clone()),
+            Self::Write(_) | Self::Pages { .. } | Self::Rewrite | Self::Attributes(_) => None,
+        }
+    }
+
+    pub(super) fn is_append(&self) -> bool {
+        matches!(self, Self::Write(request) if request.is_append)
+    }
+
+    pub(super) fn needs_lease(&self) -> bool {
+        !self.is_append() && !matches!(self, Self::Attributes(_))
+    }
+}
+
+impl State {
+    pub(super) fn admit_changes(&mut self) {
+        while !(self.is_preparing || self.save_count > 0 || self.commits.has_unqueued_append())
+            && let Some(mut waiting) = self.waiting_changes.pop_front()
+        {
+            let admission = match &waiting.change {
+                Change::Pages { offset, data } => self.admit_pages(&waiting, *offset, data),
+                _ => self.admit_change(&waiting),
+            };
+            match admission {
+                Ok(Admission::Wait) => return self.waiting_changes.push_front(waiting),
+                Ok(Admission::Buffer) => {
+                    let result = self.buffer_change(&mut waiting);
+                    waiting.reply.send(result.map(|()| ChangeOutcome::Buffered));
+                }
+                Ok(Admission::CommitAppend) => match self.buffer_change(&mut waiting) {
+                    Ok(()) => self.start_append(waiting),
+                    Err(failure) => waiting.reply.send(Err(failure)),
+                },
+                Err(failure) => {
+                    drop(self.take_unused_leases());
+                    waiting.reply.send(Err(failure));
+                }
+            }
+        }
+    }
+
+    fn start_preparation(&mut self, job: Job) -> Admission {
+        self.is_preparing = true;
+        self.jobs.push(job);
+        Admission::Wait
+    }
+
+    fn admit_change(&mut self, waiting: &WaitingChange) -> Result<Admission> {
+        let WaitingChange { handle, ref change, .. } = *waiting;
+        if self.write_back.shutdown.is_cancelled() {
+            return Err(Errno::ENOTCONN.into());
+        }
+        self.check_writer(handle)?;
+        if self.exclusive_lease.is_none() {
+            if let Some(error) = &waiting.lease_error {
+                return Err(self.report_refusal("write", error.clone()));
+            } else if change.needs_lease() {
+                return Ok(self.start_preparation(Job::AcquireLease));
+            } else if change.is_append() && self.queue.is_empty() {
+                return Ok(if self.commits.is_paused {
+                    Admission::Wait
+                } else {
+                    Admission::CommitAppend
+                });
+            }
+        }
+        let descriptor = self.get_descriptor(handle)?;
+        if let Some(target) = change.get_target().filter(|_| !self.is_current(descriptor.base)) {
+            let job =
+                Job::Compare(handle, descriptor.build_comparison(target), (&self.base).into());
+            return Ok(self.start_preparation(job));
+        }
+        if matches!(change, Change::Claim(_) | Change::Attributes(_)) {
+            return Ok(Admission::Buffer);
+        }
+        let extent_count = self.queue.find_rewrite().map(|batch| batch.changes.count_extents());
+        if extent_count >= Some(MAX_REWRITE_EXTENT_COUNT) {
+            self.drop_rewrite(&format!(
+                "the rewrite has {MAX_REWRITE_EXTENT_COUNT} separate ranges"
+            ));
+            return Ok(Admission::Wait);
+        }
+        let has_room = !self.start_spill() && self.queue.has_room();
+        Ok(if has_room { Admission::Buffer } else { Admission::Wait })
+    }
+
+    /// The kernel sends a page through any mapped descriptor, so all of them must be current.
+    fn check_mappings(&self, lease_error: Option<&Error>) -> Result<(), (Failure, String)> {
+        if self.write_back.shutdown.is_cancelled() {
+            return Err((Errno::ENOTCONN.into(), "the mount was stopped".into()));
+        } else if self.are_locks_lost {
+            return Err((Errno::ESTALE.into(), "the lease was broken, or expired".into()));
+        } else if let Some(error) = lease_error.filter(|error| !error.is_transient()) {
+            return Err((error.clone().into(), error.to_string()));
+        }
+        for descriptor in self.descriptors.values().filter(|descriptor| descriptor.can_write) {
+            let Some(base) = descriptor.mapped_base else { continue };
+            if !self.is_current(base) {
+                let conflict = Error::Conflict { base: base.version, current: self.base.version };
+                return Err((Errno::ESTALE.into(), conflict.to_string()));
+            } else if let Some(failure) = descriptor.failure {
+                return Err((failure, "an earlier commit failed".into()));
+            }
+        }
+        Ok(())
+    }
+
+    /// In an outage, pages are buffered without a lease. They still commit only on top of the base.
+    fn admit_pages(
+        &mut self,
+        waiting: &WaitingChange,
+        offset: u64,
+        data: &Bytes,
+    ) -> Result<Admission> {
+        if let Err((failure, reason)) = self.check_mappings(waiting.lease_error.as_ref()) {
+            for (handle, descriptor) in &mut self.descriptors {
+                if *handle == waiting.handle || descriptor.has_writable_mapping() {
+                    descriptor.failure.get_or_insert(failure);
+                }
+            }
+            let mut changes = ChangeSet::new(self.get_size());
+            changes.write_bytes(offset, data.clone());
+            self.start_save(vec![Batch::from_changes(changes)], failure, reason);
+            return Err(failure);
+        }
+        let can_buffer = self.exclusive_lease.is_some()
+            || self.queue.is_positional()
+            || waiting.lease_error.is_some();
+        Ok(if can_buffer { Admission::Buffer } else { self.start_preparation(Job::AcquireLease) })
+    }
+
+    fn buffer_change(&mut self, waiting: &mut WaitingChange) -> Result<()> {
+        let (handle, change, size) = (waiting.handle, &waiting.change, self.get_size());
+        let mut may_continue = false;
+        if let Change::Write(WriteRequest { offset, data, is_append, .. }) = change {
+            let start = if *is_append { size } else { *offset };
+            check_file_size(start.saturating_add(data.len() as u64))?;
+            may_continue = is_maximal_request(data.len() as u64);
+        }
+        let has_lease = self.exclusive_lease.is_some();
+        let descriptor = self.descriptors.get_mut(&handle).ok_or(Errno::EBADF)?;
+        descriptor.record_writer(&*self.write_back.kernel, waiting.caller);
+        if has_lease && change.needs_lease() {
+            descriptor.holds_lease |= !self.locks.needs_lease(LeaseMode::Exclusive);
+            if !matches!(change, Change::Pages { .. }) {
+                descriptor.advance_base((&self.base).into(), None);
+                descriptor.record_range(change.get_target().unwrap_or_default());
+            }
+        }
+        let starts_rewrite = match change {
+            Change::Claim(_) => return Ok(()),
+            Change::Truncate(0) => size > 0,
+            Change::Rewrite => size > 0 || self.queue.find_rewrite().is_none(),
+            _ => false,
+        };
+        if !matches!(change, Change::Write(_) | Change::Attributes(_)) {
+            self.queue.end_partial_write();
+        }
+        let batch = self.queue.open_batch(self.base.size, starts_rewrite || may_continue);
+        batch.writers.insert(handle, descriptor.inode);
+        batch.add_memory(waiting.memory.take());
+        let (mut kind, mut attributes) =
+            (BatchKind::Positional, AttributeChange::from_write(false));
+        match change {
+            Change::Write(request) => {
+                let offset = if request.is_append { size } else { request.offset };
+                batch.edit_changes().write_bytes(offset, request.data.clone());
+                attributes.drops_privileges = request.drops_privileges;
+                kind = if has_lease { kind } else { BatchKind::Append };
+            }
+            Change::Pages { offset, data } => {
+                batch.edit_changes().write_bytes(*offset, data.clone());
+                let mapped =
+                    self.descriptors.iter().filter(|(_, other)| other.has_writable_mapping());
+                batch.writers.extend(mapped.map(|(handle, other)| (*handle, other.inode)));
+            }
+            Change::Truncate(size) => batch.edit_changes().set_size(*size),
+            Change::Rewrite => batch.edit_changes().set_size(0),
+            Change::Allocate { min_size, zeros } => {
+                batch.edit_changes().set_size(size.max(*min_size));
+                batch.edit_changes().zero_range(zeros.clone());
+            }
+            Change::Attributes(change) => (kind, attributes) = (BatchKind::Attributes, *change),
+            Change::Claim(_) => {}
+        }
+        batch.attributes.merge_change(attributes);
+        batch.kind = batch.kind.max(kind);
+        if starts_rewrite {
+            (batch.kind, batch.rewriter) = (BatchKind::Replacement, Some(handle));
+        }
+        if may_continue {
+            batch.partial_write.get_or_insert_with(Instant::now);
+        }
+        if !may_continue || batch.changes.is_full() || self.write_back.is_memory_low() {
+            self.queue.end_partial_write();
+        }
+        Ok(())
+    }
+
+    pub(super) fn finish_acquisition(&mut self, result: Result<Arc<Lease>, Error>) {
+        self.is_preparing = false;
+        match (result, self.waiting_changes.front_mut()) {
+            (Ok(lease), Some(_)) => _ = self.exclusive_lease.get_or_insert(lease),
+            (Err(error), Some(waiting)) => waiting.lease_error = Some(error),
+            (_, None) => {}
+        }
+    }
+
+    pub(super) fn finish_comparison(
+        &mut self,
+        handle: FileHandle,
+        current: Revision,
+        is_unchanged: bool,
+    ) {
+        self.is_preparing = false;
+        let Some(descriptor) = self.descriptors.get_mut(&handle) else { return };
+        if is_unchanged {
+            return descriptor.advance_base(current, None);
+        }
+        descriptor.is_refused = true;
+        let conflict = Error::Conflict { base: descriptor.base.version, current: current.version };
+        tracing::error!("cannot write {}: {conflict}", self.path);
+    }
+
+    /// Starts to move the data of a large rewrite to a local file. Returns whether it did.
+    pub(super) fn start_spill(&mut self) -> bool {
+        let Some(Batch { changes, .. }) = self.queue.find_rewrite() else { return false };
+        let is_under_pressure =
+            changes.get_byte_count() >= MAX_REQUEST_BYTES && self.write_back.is_memory_low();
+        let is_due = !self.is_preparing && (changes.is_memory_full() || is_under_pressure);
+        if is_due {
+            self.start_preparation(Job::Spill(changes.clone()));
+        }
+        is_due
+    }
+
+    pub(super) fn finish_spill(
+        &mut self,
+        original: &Arc<ChangeSet>,
+        result: io::Result<ChangeSet>,
+    ) {
+        self.is_preparing = false;
+        let is_unchanged =
+            |batch: &&mut Batch| batch.rewriter.is_some() && Arc::ptr_eq(&batch.changes, original);
+        let Some(batch) = self.queue.batches.back_mut().filter(is_unchanged) else { return };
+        match result {
+            Ok(spilled) => (batch.changes, batch.memory) = (Arc::new(spilled), None),
+            Err(error) => {
+                let (path, directory) = (&self.path, self.write_back.recovery_directory.display());
+                tracing::error!("cannot buffer the new contents of {path} in {directory}: {error}");
+                // Until a write needs the room, the data can stay in memory.
+                if !self.waiting_changes.is_empty() {
+                    self.drop_rewrite("the local disk cannot buffer the new contents");
+                }
+            }
+        }
+    }
+
+    /// Fails the rewrite, so that the file keeps its old contents.
+    fn drop_rewrite(&mut self, reason: &str) {
+        self.drop_batches(self.queue.batches.len() - 1, Errno::ENOSPC.into(), reason);
+    }
+
+    /// Converts `error`, and logs the holder if a lease has refused `operation`.
+    pub(super) fn report_refusal(&self, operation: &str, error: Error) -> Failure {
+        let errno = match error {
+            Error::Leased { .. } => Errno::EBUSY,
+            Error::Replaced => Errno::ESTALE,
+            error => return error.into(),
+        };
+        tracing::warn!("cannot {operation} {}: {error}", self.path);
+        errno.into()
+    }
+}

@@ -1,0 +1,147 @@
+//! Commits one batch, and finds the outcome of an attempt that is in doubt.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use tokio_util::io::StreamReader;
+use truckee_client::{
+    ContentId, Edit, Error, File, FileStatus, PendingWrite, Result, StreamPosition, Version,
+    WriteReceipt,
+};
+use truckee_directory::Directories;
+
+use super::batch::{Batch, BatchKind};
+use super::job::run_disk_operation;
+use super::state::State;
+use crate::changes::{ChangeSet, Chunk};
+
+/// A contiguous batch of this size is streamed, which codes it on several threads.
+const MIN_STREAMED_BYTES: usize = 4 << 20;
+
+/// An attempt whose outcome is unknown, and whether it was conditional.
+pub(super) type PendingAttempt = (PendingWrite, bool);
+
+/// The version that has a batch.
+pub(super) struct Commit {
+    pub(super) status: FileStatus,
+    /// The contents that the batch was applied to, if they are known.
+    pub(super) parent: Option<ContentId>,
+}
+
+/// What a commit needs of a batch and its session.
+pub(super) struct Attempt {
+    file: File,
+    pub(super) base: FileStatus,
+    kind: BatchKind,
+    changes: Arc<ChangeSet>,
+    settings: Edit,
+    /// Whether the commit requires the contents of `base`.
+    pub(super) is_conditional: bool,
+    pub(super) pending: Option<PendingAttempt>,
+}
+
+pub(super) fn to_source_error(error: io::Error) -> Error {
+    Error::Source(Arc::new(error))
+}
+
+/// Yields the offset and the bytes of each chunk of `changes` that has data.
+fn stream_data(changes: &ChangeSet) -> BoxStream<'_, io::Result<(u64, Bytes)>> {
+    let load_chunk = |chunk: Chunk| async move {
+        let offset = chunk.range.start;
+        let data = match chunk.is_spilled() {
+            true => run_disk_operation(move || chunk.load_data()).await?,
+            false => chunk.load_data()?,
+        };
+        Ok(data.map(|data| (offset, data)))
+    };
+    stream::iter(changes.list_chunks().map(Ok)).try_filter_map(load_chunk).boxed()
+}
+
+impl Attempt {
+    pub(super) fn new(state: &State, batch: &Batch) -> Self {
+        Self {
+            file: state.file.clone(),
+            base: state.base.clone(),
+            pending: state.commits.pending,
+            kind: batch.kind,
+            changes: batch.changes.clone(),
+            settings: batch.attributes.build_edit(state.base_time),
+            is_conditional: batch.kind != BatchKind::Attributes
+                && (state.queue.is_positional() || state.exclusive_lease.is_some()),
+        }
+    }
+
+    /// Returns the contents that the attempt has turned into those of `result`. For an append that
+    /// follows another client's change, they are unknown.
+    async fn find_parent_contents(&self, result: &FileStatus) -> Option<ContentId> {
+        if self.kind == BatchKind::Attributes {
+            Some(result.content_id)
+        } else if self.is_conditional || result.version == self.base.version.get_next() {
+            Some(self.base.content_id)
+        } else if result.size == self.changes.get_size() {
+            Some(self.file.fetch_past_status(Version(result.version.0 - 1)).await.ok()?.content_id)
+        } else {
+            None
+        }
+    }
+
+    /// Returns the edit, whose data is already on the servers if it is large.
+    async fn build_edit(&self) -> Result<Edit> {
+        let (changes, edit) = (&*self.changes, self.settings.clone());
+        if self.kind == BatchKind::Attributes {
+            return Ok(edit.ignore_leases().retry_on_conflict());
+        }
+        if !self.is_conditional {
+            let append_chunk =
+                |edit: Edit, (_, data): (u64, Bytes)| async { Ok(edit.append(data)) };
+            let edit = stream_data(changes).try_fold(edit.retry_on_conflict(), append_chunk);
+            return edit.await.map_err(to_source_error);
+        }
+        // Only a replacement and a single write can exceed the limits of an edit.
+        if changes.is_full() || changes.get_byte_count() >= MIN_STREAMED_BYTES {
+            if self.kind == BatchKind::Replacement {
+                let extents = stream_data(changes);
+                return self.file.stage_replacement(changes.get_size(), extents, edit).await;
+            }
+            if let Some(offset) = changes.find_single_write(self.base.size) {
+                let source =
+                    StreamReader::new(stream_data(changes).map_ok(|(_, data)| data).boxed());
+                return self.file.stage_stream(StreamPosition::Offset(offset), source, edit).await;
+            }
+        }
+        changes.extend_edit(edit).map_err(to_source_error)
+    }
+
+    /// Commits the batch, unless the pending attempt proves to be applied.
+    pub(super) async fn commit_batch(&mut self, directories: &Directories) -> Result<Commit> {
+        let status = match self.pending {
+            Some((pending, was_conditional)) if self.file.resolve_write(pending).await? => {
+                let status = self.file.fetch_past_status(pending.version).await?;
+                (self.pending, self.is_conditional) = (None, was_conditional);
+                status
+            }
+            _ => self.send_edit(directories).await?,
+        };
+        Ok(Commit { parent: self.find_parent_contents(&status).await, status })
+    }
+
+    async fn send_edit(&mut self, directories: &Directories) -> Result<FileStatus> {
+        self.pending = None;
+        let file = match self.is_conditional {
+            true => self.file.to_content_exclusive(&self.base),
+            false => self.file.clone(),
+        };
+        let edit = self.build_edit().await?;
+        let result = match self.kind {
+            BatchKind::Attributes => file.commit(edit).await,
+            _ => directories.commit_edit(&file, edit).await,
+        };
+        if let Err(Error::Indeterminate { pending, .. }) = &result {
+            self.pending = Some((*pending, self.is_conditional));
+        }
+        let WriteReceipt { version, size, content_id, .. } = result?;
+        Ok(FileStatus { version, size, content_id, ..self.base.clone() })
+    }
+}

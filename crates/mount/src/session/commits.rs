@@ -1,0 +1,220 @@
+//! Decides when a batch is committed, and applies the outcome.
+
+use std::collections::VecDeque;
+use std::mem::take;
+
+use fuser::Errno;
+use truckee_client::{Error, FileStatus, Version};
+
+use super::admission::WaitingChange;
+use super::attempt::{Attempt, Commit, PendingAttempt};
+use super::batch::Batch;
+use super::event::{Change, ChangeOutcome, FlushScope, Reply};
+use super::job::{Job, Save};
+use super::state::State;
+use crate::attribute_change::TimeChange;
+use crate::errno::{Failure, Result};
+use crate::recovery::RecoveryOrigin;
+use crate::write_back::STALL_TIMEOUT;
+
+const RECENT_VERSION_COUNT: usize = 16;
+
+#[derive(Default)]
+pub(super) struct CommitState {
+    pub(super) is_running: bool,
+    pub(super) is_paused: bool,
+    /// Whether the last attempt has left the first batch in the queue. It is repeated only on request.
+    pub(super) is_delayed: bool,
+    /// The attempt at the first batch whose outcome is unknown.
+    pub(super) pending: Option<PendingAttempt>,
+    /// The subject of the running attempt, unless that is the first batch. The queue is then empty.
+    unqueued_append: Option<(Batch, WaitingChange)>,
+    /// The versions of the last committed batches, the newest first.
+    recent_versions: VecDeque<Version>,
+}
+
+impl CommitState {
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.is_running || self.pending.is_some()
+    }
+
+    pub(super) fn has_unqueued_append(&self) -> bool {
+        self.unqueued_append.is_some()
+    }
+
+    /// Returns how many batches became a version after `start` and up to `end`, if that is known.
+    pub(super) fn count_batches(&self, start: Version, end: Version) -> Option<usize> {
+        let later = self.recent_versions.iter().filter(|version| **version > start);
+        let is_known = later.clone().count() < RECENT_VERSION_COUNT;
+        is_known.then(|| later.filter(|version| **version <= end).count())
+    }
+}
+
+impl State {
+    pub(super) fn begin_flush(&mut self, scope: FlushScope, reply: Reply<Result<()>>) {
+        let mut ends_partial_write = true;
+        match scope {
+            FlushScope::Ready => {}
+            FlushScope::All => self.queue.end_rewrite(|_| true),
+            FlushScope::Descriptor { handle, pid } => {
+                let is_user = self.get_descriptor(handle).is_ok_and(|used| used.is_used_by(pid));
+                self.queue.end_rewrite(|batch| is_user && batch.writers.contains_key(&handle));
+                ends_partial_write = is_user;
+            }
+        }
+        if ends_partial_write {
+            self.queue.end_partial_write();
+        }
+        match self.queue.request_commit() {
+            Some(batch) => batch.waiters.push(reply),
+            None => reply.send(Ok(())),
+        }
+    }
+
+    /// Starts an attempt at the first batch, if one is due or `is_forced`.
+    pub(super) fn start_commit(&mut self, is_forced: bool) {
+        let CommitState { is_running, is_paused, is_delayed, .. } = self.commits;
+        let is_requested = self.queue.batches.iter().any(|batch| batch.is_requested);
+        if !(is_running || is_paused)
+            && (is_forced || is_requested || (!is_delayed && self.queue.is_commit_due()))
+        {
+            (self.queue.batches[0].is_sealed, self.commits.is_running) = (true, true);
+            self.jobs.push(Job::Commit(Attempt::new(self, &self.queue.batches[0]).into()));
+        }
+    }
+
+    /// Takes the only batch, which has just the append `waiting`, out of the queue and commits it.
+    pub(super) fn start_append(&mut self, waiting: WaitingChange) {
+        self.queue.end_partial_write();
+        self.start_commit(true);
+        self.commits.unqueued_append = self.queue.batches.pop_front().zip(Some(waiting));
+    }
+
+    pub(super) fn finish_commit(&mut self, attempt: &Attempt, result: Result<Commit, Error>) {
+        let commits = &mut self.commits;
+        (commits.is_running, commits.is_delayed, commits.pending) = (false, false, attempt.pending);
+        if let Some((batch, WaitingChange { change, reply, .. })) = commits.unqueued_append.take() {
+            let is_synchronous = matches!(change, Change::Write(request) if request.is_synchronous);
+            let outcome = match &result {
+                Ok(_) => Ok(ChangeOutcome::Committed),
+                Err(error) if error.is_transient() && (is_synchronous || commits.is_in_doubt()) => {
+                    Err(Errno::EIO.into())
+                }
+                Err(error) => return reply.send(Ok(ChangeOutcome::Refused(error.clone()))),
+            };
+            reply.send(outcome);
+            self.queue.batches.push_front(batch);
+        }
+        match result {
+            Ok(commit) => self.record_commit(attempt, commit),
+            Err(error) if error.is_transient() => self.delay_batch(&error, Errno::EIO),
+            Err(error @ Error::Leased { .. }) if !attempt.is_conditional => {
+                self.delay_batch(&error, Errno::EBUSY);
+            }
+            Err(error @ (Error::Leased { .. } | Error::Conflict { .. }))
+                if attempt.is_conditional =>
+            {
+                self.mark_leases_lost(&error.to_string());
+            }
+            Err(error) => self.drop_batches(0, error.clone().into(), &error.to_string()),
+        }
+    }
+
+    /// Moves the base to `commit`, the result of the first batch.
+    fn record_commit(&mut self, attempt: &Attempt, Commit { status, parent }: Commit) {
+        let mut batch = self.queue.batches.pop_front().expect("an attempt keeps its batch");
+        if let Some(parent) = parent {
+            let file_id = self.file.get_capability().get_file_id();
+            self.write_back.base_versions.record_commit(file_id, parent, status.content_id);
+        }
+        if let Some(TimeChange::Written(time) | TimeChange::Explicit(time)) =
+            batch.attributes.modification_time
+        {
+            self.base_time = time;
+        }
+        self.commits.recent_versions.truncate(RECENT_VERSION_COUNT - 1);
+        self.commits.recent_versions.push_front(status.version);
+        self.base = status;
+        if parent == Some(attempt.base.content_id) {
+            self.advance_pages(attempt.base.content_id, &batch);
+        } else {
+            self.last_foreign_change = (&self.base).into();
+            match self.queue.is_positional() {
+                true => self.mark_leases_lost("conflict: another client has changed the file"),
+                false => self.queue.rebase_appends(self.base.size),
+            }
+        }
+        batch.report_outcome(Ok(()));
+    }
+
+    /// Fails the waiting calls with `errno`, and keeps the batches for a later attempt.
+    fn delay_batch(&mut self, error: &Error, errno: Errno) {
+        tracing::warn!("cannot commit {} yet, and will try again: {error}", self.path);
+        self.write_back.record_failure();
+        self.commits.is_delayed = true;
+        self.queue.batches.iter_mut().for_each(|batch| batch.report_outcome(Err(errno.into())));
+        if self.commits.is_in_doubt() {
+            self.fail_deferred_events(error);
+        }
+        for waiting in take(&mut self.waiting_changes) {
+            let can_fail = !matches!(waiting.change, Change::Pages { .. });
+            match can_fail && waiting.arrival_time.elapsed() > STALL_TIMEOUT {
+                true => waiting.reply.send(Err(Errno::EIO.into())),
+                false => self.waiting_changes.push_back(waiting),
+            }
+        }
+    }
+
+    /// Fails everything that relied on excluding other clients. Buffered appends do not.
+    pub(super) fn mark_leases_lost(&mut self, reason: &str) {
+        (self.exclusive_lease, self.shared_lease) = (None, None);
+        self.are_locks_lost = !self.locks.list_locks().is_empty();
+        let mut has_holders = self.are_locks_lost;
+        for descriptor in self.descriptors.values_mut() {
+            if take(&mut descriptor.holds_lease) {
+                (descriptor.is_refused, has_holders) = (true, true);
+            }
+        }
+        if has_holders {
+            tracing::error!("this mount has lost its lease on {}: {reason}", self.path);
+        }
+        if self.queue.is_positional() {
+            self.drop_batches(0, Errno::ESTALE.into(), reason);
+        }
+    }
+
+    /// Moves the batches from `start_index` on to a new recovery directory, and fails their writers.
+    pub(super) fn drop_batches(&mut self, start_index: usize, failure: Failure, reason: &str) {
+        let batches: Vec<_> = self.queue.batches.drain(start_index..).collect();
+        if batches.is_empty() {
+            return;
+        }
+        for (handle, descriptor) in &mut self.descriptors {
+            if batches.iter().any(|batch| batch.writers.contains_key(handle)) {
+                (descriptor.failure, descriptor.holds_lease) = (Some(failure), false);
+            }
+        }
+        let reason = match self.commits.pending.take_if(|_| start_index == 0) {
+            Some((pending, _)) => format!("{reason}; the earlier write {pending} may be applied"),
+            None => reason.into(),
+        };
+        self.commits.is_delayed &= start_index > 0;
+        (self.recovery, self.queue.drop_count) = (None, self.queue.drop_count + 1);
+        self.start_save(batches, failure, reason);
+    }
+
+    /// Adds `batches` to the session's recovery directory, and then fails their waiters.
+    pub(super) fn start_save(&mut self, batches: Vec<Batch>, failure: Failure, reason: String) {
+        let (FileStatus { version, content_id, .. }, path) = (self.base.clone(), self.path.clone());
+        let file_id = self.file.get_capability().get_file_id();
+        let origin = RecoveryOrigin { path, file_id, version, content_id };
+        self.save_count += 1;
+        self.jobs.push(Job::Save(Save {
+            origin,
+            files: self.recovery.take(),
+            batches,
+            failure,
+            reason,
+        }));
+    }
+}

@@ -1,0 +1,218 @@
+//! One open file description, and the rule for when it is stale.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use fuser::{Errno, INodeNo, OpenAccMode};
+use futures::stream::{self, StreamExt};
+use rangemap::RangeSet;
+use tokio::time::Instant;
+use truckee_client::{ContentId, FileStatus, PinnedReader, Version, VersionView};
+
+use crate::errno::{Failure, Result};
+use crate::kernel::{Kernel, ProcessId, ThreadId};
+
+/// The separate ranges that a descriptor remembers. A further one is joined to its nearest neighbour.
+const MAX_RANGE_COUNT: usize = 4096;
+/// The writing threads that a descriptor remembers. Past that, every process counts as a writer.
+const MAX_WRITER_COUNT: usize = 1024;
+const MAX_CONCURRENT_COMPARISONS: usize = 32;
+
+/// The contents of one version.
+#[derive(Clone, Copy)]
+pub(super) struct Revision {
+    pub(super) version: Version,
+    pub(super) size: u64,
+    pub(super) content_id: ContentId,
+}
+
+impl From<&FileStatus> for Revision {
+    fn from(status: &FileStatus) -> Self {
+        Self { version: status.version, size: status.size, content_id: status.content_id }
+    }
+}
+
+impl Revision {
+    /// Returns whether `status` is newer and has other contents.
+    pub(super) fn is_superseded(&self, status: &FileStatus) -> bool {
+        status.version > self.version && status.content_id != self.content_id
+    }
+}
+
+pub(crate) struct Descriptor {
+    pub(super) inode: INodeNo,
+    /// The thread and the process that opened it.
+    pub(super) thread: ThreadId,
+    pub(super) process: ProcessId,
+    /// The PID of each thread that has written it.
+    writer_pids: BTreeMap<u32, u32>,
+    pub(super) can_read: bool,
+    pub(super) can_write: bool,
+    /// The contents on which its writes are based.
+    pub(super) base: Revision,
+    /// What it has read or written. Another client's change of these ranges makes it stale.
+    used_ranges: RangeSet<u64>,
+    /// It reads `base`, for a comparison of those ranges. The pin keeps that possible.
+    base_view: Option<VersionView>,
+    base_pin: Option<PinnedReader>,
+    /// Whether a write was refused because `base` is stale. A read or a lock clears that.
+    pub(super) is_refused: bool,
+    /// Why writes that it had buffered were dropped. That is final.
+    pub(super) failure: Option<Failure>,
+    /// Whether it has written outside any lock, and keeps the exclusive lease until it is closed.
+    pub(super) holds_lease: bool,
+    pub(super) has_locked: bool,
+    pub(super) is_closed_by_opener: bool,
+    /// When a process last closed it. The kernel reports the last close only some time afterwards.
+    pub(super) close_time: Option<Instant>,
+    /// The oldest contents that a mapping of it may have shown.
+    pub(super) mapped_base: Option<Revision>,
+    /// The thread and the offset of its first read into the page cache.
+    pub(super) first_page_read: Option<(ThreadId, u64)>,
+}
+
+impl Descriptor {
+    pub(crate) fn new(
+        inode: INodeNo,
+        (thread, process): (ThreadId, ProcessId),
+        access: OpenAccMode,
+        view: VersionView,
+    ) -> Self {
+        Self {
+            inode,
+            thread,
+            process,
+            writer_pids: BTreeMap::from([(thread.0, process.pid)]),
+            can_read: access != OpenAccMode::O_WRONLY,
+            can_write: access != OpenAccMode::O_RDONLY,
+            base: view.get_status().into(),
+            used_ranges: RangeSet::new(),
+            base_view: Some(view),
+            base_pin: None,
+            is_refused: false,
+            failure: None,
+            holds_lease: false,
+            has_locked: false,
+            is_closed_by_opener: false,
+            close_time: None,
+            mapped_base: None,
+            first_page_read: None,
+        }
+    }
+
+    pub(super) fn check_health(&self) -> Result<()> {
+        self.failure.or(self.is_refused.then_some(Errno::ESTALE.into())).map_or(Ok(()), Err)
+    }
+
+    pub(super) fn has_writable_mapping(&self) -> bool {
+        self.can_write && self.mapped_base.is_some()
+    }
+
+    pub(super) fn record_writer(&mut self, kernel: &dyn Kernel, thread: ThreadId) {
+        if self.writer_pids.len() < MAX_WRITER_COUNT {
+            self.writer_pids.entry(thread.0).or_insert_with(|| kernel.get_process_id(thread).pid);
+        }
+    }
+
+    /// Returns whether process `pid` has opened or written it.
+    pub(super) fn is_used_by(&self, pid: u32) -> bool {
+        self.writer_pids.len() == MAX_WRITER_COUNT
+            || self.writer_pids.values().any(|writer| *writer == pid)
+    }
+
+    /// Moves the base to contents in which no other client has changed the used ranges.
+    pub(super) fn advance_base(&mut self, base: Revision, view: Option<VersionView>) {
+        (self.base, self.base_view, self.base_pin) = (base, view, None);
+    }
+
+    /// Starts again from `base`, as if it had just been opened.
+    pub(super) fn reset_base(&mut self, base: Revision) {
+        self.advance_base(base, None);
+        (self.used_ranges, self.is_refused) = (RangeSet::new(), false);
+    }
+
+    pub(super) fn record_range(&mut self, mut bytes: Range<u64>) {
+        if bytes.is_empty() {
+            return;
+        }
+        if self.used_ranges.len() >= MAX_RANGE_COUNT && !self.used_ranges.overlaps(&bytes) {
+            let previous = self.used_ranges.overlapping(0..bytes.end).next_back();
+            let next = self.used_ranges.overlapping(bytes.start..u64::MAX).next();
+            let joined = [
+                previous.map(|previous| previous.end..bytes.end),
+                next.map(|next| bytes.start..next.start),
+            ];
+            let shortest = joined.into_iter().flatten().min_by_key(|range| range.end - range.start);
+            bytes = shortest.unwrap_or(bytes);
+        }
+        self.used_ranges.insert(bytes);
+    }
+
+    /// Records a request for `bytes` that was served from `view`.
+    pub(super) fn record_read(&mut self, bytes: Range<u64>, view: VersionView) {
+        let revision = Revision::from(view.get_status());
+        // Unless the read shows the new end, the program may rely on the size at its open.
+        let knows_size = revision.size <= self.base.size || bytes.end >= revision.size;
+        if self.is_refused || (self.used_ranges.is_empty() && knows_size) {
+            self.reset_base(revision);
+        }
+        if revision.content_id == self.base.content_id {
+            self.base_view.get_or_insert(view);
+        }
+        self.record_range(bytes);
+    }
+
+    /// Returns whether a later comparison may need a base that the servers retain only briefly. A
+    /// descriptor that locks gets a new base with each lock.
+    pub(super) fn needs_pin(&self) -> bool {
+        self.base_view.is_some()
+            && self.base_pin.is_none()
+            && !(self.used_ranges.is_empty() || self.has_locked)
+    }
+
+    pub(super) fn pin_base(&mut self) {
+        if self.needs_pin() {
+            self.base_pin = self.base_view.as_ref().map(VersionView::request_pin);
+        }
+    }
+
+    /// Returns what must be unchanged before it changes `target`. That includes the part of `target`
+    /// past the end of the base, because a program may have taken that offset from `fstat`.
+    pub(super) fn build_comparison(&self, target: Range<u64>) -> Comparison {
+        let past_end = target.start.max(self.base.size)..target.end;
+        let ranges = self.used_ranges.iter().cloned().chain([past_end]).collect();
+        Comparison { old_view: self.base_view.clone(), old_size: self.base.size, ranges }
+    }
+}
+
+pub(super) struct Comparison {
+    old_view: Option<VersionView>,
+    old_size: u64,
+    ranges: Vec<Range<u64>>,
+}
+
+impl Comparison {
+    /// Returns whether `new_view` is known to have the old bytes in all ranges.
+    pub(super) async fn is_unchanged(&self, new_view: &VersionView) -> bool {
+        let results = stream::iter(self.ranges.clone())
+            .map(|bytes| self.compare_range(new_view, bytes))
+            .buffer_unordered(MAX_CONCURRENT_COMPARISONS);
+        results.all(async |result| result == Some(true)).await
+    }
+
+    /// Bytes past the end of a version count as zeros. Returns `None` if a read fails.
+    async fn compare_range(&self, new_view: &VersionView, bytes: Range<u64>) -> Option<bool> {
+        let (old_view, new_size) = (self.old_view.as_ref(), new_view.get_status().size);
+        let (min_size, max_size) = (new_size.min(self.old_size), new_size.max(self.old_size));
+        let common = bytes.start..bytes.end.min(min_size);
+        if !common.is_empty() && !old_view?.has_same_range(new_view, common).await.ok()? {
+            return Some(false);
+        }
+        let (start, end) = (bytes.start.max(min_size), bytes.end.min(max_size));
+        if start >= end {
+            return Some(true);
+        }
+        let longer_view = if new_size == max_size { new_view } else { old_view? };
+        Some(longer_view.read(start, end - start).await.ok()?.iter().all(|byte| *byte == 0))
+    }
+}

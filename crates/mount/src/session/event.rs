@@ -1,0 +1,181 @@
+//! Everything that changes the state of a session.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{FileHandle, INodeNo};
+use tokio::sync::oneshot;
+use truckee_client::{ContentId, Error, File, FileStatus, Lease, VersionView};
+
+use super::admission::WaitingChange;
+use super::attempt::{Attempt, Commit};
+use super::descriptor::{Descriptor, Revision};
+use super::locking::{LockBlocker, LockSelector};
+use super::pages::{PageRead, PageSource, PageVerdict, SizeRequest};
+use crate::attribute_change::AttributeChange;
+use crate::changes::ChangeSet;
+use crate::errno::Result;
+use crate::kernel::{ProcessId, ThreadId};
+use crate::lock_table::HeldLock;
+use crate::recovery::RecoveryFiles;
+
+pub(super) struct Reply<T>(pub(super) oneshot::Sender<T>);
+
+impl<T> Reply<T> {
+    /// The caller may have been cancelled.
+    pub(super) fn send(self, value: T) {
+        _ = self.0.send(value);
+    }
+}
+
+/// One request of a `write` call.
+#[derive(Clone)]
+pub(crate) struct WriteRequest {
+    /// For an append, it comes from a size that may be stale.
+    pub(crate) offset: u64,
+    pub(crate) data: Bytes,
+    pub(crate) is_append: bool,
+    pub(crate) is_synchronous: bool,
+    pub(crate) drops_privileges: bool,
+}
+
+/// What a descriptor does to the file.
+#[derive(Clone)]
+pub(crate) enum Change {
+    /// Takes the exclusive lease for a write of this range, or else for a replacement of any contents.
+    Claim(Option<Range<u64>>),
+    Write(WriteRequest),
+    /// The dirty pages of a shared mapping. The kernel has marked them clean, and no caller can repeat
+    /// the write. So they wait for no room, and go to the recovery directory if they are refused.
+    Pages {
+        offset: u64,
+        data: Bytes,
+    },
+    /// Sets the size. A size of 0 starts a rewrite unless the file is empty.
+    Truncate(u64),
+    /// Starts a rewrite, even if another client has emptied the file while the call waited.
+    Rewrite,
+    Allocate {
+        min_size: u64,
+        zeros: Range<u64>,
+    },
+    Attributes(AttributeChange),
+}
+
+pub(super) enum ChangeOutcome {
+    Buffered,
+    /// An append without a lease was committed by itself.
+    Committed,
+    /// Such an append has changed nothing.
+    Refused(Error),
+}
+
+/// Which of the buffered changes a flush covers.
+#[derive(Clone, Copy)]
+pub(crate) enum FlushScope {
+    /// All but an unfinished rewrite.
+    Ready,
+    All,
+    /// All that is complete, and what process `pid` may have begun through `handle`.
+    Descriptor {
+        handle: FileHandle,
+        pid: u32,
+    },
+}
+
+/// Commits resume when it is dropped.
+pub(super) type CommitPause = oneshot::Sender<()>;
+
+pub(super) enum Event {
+    // Descriptors.
+    Open {
+        handle: FileHandle,
+        descriptor: Box<Descriptor>,
+        file: File,
+        path: String,
+        status: FileStatus,
+    },
+    /// A read into the page cache is not explicit.
+    Read {
+        handle: FileHandle,
+        bytes: Range<u64>,
+        view: VersionView,
+        is_explicit: bool,
+    },
+    Close {
+        handle: FileHandle,
+        process: Option<ProcessId>,
+    },
+    Release(FileHandle),
+
+    // Changes and commits.
+    Change(WaitingChange),
+    Flush(FlushScope, Reply<Result<()>>),
+    /// A quorum has reported this version.
+    Observe(FileStatus, Reply<Result<(), Error>>),
+    Pause(Reply<Result<CommitPause, Error>>),
+    /// The change was committed ahead of the queue.
+    AttributesCommitted(AttributeChange),
+    WaitForSaves(Reply<()>),
+    /// The mount has stopped. The reply says whether changes went to the recovery directory.
+    Stop(Reply<bool>),
+
+    // Leases and locks.
+    /// The exclusive lease has come with the creation of the file.
+    LeaseCreated(Arc<Lease>),
+    LeaseLost(Arc<Lease>, Reply<Result<(), Error>>),
+    TakeUnusedLeases(Reply<Vec<Arc<Lease>>>),
+    Lock(HeldLock, Option<Arc<Lease>>, Reply<Result<Option<LockBlocker>>>),
+    /// The reply says whether that ended the last lock that needs the exclusive lease.
+    Unlock(LockSelector, Reply<Result<bool>>),
+
+    // The kernel's page cache.
+    BeginPageRead {
+        handle: FileHandle,
+        caller: ThreadId,
+        offset: u64,
+        reply: Reply<Result<PageRead>>,
+    },
+    FindPageSource(PageRead, Reply<Option<PageSource>>),
+    FinishPageRead {
+        read: PageRead,
+        view: VersionView,
+        may_retry: bool,
+        reply: Reply<PageVerdict>,
+    },
+    /// The kernel will repeat the descriptor's first page read.
+    FailPageRead(FileHandle),
+    /// The version of `view` has only added bytes to `old_contents`.
+    ExtendPages {
+        inode: INodeNo,
+        old_contents: ContentId,
+        view: VersionView,
+    },
+    /// A lookup has found the inode with this size. The reply says whether it needs a new inode.
+    LookUp(INodeNo, u64, Reply<bool>),
+    /// The reply has the inodes whose pages must be dropped, with their old sizes.
+    ReportSize(SizeRequest, Reply<Vec<(INodeNo, u64)>>),
+    /// Forgets the stale pages of writers and lock holders: of one inode, or after a lock of all.
+    TakeStalePages(Option<INodeNo>, Reply<BTreeSet<INodeNo>>),
+    /// The kernel has dropped those pages after a lock.
+    MappingsRefreshed(BTreeSet<INodeNo>),
+
+    // The results of jobs.
+    Tick,
+    Resumed,
+    LeaseAcquired(Result<Arc<Lease>, Error>),
+    Compared {
+        handle: FileHandle,
+        current: Revision,
+        is_unchanged: bool,
+    },
+    Committed(Box<Attempt>, Result<Commit, Error>),
+    Spilled {
+        original: Arc<ChangeSet>,
+        result: io::Result<ChangeSet>,
+    },
+    Saved(Option<RecoveryFiles>),
+}

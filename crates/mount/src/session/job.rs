@@ -1,0 +1,146 @@
+//! The operations that the state of a session starts, and that wait for the grid, a disk or a timer.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::{FileHandle, INodeNo};
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+use truckee_client::{Lease, LeaseMode, Result};
+
+use super::Session;
+use super::attempt::Attempt;
+use super::batch::Batch;
+use super::descriptor::{Comparison, Revision};
+use super::event::Event;
+use crate::changes::ChangeSet;
+use crate::errno::Failure;
+use crate::recovery::{RecoveryFiles, RecoveryOrigin};
+
+/// How long changes wait for a background commit, and the pause between failed attempts.
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a write waits for another client's lease before it fails with `EBUSY`.
+pub(super) const WRITE_LEASE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) enum Job {
+    Sleep,
+    WaitForResume(oneshot::Receiver<()>),
+    AcquireLease,
+    /// Compares what a descriptor has used with the current contents.
+    Compare(FileHandle, Comparison, Revision),
+    Commit(Box<Attempt>),
+    Spill(Arc<ChangeSet>),
+    Save(Save),
+    InvalidatePages(INodeNo),
+}
+
+/// Changes that cannot be committed.
+pub(super) struct Save {
+    pub(super) origin: RecoveryOrigin,
+    /// Without these, the job creates new files and logs `reason`.
+    pub(super) files: Option<RecoveryFiles>,
+    pub(super) batches: Vec<Batch>,
+    pub(super) failure: Failure,
+    pub(super) reason: String,
+}
+
+/// Runs `operation` on a blocking thread. A single-threaded runtime runs it inline instead, so that
+/// a simulation replays exactly.
+pub(super) async fn run_disk_operation<T: Send + 'static>(
+    operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    match Handle::current().runtime_flavor() {
+        RuntimeFlavor::CurrentThread => operation(),
+        _ => spawn_blocking(operation).await?,
+    }
+}
+
+impl Save {
+    async fn write_files(self, parent: PathBuf) -> Option<RecoveryFiles> {
+        let Self { origin, files, mut batches, failure, reason } = self;
+        let (path, is_new, parent_name) =
+            (origin.path.clone(), files.is_none(), parent.display().to_string());
+        let changes: Vec<_> = batches.iter().map(|batch| batch.changes.clone()).collect();
+        let result = run_disk_operation(move || {
+            let mut files = files.map_or_else(|| RecoveryFiles::create(&parent, &origin), Ok)?;
+            changes.iter().try_for_each(|changes| files.save_changes(changes))?;
+            Ok(files)
+        })
+        .await;
+        match &result {
+            Ok(files) if is_new => tracing::error!(
+                "cannot commit {path}: {reason}; unsaved data is in {}",
+                files.get_directory().display()
+            ),
+            Ok(_) => {}
+            Err(error) => tracing::error!(
+                "cannot commit {path}: {reason}; cannot keep the unsaved data in {parent_name}: {error}"
+            ),
+        }
+        batches.iter_mut().for_each(|batch| batch.report_outcome(Err(failure)));
+        result.ok()
+    }
+}
+
+async fn acquire_write_lease(session: &Arc<Session>) -> Result<Arc<Lease>> {
+    let file = session.inspect_state(|state| state.file.clone());
+    let deadline = Instant::now() + WRITE_LEASE_TIMEOUT;
+    let lease = file.wait_for_lease(LeaseMode::Exclusive, Some(deadline)).await?;
+    session.observe_status(lease.get_status()).await?;
+    session.write_back.directories.check_writable(&file, lease.get_status()).await?;
+    Ok(Arc::new(lease))
+}
+
+impl Job {
+    /// The task keeps `session` alive.
+    pub(super) fn spawn_task(self, session: Arc<Session>) {
+        tokio::spawn(async move {
+            let write_back = session.write_back.clone();
+            let event = match self {
+                Self::Sleep => {
+                    sleep(TICK_INTERVAL).await;
+                    Event::Tick
+                }
+                Self::WaitForResume(pause) => {
+                    _ = pause.await;
+                    Event::Resumed
+                }
+                Self::AcquireLease => {
+                    Event::LeaseAcquired(Box::pin(acquire_write_lease(&session)).await)
+                }
+                Self::Compare(handle, comparison, current) => {
+                    // The exclusive lease makes the newest known version the latest.
+                    let is_unchanged =
+                        match session.inspect_state(|state| state.file.get_newest_view()) {
+                            Some(view) if view.get_status().version >= current.version => {
+                                Box::pin(comparison.is_unchanged(&view)).await
+                            }
+                            _ => false,
+                        };
+                    Event::Compared { handle, current, is_unchanged }
+                }
+                Self::Commit(mut attempt) => {
+                    let result = Box::pin(attempt.commit_batch(&write_back.directories)).await;
+                    Event::Committed(attempt, result)
+                }
+                Self::Spill(original) => {
+                    let changes = original.clone();
+                    let spill = move || match changes.get_spill_file() {
+                        Some(file) => changes.spill_data(file.clone()),
+                        None => changes.spill_data(Arc::new(write_back.create_spill_file()?)),
+                    };
+                    Event::Spilled { original, result: run_disk_operation(spill).await }
+                }
+                Self::Save(save) => {
+                    Event::Saved(save.write_files(write_back.recovery_directory.clone()).await)
+                }
+                Self::InvalidatePages(inode) => return session.invalidate_inodes([inode]).await,
+            };
+            session.send_event(event);
+        });
+    }
+}

@@ -1,0 +1,166 @@
+//! Serves reads into the page cache, and sends the notifications that `pages` calls for.
+//!
+//! The kernel's size of an inode must match the version of its pages. The mount can raise it. The
+//! kernel lowers it at a reply with attributes or at a short read, but only if no notification came
+//! while that request was in flight.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{Errno, FileHandle, INodeNo};
+use futures::FutureExt;
+use tokio::time::{Instant, sleep, timeout};
+use truckee_client::{ContentId, VersionView};
+
+use super::Session;
+use super::event::Event;
+use super::pages::{PageVerdict, SizeRequest};
+use crate::errno::Result;
+use crate::kernel::ThreadId;
+use crate::prefetch::Prefetcher;
+
+/// How often the first page is read while its version is replaced before the read returns.
+const MAX_FIRST_READ_COUNT: usize = 4;
+/// How long an invalidation of the attributes waits for short reads.
+const MAX_SHORT_READ_WAIT: Duration = Duration::from_secs(5);
+const SHORT_READ_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The kernel raises the size at once, but may then wait for the very read that is being served.
+const EXTENSION_TIMEOUT: Duration = Duration::from_millis(50);
+
+impl Session {
+    /// Reads `bytes` into the page cache of the inode of `handle`, and returns them with the
+    /// contents that they come from. The kernel's size is at least `min_size`.
+    pub(crate) async fn read_pages(
+        self: &Arc<Self>,
+        (handle, caller): (FileHandle, ThreadId),
+        reader: &Prefetcher,
+        bytes: Range<u64>,
+        min_size: u64,
+    ) -> Result<(ContentId, Bytes)> {
+        let offset = bytes.start;
+        let read = self
+            .send_request(|reply| Event::BeginPageRead { handle, caller, offset, reply })
+            .await?;
+        let cached_size = self.inspect_state(|state| state.get_page_cache_size(read.inode));
+        let _short_read = (cached_size < Some(bytes.end)).then(|| self.short_reads.clone());
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            let old_source = self.send_request(|reply| Event::FindPageSource(read, reply)).await;
+            if let Some((content_id, reader)) = old_source {
+                return Ok((content_id, reader.read_range(bytes).await?.1));
+            }
+            let (view, data, _) = self.read_range(reader, bytes.clone()).await?;
+            let (status, may_retry) = (view.get_status(), attempt_count < MAX_FIRST_READ_COUNT);
+            let finish =
+                |reply| Event::FinishPageRead { read, view: view.clone(), may_retry, reply };
+            match self.send_request(finish).await {
+                PageVerdict::Retry => continue,
+                PageVerdict::ServeAndFixSize if min_size < status.size => {
+                    let last_byte = view.read(status.size - 1, 1).await?[0];
+                    let extension =
+                        self.write_back.kernel.extend_size(read.inode, status.size, last_byte);
+                    timeout(EXTENSION_TIMEOUT, extension)
+                        .await
+                        .unwrap_or(Ok(()))
+                        .map_err(Errno::from)?;
+                }
+                PageVerdict::Serve | PageVerdict::ServeAndFixSize => {}
+            }
+            if read.can_write {
+                self.send_event(Event::Read {
+                    handle,
+                    bytes,
+                    view: view.clone(),
+                    is_explicit: false,
+                });
+            }
+            return Ok((status.content_id, data));
+        }
+    }
+
+    pub(crate) fn has_pages(&self, inode: INodeNo) -> bool {
+        self.inspect_state(|state| state.pages.contains_key(&inode))
+    }
+
+    /// Makes the kernel write back and drop the pages of `inodes`.
+    pub(super) async fn invalidate_inodes(&self, inodes: impl IntoIterator<Item = INodeNo>) {
+        for inode in inodes {
+            if let Err(error) = self.write_back.kernel.invalidate_pages(inode).await {
+                tracing::debug!("cannot invalidate inode {inode}: {error}");
+            }
+        }
+    }
+
+    /// Moves the pages of each inode to the version of `view`, if that has only grown the file.
+    pub(super) async fn extend_pages(self: &Arc<Self>, view: &VersionView) {
+        for (inode, old) in self.inspect_state(|state| state.list_shorter_pages(view.get_status()))
+        {
+            let (size, old_contents) = (old.get_status().size, old.get_status().content_id);
+            if old.has_same_range(view, 0..size).await.unwrap_or(false) {
+                self.send_event(Event::ExtendPages { inode, old_contents, view: view.clone() });
+            }
+        }
+    }
+
+    /// Serves a lookup that has found `inode` with `size`. Returns whether it must get a new inode.
+    pub(crate) fn detach_stale_inode(self: &Arc<Self>, inode: INodeNo, size: u64) -> bool {
+        let reply = self.send_request(|reply| Event::LookUp(inode, size, reply));
+        tokio::task::unconstrained(reply).now_or_never().expect("the event is never deferred")
+    }
+
+    /// Prepares the reply to `request`. If other threads still read pages of another version, the
+    /// kernel passes the reply on without adopting it.
+    pub(crate) async fn prepare_size_reply(self: &Arc<Self>, request: SizeRequest) -> Result<()> {
+        let (SizeRequest { inode, size, is_seek, .. }, kernel) = (request, &self.write_back.kernel);
+        for (stale_inode, old_size) in
+            self.send_request(|reply| Event::ReportSize(request, reply)).await
+        {
+            let file = self.inspect_state(|state| state.file.clone());
+            if old_size < size
+                && let Some(last_byte) = file.read(size - 1, 1).await?.data.first()
+            {
+                kernel.extend_size(stale_inode, size, *last_byte).await.map_err(Errno::from)?;
+            }
+            self.invalidate_inodes([stale_inode]).await;
+        }
+        if !is_seek && self.inspect_state(|state| state.keeps_other_version(inode, size)) {
+            self.wait_for_short_reads().await;
+            kernel.invalidate_attributes(inode).map_err(Errno::from)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn wait_for_short_reads(&self) {
+        let deadline = Instant::now() + MAX_SHORT_READ_WAIT;
+        // A second idle poll covers a reply that is being sent, and a request that is being read.
+        let mut idle_count = 0;
+        loop {
+            idle_count = if Arc::strong_count(&self.short_reads) > 1 { 0 } else { idle_count + 1 };
+            if idle_count == 2 || Instant::now() >= deadline {
+                return;
+            }
+            sleep(SHORT_READ_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Keeps the repetition of a failed first read from counting as a new mapping.
+    pub(crate) fn forget_page_read(self: &Arc<Self>, handle: FileHandle) {
+        self.send_event(Event::FailPageRead(handle));
+    }
+
+    /// Drops the stale pages of `inode`, which has just been opened, unless it has only readers.
+    pub(crate) async fn refresh_pages(self: &Arc<Self>, inode: INodeNo) {
+        let inodes = self.send_request(|reply| Event::TakeStalePages(Some(inode), reply)).await;
+        self.invalidate_inodes(inodes).await;
+    }
+
+    /// Makes the mappings of writers and lock holders show the newest version, and lets them write.
+    pub(super) async fn refresh_mappings(self: &Arc<Self>) {
+        let inodes = self.send_request(|reply| Event::TakeStalePages(None, reply)).await;
+        self.invalidate_inodes(inodes.clone()).await;
+        self.send_event(Event::MappingsRefreshed(inodes));
+    }
+}
