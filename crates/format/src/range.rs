@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Blob, Encoding, Hash, SEGMENT_LIMIT, SegmentRange, StagingId, Version, compute_changes,
-    fold_tree,
+    Blob, Encoding, Hash, SEGMENT_LIMIT, SegmentRange, ShareIndex, StagingId, Version,
+    compute_changes, compute_segment_hashes, fold_tree,
 };
 
 /// One share's records of consecutive segments.
@@ -64,5 +64,30 @@ impl RangeData {
         self.leaves.len() as u64 == range.count_segments()
             && fold_tree(&compute_changes(range.start, &self.leaves), &self.siblings)
                 == Some(*tree_root)
+    }
+
+    /// Returns the segment hashes that the records of the share `index` yield, with the holes of
+    /// `leaves`. Returns `None` if the leaves or the records have the wrong length for `range`.
+    pub fn compute_leaves(
+        &self,
+        encoding: &Encoding,
+        index: ShareIndex,
+        range: SegmentRange,
+    ) -> Option<Vec<Hash>> {
+        if self.leaves.len() as u64 != range.count_segments() {
+            return None;
+        }
+        let (mut computed, mut remaining) =
+            (Vec::with_capacity(self.leaves.len()), &self.records[..]);
+        for run in self.leaves.chunk_by(|first, second| first.is_hole() == second.is_hole()) {
+            if run[0].is_hole() {
+                computed.extend(run);
+            } else {
+                let records = remaining.split_off(..run.len() * encoding.record_bytes())?;
+                let first_segment = range.start + computed.len() as u64;
+                computed.extend(compute_segment_hashes(encoding, index, first_segment, records));
+            }
+        }
+        remaining.is_empty().then_some(computed)
     }
 }

@@ -57,6 +57,8 @@ pub enum Milestone {
     Read,
     /// A read had to wait for a fast proposal.
     BlockedRead,
+    /// An audit showed a holder to be false.
+    FalseHolder,
     /// Servers certified a root.
     CertifiedRoot,
     /// A read returned a certified root.

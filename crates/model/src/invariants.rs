@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use truckee_format::SignedRoot;
-use truckee_protocol::machine::reader::ReadGoal;
 use truckee_protocol::{FileRequest, HeadRequest, Reply, get_root_version};
 
 use crate::drivers::reader::{ClientKnowledge, ReaderDriver};
@@ -12,6 +11,7 @@ use crate::fetches::holds_version;
 use crate::hashed::Message;
 use crate::liars::{EMPTY_LIE, Lie};
 use crate::model::Model;
+use crate::ranges::ReadScope;
 use crate::records::{PlacementId, get_placement_id, is_deletion};
 use crate::state::{History, State, Visibility};
 use crate::transition::Effects;
@@ -51,13 +51,20 @@ impl History {
         &self,
         root: Option<&Arc<SignedRoot>>,
         required: Visibility,
-        goal: ReadGoal,
+        scope: ReadScope,
     ) -> Option<Property> {
-        let get_size = |root: &Arc<SignedRoot>| (root.size, root.deleted);
-        let has_required_size = goal == ReadGoal::Bytes
-            && root.map(get_size) == self.find_root(required.version).map(get_size);
-        (get_root_version(root) < required.version && !has_required_size)
-            .then_some(required.property)
+        let (version, get_size) =
+            (get_root_version(root), |root: &Arc<SignedRoot>| (root.size, root.deleted));
+        let mut missed_roots = self
+            .roots
+            .iter()
+            .filter(|missed| version < missed.version && missed.version <= required.version);
+        let is_stale = (scope == ReadScope::Version && version < required.version)
+            || missed_roots.any(|missed| {
+                scope.is_affected_by(missed.write_id)
+                    || root.map(get_size) != Some(get_size(missed))
+            });
+        is_stale.then_some(required.property)
     }
 
     fn check_roots(&self) -> Option<Property> {
@@ -164,16 +171,19 @@ impl Model {
             ));
         }
         answers.sort_by_key(|(evidence, ..)| *evidence);
-        let (mut reader, mut context) = (ReaderDriver::new(1, None), Context::new(self));
-        reader.handle_input(&Input::Placement(id), &mut context);
-        reader.handle_input(&Input::StartRead(state.visibility, client), &mut context);
-        for (_, server, response) in answers {
-            context.sender = Some(self.servers[server].index);
-            reader.handle_input(&Input::Response(Channel::Main, response), &mut context);
-        }
-        context.outputs.iter().any(|output| {
-            matches!(output, Output::CheckRead { root, required, goal }
-                if history.check_read(root.as_ref(), *required, *goal).is_some())
+        [ReadScope::Version].into_iter().chain(ReadScope::BYTE_SCOPES).any(|scope| {
+            let (mut reader, mut context) = (ReaderDriver::from_scope(scope), Context::new(self));
+            reader.handle_input(&Input::Placement(id), &mut context);
+            reader.handle_input(&Input::StartRead(state.visibility, client.clone()), &mut context);
+            for (_, server, response) in &answers {
+                context.sender = Some(self.servers[*server].index);
+                reader
+                    .handle_input(&Input::Response(Channel::Main, response.clone()), &mut context);
+            }
+            context.outputs.iter().any(|output| {
+                matches!(output, Output::CheckRead { root, required, scope }
+                    if history.check_read(root.as_ref(), *required, *scope).is_some())
+            })
         })
     }
 

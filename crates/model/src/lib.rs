@@ -27,6 +27,7 @@ mod model;
 mod mutation;
 mod progress;
 mod random;
+mod ranges;
 mod records;
 mod run;
 mod scenario;

@@ -105,6 +105,14 @@ pub enum Mutation {
     NoCertifiedWriteBack,
     /// A reader ignores proposals, and returns the highest root.
     ReaderIgnoresProposals,
+    /// A read of a range ignores a proposal that leaves the range's first segment unchanged.
+    ReadChecksOnlyFirstSegment,
+    /// A read of a range ignores a proposal that changes the file's size outside it.
+    ReadIgnoresSizeChange,
+    /// A holder that refuses an audit, or does not answer it, counts as a false holder.
+    RefusalProvesLie,
+    /// A holder that serves invalid blocks still counts as a holder for readers and recoveries.
+    InvalidBlocksProveNothing,
     /// A client's reads also ignore a proposal with which its writer repeats another's body.
     OwnReadsIgnoreRepeatedBody,
     /// A takeover decides a fast body at W acceptances, as if its ballot chose the rules.

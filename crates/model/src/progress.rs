@@ -1,7 +1,8 @@
 //! Checks that the file is usable once faults stop: moves finish, a read returns, and a write commits.
 //!
 //! All clients and managers die, the scenario's silent servers stay silent, and every other message
-//! arrives before any timeout. Liars grant votes, report nothing and supply no blocks.
+//! arrives before any timeout. Liars grant votes and supply no blocks. They report nothing, unless the
+//! scenario has false holders.
 
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use crate::drivers::Process;
 use crate::drivers::reader::ReaderDriver;
 use crate::drivers::recovery::RecoveryDriver;
 use crate::drivers::writer::WriterDriver;
+use crate::liars::Lie;
 use crate::records::PlacementId;
 use crate::run::Run;
 use crate::state::Task;
@@ -131,6 +133,14 @@ impl Run<'_> {
 
 /// The fair schedule.
 impl Run<'_> {
+    fn build_final_lie(&self) -> Lie {
+        let claims = self.state.history.list_requests().filter(|(_, request)| {
+            self.model.scenario.has_false_holders
+                && matches!(request, FileRequest::Propose { .. } | FileRequest::Confirm(_))
+        });
+        [claims.last().map(|(position, _)| position), None, None]
+    }
+
     /// Delivers the requests of a task, and lets its shortest timer expire whenever it only waits.
     fn run_task(&mut self, task: usize) -> Result<(), Property> {
         let mut steps = Vec::new();
@@ -141,10 +151,11 @@ impl Run<'_> {
             for step in steps.drain(..) {
                 let current = &self.state.tasks[task];
                 has_advanced |= match step {
-                    TaskStep::Exchange { channel, server, lie, .. } if current.fetch.is_none() => {
+                    TaskStep::Exchange { channel, server, .. } if current.fetch.is_none() => {
                         let index = self.model.servers[server].index.as_usize();
                         let link = current.get_round(channel).links.get(index);
                         let is_poll = link.is_some_and(|link| link.response_count > 1);
+                        let lie = self.build_final_lie();
                         let step =
                             TaskStep::Exchange { channel, server, lie, delivers_refusal: true };
                         self.try_step(Step::Task(task, step))? && !is_poll

@@ -62,6 +62,9 @@ pub struct Scenario {
     pub quorums: Option<(u8, u8)>,
     /// The servers that lie. The targets of `moves` are numbered from N.
     pub liars: Vec<usize>,
+    /// Whether liars serve invalid blocks in every audit. Once faults stop, they then claim the last
+    /// proposal or confirmation, instead of reporting nothing.
+    pub has_false_holders: bool,
     /// The number of writes and of ballots for each writer.
     pub writers: Vec<(u8, u8)>,
     /// The kind of their bodies.

@@ -158,8 +158,8 @@ impl Transition<'_> {
                 (task.server, task.rounds, task.timers, task.fetch) = Default::default()
             }
             Output::Publish(request) => _ = self.record_request(request),
-            Output::CheckRead { root, required, goal } => {
-                let violation = self.state.history.check_read(root.as_ref(), *required, *goal);
+            Output::CheckRead { root, required, scope } => {
+                let violation = self.state.history.check_read(root.as_ref(), *required, *scope);
                 self.effects.violation = self.effects.violation.or(violation);
             }
             Output::MarkVisible(visibility) => {

@@ -34,6 +34,8 @@ fn exhaustive_search_catches_mutations() {
         ("classic-rollback", Mutation::RolledBackShareCounts),
         ("write-2-of-8", Mutation::SmallerFastQuorum),
         ("write-2-of-8", Mutation::SmallerFastReadQuorum),
+        ("read", Mutation::ReadChecksOnlyFirstSegment),
+        ("read", Mutation::RefusalProvesLie),
         ("forged-recovery", Mutation::RecoveryIgnoresOrigin),
         ("own-read", Mutation::OwnReadsIgnoreRepeatedBody),
     ] {

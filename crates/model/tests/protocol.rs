@@ -33,11 +33,13 @@ fn check_randomly(name: &str, seed_count: u64, expected_milestones: &[Milestone]
     assert_reached(name, coverage, expected_milestones);
 }
 
-/// Returns the milestones that need no restart, except `excluded`.
+/// Returns the milestones that need no restart and no false holder, except `excluded`.
 fn list_milestones_except(excluded: &[Milestone]) -> Vec<Milestone> {
     let milestones = Milestone::value_variants().iter().copied();
     milestones
-        .filter(|milestone| !milestone.needs_restart() && !excluded.contains(milestone))
+        .filter(|milestone| {
+            !milestone.needs_restart() && *milestone != FalseHolder && !excluded.contains(milestone)
+        })
         .collect()
 }
 
@@ -136,6 +138,11 @@ fn restarts_on_old_disks_are_safe_with_races_and_moves() {
 #[test]
 fn dead_writer_blocks_nothing_with_two_racks_down_and_a_silent_server() {
     check_randomly("dead-writers", 4000, &[ReadNeededRecovery, Recovery, FinishedMove, FinalWrite]);
+}
+
+#[test]
+fn false_holders_block_nothing_with_two_racks_down() {
+    check_randomly("false-holders", 2000, &[FalseHolder, ReadNeededRecovery, FinalWrite]);
 }
 
 #[test]

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use truckee_format::{Encoding, ProposalBody, ShareIndex, SignedProposal, Version};
 
 use crate::{
-    AcceptorReport, Epoch, FastVotes, Placement, Quorums, Rank, ShareSet, get_root_version,
+    AcceptorReport, Epoch, FalseHolders, FastVotes, Placement, Quorums, Rank, ShareSet,
+    get_root_version,
 };
 
 /// The authenticated reports of one epoch's members, read as evidence about one version.
@@ -82,7 +83,8 @@ impl<'a> Evidence<'a> {
     }
 
     /// Returns whether `body` was not decided under the ballot `rank` when the reports were requested.
-    /// `false_holders` claim the body, and have returned invalid blocks for it.
+    /// `false_holders` claim the body, and have returned invalid blocks for it. They count as
+    /// non-holders, and their confirmations are void.
     pub fn is_excluded(self, body: &ProposalBody, rank: Rank, false_holders: ShareSet) -> bool {
         // Once a body is decided, every higher ballot repeats it.
         let signed = self.list_signed_proposals().map(|other| (Rank::from(&other.ballot), other));
@@ -112,7 +114,7 @@ impl<'a> Evidence<'a> {
         }
         // Only R reports are certain to include an honest one of W confirmers.
         self.quorums.is_read_quorum(reporters)
-            && confirmers.is_empty()
+            && confirmers.difference(false_holders).is_empty()
             && non_holders.count_shares()
                 >= self.quorums.get_exclusion_threshold(&self.encoding, body.is_fast())
     }
@@ -137,10 +139,35 @@ impl<'a> Evidence<'a> {
     /// Only a fast proposal under a writer's ballot qualifies. Every other decision becomes visible
     /// only after its root is durable on W servers.
     pub fn find_pending(self) -> Option<&'a Arc<SignedProposal>> {
+        self.find_pending_without(&FalseHolders::default())
+    }
+
+    /// Like [`Self::find_pending`], and discards the claims of `false_holders`.
+    pub fn find_pending_without(
+        self,
+        false_holders: &FalseHolders,
+    ) -> Option<&'a Arc<SignedProposal>> {
         self.list_held_proposals()
             .filter(|(rank, held)| rank.origin.is_none() && held.body.is_fast())
-            .find(|(rank, held)| !self.is_excluded(&held.body, *rank, ShareSet::default()))
+            .find(|(rank, held)| {
+                !self.is_excluded(&held.body, *rank, false_holders.get_shares(&held.body))
+            })
             .map(|(_, held)| held)
+    }
+
+    /// Returns the holders of the pending `proposal` whose blocks are worth verifying. That is none if
+    /// f false holders would leave too few non-holders to exclude it.
+    pub fn select_holders_to_audit(self, proposal: &SignedProposal) -> ShareSet {
+        let rank = Some(Rank::from(&proposal.ballot));
+        let holders = self.select_shares(|report| {
+            report.holds_body(&proposal.body) && report.get_held_rank() >= rank
+        });
+        let max_non_holder_count =
+            self.reports.len() - holders.count_shares() + self.encoding.tolerated_liars();
+        if max_non_holder_count < self.quorums.get_exclusion_threshold(&self.encoding, true) {
+            return ShareSet::default();
+        }
+        self.select_holders(&proposal.body)
     }
 
     /// Returns the highest confirmation and recovery proposal of `body`, to adopt together with it.

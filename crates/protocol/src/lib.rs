@@ -8,6 +8,7 @@ mod announcement;
 mod boot_time;
 mod credential;
 mod exclusion;
+mod false_holders;
 mod fast_messages;
 mod fork;
 mod health;
@@ -38,6 +39,7 @@ pub use announcement::{
 pub use boot_time::BootTime;
 pub use credential::{Credential, CredentialError, Role, SignedCredential};
 pub use exclusion::Evidence;
+pub use false_holders::FalseHolders;
 pub use fast_messages::{HeadReply, HeadRequest, RecoveryRequest, RecoveryStep};
 pub use fork::Fork;
 pub use health::HealthReport;

@@ -6,9 +6,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use truckee_format::{Encoding, Hash, ProposalBody, ShareIndex, SignedProposal, SignedRoot};
+use truckee_format::{Encoding, ProposalBody, ShareIndex, SignedProposal, SignedRoot};
 
-use crate::{AcceptorReport, Epoch, Evidence, Placement, Quorums, ShareSet, get_root_version};
+use crate::{
+    AcceptorReport, Epoch, Evidence, FalseHolders, Placement, Quorums, ShareSet, get_root_version,
+};
 
 /// What the reports so far allow.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,8 +42,7 @@ pub struct Takeover {
     abstainers: ShareSet,
     /// The abstainers whose state is intact, and shows that they never voted in the epoch.
     non_voters: ShareSet,
-    /// For each proposal digest, the shares that claimed it and failed to prove it.
-    false_holders: BTreeMap<Hash, ShareSet>,
+    false_holders: FalseHolders,
     /// Whether only the decisions of earlier epochs matter.
     is_late_join: bool,
 }
@@ -57,7 +58,7 @@ impl Takeover {
             reports: BTreeMap::new(),
             abstainers: ShareSet::default(),
             non_voters: ShareSet::default(),
-            false_holders: BTreeMap::new(),
+            false_holders: FalseHolders::default(),
             is_late_join: false,
         }
     }
@@ -82,13 +83,13 @@ impl Takeover {
         self.is_late_join = true;
     }
 
-    /// Records that `shares` answered a request for the candidate's blocks with invalid ones.
+    /// Records that `shares` answered a request for the candidate's blocks with invalid ones, or
+    /// stated that they do not hold it.
     ///
-    /// Do not pass a share that was silent, or that answered with a root for the candidate's
-    /// version: an honest holder does both.
+    /// Do not pass a share that was silent, reported damage, or answered with a root for the
+    /// candidate's version: an honest holder does all three.
     pub fn reject_holders(&mut self, candidate: &SignedProposal, shares: ShareSet) {
-        let rejected = self.false_holders.entry(candidate.body.compute_digest()).or_default();
-        *rejected = rejected.union(shares);
+        self.false_holders.add_shares(&candidate.body, shares);
     }
 
     /// Returns the shares that have reported.
@@ -146,9 +147,7 @@ impl Takeover {
             return TakeoverStep::Wait;
         }
         let evidence = self.get_evidence();
-        let get_false_holders = |body: &ProposalBody| {
-            self.false_holders.get(&body.compute_digest()).copied().unwrap_or_default()
-        };
+        let get_false_holders = |body: &ProposalBody| self.false_holders.get_shares(body);
         let Some(candidate) = evidence.find_candidate(get_false_holders) else {
             return TakeoverStep::Proceed;
         };

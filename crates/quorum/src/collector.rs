@@ -1,10 +1,7 @@
 //! Verifies shares' answers for a range until each segment has k sound records.
 
 use bytes::Bytes;
-use truckee_format::{
-    Encoding, Hash, RangeData, SegmentRange, ShareIndex, compute_segment_hashes,
-    compute_source_hashes,
-};
+use truckee_format::{Encoding, Hash, RangeData, SegmentRange, ShareIndex, compute_source_hashes};
 use truckee_protocol::ShareSet;
 
 /// Consecutive segments and the verified records of k shares.
@@ -145,31 +142,17 @@ impl RangeCollector {
     }
 
     fn check_records(&mut self, leaves: &[Hash], index: ShareIndex, data: RangeData) {
-        let record_bytes = self.encoding.record_bytes();
-        let record_count = data.leaves.iter().filter(|leaf| !leaf.is_hole()).count();
-        if data.leaves.len() != leaves.len() || data.records.len() != record_count * record_bytes {
+        let Some(computed) = data.compute_leaves(&self.encoding, index, self.range) else {
             self.corrupt_shares.insert(index);
             return;
+        };
+        if computed != data.leaves {
+            self.corrupt_shares.insert(index);
         }
         let mut positions = vec![None; leaves.len()];
-        let (mut offset, mut position) = (0, 0);
-        for claimed in data.leaves.chunk_by(|first, second| first.is_hole() == second.is_hole()) {
-            if !claimed[0].is_hole() {
-                let records =
-                    &data.records[position * record_bytes..][..claimed.len() * record_bytes];
-                let first_segment = self.range.start + offset as u64;
-                let computed =
-                    compute_segment_hashes(&self.encoding, index, first_segment, records);
-                if computed != claimed {
-                    self.corrupt_shares.insert(index);
-                }
-                for (step, hash) in computed.iter().enumerate() {
-                    positions[offset + step] =
-                        (*hash == leaves[offset + step]).then_some(position + step);
-                }
-                position += claimed.len();
-            }
-            offset += claimed.len();
+        let records = computed.iter().enumerate().filter(|(_, hash)| !hash.is_hole());
+        for (position, (offset, hash)) in records.enumerate() {
+            positions[offset] = (*hash == leaves[offset]).then_some(position);
         }
         if positions.iter().zip(leaves).all(|(position, leaf)| position.is_some() || leaf.is_hole())
         {

@@ -57,8 +57,11 @@ impl TreeSource {
 pub struct FetchError {
     /// Each server's reason.
     pub cause: Unavailable,
-    /// The shares that returned invalid data or denied having the tree. Silent ones are not here.
+    /// The shares that returned invalid data or denied having the tree. One that was silent or
+    /// refused for another reason is not here.
     pub denying_shares: ShareSet,
+    /// Those of them that returned invalid data.
+    pub invalid_shares: ShareSet,
 }
 
 /// Returns the tree root after `changes`, if `proof` is right for the tree with `parent_root`.
@@ -96,7 +99,8 @@ impl RemoteFile {
             let hedge_delay = ranking.get_hedge_delay()
                 + if lane == Lane::Bulk { BULK_HEDGE_DELAY } else { Duration::ZERO };
             let mut unasked = ranking.shares.into_iter();
-            let [mut late, mut usable, mut denying_shares] = [ShareSet::default(); 3];
+            let [mut late, mut usable, mut denying_shares, mut invalid_shares] =
+                [ShareSet::default(); 4];
             let mut hedge_time = Instant::now() + hedge_delay;
             while missing_count > 0 {
                 let awaited_count = round.get_awaited_shares().difference(late).count_shares();
@@ -112,6 +116,7 @@ impl RemoteFile {
                             usable.insert(index);
                         } else {
                             denying_shares.insert(index);
+                            invalid_shares.insert(index);
                             round.record_failure(index, Failure::InvalidReply);
                         }
                     }
@@ -119,10 +124,7 @@ impl RemoteFile {
                         root.inspect(|root| _ = self.authenticate_root(root));
                         denying_shares.insert(index);
                     }
-                    Event::Failed(index, Failure::Refused(Refusal::Damaged)) => {
-                        denying_shares.insert(index)
-                    }
-                    // A share that has lost its state is no liar, so it must not count as a non-holder.
+                    // A damaged or wiped share may have voted, so it must not count as a non-holder.
                     Event::Failed(..) => {}
                     Event::Timer => late = round.get_awaited_shares(),
                     Event::Moved => continue 'placement,
@@ -130,7 +132,7 @@ impl RemoteFile {
                         let needed_count = usable.count_shares() + missing_count;
                         let cause =
                             round.build_error("fetching verified data", needed_count, usable);
-                        return Err(FetchError { cause, denying_shares });
+                        return Err(FetchError { cause, denying_shares, invalid_shares });
                     }
                 }
                 // Waiting for silent shares is pointless once the others have dropped this version.

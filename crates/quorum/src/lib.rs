@@ -7,6 +7,7 @@ mod collector;
 mod congestion;
 mod fetch;
 mod fork;
+mod holder_audit;
 mod latest;
 mod lookup;
 mod own_writes;

@@ -15,6 +15,7 @@ use truckee_protocol::{
 use truckee_transport::{Lane, Pool};
 
 use crate::congestion::CongestionGate;
+use crate::holder_audit::HolderAudits;
 use crate::own_writes::OwnWrites;
 use crate::ranking::SharePenalties;
 use crate::shared_round::SharedRounds;
@@ -48,6 +49,7 @@ pub(crate) struct State {
     pub(crate) confirmed_version: Version,
     pub(crate) penalties: SharePenalties,
     pub(crate) own_writes: OwnWrites,
+    pub(crate) holder_audits: Option<HolderAudits>,
     /// The last proposal whose signature was checked. Most shares report the same one.
     verified_proposal: Option<Arc<SignedProposal>>,
     /// When a read last saw another client's fast proposal.
@@ -75,6 +77,7 @@ impl RemoteFile {
                 confirmed_version: Version(0),
                 penalties: SharePenalties::new(encoding.total_shares()),
                 own_writes: OwnWrites::default(),
+                holder_audits: None,
                 verified_proposal: None,
                 last_foreign_proposal_time: None,
                 last_lookup: None,

@@ -143,6 +143,9 @@ impl RemoteFile {
                             None => round.send_request(index, request),
                         }
                     }
+                    ReaderAction::AuditHolders(proposal, holders) => {
+                        self.start_holder_audits(epoch, machine.get_head(), &proposal, holders)
+                    }
                     ReaderAction::SetTimer(name) => {
                         timer = Some((name, Instant::now() + name.get_duration(hedge_delay, 0)));
                     }
@@ -197,6 +200,9 @@ impl RemoteFile {
                 }
                 Event::Moved => return Ok(None),
             };
+            if let Some((proposal, shares)) = self.get_false_holders(epoch) {
+                machine.handle_event(ReaderEvent::FalseHolders(proposal, shares), &mut actions);
+            }
             machine.handle_event(event, &mut actions);
         };
         for index in machine.get_late_shares().iter() {

@@ -100,6 +100,9 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
         SmallerFastQuorum | SmallerFastReadQuorum | ReaderIgnoresProposals => {
             add_creator(2, add_fast_bodies(build_grid(3, 10, 2)))
         }
+        ReadChecksOnlyFirstSegment | ReadIgnoresSizeChange => add_creator(4, fast),
+        RefusalProvesLie => Scenario { read_count: 8, ..add_creator(4, fast) },
+        InvalidBlocksProveNothing => random::build_false_holder_scenario(0),
         AcceptancesAcrossBallots | BallotChoosesRules => add_race(fast),
         AdoptionCountsAsAcceptance => {
             add_move(&[0, 1], add_creator_and_rival(add_fast_bodies(majority)))

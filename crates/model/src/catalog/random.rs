@@ -12,7 +12,7 @@ use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 pub type ScenarioBuilder = fn(u64) -> Scenario;
 
 /// The named families of random scenarios.
-pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 10] = [
+pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 11] = [
     ("small-grids", build_small_scenario),
     ("4-racks", |seed| build_default_scenario(4, seed)),
     ("5-racks", |seed| build_default_scenario(5, seed)),
@@ -22,6 +22,7 @@ pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 10] = [
     ("witnessed-old-disks", build_witnessed_scenario),
     ("restarts", build_restart_scenario),
     ("dead-writers", build_dead_writer_scenario),
+    ("false-holders", build_false_holder_scenario),
     ("drains", build_drain_scenario),
 ];
 
@@ -179,6 +180,24 @@ fn build_dead_writer_scenario(seed: u64) -> Scenario {
         moves: Vec::from_iter(generator.random_bool(0.5).then(|| build_move(1, moved_indexes))),
         max_step_count: Some(generator.random_range(2..150)),
         silent_servers: draw_servers(&mut generator, 10, 3),
+        expected_availability: Some(Availability::Writable),
+        ..build_grid(3, 10, 2)
+    }
+}
+
+/// Writers die at any step on ten racks. The file must then be writable with two racks down, although
+/// two liars claim the last proposal and serve invalid blocks for it.
+pub(super) fn build_false_holder_scenario(seed: u64) -> Scenario {
+    let mut generator = Xoshiro256PlusPlus::seed_from_u64(!seed);
+    Scenario {
+        has_false_holders: true,
+        writers: vec![(3, 2); generator.random_range(1..=2)],
+        bodies: Bodies::Fast,
+        has_creator: true,
+        read_count: 6,
+        recovery_count: generator.random_range(0..=1) * 3,
+        max_step_count: Some(generator.random_range(2..200)),
+        silent_servers: draw_servers(&mut generator, 8, 2),
         expected_availability: Some(Availability::Writable),
         ..build_grid(3, 10, 2)
     }

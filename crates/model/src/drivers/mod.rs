@@ -16,7 +16,6 @@ use std::sync::Arc;
 
 use truckee_format::{ShareIndex, SignedProposal, SignedRoot, Version, WriteId};
 use truckee_protocol::machine::Timer;
-use truckee_protocol::machine::reader::ReadGoal;
 use truckee_protocol::machine::share::MemoryShare;
 use truckee_protocol::{AcceptorReport, Epoch, FileRequest, Placement, Response, ShareSet};
 
@@ -27,9 +26,10 @@ use self::repair::RepairDriver;
 use self::writer::WriterDriver;
 use crate::hashed::{Hashed, Message};
 use crate::model::Model;
+use crate::ranges::ReadScope;
 use crate::records::{PlacementId, get_placement_id};
 use crate::state::Visibility;
-use crate::{Milestone, Property};
+use crate::{Milestone, Mutation, Property};
 
 /// One of the two rounds that a process can run at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -103,7 +103,7 @@ pub(crate) enum Output {
     CheckRead {
         root: Option<Arc<SignedRoot>>,
         required: Visibility,
-        goal: ReadGoal,
+        scope: ReadScope,
     },
     MarkVisible(Visibility),
     RejectWrite(WriteId),
@@ -130,6 +130,22 @@ impl<'a> Context<'a> {
     fn get_live_shares(&self, placement: &Placement) -> ShareSet {
         let is_live = |server: usize| self.lost_servers & 1 << server == 0;
         self.model.select_members(get_placement_id(placement), is_live)
+    }
+
+    /// Returns those of the `holders` in the placement `id` that an audit shows to be false.
+    fn audit_holders(&mut self, id: PlacementId, holders: ShareSet) -> ShareSet {
+        let model = self.model;
+        let false_holders =
+            holders.intersection(model.select_members(
+                id,
+                |server| match model.scenario.mutation {
+                    Some(Mutation::RefusalProvesLie) => true,
+                    Some(Mutation::InvalidBlocksProveNothing) => false,
+                    _ => model.scenario.has_false_holders && model.servers[server].is_liar,
+                },
+            ));
+        self.mark_milestone(Milestone::FalseHolder, !false_holders.is_empty());
+        false_holders
     }
 
     fn start_round(&mut self, channel: Channel, placement: &Placement) {

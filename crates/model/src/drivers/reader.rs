@@ -13,6 +13,7 @@ use truckee_protocol::{
 
 use super::write_back::WriteBackDriver;
 use super::{Channel, Context, Input, Output};
+use crate::ranges::ReadScope;
 use crate::records::{PlacementId, replace_quorums};
 use crate::state::Visibility;
 use crate::{Milestone, Mutation, Property};
@@ -41,6 +42,16 @@ pub(crate) struct ReaderDriver {
     phase: Phase,
 }
 
+/// Every third read needs only the file's size and a range.
+fn get_scope(remaining_read_count: u8) -> ReadScope {
+    let scopes = ReadScope::BYTE_SCOPES;
+    if remaining_read_count.is_multiple_of(3) {
+        scopes[usize::from(remaining_read_count / 3 - 1) % scopes.len()]
+    } else {
+        ReadScope::Version
+    }
+}
+
 impl ReaderDriver {
     pub(crate) fn new(read_count: u8, writer: Option<usize>) -> Box<Self> {
         Box::new(Self {
@@ -59,13 +70,10 @@ impl ReaderDriver {
         (!matches!(self.phase, Phase::Idle)).then_some(self.placement)
     }
 
-    /// Every third read needs only the file's size.
-    fn get_goal(&self) -> ReadGoal {
-        if self.remaining_read_count.is_multiple_of(3) {
-            ReadGoal::Bytes
-        } else {
-            ReadGoal::Version
-        }
+    /// Creates a reader whose first read has `scope`.
+    pub(crate) fn from_scope(scope: ReadScope) -> Box<Self> {
+        let read_count = (1..).find(|read_count| get_scope(*read_count) == scope);
+        Self::new(read_count.expect("the reads cycle through all scopes"), None)
     }
 
     pub(crate) fn handle_input(&mut self, input: &Input, context: &mut Context) {
@@ -126,14 +134,21 @@ impl ReaderDriver {
         }
         context.start_round(Channel::Main, &placement);
         let hedge_count = placement.members.len().div_ceil(placement.quorums.read.into());
+        let (goal, mut range) = match get_scope(self.remaining_read_count) {
+            ReadScope::Version => (ReadGoal::Version, None),
+            ReadScope::Bytes(range) => (ReadGoal::Bytes, range),
+        };
+        if context.model.has_mutation(Mutation::ReadChecksOnlyFirstSegment) {
+            range.iter_mut().for_each(|range| range.end = range.start + 1);
+        }
         let machine = Reader::new(ReadPlan {
             share_order: placement.encoding.list_share_indexes().collect(),
             placement,
             known_root: knowledge.known_root.clone(),
             own_proposal: knowledge.own_proposal.clone(),
             is_active_writer: false,
-            range: None,
-            goal: self.get_goal(),
+            range,
+            goal,
         });
         self.phase = Phase::Surveying { machine, required, knowledge };
         let expiries = std::iter::repeat_n(ReaderEvent::Timer(Timer::Hedge), hedge_count);
@@ -145,25 +160,34 @@ impl ReaderDriver {
         events: impl IntoIterator<Item = ReaderEvent>,
         context: &mut Context,
     ) {
-        let goal = self.get_goal();
+        let scope = get_scope(self.remaining_read_count);
         let Phase::Surveying { machine, required, .. } = &mut self.phase else { return };
         let (mut actions, mut asked_shares, required) =
             (Vec::new(), ShareSet::default(), *required);
         events.into_iter().for_each(|event| machine.handle_event(event, &mut actions));
         context.mark_milestone(Milestone::BlockedRead, machine.get_pending_version().is_some());
-        for action in actions {
-            match mutate_action(action, context.model.scenario.mutation) {
+        while !actions.is_empty() {
+            match mutate_action(actions.remove(0), context.model.scenario.mutation) {
+                ReaderAction::AuditHolders(proposal, holders) => {
+                    let shares = context.audit_holders(self.placement, holders);
+                    if !shares.is_empty() {
+                        machine.handle_event(
+                            ReaderEvent::FalseHolders(proposal, shares),
+                            &mut actions,
+                        );
+                    }
+                }
                 ReaderAction::Ask { index, .. } => asked_shares.insert(index),
                 ReaderAction::SetTimer(Timer::Hedge) => {}
                 ReaderAction::SetTimer(timer) => context.outputs.push(Output::SetTimer(timer)),
                 ReaderAction::Return(root) => {
                     context
                         .mark_visible(get_root_version(root.as_ref()), Property::Linearizability);
-                    context.outputs.push(Output::CheckRead { root, required, goal });
+                    context.outputs.push(Output::CheckRead { root, required, scope });
                     return self.finish_read(context);
                 }
                 ReaderAction::WriteBack { root, holders } => {
-                    let check = Output::CheckRead { root: Some(root.clone()), required, goal };
+                    let check = Output::CheckRead { root: Some(root.clone()), required, scope };
                     context.outputs.extend([check, Output::CancelRequests]);
                     return self.start_write_back(root, holders, context);
                 }
@@ -203,7 +227,12 @@ fn convert_response(response: &Response, context: &Context) -> ReaderEvent {
     if context.model.has_mutation(Mutation::ReaderIgnoresProposals) {
         (report.accepted, report.fast_votes) = (None, FastVotes::default());
     }
-    let answer = HeadAnswer { version, is_root_durable, report, has_data: false };
+    if context.model.has_mutation(Mutation::ReadIgnoresSizeChange)
+        && let Some((held, root)) = report.accepted.as_mut().zip(report.latest_root.as_ref())
+    {
+        Arc::make_mut(held).content.body.size = root.size;
+    }
+    let answer = HeadAnswer { version, is_root_durable, report, has_data: true };
     ReaderEvent::Answer(context.get_sender(), Box::new(answer))
 }
 

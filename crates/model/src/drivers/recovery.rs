@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use truckee_format::{Hash, RootProof, ShareIndex, SignedRoot};
+use truckee_format::{Hash, RootProof, ShareIndex, SignedProposal, SignedRoot};
 use truckee_protocol::machine::recovery::{RecoveryAction, RecoveryEvent, RecoveryMachine};
-use truckee_protocol::{FileRequest, MembershipState, Refusal, Reply, Response, SyncState};
+use truckee_protocol::{
+    FileRequest, MembershipState, Refusal, Reply, Response, ShareSet, SyncState,
+};
 
 use super::{Context, Input, Output};
 use crate::Milestone;
@@ -24,11 +26,18 @@ pub(crate) struct RecoveryDriver {
     pub(crate) is_lying: bool,
     remaining_attempt_count: u8,
     attempt: Option<Attempt>,
+    /// What the audit after the last attempt has found.
+    false_holders: Option<(PlacementId, Arc<SignedProposal>, ShareSet)>,
 }
 
 impl RecoveryDriver {
     pub(crate) fn new(attempt_count: u8, is_lying: bool) -> Box<Self> {
-        Box::new(Self { is_lying, remaining_attempt_count: attempt_count, attempt: None })
+        Box::new(Self {
+            is_lying,
+            remaining_attempt_count: attempt_count,
+            attempt: None,
+            false_holders: None,
+        })
     }
 
     pub(crate) fn can_start(&self) -> bool {
@@ -44,6 +53,12 @@ impl RecoveryDriver {
                 // A forced attempt does all that any other does.
                 let mut machine =
                     RecoveryMachine::start(signed.clone(), parent.clone(), true, &mut actions);
+                if let Some((id, proposal, shares)) = self.false_holders.clone()
+                    && id == *placement
+                {
+                    machine
+                        .handle_event(RecoveryEvent::FalseHolders(proposal, shares), &mut actions);
+                }
                 if let Some(report) = forged_report {
                     for index in signed.get_all_shares().iter() {
                         machine.handle_event(
@@ -71,6 +86,10 @@ impl RecoveryDriver {
             let id = attempt.placement;
             match actions.remove(0) {
                 RecoveryAction::Inspect => context.broadcast_request(id, FileRequest::Inspect),
+                RecoveryAction::AuditHolders(proposal, holders) => {
+                    let shares = context.audit_holders(id, holders);
+                    self.false_holders = (!shares.is_empty()).then_some((id, proposal, shares));
+                }
                 RecoveryAction::RequestVotes(request) => {
                     attempt.vote_count = 0;
                     context.broadcast_request(id, FileRequest::Recover(request));

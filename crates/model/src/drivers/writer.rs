@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use truckee_format::{Payload, SignedProposal, SignedRoot, StagingId, WriteId};
+use truckee_format::{Hash, Payload, SignedProposal, SignedRoot, StagingId, WriteId};
 use truckee_protocol::machine::writer::{
     Action, Event, Job, LeasePolicy, Outcome, RecordSource, Write, WriterMachine,
 };
@@ -156,7 +156,7 @@ impl WriterDriver {
                 Event::Promised { index, report: Box::new(report), has_space }
             }
             Ok(Reply::Accepted { has_space, .. }) => {
-                Event::Accepted { index, tree_root: None, has_space }
+                Event::Accepted { index, tree_root: Some(Hash::HOLE), has_space }
             }
             Ok(_) => Event::Confirmed(index),
             Err(refusal) => {
@@ -255,7 +255,7 @@ impl WriterDriver {
                 Fetch::Blocks { source: self.client.placement, proposal, holders }
             }
             Job::FetchRoot(version) => Fetch::Root(version),
-            Job::FetchTreeRoot => unreachable!("the model's bodies change no tree node"),
+            Job::FetchTreeRoot => unreachable!("every acceptance proves the tree root"),
         };
         context.outputs.push(Output::StartFetch(Hashed::new(fetch)));
         None

@@ -7,6 +7,7 @@ use truckee_protocol::machine::writer::WriterHost;
 use truckee_protocol::{Placement, ShareSet, SignedPlacement, get_root_version};
 
 use super::Context;
+use crate::ranges::list_changes;
 use crate::records::{FILE_ID, PlacementId, build_write_id, replace_quorums, sign_record};
 use crate::{Bodies, Milestone, Mutation};
 
@@ -42,15 +43,16 @@ impl Client {
                 Bodies::Mixed => (self.id + number).is_multiple_of(2),
             } && model.placements[self.placement].quorums.supports_fast_proposals(&model.encoding);
         let is_deletion = model.scenario.has_deletion && (self.id, number) == (0, 0);
+        let write_id = build_write_id(self.id, number, is_deletion, is_fast);
         ProposalBody {
             file_id: FILE_ID,
             version: get_root_version(head).get_next(),
             parent: head.map_or(Hash::HOLE, |root| root.compute_digest()),
-            write_id: build_write_id(self.id, number, is_deletion, is_fast),
+            write_id,
             size: head.map_or(0, |root| root.size) + u64::from(number % 2),
             deleted: is_deletion && !model.has_mutation(Mutation::WriteAfterDeletion),
             metadata: Default::default(),
-            changes: Vec::new(),
+            changes: list_changes(write_id),
         }
     }
 }

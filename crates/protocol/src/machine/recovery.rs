@@ -10,8 +10,8 @@ use truckee_format::{ShareIndex, Signature, SignedProposal, SignedRoot};
 
 use super::Timer;
 use crate::{
-    AcceptorReport, Evidence, RecoveryBallot, RecoveryRequest, RecoveryStep, ShareSet,
-    SignedPlacement, VoteCertificate, get_root_version,
+    AcceptorReport, Evidence, FalseHolders, RecoveryBallot, RecoveryRequest, RecoveryStep,
+    ShareSet, SignedPlacement, VoteCertificate, get_root_version,
 };
 
 /// An input. The driver delivers only responses to the last request that the machine sent.
@@ -19,6 +19,8 @@ use crate::{
 pub enum RecoveryEvent {
     /// The report of a synced voter of the placement.
     Report(ShareIndex, Box<AcceptorReport>),
+    /// These members served invalid blocks for the proposal after an earlier attempt.
+    FalseHolders(Arc<SignedProposal>, ShareSet),
     /// A member's verified signature on the requested vote.
     Vote(ShareIndex, Signature),
     /// A member has made the root durable.
@@ -36,6 +38,9 @@ pub enum RecoveryEvent {
 pub enum RecoveryAction {
     /// Asks for the members' reports.
     Inspect,
+    /// If the attempt fails, verifies these holders' blocks of the proposal, and gives the next attempt
+    /// [`RecoveryEvent::FalseHolders`].
+    AuditHolders(Arc<SignedProposal>, ShareSet),
     /// Asks for the members' votes.
     RequestVotes(RecoveryRequest),
     /// Proves the changed nodes in the parent's tree, and builds the certified root.
@@ -81,6 +86,7 @@ pub struct RecoveryMachine {
     is_forced: bool,
     /// The members that have failed in the current phase.
     failed_shares: ShareSet,
+    false_holders: FalseHolders,
     phase: Phase,
 }
 
@@ -97,7 +103,14 @@ impl RecoveryMachine {
     ) -> Self {
         actions.extend([RecoveryAction::SetTimer(Timer::RecoveryRound), RecoveryAction::Inspect]);
         let phase = Phase::Inspecting { reports: BTreeMap::new(), is_excluded: false };
-        Self { placement, parent, is_forced, failed_shares: ShareSet::default(), phase }
+        Self {
+            placement,
+            parent,
+            is_forced,
+            failed_shares: ShareSet::default(),
+            false_holders: FalseHolders::default(),
+            phase,
+        }
     }
 
     /// Applies `event`, and appends what the driver must do to `actions`.
@@ -120,6 +133,9 @@ impl RecoveryMachine {
                     let outcome = RecoveryOutcome::Root(root.clone());
                     self.finish_attempt(outcome, actions);
                 }
+            }
+            (RecoveryEvent::FalseHolders(proposal, shares), _) => {
+                self.false_holders.add_shares(&proposal.body, shares)
             }
             (RecoveryEvent::Failed(index), _) => self.failed_shares.insert(index),
             (RecoveryEvent::Root(_), Phase::Committing { .. }) => {}
@@ -178,7 +194,9 @@ impl RecoveryMachine {
             (self.placement.quorums, get_root_version(self.parent.as_ref()).get_next());
         if !*is_excluded
             && reports.len() >= usize::from(quorums.read)
-            && Evidence::new(&self.placement, reports, version).find_pending().is_none()
+            && Evidence::new(&self.placement, reports, version)
+                .find_pending_without(&self.false_holders)
+                .is_none()
         {
             *is_excluded = true;
             if !self.is_forced {
@@ -194,6 +212,10 @@ impl RecoveryMachine {
         let Phase::Inspecting { reports, is_excluded } = &self.phase else { return };
         let version = get_root_version(self.parent.as_ref()).get_next();
         let evidence = Evidence::new(&self.placement, reports, version);
+        if let Some(pending) = evidence.find_pending_without(&self.false_holders) {
+            let holders = evidence.select_holders_to_audit(pending);
+            actions.push(RecoveryAction::AuditHolders(pending.clone(), holders));
+        }
         // The promise is useful even if this origin cannot be recovered: it makes the members show
         // readers a proposal that excludes all lower ones, which only a liar may have held so far.
         let origin =

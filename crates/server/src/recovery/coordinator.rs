@@ -11,8 +11,8 @@ use truckee_protocol::machine::recovery::{
 };
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    FileRequest, MembershipState, Refusal, Reply, RootCertificate, ShareReport, SignedPlacement,
-    SyncState, VoteCertificate,
+    FileRequest, MembershipState, Refusal, Reply, RootCertificate, ShareReport, ShareSet,
+    SignedPlacement, SyncState, VoteCertificate,
 };
 use truckee_quorum::{Event, Failure, RemoteFile, Round, TreeSource};
 use truckee_transport::Lane;
@@ -68,6 +68,13 @@ impl<'a> Coordinator<'a> {
             is_forced,
             &mut actions,
         );
+        let false_holders = self.hosted.lock(self.server).state.recovery.false_holders.clone();
+        if let Some((_, proposal, shares)) =
+            false_holders.filter(|(epoch, ..)| *epoch == self.placement.epoch)
+        {
+            machine.handle_event(RecoveryEvent::FalseHolders(proposal, shares), &mut actions);
+        }
+        let mut audit = None;
         loop {
             while !actions.is_empty() {
                 match actions.remove(0) {
@@ -90,7 +97,17 @@ impl<'a> Coordinator<'a> {
                     RecoveryAction::SetTimer(timer) => {
                         _ = timers.insert(timer, self.compute_deadline(timer))
                     }
-                    RecoveryAction::Finish(outcome) => return outcome,
+                    RecoveryAction::AuditHolders(proposal, holders) => {
+                        audit = Some((proposal, holders))
+                    }
+                    RecoveryAction::Finish(outcome) => {
+                        if let (RecoveryOutcome::Failed, Some((proposal, holders))) =
+                            (&outcome, audit)
+                        {
+                            Box::pin(self.audit_holders(proposal, holders)).await;
+                        }
+                        return outcome;
+                    }
                 }
             }
             let (round, request) =
@@ -122,6 +139,15 @@ impl<'a> Coordinator<'a> {
             }
             machine.handle_event(event, &mut actions);
         }
+    }
+
+    async fn audit_holders(&self, proposal: Arc<SignedProposal>, holders: ShareSet) {
+        let (epoch, parent) = (self.placement.epoch, self.parent.as_ref());
+        let deadline = self.compute_deadline(Timer::RecoveryRound);
+        let shares =
+            self.remote.find_false_holders(epoch, parent, &proposal.body, holders, deadline).await;
+        self.hosted.lock(self.server).state.recovery.false_holders =
+            Some((epoch, proposal, shares));
     }
 
     fn authenticate_reply(

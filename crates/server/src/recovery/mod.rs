@@ -11,11 +11,11 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
-use truckee_format::{FileId, Version};
+use truckee_format::{FileId, SignedProposal, Version};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::recovery::RecoveryOutcome;
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{MembershipState, RecoveryBallot, get_root_version};
+use truckee_protocol::{Epoch, MembershipState, RecoveryBallot, ShareSet, get_root_version};
 
 use crate::Server;
 use crate::hosted_share::{HostedShare, LockedShare};
@@ -47,6 +47,8 @@ pub(crate) struct RecoveryState {
     wait_start_time: Option<Instant>,
     /// The consecutive failed attempts.
     failure_count: u32,
+    /// The members of that epoch that have served invalid blocks for that proposal.
+    false_holders: Option<(Epoch, Arc<SignedProposal>, ShareSet)>,
     /// Whether a reader has started to wait since the last attempt began.
     has_waiting_reader: bool,
     /// The version that such a reader has asked to recover.

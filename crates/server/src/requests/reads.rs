@@ -1,4 +1,5 @@
-//! The requests that return data. The server checks nothing that it returns: readers verify it.
+//! The requests that return data. Readers verify it, so the server hashes only the records of a pending
+//! proposal.
 
 use std::sync::Arc;
 
@@ -15,6 +16,8 @@ use crate::hosted_share::{HostedShare, LockedShare};
 
 pub(super) enum ReadSubject {
     Range(SegmentRange),
+    /// A range of the accepted proposal. Invalid records would prove a lie, so damaged ones are refused.
+    PendingRange(SegmentRange),
     Nodes(Vec<NodeId>),
     /// The changed nodes of a proposal, then their siblings.
     Proof {
@@ -47,6 +50,14 @@ impl PendingRead {
                     Reply::Head(head) => head.data = result.ok(),
                     _ => return result.map(Reply::Range),
                 }
+            }
+            ReadSubject::PendingRange(range) => {
+                let data = view.read_range(range, true).await.map_err(convert_error)?;
+                let share = &hosted.store_share;
+                let leaves =
+                    data.compute_leaves(&share.get_encoding(), share.get_share_index(), range);
+                let is_valid = leaves.as_ref() == Some(&data.leaves);
+                return if is_valid { Ok(Reply::Range(data)) } else { Err(Refusal::Damaged) };
             }
             ReadSubject::Nodes(nodes) => {
                 return view.get_node_hashes(&nodes).await.map(Reply::Nodes).map_err(convert_error);
@@ -94,7 +105,10 @@ impl LockedShare<'_> {
         view: View,
         subject: ReadSubject,
     ) -> Result<PendingRead, Refusal> {
-        if let ReadSubject::Range(range) | ReadSubject::Damage(range) = subject {
+        if let ReadSubject::Range(range)
+        | ReadSubject::PendingRange(range)
+        | ReadSubject::Damage(range) = subject
+        {
             self.check_range(range)?;
         }
         self.check_view(view)?;
@@ -118,7 +132,11 @@ impl LockedShare<'_> {
     }
 
     pub(super) fn answer_range_request(&mut self, view: View, range: SegmentRange) -> Answered {
-        self.answer_with_read(view, ReadSubject::Range(range))
+        let subject = match view {
+            View::Version(_) => ReadSubject::Range(range),
+            View::Accepted(_) => ReadSubject::PendingRange(range),
+        };
+        self.answer_with_read(view, subject)
     }
 
     pub(super) fn answer_nodes_request(&mut self, view: View, nodes: Vec<NodeId>) -> Answered {

@@ -9,6 +9,7 @@ mod creation;
 mod data_retention;
 mod dead_writer;
 mod edit_cost;
+mod false_holders;
 mod fast_votes;
 mod forks;
 mod full_disks;

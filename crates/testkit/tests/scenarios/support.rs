@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use truckee_client::{Encoding, File};
 use truckee_format::{FileId, ShareIndex};
 use truckee_protocol::machine::Timer;
-use truckee_protocol::{FileRequest, Reply, Request, Role, ShareReport, SignedPlacement};
+use truckee_protocol::{FileRequest, Reply, Request, Response, Role, ShareReport, SignedPlacement};
 use truckee_testkit::{GridOptions, SimulatedClient, SimulatedGrid};
 use truckee_transport::{Caller, Handler, Lane, Outcome};
 
@@ -133,5 +133,16 @@ impl RawManager {
     ) -> ShareReport {
         let request = FileRequest::PrepareTarget { placement: placement.clone(), share_index };
         self.request_report(grid, server, request).await
+    }
+}
+
+/// Applies `convert` to the response of `outcome`, whenever that is ready.
+pub fn map_response(
+    outcome: Outcome,
+    convert: impl FnOnce(Response) -> Response + Send + 'static,
+) -> Outcome {
+    match outcome {
+        Outcome::Ready(response) => Outcome::Ready(convert(response)),
+        Outcome::Pending(response) => Outcome::Pending(Box::pin(async { convert(response.await) })),
     }
 }

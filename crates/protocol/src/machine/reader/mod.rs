@@ -12,7 +12,9 @@ use truckee_format::{ProposalBody, SegmentRange, ShareIndex, SignedProposal, Sig
 
 pub use self::write_back::{WriteBack, WriteBackAction, WriteBackEvent};
 use super::Timer;
-use crate::{AcceptorReport, Evidence, Rank, ShareSet, SignedPlacement, get_root_version};
+use crate::{
+    AcceptorReport, Evidence, FalseHolders, Rank, ShareSet, SignedPlacement, get_root_version,
+};
 
 /// What the caller of a round needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -71,6 +73,8 @@ pub enum ReaderEvent {
     Failure(ShareIndex),
     /// This client may now return the root, for a reason outside the round.
     ReadableRoot(Arc<SignedRoot>),
+    /// These shares have served invalid blocks for the proposal.
+    FalseHolders(Arc<SignedProposal>, ShareSet),
     /// A timer has expired.
     Timer(Timer),
 }
@@ -89,6 +93,9 @@ pub enum ReaderAction {
         /// The pause before the request, if it repeats one.
         delay: Option<Timer>,
     },
+    /// Verifies these holders' blocks of the proposal, for [`ReaderEvent::FalseHolders`]. It repeats
+    /// while the round waits, so the driver skips the holders that it has audited.
+    AuditHolders(Arc<SignedProposal>, ShareSet),
     /// Starts a timer.
     SetTimer(Timer),
     /// Ends the round. The caller may return this root, or report that the file has none.
@@ -127,6 +134,9 @@ pub struct Reader {
     pending_version: Option<Version>,
     /// Whether the wait for that version has outlasted a hedge delay.
     is_polling_all: bool,
+    /// Whether a share has answered a poll since then, without ending the wait.
+    is_root_overdue: bool,
+    false_holders: FalseHolders,
     is_finished: bool,
 }
 
@@ -145,8 +155,15 @@ impl Reader {
             data_sources: ShareSet::default(),
             pending_version: None,
             is_polling_all: false,
+            is_root_overdue: false,
+            false_holders: FalseHolders::default(),
             is_finished: false,
         }
+    }
+
+    /// Returns the highest root so far.
+    pub fn get_head(&self) -> Option<&Arc<SignedRoot>> {
+        self.head.as_ref()
     }
 
     /// Returns the shares that have answered.
@@ -179,6 +196,9 @@ impl Reader {
                     self.raise_head(&root);
                     self.plan.known_root = Some(root);
                 }
+            }
+            ReaderEvent::FalseHolders(proposal, shares) => {
+                self.false_holders.add_shares(&proposal.body, shares)
             }
             ReaderEvent::Timer(_) => {
                 self.awaited = ShareSet::default();
@@ -218,7 +238,8 @@ impl Reader {
         }
         self.outstanding.remove(index);
         self.awaited.remove(index);
-        self.reports.insert(index, report);
+        let is_poll = self.reports.insert(index, report).is_some();
+        self.is_root_overdue |= is_poll && self.is_polling_all;
     }
 
     /// Asks the first of `candidates` that has no request outstanding, and returns whether one exists.
@@ -275,7 +296,8 @@ impl Reader {
         {
             return None;
         }
-        let pending = Evidence::new(&self.plan.placement, &self.reports, version).find_pending()?;
+        let evidence = Evidence::new(&self.plan.placement, &self.reports, version);
+        let pending = evidence.find_pending_without(&self.false_holders)?;
         let body = &pending.body;
         let is_irrelevant = self.plan.goal == ReadGoal::Bytes
             && self
@@ -286,10 +308,22 @@ impl Reader {
         (!is_irrelevant).then(|| pending.clone())
     }
 
-    fn await_proposal(&mut self, proposal: &SignedProposal, actions: &mut Vec<ReaderAction>) {
+    fn audit_holders(&self, proposal: &Arc<SignedProposal>, actions: &mut Vec<ReaderAction>) {
+        let evidence = Evidence::new(&self.plan.placement, &self.reports, proposal.body.version);
+        let holders = evidence.select_holders_to_audit(proposal);
+        let holders = holders.difference(self.false_holders.get_shares(&proposal.body));
+        if !holders.is_empty() {
+            actions.push(ReaderAction::AuditHolders(proposal.clone(), holders));
+        }
+    }
+
+    fn await_proposal(&mut self, proposal: &Arc<SignedProposal>, actions: &mut Vec<ReaderAction>) {
         let (body, all_shares) = (&proposal.body, self.plan.placement.get_all_shares());
         if self.pending_version.replace(body.version).is_some() {
             while self.is_polling_all && self.ask_share(all_shares, false, actions) {}
+            if self.is_root_overdue {
+                self.audit_holders(proposal, actions);
+            }
             return;
         }
         let evidence = Evidence::new(&self.plan.placement, &self.reports, body.version);
