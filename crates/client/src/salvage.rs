@@ -227,18 +227,27 @@ impl Survivors {
             let newer = self.holders.iter().filter(|holder| holder.applied_version > version);
             fetches.extend(newer.map(|holder| self.fetch_root(holder.server, version)));
         }
-        let historic_roots = join_all(fetches).await;
-        for other in historic_roots.iter().flatten().chain(&roots) {
-            if let Some(fork) =
-                roots.iter().find_map(|root| Fork::from_roots(&self.pool.get_roster(), root, other))
-            {
-                return Err(Error::Forked { version: fork.get_version() });
-            }
-        }
-        let is_valid =
-            |root: &Arc<SignedRoot>| self.pool.get_roster().is_valid_root(&self.file_id, root);
+        let (roster, historic_roots) = (self.pool.get_roster(), join_all(fetches).await);
+        let is_valid = |root: &Arc<SignedRoot>| roster.is_valid_root(&self.file_id, root);
         roots.extend(historic_roots.into_iter().flatten().filter(is_valid));
-        Ok(roots)
+        let find_fork = |root: &Arc<SignedRoot>, others: &[Arc<SignedRoot>]| {
+            others.iter().find_map(|other| Fork::find_contradiction(&roster, root, other))
+        };
+        // The keys of former members can certify a losing proposal, so f servers may report one.
+        let is_credible = |root: &Arc<SignedRoot>| {
+            let holders = self
+                .holders
+                .iter()
+                .filter(|holder| holder.roots.iter().any(|held| held.content == root.content));
+            !root.is_certified()
+                || holders.count() > root.encoding.tolerated_liars()
+                || find_fork(root, &roots).is_none()
+        };
+        let roots = Vec::from_iter(roots.iter().filter(|root| is_credible(root)).cloned());
+        match roots.iter().find_map(|root| find_fork(root, &roots)) {
+            Some(fork) => Err(Error::Forked { version: fork.get_version() }),
+            None => Ok(roots),
+        }
     }
 
     /// Returns `roots`, and the pending roots of the versions that have none, newest first.

@@ -78,6 +78,14 @@ impl SignedRoot {
         self.is_well_formed_for(file_id) && is_valid_signature(&self.content, signature, &file_id.0)
     }
 
+    /// Like [`Self::supersedes_root`], and a writer-signed root also outranks a certified root of its
+    /// version that has other content.
+    pub fn outranks_root(&self, other: Option<&Self>) -> bool {
+        other.is_none_or(|other| {
+            (self.version, !self.is_certified()) > (other.version, !other.is_certified())
+        })
+    }
+
     /// Returns whether this root has a higher version than `other`, or is its writer-signed form.
     pub fn supersedes_root(&self, other: Option<&Self>) -> bool {
         other.is_none_or(|other| {

@@ -122,6 +122,7 @@ impl Manager {
         match failure {
             Failure::Refused(_)
             | Failure::InvalidReply
+            | Failure::Uncorroborated
             | Failure::Call(CallError::MalformedReply) => false,
             // A server that drops one request and answers the next has withheld its reply.
             Failure::Silent | Failure::Call(CallError::ConnectionLost | CallError::TimedOut) => {

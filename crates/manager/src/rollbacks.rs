@@ -58,7 +58,7 @@ impl Manager {
             tracing::warn!(server = name, cause, "a server reports a rollback or unsynced shares");
         }
         if old.forks.is_empty() && !status.forks.is_empty() {
-            tracing::error!(server = name, "a server has proved that a file is forked");
+            tracing::error!(server = name, "a server reports that a file is forked");
         }
         status.position = status.position.or(old.position);
         self.state.lock().servers.get_record_mut(server).sync_status = *status;
@@ -66,14 +66,17 @@ impl Manager {
 }
 
 impl ServerTable {
-    /// Returns whether a member of `file` has proved a fork of it.
+    /// Returns whether a member of `file` has proved a fork of it, or over f members report one.
     pub(crate) fn has_reported_fork(&self, file: &FileState) -> bool {
-        let records = file.placement.members.iter().map(|member| self.get_record(&member.server));
-        let mut forks = records.flat_map(|record| &record.sync_status.forks);
-        forks.any(|fork| fork.roots[0].file_id == file.placement.file_id)
+        let forks = Vec::from_iter(file.placement.members.iter().filter_map(|member| {
+            let mut forks = self.get_record(&member.server).sync_status.forks.iter();
+            forks.find(|fork| fork.roots[0].file_id == file.placement.file_id)
+        }));
+        forks.iter().any(|fork| fork.is_proven())
+            || forks.len() > file.placement.encoding.tolerated_liars()
     }
 
-    /// Returns the forks that the live servers of `roster` have proved.
+    /// Returns the forks that the live servers of `roster` have proved, or that over f of them report.
     pub(crate) fn list_forked_files(&self, roster: &VerifiedRoster) -> Vec<ForkedFile> {
         let mut files = BTreeMap::new();
         for entry in roster.servers.iter().filter_map(|entry| roster.get_live_server(&entry.id)) {
@@ -81,9 +84,13 @@ impl ServerTable {
                 let (file_id, version) = (fork.roots[0].file_id, fork.get_version().0);
                 let file =
                     ForkedFile { file_id: file_id.to_string(), version, servers: Vec::new() };
-                files.entry(file_id).or_insert(file).servers.push(entry.name.clone());
+                let (file, is_certain) = files.entry(file_id).or_insert((file, false));
+                file.servers.push(entry.name.clone());
+                file.servers.dedup();
+                *is_certain |= fork.is_proven()
+                    || file.servers.len() > fork.roots[0].encoding.tolerated_liars();
             }
         }
-        files.into_values().collect()
+        files.into_values().filter_map(|(file, is_certain)| is_certain.then_some(file)).collect()
     }
 }

@@ -59,6 +59,8 @@ pub enum Milestone {
     BlockedRead,
     /// An audit showed a holder to be false.
     FalseHolder,
+    /// The keys of former members signed a certificate.
+    ForgedCertificate,
     /// Servers certified a root.
     CertifiedRoot,
     /// A read returned a certified root.

@@ -14,6 +14,7 @@
 //!   progress counts its reply, since it would be one more liar in that round.
 
 mod catalog;
+mod certificates;
 mod counterexample;
 mod coverage;
 mod drivers;

@@ -113,6 +113,12 @@ pub enum Mutation {
     RefusalProvesLie,
     /// A holder that serves invalid blocks still counts as a holder for readers and recoveries.
     InvalidBlocksProveNothing,
+    /// A certified root of an earlier epoch is used without corroboration.
+    NoCorroboration,
+    /// Over f holders of its body corroborate such a root.
+    FewBodiesCorroborate,
+    /// A recovery ballot of an earlier epoch excludes a rival although over f voters lack its body.
+    ObsoleteBallotExcludes,
     /// A client's reads also ignore a proposal with which its writer repeats another's body.
     OwnReadsIgnoreRepeatedBody,
     /// A takeover decides a fast body at W acceptances, as if its ballot chose the rules.

@@ -82,6 +82,9 @@ pub struct Scenario {
     pub recovery_count: u8,
     /// The number of recoveries whose coordinator invents its reports, and so uses any ballot.
     pub forged_recovery_count: u8,
+    /// If set, the keys of epoch 0 sign certificates after a move, for any body that at most this many
+    /// honest servers hold.
+    pub max_forged_holder_count: Option<usize>,
     /// One move for each manager.
     pub moves: Vec<Move>,
     /// The number of ballots for each manager.

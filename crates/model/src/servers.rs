@@ -37,6 +37,13 @@ impl Model {
                 share: None,
             };
         };
+        let id = get_placement_id(&share.control.placement);
+        if request.get_content().get_root().is_some_and(|root| {
+            root.version > get_root_version(share.latest_root.as_ref())
+                && !self.is_usable_root(state, id, root)
+        }) {
+            return Answer { response: Message::from_content(Err(Refusal::Syncing)), share: None };
+        }
         let has_blocks = match request.get_content() {
             FileRequest::Propose { payload, .. } => payload.staging.is_some(),
             FileRequest::Recover(request) => {
@@ -91,6 +98,7 @@ impl Transition<'_> {
                     self.model.answer_request(self.state, server, request).share?,
                 );
             }
+            ServerStep::ReceiveForgery(position) => self.forge_certificates(server, position)?,
             ServerStep::CatchUp => self.catch_up(server)?,
             ServerStep::SyncLog => {
                 require(node.synced_share.is_some())?;

@@ -49,6 +49,8 @@ pub(crate) enum TaskStep {
 pub(crate) enum ServerStep {
     /// Receives the request at this position of the history. The reply is lost, so nothing is synced.
     Receive(usize),
+    /// Receives a forged certificate for the proposal at this position of the history.
+    ReceiveForgery(usize),
     CatchUp,
     SyncLog,
     /// Loses the share: an empty disk, an expired creation, or one that never arrived.
@@ -105,7 +107,14 @@ impl Model {
             (can_roll_back && scenario.has_snapshots, ServerStep::TakeSnapshot),
             (can_roll_back, ServerStep::RollBack),
         ];
-        steps.into_iter().filter_map(|(is_enabled, step)| is_enabled.then_some(step))
+        let can_forge =
+            scenario.max_forged_holder_count.is_some() && state.history.placements.len() > 1;
+        let proposals = state.history.list_proposals().take_while(move |_| can_forge);
+        let forgeries = proposals.map(|(position, _)| ServerStep::ReceiveForgery(position));
+        steps
+            .into_iter()
+            .filter_map(|(is_enabled, step)| is_enabled.then_some(step))
+            .chain(forgeries)
     }
 
     /// Lists a superset of the enabled steps of a task. The explorer replaces their empty lies.

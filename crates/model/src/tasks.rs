@@ -1,7 +1,7 @@
 //! The steps of clients, managers, coordinators and repairs.
 
 use truckee_protocol::machine::share::{Control, MemoryShare};
-use truckee_protocol::{FileRequest, Refusal};
+use truckee_protocol::{FileRequest, Refusal, get_reported_root};
 
 use crate::drivers::share::{Answer, store_share};
 use crate::drivers::{Channel, Input, Process};
@@ -146,6 +146,12 @@ impl Transition<'_> {
         let (task, index) = (&self.state.tasks[task_index], self.model.servers[server].index);
         let Answer { response, share } =
             self.model.answer_round(self.state, task.get_round(channel), server, lie)?;
+        let id = task.get_round(channel).placement;
+        if get_reported_root(response.get_content())
+            .is_some_and(|root| !self.model.is_usable_root(self.state, id, root))
+        {
+            return self.forward_highest_root(id, server);
+        }
         // Any other refusal only makes a machine give up sooner, as a lost reply and a timeout do.
         let is_informative = matches!(
             (response.get_content(), &*task.process),

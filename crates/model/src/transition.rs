@@ -154,6 +154,7 @@ impl Transition<'_> {
                 let server = task.server.expect("only a repair syncs a log");
                 self.sync_log(server);
             }
+            Output::DiscardVotes(id, subject) => self.discard_votes(*id, subject),
             Output::Finish => {
                 (task.server, task.rounds, task.timers, task.fetch) = Default::default()
             }
@@ -182,7 +183,7 @@ impl Transition<'_> {
     }
 
     /// Adds `request` to the history unless it is there, and returns its position.
-    fn record_request(&mut self, request: &Message<FileRequest>) -> usize {
+    pub(crate) fn record_request(&mut self, request: &Message<FileRequest>) -> usize {
         let content = request.get_content();
         if let Some(position) = self.state.history.list_requests().position(|(_, it)| it == content)
         {

@@ -91,3 +91,15 @@ fn witnessed_old_disks_that_number_2w_minus_n_break_freshness() {
     let build_scenario = |_| Scenario { rollback_count: 3, mutation: None, ..scenario.clone() };
     assert_eq!(find_property(build_scenario), Some(Property::Freshness));
 }
+
+/// W holders do not decide a fast body, and no higher threshold keeps a file available with W servers.
+#[test]
+fn former_members_can_certify_a_losing_body_that_w_members_claim() {
+    let scenario = build_mutated_scenario(Mutation::ObsoleteBallotExcludes);
+    let build_scenario =
+        |_| Scenario { max_forged_holder_count: Some(4), mutation: None, ..scenario.clone() };
+    assert!(matches!(
+        find_property(build_scenario),
+        Some(Property::SingleWinner | Property::RejectionIsFinal)
+    ));
+}

@@ -33,12 +33,14 @@ fn check_randomly(name: &str, seed_count: u64, expected_milestones: &[Milestone]
     assert_reached(name, coverage, expected_milestones);
 }
 
-/// Returns the milestones that need no restart and no false holder, except `excluded`.
+/// Returns the milestones that need no restart, false holder or forged certificate, except `excluded`.
 fn list_milestones_except(excluded: &[Milestone]) -> Vec<Milestone> {
     let milestones = Milestone::value_variants().iter().copied();
     milestones
         .filter(|milestone| {
-            !milestone.needs_restart() && *milestone != FalseHolder && !excluded.contains(milestone)
+            !milestone.needs_restart()
+                && ![FalseHolder, ForgedCertificate].contains(milestone)
+                && !excluded.contains(milestone)
         })
         .collect()
 }
@@ -143,6 +145,11 @@ fn dead_writer_blocks_nothing_with_two_racks_down_and_a_silent_server() {
 #[test]
 fn false_holders_block_nothing_with_two_racks_down() {
     check_randomly("false-holders", 2000, &[FalseHolder, ReadNeededRecovery, FinalWrite]);
+}
+
+#[test]
+fn former_members_cannot_certify_a_body_that_one_honest_server_holds() {
+    check_randomly("forged-certificates", 2000, &[ForgedCertificate, Conflict, FinalWrite]);
 }
 
 #[test]

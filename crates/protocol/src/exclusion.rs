@@ -9,7 +9,7 @@ use truckee_format::{Encoding, ProposalBody, ShareIndex, SignedProposal, Version
 
 use crate::{
     AcceptorReport, Epoch, FalseHolders, FastVotes, Placement, Quorums, Rank, ShareSet,
-    get_root_version,
+    VoteSubject, get_root_version,
 };
 
 /// The authenticated reports of one epoch's members, read as evidence about one version.
@@ -54,6 +54,33 @@ impl<'a> Evidence<'a> {
         self.select_shares(|report| report.holds_body(body))
     }
 
+    /// Returns whether the servers of an earlier epoch signed `subject`, and did not decide `body`.
+    ///
+    /// The keys of former members can sign any recovery ballot, which must not exclude a decided rival.
+    /// Every honest voter holds what an earlier epoch has decided.
+    fn is_obsolete(self, subject: &VoteSubject, body: &ProposalBody) -> bool {
+        let lacks_body = |report: &AcceptorReport| {
+            !report.holds_body(body) && get_root_version(report.latest_root.as_ref()) < self.version
+        };
+        subject.epoch < self.epoch
+            && subject.rank.origin.is_some()
+            && self.select_shares(lacks_body).count_shares() > self.encoding.tolerated_liars()
+    }
+
+    /// Returns the recovery ballots of earlier epochs that the reports show, and that decided nothing.
+    pub fn list_obsolete_subjects(self) -> Vec<VoteSubject> {
+        let mut subjects = Vec::new();
+        for report in self.reports.values() {
+            for subject in report.fast_votes.list_subjects().filter(|it| it.version == self.version)
+            {
+                let is_obsolete =
+                    report.accepted.iter().any(|held| self.is_obsolete(subject, &held.body));
+                subjects.extend((is_obsolete && !subjects.contains(subject)).then_some(subject));
+            }
+        }
+        subjects
+    }
+
     /// Lists each held proposal once for every ballot under which its report shows it.
     fn list_held_proposals(self) -> impl Iterator<Item = RankedProposal<'a>> {
         let holders = self.reports.values().filter_map(move |report| {
@@ -62,8 +89,10 @@ impl<'a> Evidence<'a> {
                 report.accepted.as_ref().filter(|held| held.body.version == self.version)?,
             ))
         });
-        holders.flat_map(|(report, held)| {
-            let ranks = report.fast_votes.list_subjects().flat_map(|subject| {
+        holders.flat_map(move |(report, held)| {
+            let subjects = report.fast_votes.list_subjects();
+            let subjects = subjects.filter(move |subject| !self.is_obsolete(subject, &held.body));
+            let ranks = subjects.flat_map(|subject| {
                 [
                     Some(subject.rank),
                     subject.rank.origin.map(|ballot| Rank { ballot, origin: None }),
@@ -187,7 +216,8 @@ impl FastVotes {
                 let subject = confirmation.get_subject();
                 (subject.epoch, subject.rank)
             }),
-            recovery_proposal: proposals.max_by_key(|promises| promises.subject.rank),
+            recovery_proposal: proposals
+                .max_by_key(|promises| (promises.subject.rank, promises.subject.epoch)),
             ..Self::default()
         }
     }

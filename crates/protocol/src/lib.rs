@@ -6,6 +6,7 @@
 mod acceptor;
 mod announcement;
 mod boot_time;
+mod corroboration;
 mod credential;
 mod exclusion;
 mod false_holders;
@@ -37,6 +38,7 @@ pub use announcement::{
     MAX_QUARANTINE_COUNT, Quarantine, RelayedAnnouncement, SignedAnnouncement,
 };
 pub use boot_time::BootTime;
+pub use corroboration::{Corroboration, get_reported_root};
 pub use credential::{Credential, CredentialError, Role, SignedCredential};
 pub use exclusion::Evidence;
 pub use false_holders::FalseHolders;

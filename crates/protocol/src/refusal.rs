@@ -81,7 +81,7 @@ pub enum Refusal {
     #[error("has revoked the lease")]
     LeaseRevoked,
     /// The file has two histories, so the share no longer votes.
-    #[error("has two signed roots for version {}", .0.get_version())]
+    #[error("has two roots for version {}", .0.get_version())]
     Forked(Fork),
     /// The share has a vote above the request's ballot that no writer's ballot can show. A writer
     /// preempts it with any higher ballot of its own.

@@ -119,19 +119,6 @@ impl VerifiedRoster {
             && certificate.build_root().is_some_and(|expected| expected == *root)
     }
 
-    /// Returns whether `root` is certified under a placement whose manager is now revoked. Such a manager
-    /// can invent a placement and its votes, so take this root only from the file's members.
-    pub fn has_revoked_certifier(&self, root: &SignedRoot) -> bool {
-        RootCertificate::from_root(root).is_some_and(|certificate| {
-            certificate
-                .confirmations
-                .placement
-                .manager
-                .iter()
-                .any(|manager| self.is_revoked(&manager.key))
-        })
-    }
-
     /// Returns whether the `fast_votes` of `report` are authentic and concern its accepted proposal.
     pub fn has_valid_fast_votes(&self, file_id: &FileId, report: &AcceptorReport) -> bool {
         let votes = &report.fast_votes;

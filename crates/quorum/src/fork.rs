@@ -22,13 +22,16 @@ impl RemoteFile {
         self.get_fork().map_or(Ok(()), |fork| Err(Unavailable::from_fork(fork)))
     }
 
-    /// Logs the verified `fork`, and sends both roots to all members, which then stop voting.
+    /// Sends both roots of the valid `fork` to all members. If it is proven, they and this handle stop.
+    /// Otherwise each member checks whether the others corroborate it.
     pub fn report_fork(&self, fork: &Fork) {
-        if self.0.fork.set(fork.clone()).is_err() {
-            return;
+        if fork.is_proven() {
+            if self.0.fork.set(fork.clone()).is_err() {
+                return;
+            }
+            let (file_id, version) = (self.get_file_id(), fork.get_version().0);
+            tracing::error!(%file_id, version, "the file is forked: one version has two signed roots");
         }
-        let (file_id, version) = (self.get_file_id(), fork.get_version().0);
-        tracing::error!(%file_id, version, "the file is forked: one version has two signed roots");
         let placement = self.get_placement();
         for root in fork.roots.clone() {
             let request = FileRequest::Commit { epoch: placement.epoch, root };
@@ -36,16 +39,17 @@ impl RemoteFile {
         }
     }
 
-    /// Reports a fork if `root` contradicts a root that the handle remembers.
-    pub(crate) fn compare_root(&self, root: &Arc<SignedRoot>) {
+    /// Reports a fork if `root` contradicts a root that the handle remembers, and returns whether it does.
+    pub(crate) fn compare_root(&self, root: &Arc<SignedRoot>) -> bool {
         let fork = {
             let state = self.0.state.lock();
             let readable_root = state.readable_root.iter();
             let other_root = readable_root.filter(|it| Some(*it) != state.highest_root.as_ref());
             let mut known_roots = state.highest_root.iter().chain(other_root);
-            known_roots.find_map(|known| Fork::from_roots(&self.0.pool.get_roster(), known, root))
+            known_roots
+                .find_map(|known| Fork::find_contradiction(&self.0.pool.get_roster(), known, root))
         };
-        fork.inspect(|fork| self.report_fork(fork));
+        fork.inspect(|fork| self.report_fork(fork)).is_some()
     }
 
     /// Returns whether the next freshness round must ask for the root of the known version.

@@ -5,6 +5,7 @@
 
 mod collector;
 mod congestion;
+mod corroboration;
 mod fetch;
 mod fork;
 mod holder_audit;
@@ -23,6 +24,7 @@ mod walk;
 mod write_back;
 
 pub use collector::{RangeCollector, VerifiedRange, VerifiedRun};
+pub use corroboration::{corroborate_fork, corroborate_root};
 pub use fetch::{FetchError, TreeSource, apply_changes};
 pub use latest::LatestRead;
 pub use pin::VersionPin;

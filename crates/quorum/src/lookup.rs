@@ -136,7 +136,7 @@ impl RemoteFile {
             now + REFRESH_INTERVAL,
         );
         if let Ok(placement) = search.await {
-            self.adopt_placement(&placement);
+            self.follow_move(&placement);
         }
     }
 }

@@ -136,6 +136,17 @@ impl RemoteFile {
         true
     }
 
+    /// Like [`Self::adopt_placement`], for a handle that may have been talking to former members. It
+    /// forgets a root that only their certificate proves.
+    pub(crate) fn follow_move(&self, placement: &Arc<SignedPlacement>) -> bool {
+        let has_moved = self.adopt_placement(placement);
+        let mut state = self.0.state.lock();
+        if has_moved && state.highest_root.as_ref().is_some_and(|root| root.is_certified()) {
+            state.highest_root = state.readable_root.clone();
+        }
+        has_moved
+    }
+
     /// Returns the highest root that this handle has authenticated. It may be on few servers.
     pub fn get_highest_root(&self) -> Option<Arc<SignedRoot>> {
         self.0.state.lock().highest_root.clone()
@@ -148,11 +159,19 @@ impl RemoteFile {
 
     /// Remembers a root that the caller has authenticated.
     pub fn remember_root(&self, root: &Arc<SignedRoot>) {
-        self.compare_root(root);
+        self.try_remember_root(root);
+    }
+
+    /// Returns `false` if `root` is certified and contradicts a known root.
+    fn try_remember_root(&self, root: &Arc<SignedRoot>) -> bool {
+        if self.compare_root(root) && root.is_certified() {
+            return false;
+        }
         let mut state = self.0.state.lock();
-        if root.supersedes_root(state.highest_root.as_deref()) {
+        if root.outranks_root(state.highest_root.as_deref()) {
             state.highest_root = Some(root.clone());
         }
+        true
     }
 
     /// Returns whether the file's key signed `root`, and remembers it if so. Once a fork is known,
@@ -164,15 +183,11 @@ impl RemoteFile {
                 .iter()
                 .any(|known| known.as_ref() == Some(root))
         };
-        if !is_known {
-            if root.encoding != self.0.encoding
-                || !self.0.pool.get_roster().is_valid_root(&self.0.file_id, root)
-            {
-                return false;
-            }
-            self.remember_root(root);
-        }
-        self.get_fork().is_none()
+        let is_valid = || {
+            root.encoding == self.0.encoding
+                && self.0.pool.get_roster().is_valid_root(&self.0.file_id, root)
+        };
+        (is_known || (is_valid() && self.try_remember_root(root))) && self.get_fork().is_none()
     }
 
     /// Returns whether the file's key signed `ballot`.

@@ -4,18 +4,20 @@ use std::collections::BTreeMap;
 use std::future::{Future, poll_fn};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Shared};
 use tokio::time::{Instant, Sleep, sleep_until};
-use truckee_format::{ShareIndex, SigningKey};
-use truckee_protocol::{FileRequest, Refusal, Reply, Request, Response, ShareSet, SignedPlacement};
-use truckee_transport::{CallError, Lane, PendingResponse};
+use truckee_format::{ShareIndex, SignedRoot, SigningKey};
+use truckee_protocol::{
+    FileRequest, Refusal, Reply, Request, Response, ShareSet, SignedPlacement, get_reported_root,
+};
+use truckee_transport::{Lane, PendingResponse};
 
 use crate::ranking::{INVALID_REPLY_PENALTY, LATE_REPLY_PENALTY};
-use crate::{Failure, RemoteFile, Unavailable};
+use crate::{Failure, RemoteFile, Unavailable, corroborate_root};
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(4);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -37,9 +39,14 @@ pub enum Event {
     Ended,
 }
 
+/// Whether the members corroborate a certified root.
+type RootVerdict = Shared<BoxFuture<'static, bool>>;
+
 enum CallState {
     Sent(PendingResponse),
     Scheduled(Instant),
+    /// The response has another placement's certified root, and is withheld until the verdict.
+    Corroborating(RootVerdict, Box<Response>),
 }
 
 struct Call {
@@ -64,6 +71,10 @@ pub struct Round {
     timer: Pin<Box<Sleep>>,
     relocation_time: Instant,
     relocation: Option<BoxFuture<'static, ()>>,
+    /// The last corroboration. Most shares report the same root.
+    corroboration: Option<(Arc<SignedRoot>, RootVerdict)>,
+    /// The shares that refuse because of a fork that is not proven.
+    fork_reporters: ShareSet,
 }
 
 impl Round {
@@ -81,6 +92,8 @@ impl Round {
             timer: Box::pin(sleep_until(deadline)),
             relocation_time: Instant::now() + RELOCATION_DELAY,
             relocation: None,
+            corroboration: None,
+            fork_reporters: ShareSet::default(),
         }
     }
 
@@ -204,13 +217,10 @@ impl Round {
                 {
                     self.calls[position].state = self.transmit_request(call.index, &call.request);
                 }
-                match &mut self.calls[position].state {
-                    CallState::Scheduled(time) => wake_time = wake_time.min(*time),
-                    CallState::Sent(pending) => {
-                        if let Poll::Ready(result) = pending.poll_unpin(context) {
-                            return Poll::Ready(self.handle_result(position, result));
-                        }
-                    }
+                if let CallState::Scheduled(time) = self.calls[position].state {
+                    wake_time = wake_time.min(time);
+                } else if let Poll::Ready(result) = self.poll_call(position, context) {
+                    return Poll::Ready(self.handle_result(position, result));
                 }
             }
             if self.retries_enabled {
@@ -235,7 +245,7 @@ impl Round {
             if self.timer.deadline() != wake_time {
                 self.timer.as_mut().reset(wake_time);
             }
-            std::task::ready!(self.timer.as_mut().poll(context));
+            ready!(self.timer.as_mut().poll(context));
         }
     }
 
@@ -249,29 +259,88 @@ impl Round {
         !self.placement.quorums.is_read_quorum(holders.collect())
     }
 
-    fn handle_result(&mut self, position: usize, result: Result<Response, CallError>) -> Event {
+    fn poll_call(
+        &mut self,
+        position: usize,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Reply, Failure>> {
+        let response = match &mut self.calls[position].state {
+            CallState::Scheduled(_) => return Poll::Pending,
+            CallState::Sent(pending) => {
+                let response = ready!(pending.poll_unpin(context)).map_err(Failure::Call)?;
+                if let Some(verdict) = self.start_corroboration(&response) {
+                    self.calls[position].state =
+                        CallState::Corroborating(verdict, Box::new(response));
+                    return self.poll_call(position, context);
+                }
+                response
+            }
+            CallState::Corroborating(verdict, response) => {
+                let is_corroborated = ready!(verdict.poll_unpin(context));
+                is_corroborated.then(|| Response::clone(response)).ok_or(Failure::Uncorroborated)?
+            }
+        };
+        Poll::Ready(
+            response.map_err(|refusal| self.classify_refusal(self.calls[position].index, refusal)),
+        )
+    }
+
+    /// Returns `None` if `response` has no root that needs corroboration.
+    fn start_corroboration(&mut self, response: &Response) -> Option<RootVerdict> {
+        let root = get_reported_root(response).filter(|root| root.is_certified())?;
+        let pool = self.file.get_pool().clone();
+        // A round that follows moves shares its handle with the rounds of the newest placement.
+        let placement =
+            if self.retries_enabled { self.file.get_placement() } else { self.get_placement() };
+        if self.file.get_readable_root().is_some_and(|known| known.content == root.content)
+            || !pool.get_roster().needs_corroboration(&placement, root)
+        {
+            return None;
+        }
+        self.corroboration
+            .take_if(|(last_root, verdict)| last_root != root || verdict.peek() == Some(&false));
+        let (_, verdict) = self.corroboration.get_or_insert_with(|| {
+            let subject = root.clone();
+            let verdict = async move { corroborate_root(&pool, &placement, &subject).await };
+            (root.clone(), verdict.boxed().shared())
+        });
+        Some(verdict.clone())
+    }
+
+    fn classify_refusal(&mut self, index: ShareIndex, refusal: Refusal) -> Failure {
+        let roster = self.file.get_pool().get_roster();
+        let failure = Failure::from_refusal(refusal.clone(), &roster, &self.placement.file_id);
+        if matches!(failure, Failure::Uncorroborated) {
+            self.fork_reporters.insert(index);
+            if self.fork_reporters.count_shares() > self.placement.encoding.tolerated_liars() {
+                return Failure::Refused(refusal);
+            }
+        }
+        failure
+    }
+
+    fn handle_result(&mut self, position: usize, result: Result<Reply, Failure>) -> Event {
         let mut call = self.calls.swap_remove(position);
         let index = call.index;
         let failure = match result {
-            Ok(Ok(reply)) => {
+            Ok(reply) => {
                 self.failures.remove(&index);
                 return Event::Reply(index, reply);
             }
-            Ok(Err(refusal)) => {
-                let roster = self.file.get_pool().get_roster();
-                Failure::from_refusal(refusal, &roster, &self.placement.file_id)
-            }
-            Err(error) => Failure::Call(error),
+            Err(failure) => failure,
         };
-        if let Failure::Refused(Refusal::Forked(fork)) = &failure {
-            self.file.report_fork(fork);
-        }
-        if failure.get_tombstone().is_some() {
+        match &failure {
+            Failure::Refused(Refusal::Forked(fork)) if fork.is_proven() => {
+                self.file.report_fork(fork)
+            }
             // No other reply can change the outcome.
-            self.deadline = Instant::now();
+            Failure::Refused(Refusal::Forked(_) | Refusal::Tombstoned(_)) => {
+                self.deadline = Instant::now()
+            }
+            _ => {}
         }
         if let Failure::Refused(Refusal::Moved(placement)) = &failure
-            && self.file.adopt_placement(placement)
+            && self.file.follow_move(placement)
             && self.retries_enabled
         {
             return Event::Moved;

@@ -23,6 +23,9 @@ pub enum Failure {
     /// The reply failed verification.
     #[error("returned data that failed verification")]
     InvalidReply,
+    /// The reply relies on a certified root that too few members hold.
+    #[error("reports a certified root that too few other servers hold")]
+    Uncorroborated,
     /// There was no reply before the deadline.
     #[error("did not answer in time")]
     Silent,
@@ -36,6 +39,7 @@ impl Failure {
                 Self::InvalidReply
             }
             Refusal::Forked(fork) if !fork.is_valid_for(roster, file_id) => Self::InvalidReply,
+            Refusal::Forked(fork) if !fork.is_proven() => Self::Uncorroborated,
             refusal => Self::Refused(refusal),
         }
     }
@@ -59,7 +63,7 @@ impl Failure {
                     | CallError::QueueFull
             ),
             Self::Refused(refusal) => refusal.is_transient(),
-            Self::Silent => true,
+            Self::Silent | Self::Uncorroborated => true,
             Self::InvalidReply => false,
         }
     }
@@ -86,7 +90,7 @@ impl Unavailable {
         Self { operation: "comparing roots", needed_count: 1, usable_count: 0, failures }
     }
 
-    /// Returns the proof that the file has two histories, if that is the cause.
+    /// Returns the evidence that the file has two histories, if that is the cause.
     pub fn get_fork(&self) -> Option<&Fork> {
         self.failures.iter().find_map(|(_, failure)| match failure {
             Failure::Refused(Refusal::Forked(fork)) => Some(fork),
@@ -116,7 +120,7 @@ impl Unavailable {
 impl fmt::Display for Unavailable {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let Some(fork) = self.get_fork() {
-            return write!(formatter, "version {} has two signed roots", fork.get_version());
+            return write!(formatter, "version {} has two roots", fork.get_version());
         }
         let Self { operation, needed_count, usable_count, failures } = self;
         if usable_count < needed_count {

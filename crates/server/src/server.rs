@@ -15,6 +15,7 @@ use truckee_transport::{Handler, Pool};
 
 use crate::backlog::BACKLOG_BYTES;
 use crate::disk_watchdog::DiskWatchdog;
+use crate::forks::{SuspectedForks, run_fork_checks};
 use crate::health::CatchUpFailures;
 use crate::hosted_share::HostedShare;
 use crate::metrics::{RepairMetrics, RequestMetrics};
@@ -39,6 +40,7 @@ pub struct Server {
     pub(crate) rollback_detector: RollbackDetector,
     pub(crate) witness_table: WitnessTable,
     pub(crate) blocked_files: BlockedFiles,
+    pub(crate) suspected_forks: SuspectedForks,
     pub(crate) store: Store,
     pub(crate) pool: Pool,
     pub(crate) entropy: Entropy,
@@ -100,6 +102,7 @@ impl Server {
             witness_table: WitnessTable::open(disk.clone())?,
             rollback_detector: RollbackDetector::open(key, disk, store.clone(), entropy.clone())?,
             blocked_files: BlockedFiles::default(),
+            suspected_forks: SuspectedForks::default(),
             leases: Leases::new(pool.clone(), store.get_usage().share_count > 0),
             store,
             pool,
@@ -127,7 +130,7 @@ impl Server {
     pub async fn run(&self) -> ServerError {
         let receiver = self.repair_receiver.lock().take().expect("run is called once");
         let background = async {
-            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves());
+            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self), run_fork_checks(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves());
             std::future::pending().await
         };
         let requests = self.request_queues.run_tasks().then(|()| std::future::pending());

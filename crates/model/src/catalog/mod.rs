@@ -44,6 +44,16 @@ fn add_creator_and_rival(grid: Scenario) -> Scenario {
     Scenario { writers: vec![(1, 0), (1, 1)], has_creator: true, ..grid }
 }
 
+/// Three writers race during a move, after which the keys of epoch 0 certify any body with at most
+/// `max_holder_count` honest holders.
+fn add_forged_certificates(max_holder_count: usize, grid: Scenario) -> Scenario {
+    let max_forged_holder_count = Some(max_holder_count);
+    add_move(
+        &[0],
+        Scenario { writers: vec![(1, 4); 3], max_forged_holder_count, ..add_fast_bodies(grid) },
+    )
+}
+
 /// One manager moves the shares `indexes`.
 fn add_move(indexes: &[u8], grid: Scenario) -> Scenario {
     Scenario { moves: vec![build_move(1, indexes)], ..grid }

@@ -103,6 +103,8 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
         ReadChecksOnlyFirstSegment | ReadIgnoresSizeChange => add_creator(4, fast),
         RefusalProvesLie => Scenario { read_count: 8, ..add_creator(4, fast) },
         InvalidBlocksProveNothing => random::build_false_holder_scenario(0),
+        NoCorroboration | FewBodiesCorroborate => add_forged_certificates(1, build_grid(1, 6, 1)),
+        ObsoleteBallotExcludes => add_forged_certificates(0, fast),
         AcceptancesAcrossBallots | BallotChoosesRules => add_race(fast),
         AdoptionCountsAsAcceptance => {
             add_move(&[0, 1], add_creator_and_rival(add_fast_bodies(majority)))

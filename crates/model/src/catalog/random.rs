@@ -4,7 +4,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
-use super::{build_grid, build_move};
+use super::{add_forged_certificates, build_grid, build_move};
 use crate::model::Model;
 use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 
@@ -12,7 +12,7 @@ use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 pub type ScenarioBuilder = fn(u64) -> Scenario;
 
 /// The named families of random scenarios.
-pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 11] = [
+pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 12] = [
     ("small-grids", build_small_scenario),
     ("4-racks", |seed| build_default_scenario(4, seed)),
     ("5-racks", |seed| build_default_scenario(5, seed)),
@@ -23,6 +23,7 @@ pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 11] = [
     ("restarts", build_restart_scenario),
     ("dead-writers", build_dead_writer_scenario),
     ("false-holders", build_false_holder_scenario),
+    ("forged-certificates", |_| add_forged_certificates(1, build_grid(3, 10, 2))),
     ("drains", build_drain_scenario),
 ];
 

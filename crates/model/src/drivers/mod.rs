@@ -17,7 +17,9 @@ use std::sync::Arc;
 use truckee_format::{ShareIndex, SignedProposal, SignedRoot, Version, WriteId};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::share::MemoryShare;
-use truckee_protocol::{AcceptorReport, Epoch, FileRequest, Placement, Response, ShareSet};
+use truckee_protocol::{
+    AcceptorReport, Epoch, FileRequest, Placement, Response, ShareSet, VoteSubject,
+};
 
 use self::manager::ManagerDriver;
 use self::reader::{ClientKnowledge, ReaderDriver};
@@ -95,6 +97,8 @@ pub(crate) enum Output {
     StartFetch(Hashed<Fetch>),
     /// Makes all changes of the repaired share durable.
     SyncLog,
+    /// The coordinator stands for every voter of the placement, so all discard these votes.
+    DiscardVotes(PlacementId, VoteSubject),
     /// Ends all rounds, timers and fetches.
     Finish,
     /// Adds a signed root or a decided placement to the history.
@@ -176,7 +180,7 @@ impl<'a> Context<'a> {
 }
 
 /// A share records a published root in any epoch.
-fn build_root_request(root: &Arc<SignedRoot>) -> Message<FileRequest> {
+pub(crate) fn build_root_request(root: &Arc<SignedRoot>) -> Message<FileRequest> {
     let (epoch, root, siblings) = (Epoch(0), root.clone(), Vec::new());
     Message::from_content(FileRequest::PublishRoot { epoch, root, siblings })
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use truckee_format::{Hash, RootProof, ShareIndex, SignedProposal, SignedRoot};
+use truckee_format::{ShareIndex, SignedProposal};
 use truckee_protocol::machine::recovery::{RecoveryAction, RecoveryEvent, RecoveryMachine};
 use truckee_protocol::{
     FileRequest, MembershipState, Refusal, Reply, Response, ShareSet, SyncState,
@@ -90,14 +90,16 @@ impl RecoveryDriver {
                     let shares = context.audit_holders(id, holders);
                     self.false_holders = (!shares.is_empty()).then_some((id, proposal, shares));
                 }
+                RecoveryAction::DiscardVotes(subject) => context
+                    .outputs
+                    .extend((!self.is_lying).then_some(Output::DiscardVotes(id, subject))),
                 RecoveryAction::RequestVotes(request) => {
                     attempt.vote_count = 0;
                     context.broadcast_request(id, FileRequest::Recover(request));
                 }
                 RecoveryAction::BuildRoot { proposal, .. } => {
-                    let content = proposal.body.build_root(context.model.encoding, Hash::HOLE);
-                    let proof = RootProof::Certificate(Vec::new().into());
-                    let root = Arc::new(SignedRoot { content, proof });
+                    let epoch = context.model.get_placement(id).epoch;
+                    let root = context.model.build_certified_root(&proposal.body, epoch);
                     context.mark_milestone(Milestone::CertifiedRoot, true);
                     context.publish_root(&root);
                     attempt.machine.handle_event(RecoveryEvent::Root(root), &mut actions);

@@ -11,7 +11,7 @@ use truckee_format::{ShareIndex, Signature, SignedProposal, SignedRoot};
 use super::Timer;
 use crate::{
     AcceptorReport, Evidence, FalseHolders, RecoveryBallot, RecoveryRequest, RecoveryStep,
-    ShareSet, SignedPlacement, VoteCertificate, get_root_version,
+    ShareSet, SignedPlacement, VoteCertificate, VoteSubject, get_root_version,
 };
 
 /// An input. The driver delivers only responses to the last request that the machine sent.
@@ -41,6 +41,8 @@ pub enum RecoveryAction {
     /// If the attempt fails, verifies these holders' blocks of the proposal, and gives the next attempt
     /// [`RecoveryEvent::FalseHolders`].
     AuditHolders(Arc<SignedProposal>, ShareSet),
+    /// Makes the coordinator's own share discard these obsolete votes.
+    DiscardVotes(VoteSubject),
     /// Asks for the members' votes.
     RequestVotes(RecoveryRequest),
     /// Proves the changed nodes in the parent's tree, and builds the certified root.
@@ -216,6 +218,9 @@ impl RecoveryMachine {
             let holders = evidence.select_holders_to_audit(pending);
             actions.push(RecoveryAction::AuditHolders(pending.clone(), holders));
         }
+        actions.extend(
+            evidence.list_obsolete_subjects().into_iter().map(RecoveryAction::DiscardVotes),
+        );
         // The promise is useful even if this origin cannot be recovered: it makes the members show
         // readers a proposal that excludes all lower ones, which only a liar may have held so far.
         let origin =

@@ -97,6 +97,17 @@ impl<'a> Coordinator<'a> {
                     RecoveryAction::SetTimer(timer) => {
                         _ = timers.insert(timer, self.compute_deadline(timer))
                     }
+                    RecoveryAction::DiscardVotes(subject) => {
+                        if self
+                            .hosted
+                            .lock(self.server)
+                            .get_machine()
+                            .discard_obsolete_votes(&subject)
+                            .is_err()
+                        {
+                            return RecoveryOutcome::Failed;
+                        }
+                    }
                     RecoveryAction::AuditHolders(proposal, holders) => {
                         audit = Some((proposal, holders))
                     }

@@ -151,8 +151,11 @@ impl Repair<'_> {
         if report.placement.epoch >= placement.epoch {
             report.placement = placement;
         }
-        if let Some(root) = &report.acceptor.latest_root {
-            share.compare_with_history(root).map_err(|_| RepairError::Forked)?;
+        // A fork that is only suspected does not end the round. The share records no root of it.
+        if let Some(root) = &report.acceptor.latest_root
+            && let Err(Refusal::Forked(_)) = share.compare_with_history(root)
+        {
+            return Err(RepairError::Forked);
         }
         Ok(RepairEvent::Report(index, report, sync_state))
     }

@@ -262,7 +262,25 @@ impl Repair<'_> {
             let result = self.hosted.lock(self.server).compare_with_head(&roots[0]);
             result.map_err(|_| RepairError::Forked)?;
         }
+        self.check_certified_branch().await?;
         self.catch_up().await
+    }
+
+    /// A successor names only the writer-signed form of its parent, so it cannot contradict a certified
+    /// applied root. This compares that root with the signed one, before catching up overwrites it.
+    async fn check_certified_branch(&self) -> RepairResult {
+        let applied_root = self.hosted.store_share.lock().get_applied_root().cloned();
+        let Some(own) = applied_root.filter(|root| root.is_certified()) else { return Ok(()) };
+        let roots = self.remote.fetch_roots(own.version.get_next(), 2, FETCH_TIMEOUT / 10).await;
+        let Ok([_, signed]) = roots.as_deref() else { return Ok(()) };
+        let Some(fork) = self.hosted.lock(self.server).find_head_fork(signed) else {
+            return Ok(());
+        };
+        self.server.suspected_forks.add_fork(&fork);
+        match self.server.update_fork_alarm(self.hosted, &fork).await {
+            Some(false) => Ok(()),
+            Some(true) | None => Err(RepairError::Forked),
+        }
     }
 
     /// Records any fork, newer placement or root that the step has come across.

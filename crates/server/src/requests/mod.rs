@@ -2,6 +2,7 @@
 
 mod announcements;
 mod answer;
+mod certified_roots;
 mod heads;
 mod leases;
 mod membership;
@@ -22,7 +23,7 @@ pub(crate) use queue::RequestQueues;
 use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot};
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{FileRequest, MembershipState, Refusal, Reply, Request, Role, ServerId};
+use truckee_protocol::{FileRequest, MembershipState, Refusal, Reply, Request, Role};
 use truckee_transport::{Caller, Handler, NoticeSender, Outcome};
 
 use crate::Server;
@@ -147,6 +148,9 @@ impl Server {
         file_id: FileId,
         request: FileRequest,
     ) -> Outcome {
+        if let Some(placement) = self.find_corroborating_placement(file_id, &request) {
+            return self.answer_after_corroboration(*caller, placement, request);
+        }
         let FileRequest::PrepareTarget { placement, .. } = &request else {
             return self.build_outcome(self.answer_file_request(caller, file_id, request));
         };
@@ -297,14 +301,6 @@ impl LockedShare<'_> {
                 || self.server.pool.get_roster().is_valid_root(&file_id, root));
         if !is_authentic {
             return Err(Refusal::Invalid("the root is not signed for this file".into()));
-        }
-        // The sync takes such a root from the members, if they have it.
-        if root.supersedes_root(self.store.get_latest_root().map(Arc::as_ref))
-            && self.get_control().placement.find_share_index(&ServerId(caller.key)).is_none()
-            && self.server.pool.get_roster().has_revoked_certifier(root)
-        {
-            self.request_repair(true);
-            return Err(Refusal::Syncing);
         }
         self.record_root(root).map_err(|error| self.handle_store_error(error))?;
         self.check_fork()

@@ -41,14 +41,23 @@ impl BlockedFiles {
         self.waiting_files.lock().len() as u64
     }
 
-    /// Records the verified `fork`, and returns whether it is new.
+    /// Records the verified `fork`, and returns whether it is new. A proven one replaces any other.
     pub(crate) fn add_fork(&self, fork: &Fork) -> bool {
         let (mut forks, file_id) = (self.forks.lock(), fork.roots[0].file_id);
-        let is_new = forks.len() < MAX_FORK_COUNT && !forks.contains_key(&file_id);
+        let is_new = match forks.get(&file_id) {
+            Some(known) => fork.is_proven() && !known.is_proven(),
+            None => forks.len() < MAX_FORK_COUNT,
+        };
         if is_new {
             forks.insert(file_id, fork.clone());
         }
         is_new
+    }
+
+    /// Forgets `fork`, and returns whether it was recorded.
+    pub(crate) fn remove_fork(&self, fork: &Fork) -> bool {
+        let (mut forks, file_id) = (self.forks.lock(), &fork.roots[0].file_id);
+        forks.get(file_id) == Some(fork) && forks.remove(file_id).is_some()
     }
 
     pub(crate) fn get_fork(&self, file_id: &FileId) -> Option<Fork> {

@@ -196,10 +196,10 @@ fn all_servers_together_cannot_certify_data_that_no_writer_signed() {
         }
         assert_eq!(commit_root(valid_root).await, Ok(Reply::Done));
 
-        // A signed root with other content proves a fork against the certified one.
+        // A signed root with other content is refused. One holder of the certified one raises no alarm.
         let rival_root = writer.sign_root(&writer.build_edit(2), &tree_proof);
         let response = commit_root(Arc::unwrap_or_clone(rival_root)).await;
-        assert!(matches!(response, Err(Refusal::Forked(_))), "{response:?}");
+        assert!(matches!(response, Err(Refusal::Invalid(_))), "{response:?}");
     });
 }
 

@@ -4,6 +4,7 @@ mod busy_reads;
 mod byte_model;
 mod capabilities;
 mod catch_up;
+mod certificates;
 mod cold_data;
 mod creation;
 mod data_retention;

@@ -19,7 +19,7 @@ use crate::support::{
     assert_contents, assert_shares_sound, drop_request, drop_requests, reopen_file,
 };
 
-fn block_recoveries(writer: &RawWriter) {
+pub fn block_recoveries(writer: &RawWriter) {
     drop_requests(&writer.grid, &writer.grid.list_servers(), |request| {
         matches!(request, FileRequest::Recover(_))
     });
@@ -35,7 +35,7 @@ async fn allow_recoveries(writer: &RawWriter) {
 }
 
 /// Moves shares 0 to 5 to the six other servers.
-async fn move_shares(writer: &mut RawWriter) {
+pub async fn move_shares(writer: &mut RawWriter) {
     let (grid, manager, previous) = (&writer.grid, &writer.manager, &writer.placement);
     let (roster, mut members) = (grid.get_roster(), previous.members.clone());
     let targets: Vec<_> =
@@ -69,6 +69,7 @@ fn acknowledged_version_survives_a_move_before_or_after_its_recovery() {
         run_simulation(async {
             let mut writer = RawWriter::start().await;
             let (edit, former_holders) = (writer.build_edit(1), writer.holders[..6].to_vec());
+            let first_placement = writer.placement.clone();
             if certifying_epoch == Epoch(1) {
                 block_recoveries(&writer);
             }
@@ -92,7 +93,8 @@ fn acknowledged_version_survives_a_move_before_or_after_its_recovery() {
             });
             let roster = writer.grid.create_client().get_pool().get_roster();
             assert!(roster.is_valid_root(&root.file_id, &root));
-            assert_eq!(roster.has_revoked_certifier(&root), certifying_epoch == Epoch(1));
+            let needs_corroboration = roster.needs_corroboration(&first_placement, &root);
+            assert_eq!(needs_corroboration, certifying_epoch == Epoch(1));
         });
     }
 }

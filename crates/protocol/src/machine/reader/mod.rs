@@ -209,11 +209,11 @@ impl Reader {
     }
 
     fn raise_head(&mut self, root: &Arc<SignedRoot>) {
-        if root.version > get_root_version(self.head.as_ref()) {
-            self.head_holders = ShareSet::default();
-        }
-        if root.supersedes_root(self.head.as_deref()) {
-            self.head = Some(root.clone());
+        if root.outranks_root(self.head.as_deref()) {
+            let replaced = self.head.replace(root.clone());
+            if replaced.is_none_or(|replaced| replaced.content != root.content) {
+                self.head_holders = ShareSet::default();
+            }
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::{ShareHost, ShareMachine};
 use crate::{
     Confirmation, Epoch, Rank, RecoveryBallot, RecoveryRequest, RecoveryStep, Refusal, ServerVote,
-    VoteCertificate, get_root_version,
+    VoteCertificate, VoteSubject, get_root_version,
 };
 
 impl<H: ShareHost> ShareMachine<'_, H> {
@@ -42,6 +42,16 @@ impl<H: ShareHost> ShareMachine<'_, H> {
             return Err(Refusal::Invalid("the certificate is for another recovery ballot".into()));
         }
         self.check_rank(subject.rank)
+    }
+
+    /// Forgets the recovery ballot of `subject`, once this share's own inspection has shown that its
+    /// epoch did not decide the body. Readers ignore that ballot, so it must not block a rival's recovery.
+    pub fn discard_obsolete_votes(&mut self, subject: &VoteSubject) -> Result<(), H::Error> {
+        self.update_control(|control| {
+            let votes = &mut control.fast_votes;
+            votes.recovery_proposal.take_if(|promises| promises.subject == *subject);
+            votes.confirmation.take_if(|confirmation| confirmation.get_subject() == subject);
+        })
     }
 
     /// W such promises prove that no ballot between the origin and the recovery ballot decides

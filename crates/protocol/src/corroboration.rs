@@ -1,0 +1,89 @@
+//! When a certified root of another placement may be used.
+//!
+//! At most f of a file's members lie, but nothing bounds what the keys of its former members sign. So
+//! their certificate proves no decision by itself.
+
+use std::sync::Arc;
+
+use truckee_format::{ShareIndex, SignedRoot};
+
+use crate::{
+    AcceptorReport, FileRequest, Placement, Refusal, Reply, Response, RootCertificate, ShareSet,
+    VerifiedRoster,
+};
+
+impl VerifiedRoster {
+    /// Returns whether `root` is certified, and neither by `placement` nor by a valid later one.
+    pub fn needs_corroboration(&self, placement: &Placement, root: &SignedRoot) -> bool {
+        RootCertificate::from_root(root).is_some_and(|certificate| {
+            let certifier = &certificate.confirmations.placement;
+            certifier.placement != *placement
+                && (certifier.epoch <= placement.epoch
+                    || self.check_placement(&placement.file_id, certifier).is_err())
+        })
+    }
+}
+
+/// The members that hold a certified root or its proposal's body.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Corroboration {
+    root_holders: ShareSet,
+    body_holders: ShareSet,
+}
+
+impl Corroboration {
+    /// Counts the `report` of the member `index`. It is only a claim, so it needs no authentication.
+    pub fn add_report(&mut self, root: &SignedRoot, index: ShareIndex, report: &AcceptorReport) {
+        if report.latest_root.iter().any(|held| held.content == root.content) {
+            self.root_holders.insert(index);
+        } else if report
+            .accepted
+            .iter()
+            .any(|held| held.body.compute_digest() == root.proposal_digest)
+        {
+            self.body_holders.insert(index);
+        }
+    }
+
+    /// Returns whether the root may be used in `placement`, whose `live` members are not marked lost.
+    ///
+    /// One of over f holders of the root is honest. A losing body can have an honest holder too, so
+    /// bodies count only toward W. Every honest voter holds a body that an earlier epoch has decided.
+    pub fn is_sufficient(&self, placement: &Placement, live: ShareSet) -> bool {
+        let liar_count = placement.encoding.tolerated_liars();
+        let holders = self.root_holders.union(self.body_holders);
+        let min_holder_count = live.count_shares().min(placement.quorums.write.into());
+        self.root_holders.count_shares() > liar_count
+            || holders.count_shares() >= min_holder_count.max(liar_count + 1)
+    }
+}
+
+impl FileRequest {
+    /// Returns the root that the share records before it carries out the request.
+    pub fn get_root(&self) -> Option<&Arc<SignedRoot>> {
+        match self {
+            Self::Commit { root, .. } | Self::PublishRoot { root, .. } | Self::Pin { root, .. } => {
+                Some(root)
+            }
+            Self::Propose { parent: root, .. }
+            | Self::ReadRange { root, .. }
+            | Self::GetNodes { root, .. } => root.as_ref(),
+            Self::Recover(request) => request.parent.as_ref(),
+            _ => None,
+        }
+    }
+}
+
+/// Returns the root that the receiver of `response` may adopt.
+pub fn get_reported_root(response: &Response) -> Option<&Arc<SignedRoot>> {
+    match response {
+        Ok(Reply::Head(head)) => head.report.latest_root.as_ref(),
+        Ok(Reply::Promised { report, .. }) => report.latest_root.as_ref(),
+        Ok(Reply::Share(report) | Reply::PeerShare { report, .. }) => {
+            report.acceptor.latest_root.as_ref()
+        }
+        Ok(Reply::Roots(roots)) => roots.first(),
+        Err(Refusal::Superseded(root) | Refusal::ViewUnavailable(Some(root))) => Some(root),
+        _ => None,
+    }
+}

@@ -1,0 +1,42 @@
+# Certificates that former members sign
+
+## Problem
+
+A certified root carries the placement that signed it, and stays valid for ever. Seven servers were drained and marked lost. Their keys
+then certified a proposal that had lost an ordinary race five versions earlier. One member showed it to the others, and all ten marked
+the file as forked for good. Reading the code showed three worse uses of the same keys:
+
+- For a version without a root, clients and shares adopted the forged root.
+- A client that still used the old placement kept it as its highest root through the redirect, and its writer would sign it.
+- A forged set of promises gave the losing body a high recovery ballot, which excluded an acknowledged rival.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Reject certificates of lost servers | An idle file's head can be certified for years, and would become unreadable |
+| Use the root if over f members hold it or its body | The plan. The model refutes it (`FewBodiesCorroborate`): two liars and one honest holder of the losing body suffice, and the version then has no k blocks |
+| Only if over f hold the root | Sound, but one or two members can carry a real certified root through a move. They then refuse every vote on that version, and W servers no longer make progress |
+| Over f hold the root, or W hold it or its body | Chosen. Every honest voter holds a body that an earlier epoch decided, so W is the highest threshold that stays available |
+| Certify again in each epoch, with the root's holders voting | Sound and available, but a writer could no longer take over without the servers. Not built |
+
+W holders do not decide a fast body, so a gap remains, and a model test pins it. It needs W old keys, and a losing proposal on W - f
+honest members.
+
+The check is in two places: the round through which every reply passes, and the server's dispatch. No state machine sees an
+uncorroborated root. It costs one more round trip for each handle, only for a file whose last writer died and that has moved since.
+
+## Recovery ballots
+
+Readers and takeovers ignore an earlier epoch's recovery ballot if over f reports lack its body. The model then found a file that stayed
+unreadable, at seed 2,761 of the small grids: honest shares still refused to recover the rival because of that ballot. A share cannot take
+a coordinator's word that it is obsolete. But a waiting reader makes every member coordinate, so each discards the vote on its own reports.
+
+## The alarm
+
+With a certified root, a contradiction is only a suspicion. An `admin` command to clear it would have needed durable state on each server,
+because a restart finds the fork again. The alarm instead follows its cause: each share asks who reports the root, and repeats that while
+the alarm stands. A silent member counts for the root, so stopping a server does not clear it.
+
+A successor names only the signed form of its parent. So three servers with a certified version, which returned after a rival branch had
+advanced, caught up over it without an alarm. They now compare it with the signed root first.
