@@ -46,6 +46,7 @@ mod resolve;
 mod salvage;
 mod segment_cache;
 mod server_status;
+mod server_time;
 mod stream;
 mod write;
 

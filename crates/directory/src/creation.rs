@@ -38,17 +38,18 @@ pub(crate) fn build_creation_key(file_id: FileId) -> Vec<u8> {
 }
 
 impl Tree<'_> {
-    /// Stores a creation record of `directory` with a new expiry time and a new ciphertext.
+    /// Stores a creation record with a new expiry time and a new ciphertext.
     pub(crate) fn put_creation(
         &mut self,
         key: &[u8],
         write_secret: [u8; 32],
         is_claimed: bool,
-        directory: &Directory,
+        now_ms: u64,
+        sealer: &Sealer,
     ) -> TreeResult<()> {
-        let expiry_ms = directory.directories.get_time_ms() + CREATION_LIFETIME_MS;
+        let expiry_ms = now_ms + CREATION_LIFETIME_MS;
         let record = CreationRecord { write_secret, expiry_ms, is_claimed };
-        self.put_value(key, directory.get_sealer()?.seal_value(&record))
+        self.put_value(key, sealer.seal_value(&record))
     }
 
     pub(crate) fn has_unclaimed_creation(&self, key: &[u8], sealer: &Sealer) -> TreeResult<bool> {
@@ -75,25 +76,19 @@ impl PendingFile {
         let write_key = file.get_capability().get_write_key().expect("the file was just allocated");
         let (key, secret) =
             (build_creation_key(write_key.get_file_id()), *write_key.expose_secret());
-        let put_record = {
-            let (key, directory) = (key.clone(), directory.clone());
-            move |tree: &mut Tree| tree.put_creation(&key, secret, false, &directory)
-        };
-        let renew_record = {
-            let (put_record, sealer) = (put_record.clone(), directory.get_sealer()?.clone());
-            move |tree: &mut Tree| match tree.has_unclaimed_creation(&key, &sealer)? {
-                true => put_record(tree),
-                false => Ok(()),
-            }
-        };
         directory.schedule_reclamation().await?;
-        let add_record = move |tree: &mut Tree| check(tree).and_then(|()| put_record(tree));
+        let (sealer, now_ms) = (directory.get_sealer()?.clone(), directory.fetch_time_ms().await?);
+        let record_key = key.clone();
+        let add_record = move |tree: &mut Tree| {
+            check(tree)?;
+            tree.put_creation(&record_key, secret, false, now_ms, &sealer)
+        };
         directory.apply_change(add_record).await.map_err(Error::into_definite)?;
-        let store = directory.shared.store.clone();
+        let owner = directory.clone();
         let renewal = tokio::spawn(async move {
             loop {
                 sleep(RENEWAL_INTERVAL).await;
-                let _ = store.change_tree(renew_record.clone()).await;
+                let _ = owner.renew_creation(key.clone(), secret).await;
             }
         });
         Ok(Self { directory: directory.clone(), file, renewal, should_delete_on_drop: true })
@@ -277,6 +272,16 @@ impl Directory {
         let file = creation.get_file().clone();
         let result = self.directories.format_directory(file, attributes, Some(&self.root)).await;
         creation.link_after_write(result).await
+    }
+
+    async fn renew_creation(&self, key: Vec<u8>, write_secret: [u8; 32]) -> Result<()> {
+        let (sealer, now_ms) = (self.get_sealer()?.clone(), self.fetch_time_ms().await?);
+        let renew_record =
+            move |tree: &mut Tree| match tree.has_unclaimed_creation(&key, &sealer)? {
+                true => tree.put_creation(&key, write_secret, false, now_ms, &sealer),
+                false => Ok(()),
+            };
+        self.shared.store.change_tree(renew_record).await
     }
 
     async fn delete_pending_file(&self, file: &File) -> Result<()> {

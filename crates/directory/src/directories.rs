@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -10,6 +10,7 @@ use truckee_client::{Capability, Client, Edit, Encoding, File, FileId, FileStatu
 
 use crate::allocator::Allocator;
 use crate::directory::SharedDirectory;
+use crate::grid_time::{Clock, GridClock};
 use crate::page::{PAGE_BYTES, Page};
 use crate::tree::Pages;
 use crate::{Attributes, Directory, Error, FileKind, Result};
@@ -54,11 +55,8 @@ struct HoldState {
     is_replaced_locally: bool,
 }
 
-/// A source of the wall-clock time.
-pub type Clock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
-
 struct State {
-    clock: Clock,
+    clock: GridClock,
     client: Client,
     options: DirectoryOptions,
     allocator: Allocator,
@@ -91,10 +89,18 @@ impl Directories {
         Self::with_clock(client, options, Arc::new(SystemTime::now))
     }
 
-    /// Like [`Directories::new`], with the clock by which trash and unfinished creations expire.
+    /// Like [`Directories::new`], with a simulated wall clock. A jump of `clock` only makes the client
+    /// read the servers' clocks again.
     pub fn with_clock(client: Client, options: DirectoryOptions, clock: Clock) -> Self {
         let (allocator, cache, holds) = Default::default();
-        Self(Arc::new(State { clock, client, options, allocator, cache, holds }))
+        Self(Arc::new(State {
+            clock: GridClock::new(clock),
+            client,
+            options,
+            allocator,
+            cache,
+            holds,
+        }))
     }
 
     /// Returns the client, which opens the capabilities of entries.
@@ -145,9 +151,8 @@ impl Directories {
         FileHold { directories: self.clone(), file_id }
     }
 
-    /// Returns the milliseconds since 1970.
-    pub(crate) fn get_time_ms(&self) -> u64 {
-        (self.0.clock)().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+    pub(crate) fn get_clock(&self) -> &GridClock {
+        &self.0.clock
     }
 
     pub(crate) fn is_held(&self, file_id: &FileId) -> bool {

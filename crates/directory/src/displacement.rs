@@ -78,6 +78,7 @@ pub(crate) struct Displacement {
     pub(crate) name: Vec<u8>,
     precondition: Precondition,
     pub(crate) purpose: Purpose,
+    removal_time_ms: u64,
     trash_id: TrashId,
     /// The entry whose file the transaction has checked or has a step for.
     participant: Option<StoredEntry>,
@@ -95,7 +96,17 @@ impl Displacement {
         validate_name(name)?;
         let (sealer, name) = (directory.get_sealer()?.clone(), name.to_vec());
         let (directory, (trash_id, participant, trashed)) = (directory.clone(), Default::default());
-        Ok(Self { directory, sealer, name, precondition, purpose, trash_id, participant, trashed })
+        Ok(Self {
+            directory,
+            sealer,
+            name,
+            precondition,
+            purpose,
+            removal_time_ms: 0,
+            trash_id,
+            participant,
+            trashed,
+        })
     }
 
     /// Looks up the entry, unless the plan cannot depend on it.
@@ -136,8 +147,9 @@ impl Displacement {
     pub(crate) async fn plan_transaction(&mut self, target: Option<Entry>) -> Result<Transaction> {
         let mut transaction = Transaction::new(&self.directory);
         let retention = self.directory.directories.get_options().trash_retention;
-        let now_ms = self.directory.directories.get_time_ms();
-        self.trash_id = TrashId::generate(now_ms, retention, self.directory.get_entropy());
+        self.removal_time_ms = self.directory.fetch_time_ms().await?;
+        self.trash_id =
+            TrashId::generate(self.removal_time_ms, retention, self.directory.get_entropy());
         self.participant = None;
         if let Some(target) = &target {
             self.check_entry(Some(&target.stored))?;
@@ -204,9 +216,9 @@ impl Displacement {
         let Some(stored) = stored else { return Ok(()) };
         tree.remove_entry(&self.name)?;
         let entry = Entry::new(&self.name, stored, Some(self.sealer.clone()))?;
-        let directories = &self.directory.directories;
-        let (remover, now_ms) = (directories.describe_client(), directories.get_time_ms());
-        let trashed = TrashedEntry::new(self.trash_id, entry.clone(), remover, now_ms);
+        let remover = self.directory.directories.describe_client();
+        let trashed =
+            TrashedEntry::new(self.trash_id, entry.clone(), remover, self.removal_time_ms);
         tree.put_trashed_entry(&trashed, &self.sealer)?;
         *self.trashed.lock() = Some(entry);
         Ok(())

@@ -33,6 +33,7 @@ mod entry_commit;
 mod error;
 mod file_intent;
 mod file_leases;
+mod grid_time;
 mod intent;
 mod marker;
 mod name;
@@ -56,12 +57,13 @@ pub use attributes::{
     touch_metadata,
 };
 pub use creation::Creation;
-pub use directories::{Clock, Directories, DirectoryOptions, FileHold};
+pub use directories::{Directories, DirectoryOptions, FileHold};
 pub use directory::{Directory, MAX_LIST_ENTRIES};
 pub use displacement::Precondition;
 pub use entry::{Entry, EntrySummary, NewEntry};
 pub use error::{Error, Result};
 pub use file_intent::is_rename_source;
+pub use grid_time::Clock;
 pub use name::{MAX_NAME_BYTES, encode_name, escape_name, split_path, validate_name};
 pub use ownership::{OwnedFile, Owner};
 pub use purge::PurgeReport;

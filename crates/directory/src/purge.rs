@@ -48,6 +48,8 @@ impl Directory {
     pub async fn run_trash_collector(self) {
         let retention = self.directories.get_options().trash_retention;
         while self.is_writable() {
+            // A recent reading spares changes a round trip. After a failure, they report the error.
+            let _ = self.read_server_clocks().await;
             if let Some(error) = self.purge_expired_trash().await.first_error {
                 tracing::debug!("cannot purge the trash yet: {error}");
             }
@@ -58,11 +60,13 @@ impl Directory {
     /// Frees the expired trash and creations of this directory, and of those that were changed
     /// through it as their root. With nothing to do it takes two round trips.
     pub async fn purge_expired_trash(&self) -> PurgeReport {
-        let (mut report, now_ms) = (PurgeReport::default(), self.directories.get_time_ms());
-        let mut result = self.free_expired_files(now_ms, &mut report).await.map(drop);
-        if result.is_ok() {
-            result = self.run_purge_schedule(now_ms, &mut report).await;
-        }
+        let mut report = PurgeReport::default();
+        let purge = async {
+            let now_ms = self.fetch_time_ms().await?;
+            self.free_expired_files(now_ms, &mut report).await?;
+            self.run_purge_schedule(now_ms, &mut report).await
+        };
+        let result = purge.await;
         report.record_result(result.map(|()| 0));
         report
     }

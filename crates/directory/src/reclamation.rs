@@ -31,7 +31,7 @@ impl Directory {
     /// Frees the unfinished creations in this directory whose creators are dead, and returns their
     /// number. If there is any, it waits 15 s for their renewals.
     pub async fn reclaim_creations(&self) -> Result<usize> {
-        let expired_count = self.reclaim_expired_creations(self.directories.get_time_ms()).await?.0;
+        let expired_count = self.reclaim_expired_creations(self.fetch_time_ms().await?).await?.0;
         let records = self.list_creations().await?;
         if !records.is_empty() {
             sleep(OBSERVATION_PERIOD).await;
@@ -81,14 +81,14 @@ impl Directory {
 
     /// Frees the file of `record`, unless the record has been renewed or removed.
     async fn reclaim_record(&self, record: Record) -> Result<bool> {
-        let (sealer, directory) = (self.get_sealer()?, self.clone());
+        let (sealer, now_ms) = (self.get_sealer()?.clone(), self.fetch_time_ms().await?);
         let secret = sealer.unseal_value::<CreationRecord>(&record.value)?.write_secret;
         // The claim has a new expiry time, so a failure below does not delay every command.
         let claim_record = move |tree: &mut Tree| {
             if tree.get_value(&record.key)?.as_ref() != Some(&record.value) {
                 return Ok(false);
             }
-            tree.put_creation(&record.key, secret, true, &directory).map(|()| true)
+            tree.put_creation(&record.key, secret, true, now_ms, &sealer).map(|()| true)
         };
         if !self.apply_change(claim_record).await? {
             return Ok(false);

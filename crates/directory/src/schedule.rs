@@ -81,7 +81,7 @@ impl Directory {
     /// A purge that is still in the future covers it, since that purge schedules the next one.
     pub(crate) async fn schedule_purge(&self, id: TrashId) -> Result<()> {
         let scheduled_ms = &self.shared.scheduled_purge_ms;
-        if self.directories.get_time_ms() >= scheduled_ms.load(Ordering::Relaxed) {
+        if self.fetch_time_ms().await? >= scheduled_ms.load(Ordering::Relaxed) {
             // The random part keeps a purge from removing a record that was added while it ran.
             let suffix: [u8; 8] = self.get_entropy().generate_bytes();
             self.add_to_schedule(build_schedule_key(id.get_expiry_ms(), &suffix)).await?;
@@ -95,7 +95,7 @@ impl Directory {
     /// time for each directory, which spreads the collectors' changes to the root.
     pub(crate) async fn schedule_reclamation(&self) -> Result<()> {
         let phase_ms = u64::from_le_bytes(self.get_id_prefix()) % CREATION_LIFETIME_MS;
-        let latest_ms = self.directories.get_time_ms() + 2 * CREATION_LIFETIME_MS;
+        let latest_ms = self.fetch_time_ms().await? + 2 * CREATION_LIFETIME_MS;
         let due_ms = latest_ms - (latest_ms - phase_ms) % CREATION_LIFETIME_MS;
         let scheduled_ms = &self.shared.scheduled_reclamation_ms;
         if scheduled_ms.load(Ordering::Relaxed) != due_ms {
@@ -107,7 +107,7 @@ impl Directory {
 
     /// Makes a collector close the directories below this one, if it is in the trash by then.
     pub(crate) async fn schedule_closure(&self) -> Result<()> {
-        let due_ms = self.directories.get_time_ms() + CLOSURE_DELAY_MS;
+        let due_ms = self.fetch_time_ms().await? + CLOSURE_DELAY_MS;
         self.add_to_schedule(self.build_shared_key(due_ms)).await
     }
 

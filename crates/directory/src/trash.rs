@@ -2,24 +2,19 @@
 
 use std::fmt;
 use std::str::FromStr;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use borsh::BorshDeserialize;
 use truckee_format::Entropy;
 
 use crate::entry::{KeySpace, Sealer, StoredEntry};
+use crate::grid_time::{MAX_TIME_MS, convert_time};
 use crate::page::Record;
 use crate::tree::{Tree, TreeResult};
 use crate::{Directory, Entry, Error, MAX_LIST_ENTRIES, Result};
 
 /// The longest description of a remover. A trash record then fits a page's limit inside an intent.
 const MAX_REMOVER_BYTES: usize = 200;
-/// The last millisecond of the year 9999, to which stored times are cut.
-const MAX_TIME_MS: u64 = 253_402_300_799_999;
-
-fn convert_time(time_ms: u64) -> SystemTime {
-    UNIX_EPOCH + Duration::from_millis(time_ms.min(MAX_TIME_MS))
-}
 
 /// Names one entry in a directory's trash: its expiry time and 64 random bits. Its text form is
 /// 32 hexadecimal digits.

@@ -149,6 +149,8 @@ pub enum FileRequest {
         /// The most roots to return.
         count: u32,
     },
+    /// Asks for [`Reply::Time`].
+    GetTime,
     /// Keeps a version readable for [`PIN_LIFETIME`], or renews such a pin.
     Pin {
         /// A random name for the pin.
@@ -276,6 +278,11 @@ pub enum Reply {
     Nodes(Vec<Hash>),
     /// Roots of consecutive versions, in descending order, as far as the share's history goes.
     Roots(Vec<Arc<SignedRoot>>),
+    /// The server's wall-clock time.
+    Time {
+        /// The milliseconds since 1970.
+        unix_ms: u64,
+    },
     /// The placement register after a promise.
     Register(Box<PlacementRegister>),
     /// The last announcement of each manager that runs, or whose quarantines have not ended.

@@ -22,7 +22,7 @@ mod server;
 mod share_host;
 
 pub use error::ServerError;
-pub use options::ServerOptions;
+pub use options::{ServerOptions, WallClock};
 pub use process::run_server;
 pub use server::Server;
 pub use truckee_store::{DirectIo, IoEngine, IoOptions};

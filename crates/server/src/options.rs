@@ -1,9 +1,26 @@
 //! A server's tunable settings.
 
-use std::time::Duration;
+use std::fmt::Debug;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use truckee_config::{DEFAULT_LOG_BYTES, ServerConfig};
 use truckee_store::StoreOptions;
+
+/// The source of the time that a server reports to clients. No decision of the server depends on it.
+pub trait WallClock: Debug + Send + Sync {
+    /// Returns the current time.
+    fn get_time(&self) -> SystemTime;
+}
+
+#[derive(Debug)]
+struct SystemClock;
+
+impl WallClock for SystemClock {
+    fn get_time(&self) -> SystemTime {
+        SystemTime::now()
+    }
+}
 
 /// Settings of a [`crate::Server`].
 #[derive(Clone, Debug)]
@@ -22,6 +39,8 @@ pub struct ServerOptions {
     pub move_bytes_per_second: u64,
     /// How long an idle share is kept whose creation or move was never finished.
     pub abandonment_timeout: Duration,
+    /// The system's clock, unless a simulation replaces it.
+    pub wall_clock: Arc<dyn WallClock>,
 }
 
 impl ServerOptions {
@@ -59,6 +78,7 @@ impl Default for ServerOptions {
             scrub_bytes_per_second: 8 << 20,
             move_bytes_per_second: 8 << 20,
             abandonment_timeout: Duration::from_secs(3600),
+            wall_clock: Arc::new(SystemClock),
         }
     }
 }

@@ -18,7 +18,10 @@ use truckee_transport::{Pool, PoolOptions, RosterCell, ServeBudget, serve_link};
 
 use crate::disk::Fenced;
 use crate::rot::RotTracker;
-use crate::{Interceptor, InterceptorSlot, Latency, Liar, Node, Process, Random, SimulatedNetwork};
+use crate::{
+    Interceptor, InterceptorSlot, Latency, Liar, Node, Process, Random, SimulatedNetwork,
+    SimulatedWallClock,
+};
 
 /// The shape of a [`SimulatedGrid`].
 #[derive(Clone, Debug)]
@@ -110,19 +113,23 @@ pub struct SimulatedGrid {
     options: GridOptions,
     network: SimulatedNetwork,
     authority: SigningKey,
+    wall_clock: Arc<SimulatedWallClock>,
     state: Arc<Mutex<State>>,
 }
 
 impl SimulatedGrid {
     /// Starts all servers on empty disks.
-    pub fn start(options: GridOptions) -> Self {
+    pub fn start(mut options: GridOptions) -> Self {
+        let wall_clock = Arc::new(SimulatedWallClock::new());
+        options.server.wall_clock = wall_clock.clone();
         let mut random = Random::from_seed(options.seed);
         let network = SimulatedNetwork::new(random.fork_generator(), options.latency);
         let authority = SigningKey::generate(&random.fork_entropy());
         let roster = Roster { serial: 0, servers: Vec::new(), revoked_keys: Vec::new() };
         let roster = authority.sign_record(roster);
         let state = State { random, roster, machines: Vec::new(), exit_errors: Vec::new() };
-        let grid = Self { options, network, authority, state: Arc::new(Mutex::new(state)) };
+        let grid =
+            Self { options, network, authority, wall_clock, state: Arc::new(Mutex::new(state)) };
         let entries = (0..grid.options.server_count)
             .map(|index| grid.add_machine(index % grid.options.rack_count))
             .collect();
@@ -167,6 +174,11 @@ impl SimulatedGrid {
     /// Returns the network, for partitions, pauses and byte counts.
     pub fn get_network(&self) -> &SimulatedNetwork {
         &self.network
+    }
+
+    /// Returns the wall clock of all servers.
+    pub fn get_wall_clock(&self) -> &Arc<SimulatedWallClock> {
+        &self.wall_clock
     }
 
     /// Returns the grid authority's key.

@@ -24,6 +24,7 @@ mod random;
 mod rot;
 mod runtime;
 mod simulation;
+mod wall_clock;
 
 pub use grid::{GridOptions, SimulatedClient, SimulatedGrid};
 pub use interceptor::{Interceptor, InterceptorSlot};
@@ -35,4 +36,6 @@ pub use simulation::{
     Coverage, Event, Report, SeedFailure, Summary, run_managed_old_disk_seed, run_managed_seed,
     run_old_disk_seed, run_seed, run_seeds, run_seeds_with, run_unbounded_old_disk_seed,
 };
+pub use truckee_server::WallClock;
 pub use truckee_store::{Disk, DiskSnapshot, MemoryDisk, PowerLoss};
+pub use wall_clock::SimulatedWallClock;

@@ -1,5 +1,6 @@
 //! Directories on a simulated grid.
 
+mod clocks;
 mod creations;
 mod entries;
 mod faults;

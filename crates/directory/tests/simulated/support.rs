@@ -1,13 +1,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures::TryStreamExt;
 use truckee_client::{Capability, Error as ClientError, File, FileId};
 use truckee_directory::{
     Attributes, Directories, Directory, DirectoryOptions, FileKind, NewEntry, Owner, split_path,
 };
-use truckee_testkit::{GridOptions, SimulatedClient, SimulatedGrid};
+use truckee_protocol::{FileRequest, Reply, Request};
+use truckee_testkit::{GridOptions, SimulatedClient, SimulatedGrid, WallClock};
+use truckee_transport::{Caller, Handler, Outcome};
 
 pub const LONG_RETENTION: Duration = Duration::from_secs(3600);
 
@@ -34,12 +36,31 @@ impl Fixture {
         self.open_capability(self.root.get_capability(), retention).await
     }
 
-    /// Opens the root on a new client whose clock is ahead by `offset`.
+    /// Opens the root on a new client, to which alone the servers report a time `offset` ahead.
     pub async fn connect_later_client(&self, offset: Duration) -> (SimulatedClient, Directory) {
-        let (client, clock) =
-            (self.grid.create_client(), Arc::new(move || SystemTime::now() + offset));
-        let directories = Directories::with_clock((*client).clone(), Default::default(), clock);
-        (client, directories.open_root(self.root.get_capability()).await.unwrap())
+        let (client, root) = self.connect_client(DirectoryOptions::default().trash_retention).await;
+        for server in self.grid.list_servers() {
+            self.shift_server_clock(server, &client, move |time| time + offset);
+        }
+        (client, root)
+    }
+
+    /// Makes `server` apply `shift` to the time since 1970 that it reports to `client`.
+    pub fn shift_server_clock(
+        &self,
+        server: usize,
+        client: &SimulatedClient,
+        shift: impl Fn(Duration) -> Duration + Send + Sync + 'static,
+    ) {
+        let (key, clock) = (client.key.get_public_key(), self.grid.get_wall_clock().clone());
+        let intercept = move |handler: &dyn Handler, caller: &Caller, request| match request {
+            Request::File(_, FileRequest::GetTime) if caller.key == key => {
+                let time = shift(clock.get_time().duration_since(UNIX_EPOCH).unwrap());
+                Outcome::Ready(Ok(Reply::Time { unix_ms: time.as_millis() as u64 }))
+            }
+            request => handler.handle_request(caller, request),
+        };
+        self.grid.set_interceptor(server, Some(Arc::new(intercept)));
     }
 
     pub async fn open_capability(

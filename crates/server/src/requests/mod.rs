@@ -13,6 +13,7 @@ mod recovery_votes;
 mod votes;
 
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 pub(crate) use announcements::Announcements;
 use answer::{Answer, Answered, DelayedRequest};
@@ -62,6 +63,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         | FileRequest::ReadRange { .. }
         | FileRequest::GetNodes { .. }
         | FileRequest::GetRoots { .. }
+        | FileRequest::GetTime
         | FileRequest::Pin { .. }
         | FileRequest::Unpin { .. }
         | FileRequest::Scrub(_)
@@ -243,6 +245,10 @@ impl Server {
                 share.answer_nodes_request(view, nodes)
             }
             FileRequest::GetRoots { newest, count } => share.list_roots(newest, count),
+            FileRequest::GetTime => {
+                let time = self.options.wall_clock.get_time().duration_since(UNIX_EPOCH);
+                Ok(Reply::Time { unix_ms: time.unwrap_or_default().as_millis() as u64 }.into())
+            }
             FileRequest::Pin { pin_id, root } => {
                 share.receive_root(caller, Some(&root))?;
                 share.pin_version(pin_id, root.version)

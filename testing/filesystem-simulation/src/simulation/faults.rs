@@ -6,7 +6,6 @@ use strum::VariantArray;
 use tokio::time::sleep;
 use truckee_testkit::{PowerLoss, SimulatedGrid};
 
-use super::clock::WallClock;
 use super::machine::Machine;
 use crate::workload::Random;
 
@@ -30,7 +29,6 @@ pub(super) enum Fault {
 /// Injects a random fault at a random time, and returns once it has ended.
 pub(super) async fn inject_fault(
     grid: &SimulatedGrid,
-    clock: &WallClock,
     machines: &[Machine],
     mut random: Random,
 ) -> Fault {
@@ -67,7 +65,7 @@ pub(super) async fn inject_fault(
             network.unblock_direction(&client, destinations);
         }
         Fault::ExpireCreations => {
-            clock.expire_creations();
+            expire_creations(grid);
             let root = &machine.commands.root.1;
             machine.run_until_killed(async { drop(root.purge_expired_trash().await) }).await;
         }
@@ -83,4 +81,9 @@ pub(super) async fn inject_fault(
     }
     tracing::info!("fault {fault:?} has ended");
     fault
+}
+
+/// Advances the wall clock past the expiry of every unfinished creation.
+pub(super) fn expire_creations(grid: &SimulatedGrid) {
+    grid.get_wall_clock().advance_time(Duration::from_hours(2));
 }

@@ -7,9 +7,8 @@ use tokio_util::sync::CancellationToken;
 use truckee_client::Capability;
 use truckee_directory::{Directories, DirectoryOptions};
 use truckee_mount::{LockKind, MountOptions, ThreadId, Volume};
-use truckee_testkit::SimulatedGrid;
+use truckee_testkit::{SimulatedGrid, WallClock};
 
-use super::clock::WallClock;
 use super::commands::CommandClient;
 use super::kernel::{SimulatedKernel, Superblock};
 use super::system_calls::SystemCalls;
@@ -31,9 +30,9 @@ impl Machine {
         recorder: &Recorder,
         (root_id, capability): (Id, &Capability),
         recovery_directory: &Path,
-        clock: WallClock,
     ) -> anyhow::Result<Self> {
         let grid_client = grid.create_client();
+        let clock = grid.get_wall_clock().clone();
         let clock = Arc::new(move || clock.get_time());
         let directories =
             Directories::with_clock((*grid_client).clone(), DirectoryOptions::default(), clock);

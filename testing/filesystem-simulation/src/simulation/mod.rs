@@ -1,7 +1,6 @@
 //! Runs the workload on production mounts and directories in a seeded simulation of the grid.
 
 mod audit;
-mod clock;
 mod commands;
 mod faults;
 mod kernel;

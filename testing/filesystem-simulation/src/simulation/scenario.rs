@@ -11,8 +11,7 @@ use truckee_directory::{Attributes, Directories, DirectoryOptions, FileKind};
 use truckee_testkit::{GridOptions, Latency, SimulatedGrid};
 
 use super::audit::{check_ownership, record_trash};
-use super::clock::WallClock;
-use super::faults::{Fault, inject_fault};
+use super::faults::{Fault, expire_creations, inject_fault};
 use super::machine::Machine;
 use crate::checker::{Conditions, Id, ROOTS};
 use crate::workload::{COUNTER_NAME, Mix, Random, Recorder, SHARED_NAME};
@@ -55,7 +54,6 @@ pub(super) struct Scenario {
     roots: Vec<Capability>,
     machines: Vec<Machine>,
     recovery_directory: TempDir,
-    clock: WallClock,
 }
 
 impl Scenario {
@@ -70,20 +68,12 @@ impl Scenario {
             roots: Vec::new(),
             machines: Vec::new(),
             recovery_directory: TempDir::with_prefix("truckee-recovery-")?,
-            clock: WallClock::new(),
         })
     }
 
     async fn start_machine(&self, root_id: Id) -> anyhow::Result<Machine> {
         let root = (root_id, &self.roots[root_id as usize]);
-        Machine::start(
-            &self.grid,
-            &self.recorder,
-            root,
-            self.recovery_directory.path(),
-            self.clock.clone(),
-        )
-        .await
+        Machine::start(&self.grid, &self.recorder, root, self.recovery_directory.path()).await
     }
 
     async fn create_trees(&mut self) -> anyhow::Result<()> {
@@ -127,8 +117,8 @@ impl Scenario {
     async fn run_round(&mut self) -> anyhow::Result<()> {
         let (grid, mut random) = (&self.grid, self.grid.fork_generator());
         let fault_count = if self.plan.has_faults { random.generate_in(1..=2) } else { 0 };
-        let faults = (0..fault_count)
-            .map(|_| inject_fault(grid, &self.clock, &self.machines, grid.fork_generator()));
+        let faults =
+            (0..fault_count).map(|_| inject_fault(grid, &self.machines, grid.fork_generator()));
         let may_outlast_leases = self.plan.has_faults && random.generate_bool(50);
         let workers = WORKER_MACHINES.map(|index| self.run_worker(index, may_outlast_leases));
         let (faults, _) = join(join_all(faults), join_all(workers)).await;
@@ -163,7 +153,7 @@ impl Scenario {
 
     /// Reads everything through new clients, and compares it with the servers' files.
     pub(super) async fn audit_grid(&self) -> anyhow::Result<()> {
-        self.clock.expire_creations();
+        expire_creations(&self.grid);
         sleep(COLLECTION_DELAY).await;
         let mut auditors = Vec::new();
         for root_id in ROOTS {
@@ -176,7 +166,7 @@ impl Scenario {
         for auditor in &auditors {
             record_trash(auditor).await?;
         }
-        self.clock.expire_trash();
+        self.grid.get_wall_clock().advance_time(DirectoryOptions::default().trash_retention);
         sleep(2 * COLLECTION_DELAY).await;
         let trash = check_ownership(&self.grid, &roots).await?;
         anyhow::ensure!(trash.is_empty(), "audit: expired trash is not purged: {trash:?}");

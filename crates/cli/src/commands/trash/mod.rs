@@ -6,7 +6,6 @@ mod walk;
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
@@ -128,8 +127,9 @@ async fn purge_items(items: &[Item]) -> Result<()> {
 
 /// Purges the trash below `root`, and frees the files of dead creators.
 async fn purge_tree(root: Directory, includes_unexpired: bool) -> Result<()> {
+    let now = root.fetch_grid_time().await?;
     let (mut items, directories) = collect_trash(root, false).await?;
-    items.retain(|item| includes_unexpired || item.trashed.get_expiry_time() <= SystemTime::now());
+    items.retain(|item| includes_unexpired || item.trashed.get_expiry_time() <= now);
     let purge_result = purge_items(&items).await;
     // Each reclamation waits for renewals, so all run at once, on the few directories that need one.
     let candidates = stream::iter(directories).map(async |directory| {
