@@ -93,21 +93,22 @@ impl Volume {
         Err(Errno::EBUSY.into())
     }
 
-    /// Returns the precondition of an `unlink` by `thread_id`. If that process has tried to move
-    /// the entry to a backup name, it repeats the checks of that rename.
+    /// Returns the precondition of an `unlink` by `thread_id`, whose process must have lost no lock.
+    /// If that process has tried to move the entry to a backup name, it repeats the checks of that rename.
     pub(crate) async fn check_unlink(
         &self,
         parent: &Node,
         name: &[u8],
         thread_id: ThreadId,
     ) -> Result<Precondition> {
-        let key = (self.kernel.get_process_id(thread_id), parent.locate_child(name).entry);
+        let (caller, location) = (self.kernel.get_process_id(thread_id), parent.locate_child(name));
+        self.write_back.check_lost_locks(caller, &location.path).await?;
+        let key = (caller, location.entry);
         if !self.backup_renames.0.lock().contains_key(&key) {
             return Ok(Precondition::Any);
         }
         let entry = parent.get_directory()?.get_entry(name).await?;
         parent.get_directory()?.check_exclusive_lease(&entry).await?;
-        let caller = self.kernel.get_process_id(thread_id);
         let session = self.write_back.find_session(entry.file_id);
         let contents =
             run_without_commits(session, self.check_base(parent, &entry, caller)).await?;
@@ -187,10 +188,8 @@ impl Rename<'_> {
             };
             return self.commit_rename(None, precondition).await;
         }
-        if target.is_some() {
-            let path = new_parent.locate_child(new_name).path;
-            Box::pin(volume.write_back.check_lost_locks(self.caller, &path)).await?;
-        }
+        let path = parent.locate_child(name).path;
+        Box::pin(volume.write_back.check_lost_locks(self.caller, &path)).await?;
         // The fixed order keeps two renames from waiting for each other.
         let mut file_ids = [
             self.is_backup().then_some(source.file_id),
