@@ -17,7 +17,8 @@ impl File {
         'placement: loop {
             let mut round = Round::new(&self.shared.remote, Lane::Interactive, deadline);
             let placement = round.get_placement();
-            let needed_count = usize::from(placement.quorums.read).max(2 * placement.encoding.tolerated_liars() + 1);
+            let needed_count = usize::from(placement.quorums.read)
+                .max(2 * placement.encoding.tolerated_liars() + 1);
             round.send_to_shares(placement.get_all_shares(), &FileRequest::GetTime);
             let (mut answered, mut times_ms) = (ShareSet::default(), Vec::new());
             while times_ms.len() < needed_count {

@@ -56,11 +56,7 @@ impl Directory {
             } else if let Some(target) =
                 target.as_ref().filter(|entry| entry.file_id == source.file_id)
             {
-                // The two lookups may have seen one entry before and after another client's rename.
-                if !(source.is_owner && target.is_owner)
-                    && self.get_entry(name).await?.stored == source.stored
-                    || (self.get_file_id(), name) == (destination.get_file_id(), new_name)
-                {
+                if self.have_coexisted(&source, destination, target).await? {
                     return match precondition {
                         Precondition::Absent => Err(Error::AlreadyExists(new_name.to_vec())),
                         _ => Ok(()),
@@ -87,6 +83,19 @@ impl Directory {
             }
             backoff.wait_for_retry().await?;
         }
+    }
+
+    /// Returns whether this directory's `source` and the `target` of `destination`, which refer to one
+    /// file, existed at once. Two lookups can also see one entry before and after a rename.
+    pub async fn have_coexisted(
+        &self,
+        source: &Entry,
+        destination: &Self,
+        target: &Entry,
+    ) -> Result<bool> {
+        Ok((self.get_file_id(), &source.name) == (destination.get_file_id(), &target.name)
+            || !(source.is_owner && target.is_owner)
+                && self.get_entry(&source.name).await?.stored == source.stored)
     }
 
     /// Fails unless `source` has `contents`, and returns the step that repeats this check.

@@ -179,14 +179,11 @@ impl Rename<'_> {
             tokio::try_join!(biased; directory.get_entry(name), destination.find_entry(new_name))?;
         // Otherwise a crash could leave the new name with an incomplete file.
         volume.flush_file(source.file_id).await?;
-        if target.as_ref().is_some_and(|target| target.file_id == source.file_id) {
-            // Nothing changes, unless the two lookups have straddled another client's rename.
-            let precondition = if self.may_replace {
-                Precondition::File(source.file_id)
-            } else {
-                Precondition::Absent
+        if let Some(target) = target.as_ref().filter(|target| target.file_id == source.file_id) {
+            return match directory.have_coexisted(&source, destination, target).await? {
+                true if !self.may_replace => Err(Errno::EEXIST.into()),
+                have_coexisted => Ok(have_coexisted),
             };
-            return self.commit_rename(None, precondition).await;
         }
         let path = parent.locate_child(name).path;
         Box::pin(volume.write_back.check_lost_locks(self.caller, &path)).await?;
