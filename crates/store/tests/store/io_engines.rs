@@ -150,3 +150,23 @@ fn opening_a_file_waits_for_the_descriptor_of_an_earlier_process() {
     let _log = receiver.recv().unwrap();
     assert!(earlier_descriptor.try_lock().is_err());
 }
+
+/// Growing a file that ended inside a page failed a sync with `EIO`, or undid a direct write there.
+#[tokio::test]
+async fn growth_during_a_write_to_the_last_page_loses_nothing() {
+    const ROUND_COUNT: usize = 300;
+    for Fixture { disk, directory, .. } in &list_fixtures() {
+        std::fs::write(directory.path().join("unaligned"), [0; SLOT_BYTES]).unwrap();
+        let file = disk.open_data_file("unaligned").unwrap();
+        let write_slot = |index: usize, value: u8| {
+            let bytes = Bytes::from(vec![value; SLOT_BYTES]);
+            disk.submit_write(file.clone(), (index * SLOT_BYTES) as u64, bytes, Bulk)
+        };
+        for index in 0..ROUND_COUNT {
+            try_join_all([write_slot(index, 2), write_slot(index + 1, 1)]).await.unwrap();
+            file.sync_data().unwrap();
+        }
+        let bytes = disk.submit_read(file.clone(), 0, ROUND_COUNT * SLOT_BYTES, Bulk).await;
+        assert!(bytes.unwrap().iter().all(|byte| *byte == 2), "{disk:?}");
+    }
+}

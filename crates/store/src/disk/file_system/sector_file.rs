@@ -16,7 +16,7 @@ use super::DirectIo;
 use super::buffer::AlignedBuffer;
 use super::kernel::write_back_range;
 use crate::disk::unreadable_pages::write_with_repair;
-use crate::disk::{DiskFile, SECTOR_BYTES};
+use crate::disk::{DiskFile, PAGE_BYTES, SECTOR_BYTES};
 
 /// A file of at least this length grows by multiples of it.
 const GROWTH_BYTES: u64 = 32 << 20;
@@ -40,12 +40,14 @@ pub(super) struct SectorFile {
     _locked_directory: Arc<File>,
 }
 
-/// Returns false for tmpfs, for disks with 4 KiB logical sectors, and before Linux 6.1.
+/// Returns false for tmpfs, for disks with 4 KiB logical sectors, and before Linux 6.1. Also for
+/// blocks over `PAGE_BYTES`, of which growth and hole punching would zero a part in the page cache.
 fn supports_direct_sectors(path: &Path) -> bool {
     statx(rustix::fs::CWD, path, AtFlags::empty(), StatxFlags::DIOALIGN).is_ok_and(|status| {
         [status.stx_dio_offset_align, status.stx_dio_mem_align]
             .iter()
             .all(|alignment| (1..=SECTOR_BYTES as u32).contains(alignment))
+            && status.stx_blksize as usize <= PAGE_BYTES
     })
 }
 
@@ -72,6 +74,12 @@ impl SectorFile {
         let _ = rustix::fs::fcntl_setfl(&reader, flags);
         if role == FileRole::Data {
             fadvise(&reader, 0, None, Advice::Random)?;
+        }
+        let length = writer.get_length()?;
+        if role == FileRole::Data && !length.is_multiple_of(PAGE_BYTES as u64) {
+            // Buffered writes left this length. The sync cleans the page before any direct write.
+            writer.set_len(length.next_multiple_of(PAGE_BYTES as u64))?;
+            writer.sync_data()?;
         }
         Ok(Self {
             known_length: AtomicU64::new(writer.get_length()?),
@@ -105,11 +113,15 @@ impl SectorFile {
 
     /// Extends the file with a hole. A direct write past the end would lock out all other requests
     /// for the file until the device has completed it.
+    ///
+    /// The length is always a multiple of the page size. Extending a file that ends inside a page
+    /// dirties that page in the cache, and its write-back can undo a concurrent direct write.
     fn grow_file(&self, end: u64) -> io::Result<()> {
         let _growth_lock = self.growth_lock.lock();
         let mut length = self.get_length()?;
         if length < end {
-            length = if end < GROWTH_BYTES { end } else { end.next_multiple_of(GROWTH_BYTES) };
+            let step_bytes = if end < GROWTH_BYTES { PAGE_BYTES as u64 } else { GROWTH_BYTES };
+            length = end.next_multiple_of(step_bytes);
             self.writer.set_len(length)?;
         }
         self.known_length.store(length, Ordering::Release);
