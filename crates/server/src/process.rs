@@ -29,13 +29,20 @@ pub async fn run_server(
         .and_then(|disk| disk.with_io_options(io_options))
         .map_err(|cause| ServerError::DataDirectory { path: path.clone(), cause })?;
     let options = ServerOptions::from_config(&config);
-    let server = Server::open(
-        config.private_key.clone(),
-        Arc::new(disk),
-        pool.clone(),
-        Entropy::from_system(),
-        options,
-    )?;
+    let (key, server_pool) = (config.private_key.clone(), pool.clone());
+    let opening = tokio::task::spawn_blocking(move || {
+        Server::open(key, Arc::new(disk), server_pool, Entropy::from_system(), options)
+    });
+    let mut shutdown = std::pin::pin!(shutdown);
+    // A migration can take hours. It survives a crash at any step, so the process may exit during it.
+    let server = tokio::select! {
+        biased;
+        result = opening => result.expect("opening is neither cancelled nor unwound")?,
+        () = &mut shutdown => {
+            tracing::info!("the server is stopping before its store is open");
+            return Ok(());
+        }
+    };
     let mut metrics_task = None;
     if let Some(address) = config.metrics_address {
         let convert_error = |cause| ServerError::Listen { address, cause };

@@ -16,6 +16,16 @@ pub enum StoreError {
     /// The disk or the quota has no room for the records.
     #[error("the disk or the storage quota is full")]
     DiskFull,
+    /// The disk has too little free space to migrate a format 1 store, which is left as it was.
+    #[error(
+        "the migration to storage format 2 needs {required_bytes} free bytes, and the disk has {free_bytes}; the store is unchanged"
+    )]
+    MigrationNeedsSpace {
+        /// The most space that the migration adds at any time.
+        required_bytes: u64,
+        /// The disk's free space.
+        free_bytes: u64,
+    },
     /// The records do not hash to what the changes or the root state.
     #[error("the records do not match the hash of node {} at level {}", node.index, node.level)]
     PayloadMismatch {

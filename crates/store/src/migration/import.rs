@@ -39,6 +39,11 @@ fn find_fitting_level(layers: &Layers, max_bytes: usize) -> u8 {
     level.clamp(MAX_GROUP_LEVEL, REGION_LEVEL)
 }
 
+/// Returns the most records that are copied before their old space is freed.
+pub(super) fn count_unit_records(layers: &Layers) -> u64 {
+    1 << find_fitting_level(layers, MAX_UNIT_BYTES)
+}
+
 pub(super) struct Importer<'a> {
     disk: &'a dyn Disk,
     store: &'a Store,
@@ -46,11 +51,25 @@ pub(super) struct Importer<'a> {
     obsolete_paths: Vec<String>,
     /// The bytes that were imported since old space was last freed.
     duplicate_bytes: u64,
+    /// The expected record bytes of the new store at the end.
+    total_bytes: u64,
 }
 
 impl<'a> Importer<'a> {
-    pub fn new(disk: &'a dyn Disk, store: &'a Store) -> Self {
-        Self { disk, store, obsolete_paths: Vec::new(), duplicate_bytes: 0 }
+    pub fn new(disk: &'a dyn Disk, store: &'a Store, remaining_bytes: u64) -> Self {
+        let total_bytes = store.get_usage().record_bytes + remaining_bytes;
+        Self { disk, store, obsolete_paths: Vec::new(), duplicate_bytes: 0, total_bytes }
+    }
+
+    pub fn log_progress(&self) {
+        let copied_bytes = self.store.get_usage().record_bytes;
+        let total_bytes = self.total_bytes.max(copied_bytes);
+        tracing::info!(
+            "migrating the store to storage format 2: {} of about {} MiB ({}%)",
+            copied_bytes >> 20,
+            total_bytes >> 20,
+            copied_bytes * 100 / total_bytes.max(1)
+        );
     }
 
     /// Removes `paths` once a later share is durable, unless the state of `file_id` is lost.
@@ -77,8 +96,7 @@ impl<'a> Importer<'a> {
         self.store.flush_blocking()?;
         self.obsolete_paths.drain(..).try_for_each(|path| self.disk.remove_file(&path))?;
         self.duplicate_bytes = 0;
-        let usage = self.store.get_usage();
-        tracing::info!(usage.share_count, usage.record_bytes, "the migration is in progress");
+        self.log_progress();
         Ok(true)
     }
 

@@ -182,6 +182,14 @@ impl OldLog {
         borsh::from_slice(entries).map_err(convert_error)
     }
 
+    pub fn get_used_bytes(&self) -> u64 {
+        self.used_bytes as u64
+    }
+
+    pub fn get_allocated_bytes(&self) -> Result<u64> {
+        Ok(self.file.get_allocated_bytes()?)
+    }
+
     /// Frees the rest of the ring, which makes room for the new log on a full disk.
     pub fn punch_unused_bytes(&self) -> Result<()> {
         let unused = self.used_bytes..self.superblock.ring_bytes as usize;

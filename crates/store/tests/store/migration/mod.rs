@@ -178,6 +178,19 @@ fn archived_server_survives_torn_writes_at_every_step() {
     assert!(crash_at_steps(&disk, 0.., Some(PowerLoss::TearUnsynced), &expected) > 30);
 }
 
+#[tokio::test(start_paused = true)]
+async fn migration_starts_only_with_enough_space_to_finish() {
+    let disk = load_archive(SCENARIO_ARCHIVE, "data");
+    let (paths, used_bytes) = (disk.list_paths(), disk.get_allocated_bytes());
+    disk.set_capacity(used_bytes + PAGE_BYTES);
+    let Err(StoreError::MigrationNeedsSpace { required_bytes, .. }) = open_store(&disk) else {
+        panic!("expected MigrationNeedsSpace");
+    };
+    assert_eq!((disk.list_paths(), disk.get_allocated_bytes()), (paths, used_bytes));
+    disk.set_capacity(used_bytes + required_bytes);
+    assert!(describe_store(&open_store(&disk).unwrap()) == describe_scenario().await);
+}
+
 fn find_path(disk: &MemoryDisk, file_id: FileId, suffix: &str) -> Option<String> {
     let mut paths = disk.list_paths().into_iter();
     paths.find(|path| path.contains(&file_id.to_string()) && path.ends_with(suffix))
