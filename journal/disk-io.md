@@ -7,7 +7,7 @@ all at once. Format 2 writes 1,536-byte slots, which the page cache would turn i
 
 ## Designs
 
-Both stay behind `--io-engine`, each with any `--direct-io` setting.
+Both were behind `--io-engine`, each with any `--direct-io` setting.
 
 - **io_uring.** A task on the event loop submits what the other tasks have queued. A commit is one `RWF_DSYNC` write.
 - **Threads.** The loop tries `RWF_NOWAIT`, and everything else takes a thread.
@@ -37,6 +37,24 @@ something else dirties a page. The unconfirmed suspects are `ftruncate` to a len
 grows, and hole punching. The default is now `log`, which uses no direct I/O on the data files. The byte and I/O counts that were
 measured with direct writes do not hold for it. No server stopped in three runs with it, but the mix after a burst of 4 KiB writes
 fell to 1,580-3,939 operations a second, with stalls of 2.9 to 5.9 s.
+
+## The cause, and the final choice
+
+The first suspect was right. A file that ends inside a page has that page zeroed in the cache by the next `ftruncate`. A direct write
+in flight then cannot invalidate it, which gives `EIO`, and the page's write-back can replace the written sectors. Hole punching was innocent.
+Files now grow by whole pages. Buffered writes had left other lengths, so opening a data file rounds its length up and syncs it.
+
+With that fixed, `scripts/benchmark-disk` ran three times for each setting, alternately, on an idle machine of the same type (8 s jobs, cold).
+
+| Engine, data files | Saturated mix a second | Its CPU, us | Its slowest request, ms | Device reads | CPU at the studio's load, us |
+|---|---|---|---|---|---|
+| io_uring, direct | 9,222; 8,964; 7,412 | 943; 921; 1,048 | 171; 197; 247 | 2.7 | 2,150; 1,846; 2,137 |
+| io_uring, buffered | 6,181; 6,458; 6,005 | 1,386; 1,333; 1,489 | 720; 883; 942 | 5.1-5.5 | 2,153; 2,176; 2,203 |
+| Threads, direct | 8,679; 7,630; 8,169 | 1,331; 1,358; 1,378 | 198; 678; 198 | 2.7 | 2,409; 2,351; 2,439 |
+
+The first row wins every column, so both options are gone. Buffered I/O would win on data that fits in memory, which a studio's does not.
+We considered deleting the threaded path too. It stays, because the ring needs it for growth and for short transfers, and because a
+server in a default container would otherwise not start. A failed ring used to leave a server up that completed nothing; it now exits.
 
 ## Against release 0.1.0
 

@@ -30,6 +30,9 @@ pub enum ServerError {
         /// The operating system's error.
         cause: io::Error,
     },
+    /// The kernel has stopped taking disk requests.
+    #[error("io_uring_enter failed: {0}")]
+    IoUring(io::Error),
     /// The store cannot be opened, or has stopped after a failed sync.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -54,6 +57,7 @@ pub(crate) fn convert_store_error(error: StoreError) -> Refusal {
         StoreError::Corrupt(_)
         | StoreError::UnknownFormat { .. }
         | StoreError::Io(_)
+        | StoreError::MigrationNeedsSpace { .. }
         | StoreError::Failed(_) => Refusal::StorageFailed(error.to_string()),
     }
 }

@@ -25,4 +25,3 @@ pub use error::ServerError;
 pub use options::{ServerOptions, WallClock};
 pub use process::run_server;
 pub use server::Server;
-pub use truckee_store::{DirectIo, IoEngine, IoOptions};

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use truckee_config::ServerConfig;
 use truckee_format::Entropy;
 use truckee_metrics::MetricsListener;
-use truckee_store::{FileSystemDisk, IoOptions};
+use truckee_store::FileSystemDisk;
 use truckee_transport::TlsListener;
 
 use crate::{Server, ServerError, ServerOptions};
@@ -19,15 +20,16 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 /// Every reply was durable when it was sent, so the checkpoint at a shutdown only empties the log.
 pub async fn run_server(
     config: ServerConfig,
-    io_options: IoOptions,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServerError> {
     let pool = config.connect_pool()?;
     let address = config.get_listen_address(&pool.get_roster())?;
     let path = &config.data_directory;
-    let disk = FileSystemDisk::open(path)
-        .and_then(|disk| disk.with_io_options(io_options))
+    let mut disk = FileSystemDisk::open(path)
         .map_err(|cause| ServerError::DataDirectory { path: path.clone(), cause })?;
+    // Container runtimes commonly refuse io_uring.
+    let ring_task = (disk.start_io_uring())
+        .inspect_err(|error| tracing::warn!(%error, "io_uring is unavailable, so each disk request takes a thread"));
     let options = ServerOptions::from_config(&config);
     let (key, server_pool) = (config.private_key.clone(), pool.clone());
     let opening = tokio::task::spawn_blocking(move || {
@@ -63,6 +65,7 @@ pub async fn run_server(
     let result = tokio::select! {
         biased;
         error = &mut background => Err(error.expect("the background task is neither cancelled nor unwound")),
+        Some(Ok(Err(cause))) = OptionFuture::from(ring_task.ok()) => Err(ServerError::IoUring(cause)),
         () = shutdown => {
             tracing::info!("the server is stopping");
             Ok(())

@@ -29,8 +29,7 @@ mod tree;
 
 pub use block::{BlockKind, FoundBlock, find_block_owner, find_blocks};
 pub use disk::{
-    DirectIo, DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, FileSystemDisk, IoEngine,
-    IoOptions, IoPriority,
+    DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, FileSystemDisk, IoPriority,
 };
 #[cfg(feature = "memory-disk")]
 pub use disk::{DiskCounters, DiskSnapshot, MemoryDisk, PowerLoss};

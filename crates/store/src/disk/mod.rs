@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-pub use file_system::{DirectIo, FileSystemDisk, IoEngine, IoOptions};
+pub use file_system::FileSystemDisk;
 use futures::future::BoxFuture;
 #[cfg(feature = "memory-disk")]
 pub use memory::{DiskCounters, DiskSnapshot, MemoryDisk, PowerLoss};

@@ -8,16 +8,20 @@ use std::time::Duration;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use truckee_format::{SEGMENT_LIMIT, SegmentRange, StagingId, View};
-use truckee_store::{FileSystemDisk, IoOptions, Store, StoreError, StoreOptions};
+use truckee_store::{FileSystemDisk, Store, StoreError, StoreOptions};
 
 use crate::fixture::*;
+
+pub fn start_io_uring_if_permitted(mut disk: FileSystemDisk) -> FileSystemDisk {
+    drop(disk.start_io_uring());
+    disk
+}
 
 /// A disk job of the previous store may still hold the directory's lock.
 async fn open_store(directory: &Path) -> RunningStore {
     let options = StoreOptions { overlay_bytes: 200_000, ..StoreOptions::build_small() };
     loop {
-        let disk = FileSystemDisk::open(directory);
-        match disk.and_then(|disk| disk.with_io_options(IoOptions::default())) {
+        match FileSystemDisk::open(directory).map(start_io_uring_if_permitted) {
             Err(error) if error.kind() == ErrorKind::ResourceBusy => {
                 tokio::time::sleep(Duration::from_millis(5)).await;
             }

@@ -1,4 +1,4 @@
-//! The production disk's requests, with every engine and every direct I/O setting.
+//! The production disk's requests, with and without io_uring and direct I/O.
 
 use std::fs::File;
 use std::io::ErrorKind;
@@ -13,7 +13,9 @@ use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 use truckee_store::IoPriority::{Background, Bulk, Foreground};
-use truckee_store::{DirectIo, Disk, DiskFile, FileSystemDisk, IoEngine, IoOptions};
+use truckee_store::{Disk, DiskFile, FileSystemDisk};
+
+use crate::file_system::start_io_uring_if_permitted;
 
 const SECTOR_BYTES: usize = 512;
 const SLOT_BYTES: usize = 3 * SECTOR_BYTES;
@@ -24,19 +26,17 @@ struct Fixture {
     directory: TempDir,
 }
 
-/// Returns a disk with one empty data file for each setting, on the build's file system and tmpfs.
+/// Returns a disk with one empty data file for each engine, on the build's file system and tmpfs.
 fn list_fixtures() -> Vec<Fixture> {
     let mut fixtures = Vec::new();
     for parent in [env!("CARGO_TARGET_TMPDIR"), "/dev/shm"] {
-        for engine in [IoEngine::Auto, IoEngine::Threads] {
-            for direct_io in [DirectIo::Off, DirectIo::Log, DirectIo::All] {
-                let directory = tempfile::tempdir_in(parent).unwrap();
-                let disk = FileSystemDisk::open(directory.path()).unwrap();
-                let disk = disk.with_io_options(IoOptions { engine, direct_io }).unwrap();
-                disk.create_file("data").unwrap();
-                let file = disk.open_data_file("data").unwrap();
-                fixtures.push(Fixture { disk, file, directory });
-            }
+        for uses_io_uring in [true, false] {
+            let directory = tempfile::tempdir_in(parent).unwrap();
+            let disk = FileSystemDisk::open(directory.path()).unwrap();
+            let disk = if uses_io_uring { start_io_uring_if_permitted(disk) } else { disk };
+            disk.create_file("data").unwrap();
+            let file = disk.open_data_file("data").unwrap();
+            fixtures.push(Fixture { disk, file, directory });
         }
     }
     fixtures

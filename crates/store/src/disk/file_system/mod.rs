@@ -3,7 +3,6 @@
 mod buffer;
 mod engine;
 mod kernel;
-mod options;
 mod plain_file;
 mod ring_driver;
 mod scheduler;
@@ -21,11 +20,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use engine::Engine;
 use futures::future::BoxFuture;
-pub use options::{DirectIo, IoEngine, IoOptions};
 use parking_lot::Mutex;
 use ring_driver::RingDriver;
 use rustix::fs::fstatvfs;
 use sector_file::{FileRole, SectorFile};
+use tokio::task::JoinHandle;
 use truckee_format::Entropy;
 
 use super::{DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, IoPriority};
@@ -44,7 +43,6 @@ pub struct FileSystemDisk {
     locked_directory: Arc<File>,
     space_sample: Mutex<Option<(Instant, DiskSpace)>>,
     engine: Arc<Engine>,
-    direct_io: DirectIo,
     /// The inodes of the files that `lock_file` has locked.
     locked_inodes: Mutex<BTreeSet<u64>>,
 }
@@ -52,7 +50,7 @@ pub struct FileSystemDisk {
 impl FileSystemDisk {
     /// Creates the directory at `path` if it is missing, and locks it until the disk is dropped.
     ///
-    /// The disk uses [`IoEngine::Threads`], which is not bound to one runtime.
+    /// Until [`Self::start_io_uring`], each request takes a thread of the caller's runtime.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let root = std::path::absolute(path)?;
         let missing_count = root.ancestors().take_while(|ancestor| !ancestor.exists()).count();
@@ -67,7 +65,6 @@ impl FileSystemDisk {
                 locked_directory: Arc::new(locked_directory),
                 space_sample: Mutex::default(),
                 engine: Engine::new(None),
-                direct_io: DirectIo::default(),
                 locked_inodes: Mutex::default(),
             }),
             Err(TryLockError::Error(error)) => Err(error),
@@ -78,21 +75,12 @@ impl FileSystemDisk {
         }
     }
 
-    /// Applies `options`. Call it on the runtime that will use the disk, before opening any file.
-    pub fn with_io_options(self, options: IoOptions) -> io::Result<Self> {
-        let ring = match options.engine {
-            IoEngine::Threads => None,
-            IoEngine::Auto => RingDriver::spawn_task()
-                .inspect_err(
-                    |error| tracing::info!(%error, "io_uring is unavailable; using threads"),
-                )
-                .ok(),
-            IoEngine::IoUring => Some(RingDriver::spawn_task().map_err(|error| {
-                let message = format!("io_uring is unavailable: {error}; use --io-engine threads");
-                io::Error::new(error.kind(), message)
-            })?),
-        };
-        Ok(Self { engine: Engine::new(ring), direct_io: options.direct_io, ..self })
+    /// Sends later requests through an io_uring that a task of the current runtime drives. It needs
+    /// Linux 5.19. If that task returns an error, no request completes any more.
+    pub fn start_io_uring(&mut self) -> io::Result<JoinHandle<io::Result<()>>> {
+        let (ring, task) = RingDriver::spawn_task()?;
+        self.engine = Engine::new(Some(ring));
+        Ok(task)
     }
 
     /// Waits for the writes of a killed process, which io_uring completes after that process has
@@ -107,7 +95,7 @@ impl FileSystemDisk {
 
     fn open_sector_file(&self, path: &str, role: FileRole) -> io::Result<Arc<dyn DiskFile>> {
         let (path, locked_directory) = (self.root.join(path), self.locked_directory.clone());
-        let file = SectorFile::open(&path, role, self.direct_io, locked_directory)?;
+        let file = SectorFile::open(&path, role, locked_directory)?;
         self.lock_file(&file.writer)?;
         Ok(Arc::new(file))
     }

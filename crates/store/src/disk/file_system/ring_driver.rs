@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::task::JoinHandle;
 
 use super::kernel::{Request, Ring};
 
@@ -20,15 +21,10 @@ pub(super) struct RingDriver(mpsc::UnboundedSender<(Request, Waiter)>);
 
 impl RingDriver {
     /// Creates a ring and spawns its task on the current runtime.
-    pub fn spawn_task() -> io::Result<Self> {
+    pub fn spawn_task() -> io::Result<(Self, JoinHandle<io::Result<()>>)> {
         let ring = Ring::create_registered()?;
         let (sender, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(async move {
-            if let Err(error) = drive_ring(ring, receiver).await {
-                tracing::error!(%error, "io_uring_enter failed");
-            }
-        });
-        Ok(Self(sender))
+        Ok((Self(sender), tokio::spawn(drive_ring(ring, receiver))))
     }
 
     /// Holds `permits` until the kernel has completed `request`, even if the future is dropped.

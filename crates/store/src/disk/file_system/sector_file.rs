@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, statx};
 use rustix::io::{ReadWriteFlags, preadv2};
 
-use super::DirectIo;
 use super::buffer::AlignedBuffer;
 use super::kernel::write_back_range;
 use crate::disk::unreadable_pages::write_with_repair;
@@ -52,18 +51,10 @@ fn supports_direct_sectors(path: &Path) -> bool {
 }
 
 impl SectorFile {
-    pub fn open(
-        path: &Path,
-        role: FileRole,
-        direct_io: DirectIo,
-        locked_directory: Arc<File>,
-    ) -> io::Result<Self> {
-        let direct_io = if supports_direct_sectors(path) { direct_io } else { DirectIo::Off };
-        let (has_direct_reads, has_direct_writes) = match role {
-            // Only replay reads the log, and it needs readahead.
-            FileRole::Log => (false, direct_io >= DirectIo::Log),
-            FileRole::Data => (direct_io == DirectIo::All, direct_io == DirectIo::All),
-        };
+    pub fn open(path: &Path, role: FileRole, locked_directory: Arc<File>) -> io::Result<Self> {
+        let has_direct_writes = supports_direct_sectors(path);
+        // Only replay reads the log, and it needs readahead.
+        let has_direct_reads = has_direct_writes && role == FileRole::Data;
         let get_flags = |is_direct| if is_direct { libc::O_DIRECT } else { 0 };
         let reader =
             OpenOptions::new().read(true).custom_flags(get_flags(has_direct_reads)).open(path)?;
