@@ -51,6 +51,7 @@ impl ServerOptions {
             store: StoreOptions {
                 capacity_bytes: config.capacity_bytes,
                 log_bytes: config.log_bytes.unwrap_or(DEFAULT_LOG_BYTES),
+                max_log_bytes: config.log_bytes.unwrap_or(defaults.store.max_log_bytes),
                 metadata_cache_bytes: config
                     .metadata_cache_bytes
                     .unwrap_or(defaults.store.metadata_cache_bytes),

@@ -9,7 +9,7 @@ use crate::checksum::{
 };
 use crate::disk::{PAGE_BYTES, SECTOR_BYTES};
 use crate::space::Extent;
-use crate::tree::{StoredTile, Tile};
+use crate::tree::StoredTile;
 
 /// The bytes of a block's frame, kind and stamp.
 const BLOCK_OVERHEAD_BYTES: usize = FRAME_OVERHEAD_BYTES + 9;
@@ -153,7 +153,7 @@ pub fn find_block_owner(bytes: &[u8], block: FoundBlock) -> Option<FileId> {
         // A block does not record the height of its tile.
         (1..=6).rev().filter(|_| is_tile(child)).find_map(|height| {
             let stored = StoredTile::try_from_slice(get_content(child)).ok()?;
-            let hash = Tile::from_stored(height, stored).get_top_hash();
+            let hash = stored.compute_upper_hashes(height)[1];
             blocks.iter().copied().find(|parent| {
                 (is_tile(parent) || parent.kind == BlockKind::Header)
                     && !hash.is_hole()

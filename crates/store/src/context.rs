@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use crate::checkpoint::{Catalog, Leaks};
 use crate::counter::Counter;
 use crate::disk::{Disk, DiskSpace};
+use crate::fill::{CheckpointProgress, URGENT_FILL};
 use crate::log::Log;
 use crate::reader::ReadEpoch;
 use crate::space::{ReserveFile, Volume};
@@ -21,13 +22,7 @@ use crate::{Result, StoreError, StoreOptions};
 pub(crate) const RECORD_VOLUME_NAME: &str = "records";
 pub(crate) const METADATA_VOLUME_NAME: &str = "metadata";
 
-/// Checkpoints start when this fraction of the overlay or the log is used.
-const CHECKPOINT_FILL: f64 = 0.5;
-/// Above this fraction, checkpoints are not keeping up: they run unpaced, and writers are delayed.
-const THROTTLE_FILL: f64 = 0.8;
-/// The part of the ring at which the log counts as full. The rest takes admitted mutations.
-const USABLE_LOG_FRACTION: f64 = 0.9;
-/// A writer's delay halfway between [`THROTTLE_FILL`] and a full log.
+/// A writer's delay halfway between [`URGENT_FILL`] and a full log.
 const WRITE_DELAY_SCALE: Duration = Duration::from_millis(30);
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
 /// The most disk space that one write may take from the headroom.
@@ -73,6 +68,9 @@ pub(crate) struct Context {
     pub reserved_bytes: Counter,
     /// The memory that only a checkpoint releases.
     pub dirty_bytes: Counter,
+    /// The runs of records in `dirty_bytes`.
+    pub dirty_run_count: Counter,
+    pub checkpoint_progress: Mutex<CheckpointProgress>,
     /// The memory of recently replaced versions.
     pub retained_bytes: Counter,
     /// The records of direct writes that the group commit has not written yet.
@@ -115,6 +113,8 @@ impl Context {
             staging_count: Counter::default(),
             reserved_bytes: Counter::default(),
             dirty_bytes: Counter::default(),
+            dirty_run_count: Counter::default(),
+            checkpoint_progress: Mutex::default(),
             retained_bytes: Counter::default(),
             unwritten_bytes: Counter::default(),
             share_cache_bytes: Counter::default(),
@@ -228,28 +228,6 @@ impl Context {
         counters.into_iter().map(Counter::get_total).sum()
     }
 
-    /// Returns the used fraction of the overlay or the log, whichever is higher.
-    fn get_fill(&self) -> f64 {
-        let overlay = self.get_overlay_bytes() as f64 / self.options.overlay_bytes as f64;
-        let usable_log_bytes = self.log.get_capacity_bytes() as f64 * USABLE_LOG_FRACTION;
-        overlay.max(self.log.get_used_bytes() as f64 / usable_log_bytes)
-    }
-
-    /// Returns whether checkpoints must run now, even at the expense of retention.
-    pub fn needs_checkpoint(&self) -> bool {
-        self.get_fill() > CHECKPOINT_FILL
-    }
-
-    /// Returns whether checkpoints must run without pacing.
-    pub fn is_overlay_nearly_full(&self) -> bool {
-        self.get_fill() > THROTTLE_FILL
-    }
-
-    /// Returns whether new mutations must wait for a checkpoint.
-    pub fn is_overlay_full(&self) -> bool {
-        self.get_fill() > 1.0
-    }
-
     /// Returns how long to hold back a writer, so that the free space lasts for the checkpoint.
     pub fn get_write_delay(&self) -> Duration {
         compute_write_delay(self.get_fill())
@@ -258,7 +236,7 @@ impl Context {
 
 /// The delay grows without bound toward a full log, up to [`MAX_WRITE_DELAY`].
 fn compute_write_delay(fill: f64) -> Duration {
-    let ratio = (fill - THROTTLE_FILL).max(0.0) / (1.0 - fill).max(0.01);
+    let ratio = (fill - URGENT_FILL).max(0.0) / (1.0 - fill).max(0.01);
     WRITE_DELAY_SCALE.mul_f64(ratio.min(100.0)).min(MAX_WRITE_DELAY)
 }
 

@@ -14,6 +14,7 @@ mod context;
 mod counter;
 mod disk;
 mod error;
+mod fill;
 mod log;
 mod maintenance;
 mod migration;

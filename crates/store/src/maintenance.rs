@@ -1,4 +1,4 @@
-//! The store's three background loops: group commit, checkpoints and expiry.
+//! The store's background loops: group commit, checkpoints, expiry and the log's growth.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -9,9 +9,10 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::checkpoint::{Cut, Pacing};
+use crate::checkpoint::{CheckpointSnapshot, Pacing};
 use crate::context::Context;
 use crate::counter::Counter;
+use crate::log::Log;
 use crate::reader::{IoMode, run_inline};
 use crate::registry::Registry;
 use crate::share::DirectWrite;
@@ -37,6 +38,10 @@ pub(crate) struct Maintenance {
     pub checkpoint_error: Mutex<Option<StoreError>>,
     /// Wakes all waiters after each checkpoint, and when the store fails.
     pub checkpoint_finished: Notify,
+    /// Wakes all waiters when a checkpoint's writes lower the fill.
+    pub checkpoint_advanced: Notify,
+    /// Wakes the loop that extends the log.
+    log_filled: Notify,
     /// Whether a checkpoint needs the space of the reserve file.
     is_reserve_released: AtomicBool,
     /// It is held during each checkpoint.
@@ -55,6 +60,8 @@ impl Maintenance {
             flush_count: Counter::default(),
             checkpoint_error: Mutex::default(),
             checkpoint_finished: Notify::new(),
+            checkpoint_advanced: Notify::new(),
+            log_filled: Notify::new(),
             is_reserve_released: AtomicBool::new(false),
             checkpoint_lock: Default::default(),
             checkpointed_position: Mutex::default(),
@@ -128,14 +135,14 @@ impl Maintenance {
 
     /// Waits until the versions that `cut` ends have been retained for long enough. Under pressure
     /// that is an eighth of `age`, the time in which the cut's mutations arrived.
-    async fn wait_for_retention(&self, cut: &Cut, age: Duration) {
+    async fn wait_for_retention(&self, cut: &CheckpointSnapshot, age: Duration) {
         let (context, start_time) = (&self.registry.context, Instant::now());
         let retention = context.options.retention;
         while cut.has_retained_versions() && self.flush_count.get_total() == 0 {
             let is_short_of_space =
                 context.get_space().is_ok_and(|space| context.is_short_of_space(space.free_bytes));
             let delay = match context.needs_checkpoint() || is_short_of_space {
-                _ if context.is_overlay_full() => Duration::ZERO,
+                _ if context.is_overlay_nearly_full() => Duration::ZERO,
                 true => retention.min(age / 8),
                 false => retention,
             };
@@ -154,13 +161,18 @@ impl Maintenance {
             .schedule
             .lock()
             .map_or(Duration::ZERO, |schedule| schedule.first_time.elapsed());
-        let cut = Cut::take_from(&self.registry, *self.checkpointed_position.lock());
+        let cut = CheckpointSnapshot::take_from(&self.registry, *self.checkpointed_position.lock());
         if mode != IoMode::Blocking {
             self.wait_for_retention(&cut, age).await;
         }
         let is_urgent = || self.flush_count.get_total() > 0 || context.is_overlay_nearly_full();
-        // Half of the log took `age` to fill, so this window ends before writers are delayed.
-        let pacing = Pacing { window: age / 3, is_urgent: &is_urgent };
+        let report_progress = |written_fraction| {
+            context.checkpoint_progress.lock().written_fraction = written_fraction;
+            self.checkpoint_advanced.notify_waiters();
+        };
+        // The mutations arrived in `age`, so the fill falls during this window.
+        let pacing =
+            Pacing { window: age / 2, is_urgent: &is_urgent, report_progress: &report_progress };
         let position = cut.write_checkpoint(context, mode, &pacing).await?;
         *self.checkpointed_position.lock() = position;
         if !context.get_catalog().garbage.is_empty() {
@@ -202,6 +214,15 @@ impl Maintenance {
         Ok(())
     }
 
+    pub async fn run_log_growth(&self) -> Result<Infallible> {
+        loop {
+            self.log_filled.notified().await;
+            if let Err(error) = Log::extend_file(&self.registry.context).await {
+                tracing::warn!(%error, "cannot extend the log");
+            }
+        }
+    }
+
     pub async fn run_checkpoints(&self) -> Result<Infallible> {
         let (context, mut last_warning_time) = (&self.registry.context, None::<Instant>);
         loop {
@@ -215,6 +236,9 @@ impl Maintenance {
                 let _ =
                     timeout_at(schedule.due_time, context.maintenance_requested.notified()).await;
                 continue;
+            }
+            if context.is_log_short() {
+                self.log_filled.notify_one();
             }
             let running = context.running_checkpoint_count.charge_amount(1);
             let result = self.write_checkpoint_using_reserve().await;

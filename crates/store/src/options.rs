@@ -26,10 +26,11 @@ pub const MAX_SHARE_STAGING_COUNT: usize = 12;
 /// The store's configuration. The defaults use at most about 280 MiB of memory.
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
-    /// The size of the log file, at least 64 KiB. One mutation can use half of it. It is fixed
-    /// when the store is created.
+    /// The size of a new store's log file, at least 64 KiB. One mutation can use half of it.
     pub log_bytes: u64,
-    /// The memory for mutations that await a checkpoint. Checkpoints start at half of it.
+    /// The size to which a shorter log grows once its length causes checkpoints. It never shrinks.
+    pub max_log_bytes: u64,
+    /// The memory for mutations that await a checkpoint. Checkpoints start at 35% of it.
     pub overlay_bytes: u64,
     /// The memory for cached tiles and index pages. A cold read takes one device read while this is
     /// at least 1/300 of the records in use.
@@ -69,7 +70,8 @@ impl Default for StoreOptions {
     fn default() -> Self {
         Self {
             log_bytes: 64 * MIB,
-            overlay_bytes: 80 * MIB,
+            max_log_bytes: 192 * MIB,
+            overlay_bytes: 192 * MIB,
             metadata_cache_bytes: 128 * MIB,
             record_cache_bytes: 64 * MIB,
             share_cache_bytes: 8 * MIB,
@@ -95,6 +97,7 @@ impl StoreOptions {
     pub fn build_small() -> Self {
         Self {
             log_bytes: 9 * MIB,
+            max_log_bytes: 0,
             overlay_bytes: MIB / 2,
             metadata_cache_bytes: MIB / 8,
             record_cache_bytes: MIB / 8,

@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use truckee_format::{Blob, Encoding, FileId, ShareIndex};
 
 use crate::checkpoint::{punch_abandoned_writes, restore_checkpoint};
@@ -92,13 +94,15 @@ impl Store {
     pub fn run(&self) -> impl Future<Output = StoreError> + Send + use<> {
         let maintenance = self.0.clone();
         async move {
-            let Err(error) = tokio::select! {
-                biased;
-                result = maintenance.run_group_commit() => result,
-                result = maintenance.run_checkpoints() => result,
-                result = maintenance.run_ticks() => result,
-                result = maintenance.run_leak_searches() => result,
-            };
+            // Each loop is polled only when it is woken, since group commit wakes very often.
+            let mut loops = FuturesUnordered::from_iter([
+                maintenance.run_group_commit().boxed(),
+                maintenance.run_checkpoints().boxed(),
+                maintenance.run_ticks().boxed(),
+                maintenance.run_leak_searches().boxed(),
+                maintenance.run_log_growth().boxed(),
+            ]);
+            let Err(error) = loops.next().await.expect("there are five loops");
             let error = maintenance.registry.context.log.record_failure(error);
             maintenance.checkpoint_finished.notify_waiters();
             error
@@ -138,6 +142,12 @@ impl Store {
         }
     }
 
+    /// Returns how far mutations are ahead of checkpoints. A checkpoint starts at 0.5 and runs unpaced
+    /// from 0.8, and mutations must wait above 1. It falls steadily while a checkpoint writes.
+    pub fn get_fill(&self) -> f64 {
+        self.get_context().get_fill()
+    }
+
     /// Returns whether [`Store::wait_for_log_space`] would return at once.
     pub fn has_log_space(&self) -> bool {
         !self.get_context().is_overlay_full()
@@ -147,7 +157,16 @@ impl Store {
     ///
     /// It is normally ready at once. It fails if checkpoints are failing and there is no room.
     pub async fn wait_for_log_space(&self) -> Result<()> {
-        self.wait_for_checkpoints(|| !self.get_context().is_overlay_full()).await
+        let wait_for_progress = async {
+            while !self.has_log_space() {
+                self.0.checkpoint_advanced.notified().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.wait_for_checkpoints(|| self.has_log_space()) => result,
+            () = wait_for_progress => Ok(()),
+        }
     }
 
     /// Waits briefly while checkpoints are not keeping up. Delaying each writer's reply by this

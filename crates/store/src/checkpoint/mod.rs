@@ -23,6 +23,7 @@ pub(crate) use writes::Pacing;
 
 use crate::block::{BlockKind, BlockPointer};
 use crate::context::Context;
+use crate::fill::CheckpointProgress;
 use crate::reader::{IoMode, drain_readers, run_inline};
 use crate::registry::Registry;
 use crate::share::{HistoryBlocks, Snapshot, Status};
@@ -34,13 +35,12 @@ use crate::{LogPosition, Result};
 const GARBAGE_TILE_COUNT: usize = 512;
 
 /// The changes of all shares up to one log position.
-pub(crate) struct Cut {
+pub(crate) struct CheckpointSnapshot {
     position: LogPosition,
     /// In ascending order of file id.
     snapshots: Vec<Snapshot>,
     logged_groups: Vec<Extent>,
     share_count: u64,
-    dirty_bytes: u64,
     reserved_bytes: u64,
     leaks: Option<Arc<Leaks>>,
 }
@@ -52,7 +52,7 @@ struct Plan {
     history_blocks: Vec<HistoryBlocks>,
 }
 
-impl Cut {
+impl CheckpointSnapshot {
     /// Takes a snapshot of each share that has changed after `checkpointed_position`.
     pub fn take_from(registry: &Registry, checkpointed_position: LogPosition) -> Self {
         let context = &registry.context;
@@ -60,6 +60,12 @@ impl Cut {
         let generation = context.generation.fetch_add(1, Ordering::Relaxed) + 1;
         context.frozen_generation.store(generation, Ordering::Relaxed);
         *context.schedule.lock() = None;
+        *context.checkpoint_progress.lock() = CheckpointProgress {
+            log_bytes: context.log.get_used_bytes(),
+            dirty_bytes: context.dirty_bytes.get_total(),
+            dirty_run_count: context.dirty_run_count.get_total(),
+            written_fraction: 0.0,
+        };
         let shares = registry.list_active().into_iter();
         Self {
             position: context.log.close_batch(),
@@ -68,7 +74,6 @@ impl Cut {
                 .collect(),
             logged_groups: context.records.allocator.lock().get_logged_groups().to_vec(),
             share_count: context.share_count.get_total(),
-            dirty_bytes: context.dirty_bytes.get_total(),
             reserved_bytes: context.reserved_bytes.get_total(),
             leaks: context.leaks.lock().clone(),
         }
@@ -105,6 +110,7 @@ impl Cut {
         let plan = match plan {
             Ok(plan) => plan,
             Err(error) => {
+                *context.checkpoint_progress.lock() = CheckpointProgress::default();
                 context.frozen_generation.store(0, Ordering::Relaxed);
                 context.schedule_checkpoint(Duration::ZERO);
                 let abort = move |_: &Arc<Context>| {
@@ -121,7 +127,9 @@ impl Cut {
                 context.records.sync_files(&context.log)?;
             }
             context.metadata.sync_files(&context.log)?;
-            context.log.install_checkpoint(position, pointer, lost_tile_count)
+            context.log.install_checkpoint(position, pointer, lost_tile_count)?;
+            context.checkpoint_progress.lock().log_bytes = 0;
+            Ok(())
         };
         mode.run_job(context, install).await?;
         // A reader that overlapped the writes must not cache what it has read after the patches.
@@ -192,7 +200,9 @@ impl Cut {
         }
         context.records.allocator.lock().remove_logged_groups(self.logged_groups.len());
         context.leaks.lock().take_if(|_| self.leaks.is_some());
-        context.dirty_bytes.subtract_amount(self.dirty_bytes);
+        let progress = std::mem::take(&mut *context.checkpoint_progress.lock());
+        context.dirty_bytes.subtract_amount(progress.dirty_bytes);
+        context.dirty_run_count.subtract_amount(progress.dirty_run_count);
         context.reserved_bytes.subtract_amount(self.reserved_bytes);
         context.checkpoint_count.add_amount(1);
     }

@@ -33,7 +33,7 @@ struct NewGroup {
 struct NewTile {
     level: u8,
     link: Link,
-    tile: Tile,
+    tile: Box<Tile>,
     /// The index and the node identity of each child that is new too.
     new_children: Vec<(usize, usize)>,
 }
@@ -127,13 +127,18 @@ impl<'a> TreePlanner<'a> {
             return None;
         }
         let height = geometry.get_tile_height(node.level);
-        let ((mut tile, children), mut new_children) =
-            (Tile::from_branch(height, link), Vec::new());
-        for (index, child) in children {
+        let ((tile, dirty_children), mut new_children) =
+            (Tile::from_branch(geometry, node.level, link), Vec::new());
+        for (_, _, location) in tile.list_stored_children() {
+            let key = build_key(location.get_address(), tile.group_geometry.is_none());
+            self.references.add_reference(key);
+        }
+        let mut tile = Box::new(tile);
+        for (index, child) in dirty_children {
             let child_node =
                 NodeId { level: node.level - height, index: (node.index << height) + index as u64 };
             match self.add_node(nodes, child_node, &child) {
-                Some(location) => tile.locations[index] = location,
+                Some(location) => tile.set_location(index, location),
                 None => new_children.push((index, child.get_node_identity())),
             }
         }
@@ -200,7 +205,7 @@ impl<'a> TreePlanner<'a> {
         let height = geometry.get_tile_height(node.level);
         tile.list_stored_children().try_for_each(|(index, hash, location)| {
             let child =
-                NodeId { level: node.level - height, index: (node.index << height) + index };
+                NodeId { level: node.level - height, index: (node.index << height) + index as u64 };
             self.release_node(nodes, geometry, child, (hash, location))
         })
     }
@@ -291,13 +296,12 @@ impl<'a> TreePlanner<'a> {
         }
         for NewTile { level, link, mut tile, new_children } in nodes.tiles {
             for (index, identity) in new_children {
-                tile.locations[index] = self.new_nodes[&identity].location;
+                tile.set_location(index, self.new_nodes[&identity].location);
             }
-            let stored = tile
-                .to_stored(level - geometry.get_tile_height(level) == geometry.get_group_level());
-            let pointer = self.transaction.write_block(geometry.get_tile_kind(level), &stored)?;
+            let pointer =
+                self.transaction.write_block(geometry.get_tile_kind(level), tile.get_stored())?;
             let byte_count = tile.measure_memory();
-            self.transaction.cached_blocks.push((pointer.address, Arc::new(tile), byte_count));
+            self.transaction.cached_blocks.push((pointer.address, Arc::new(*tile), byte_count));
             self.set_location(link, Location::from_tile(pointer), true);
         }
         Ok(())

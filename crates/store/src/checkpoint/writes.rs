@@ -69,6 +69,8 @@ pub(crate) struct Pacing<'a> {
     pub window: Duration,
     /// Returns whether something waits for the checkpoint.
     pub is_urgent: &'a (dyn Fn() -> bool + Sync),
+    /// Receives the fraction of the writes that has been made.
+    pub report_progress: &'a (dyn Fn(f64) + Sync),
 }
 
 #[derive(Default)]
@@ -143,6 +145,7 @@ impl Writes {
         }
         requests
             .extend(self.blocks.drain(..).map(|(address, bytes)| Request::Blocks(address, bytes)));
+        let request_count = requests.len();
         let interval = (pacing.window / requests.len().max(1) as u32).min(MAX_WRITE_INTERVAL);
         let (reader, mut requests) = (Reader::for_store(context, mode), requests.into_iter());
         let (mut in_flight, mut result, mut next_time) =
@@ -154,6 +157,7 @@ impl Writes {
                 result = write_request(&reader, request, mode).await;
                 continue;
             }
+            (pacing.report_progress)(1.0 - requests.len() as f64 / request_count as f64);
             // Writers wait for an urgent checkpoint, so it gets a larger part of the disk.
             let is_urgent = (pacing.is_urgent)();
             let mode = if is_urgent { IoMode::Async(IoPriority::Bulk) } else { mode };

@@ -10,6 +10,7 @@ use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
+use tokio::time::Instant;
 
 use super::memory_file::FileContent;
 use super::unreadable_pages::write_with_repair;
@@ -112,6 +113,9 @@ struct DiskState {
     file_limit: usize,
     max_delay: Duration,
     read_latency: Duration,
+    write_interval: Duration,
+    /// When the last write completes, if `write_interval` is set.
+    write_end_time: Option<Instant>,
     remaining_operation_count: Option<u64>,
     remaining_sync_count: Option<u64>,
     remaining_open_count: Option<u64>,
@@ -179,6 +183,8 @@ impl MemoryDisk {
             file_limit: usize::MAX,
             max_delay: Duration::ZERO,
             read_latency: Duration::ZERO,
+            write_interval: Duration::ZERO,
+            write_end_time: None,
             remaining_operation_count: None,
             remaining_sync_count: None,
             remaining_open_count: None,
@@ -253,6 +259,11 @@ impl MemoryDisk {
     /// Adds `read_latency` to the delay of each read that does not block its caller.
     pub fn set_read_latency(&self, read_latency: Duration) {
         self.0.lock().read_latency = read_latency;
+    }
+
+    /// Completes one submitted write of records or metadata in each `write_interval`.
+    pub fn set_write_interval(&self, write_interval: Duration) {
+        self.0.lock().write_interval = write_interval;
     }
 
     /// Returns the path of every file, in ascending order.
@@ -413,6 +424,26 @@ impl Disk for MemoryDisk {
                 tokio::time::sleep(read_latency).await;
             }
             read.await
+        })
+    }
+
+    fn submit_write(
+        &self,
+        file: Arc<dyn DiskFile>,
+        offset: u64,
+        bytes: Bytes,
+        _priority: IoPriority,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        let (mut state, now) = (self.0.lock(), Instant::now());
+        let end_time = state.write_end_time.unwrap_or(now).max(now) + state.write_interval;
+        state.write_end_time = Some(end_time);
+        drop(state);
+        let write = submit_job(self, move || file.write_at(offset, &bytes));
+        Box::pin(async move {
+            if end_time > now {
+                tokio::time::sleep_until(end_time).await;
+            }
+            write.await
         })
     }
 

@@ -113,17 +113,18 @@ impl Batch {
     }
 }
 
-/// Maps stream offsets, which only grow, onto a fixed region of the log file.
+/// Maps stream offsets, which only grow, onto a region of the log file.
 pub(super) struct Ring {
     pub file: Arc<dyn DiskFile>,
     pub capacity_bytes: u64,
+    pub origin: u64,
     pub salt: u64,
 }
 
 impl Ring {
     /// Returns the file offset of `offset`, and how many of `length` bytes precede the wrap.
     fn locate_bytes(&self, offset: u64, length: usize) -> (u64, usize) {
-        let start = offset % self.capacity_bytes;
+        let start = (offset - self.origin) % self.capacity_bytes;
         (SUPERBLOCK_BYTES + start, length.min((self.capacity_bytes - start) as usize))
     }
 

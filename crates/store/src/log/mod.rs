@@ -2,6 +2,7 @@
 
 mod batch;
 mod file_list;
+mod growth;
 mod recovery;
 mod scanner;
 mod superblock;
@@ -64,6 +65,12 @@ struct LogState {
     pending: VecDeque<Batch>,
     /// The stream offset of the next batch.
     end_offset: u64,
+    /// No write that has started ends after this stream offset.
+    claimed_offset: u64,
+    /// The length of ring for which the file has been extended since the store was opened.
+    zeroed_ring_bytes: u64,
+    /// No write may end after this stream offset, because the ring is being lengthened.
+    lap_end_offset: Option<u64>,
     written: VecDeque<WrittenBatch>,
     /// The file list of the next batch.
     earlier_files: EarlierFiles,
@@ -80,6 +87,9 @@ impl LogState {
             requested_position: LogPosition::default(),
             pending: VecDeque::new(),
             end_offset: superblock.start_offset,
+            claimed_offset: 0,
+            zeroed_ring_bytes: 0,
+            lap_end_offset: None,
             written: VecDeque::new(),
             earlier_files: EarlierFiles::new(superblock.start_offset),
             lacks_mark: false,
@@ -92,7 +102,8 @@ impl LogState {
     }
 
     fn get_free_bytes(&self) -> u64 {
-        self.superblock.ring_bytes - self.get_written_bytes()
+        let end_offset = self.superblock.start_offset + self.superblock.ring_bytes;
+        end_offset.min(self.lap_end_offset.unwrap_or(u64::MAX)) - self.end_offset
     }
 
     /// Returns whether the ring has room for `batch` and the shortest end mark.
@@ -114,10 +125,10 @@ impl LogState {
 }
 
 pub(crate) struct Log {
-    ring: Ring,
+    file: Arc<dyn DiskFile>,
     /// A second descriptor of the log file. Linux reports a writeback error once per descriptor,
     /// so a superblock sync cannot consume the error that a group commit must see.
-    superblock_file: Arc<dyn DiskFile>,
+    superblock_file: Mutex<Arc<dyn DiskFile>>,
     state: Mutex<LogState>,
     durable_position: AtomicU64,
     failure: OnceLock<StoreError>,
@@ -130,10 +141,14 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    fn new(ring: Ring, superblock_file: Arc<dyn DiskFile>, superblock: Superblock) -> Self {
+    fn new(
+        file: Arc<dyn DiskFile>,
+        superblock_file: Arc<dyn DiskFile>,
+        superblock: Superblock,
+    ) -> Self {
         Self {
-            ring,
-            superblock_file,
+            file,
+            superblock_file: Mutex::new(superblock_file),
             state: Mutex::new(LogState::new(superblock)),
             durable_position: AtomicU64::new(0),
             failure: OnceLock::new(),
@@ -144,11 +159,16 @@ impl Log {
         }
     }
 
+    fn build_ring(&self, state: &LogState) -> Ring {
+        let Superblock { ring_bytes, ring_origin, salt, .. } = state.superblock;
+        Ring { file: self.file.clone(), capacity_bytes: ring_bytes, origin: ring_origin, salt }
+    }
+
     /// Queues `logged` for the next group commit. Returns its position.
     pub fn append_entry(&self, file_id: FileId, logged: LoggedEntry) -> Result<LogPosition> {
         self.check_health()?;
         let entry_bytes = borsh::object_length(&logged)? + FILE_ID_BYTES;
-        let max_batch_bytes = self.ring.capacity_bytes as usize / 2;
+        let max_batch_bytes = self.get_capacity_bytes() as usize / 2;
         check_limit("the log entry's byte count", entry_bytes as u64, max_batch_bytes)?;
         let starts_commit = logged.entry.starts_commit();
         let mut state = self.state.lock();
@@ -210,14 +230,17 @@ impl Log {
         state.can_write_batch() || state.is_mark_requested
     }
 
-    /// Removes the next batch if it can be written now. Returns it with its stream offset and its
-    /// file list.
-    fn take_batch(&self) -> Option<(Batch, u64, Vec<u8>)> {
+    /// Removes the next batch if it can be written now. Returns it with its stream offset, its
+    /// file list and the ring.
+    fn take_batch(&self) -> Option<(Batch, u64, Vec<u8>, Ring)> {
         let mut state = self.state.lock();
         if !state.can_write_batch() || !state.pending[0].direct_writes.is_empty() {
             return None;
         }
-        Some((state.pending.pop_front()?, state.end_offset, encode_to_vec(&state.earlier_files)))
+        let (batch, file_list) = (state.pending.pop_front()?, encode_to_vec(&state.earlier_files));
+        let max_bytes = (batch.get_max_bytes() + file_list.len()).next_multiple_of(SECTOR_BYTES);
+        state.claimed_offset = state.end_offset + max_bytes as u64;
+        Some((batch, state.end_offset, file_list, self.build_ring(&state)))
     }
 
     fn record_commit(&self, batch: WrittenBatch, file_ids: impl Iterator<Item = FileId>) {
@@ -231,13 +254,16 @@ impl Log {
         state.is_mark_requested = false;
     }
 
-    /// Returns the stream offset and the bytes of the end mark, if one is requested.
-    fn take_mark_request(&self) -> Option<(u64, Bytes)> {
+    /// Returns the stream offset and the bytes of the end mark, and the ring, if one is requested.
+    fn take_mark_request(&self) -> Option<(u64, Bytes, Ring)> {
         let mut state = self.state.lock();
         if !std::mem::take(&mut state.is_mark_requested) {
             return None;
         }
-        Some((state.end_offset, state.encode_end_mark(&self.ring)))
+        let ring = self.build_ring(&state);
+        let end_mark = state.encode_end_mark(&ring);
+        state.claimed_offset = state.end_offset + end_mark.len() as u64;
+        Some((state.end_offset, end_mark, ring))
     }
 
     /// Writes and syncs batches until none is requested, the ring is full or the next has direct
@@ -251,18 +277,18 @@ impl Log {
         on_commit: impl Fn(),
     ) -> Result<()> {
         self.check_health()?;
-        while let Some((batch, offset, file_list)) = self.take_batch() {
-            let (header, bytes) = batch.encode_at(offset, &file_list, self.ring.salt);
+        while let Some((batch, offset, file_list, ring)) = self.take_batch() {
+            let (header, bytes) = batch.encode_at(offset, &file_list, ring.salt);
             let (end_offset, end_position) =
                 (offset + bytes.len() as u64, header.get_end_position());
-            self.require_success(self.ring.commit_bytes(disk, offset, bytes.into(), mode).await)?;
+            self.require_success(ring.commit_bytes(disk, offset, bytes.into(), mode).await)?;
             self.record_commit(WrittenBatch { end_offset, end_position }, batch.list_file_ids());
             self.check_health()?;
             self.publish_durable(end_position.get_previous());
             on_commit();
         }
-        let Some((offset, end_mark)) = self.take_mark_request() else { return Ok(()) };
-        self.require_success(self.ring.commit_bytes(disk, offset, end_mark, mode).await)?;
+        let Some((offset, end_mark, ring)) = self.take_mark_request() else { return Ok(()) };
+        self.require_success(ring.commit_bytes(disk, offset, end_mark, mode).await)?;
         self.state.lock().lacks_mark = false;
         self.durability_changed.notify_waiters();
         Ok(())
@@ -302,7 +328,7 @@ impl Log {
         lost_tile_count: u64,
     ) -> Result<()> {
         self.check_health()?;
-        let state = self.state.lock();
+        let mut state = self.state.lock();
         let count =
             state.written.partition_point(|batch| batch.end_position.get_previous() <= position);
         let mut superblock =
@@ -312,10 +338,12 @@ impl Log {
         if let Some(last_index) = count.checked_sub(1) {
             superblock.start_offset = state.written[last_index].end_offset;
         }
+        state.extend_ring(&mut superblock);
         drop(state);
-        self.require_success(superblock.write_to(&*self.superblock_file))?;
+        self.require_success(superblock.write_to(&**self.superblock_file.lock()))?;
+        self.check_health()?;
         let mut state = self.state.lock();
-        state.superblock = superblock;
+        (state.superblock, state.lap_end_offset) = (superblock, None);
         state.written.drain(..count);
         state.pending.retain(|batch| batch.first_position > position);
         drop(state);
@@ -335,7 +363,7 @@ impl Log {
 
     /// Returns whether both copies of the superblock are valid. Blocks.
     pub fn verify_superblocks(&self) -> Result<bool> {
-        Ok(Superblock::read_copies(&*self.superblock_file)?.iter().all(Option::is_some))
+        Ok(Superblock::read_copies(&*self.file)?.iter().all(Option::is_some))
     }
 
     pub fn get_data_file_bytes(&self) -> u64 {
@@ -350,7 +378,7 @@ impl Log {
     }
 
     pub fn get_capacity_bytes(&self) -> u64 {
-        self.ring.capacity_bytes
+        self.state.lock().superblock.ring_bytes
     }
 
     /// Returns the position before which every created share has lost state.

@@ -45,6 +45,7 @@ fn create_files(disk: &dyn Disk, options: &StoreOptions, first_position: u64) ->
         data_file_bytes: options.data_file_bytes,
         checkpoint: None,
         lost_tile_count: 0,
+        ring_origin: 0,
     };
     if !superblock.is_in_range() {
         let message = "data_file_bytes is not a multiple of 4 KiB from 8 KiB to 8 TiB";
@@ -72,11 +73,10 @@ impl Log {
         disk.sync_directory("")?;
         let superblock = (Superblock::read_copies(&*file)?.into_iter().flatten().next())
             .ok_or(StoreError::Corrupt("both copies of the superblock are invalid"))?;
-        if file.get_length()? != SUPERBLOCK_BYTES + superblock.ring_bytes {
+        if file.get_length()? < SUPERBLOCK_BYTES + superblock.ring_bytes {
             return Err(StoreError::Corrupt("the length of the log file is wrong"));
         }
-        let ring = Ring { file, capacity_bytes: superblock.ring_bytes, salt: superblock.salt };
-        Ok(Self::new(ring, disk.open_log_file(LOG_PATH)?, superblock))
+        Ok(Self::new(file, disk.open_log_file(LOG_PATH)?, superblock))
     }
 
     /// Returns the last position that `replay_entries` found.
@@ -85,7 +85,7 @@ impl Log {
     }
 
     pub fn get_creation_time(&self) -> Option<std::time::SystemTime> {
-        self.superblock_file.get_creation_time()
+        self.file.get_creation_time()
     }
 
     /// Passes every surviving entry to `apply_entry` in order, and makes them all durable.
@@ -94,18 +94,19 @@ impl Log {
         mut apply_entry: impl FnMut(FileId, LogPosition, Replayed<T>) -> Result<()>,
     ) -> Result<()> {
         let mut state = LogState::new(self.state.lock().superblock);
+        let ring = self.build_ring(&state);
         let was_opened = state.next_position > LogPosition(0);
         if was_opened {
-            state.replay_batches(&self.ring, &mut apply_entry)?;
+            state.replay_batches(&ring, &mut apply_entry)?;
         }
-        self.ring.file.sync_data()?;
+        self.file.sync_data()?;
         state.next_position.0 += POSITION_GAP;
         state.open_position = state.next_position;
         state.superblock.min_next_position = state.next_position;
         // The end mark may overwrite an unreadable sector, so `lost_before` becomes durable first.
-        state.superblock.write_to(&*self.ring.file)?;
-        self.ring.write_at(state.end_offset, &state.encode_end_mark(&self.ring))?;
-        self.ring.file.sync_data()?;
+        state.superblock.write_to(&*self.file)?;
+        ring.write_at(state.end_offset, &state.encode_end_mark(&ring))?;
+        self.file.sync_data()?;
         self.publish_durable(state.next_position.get_previous());
         *self.state.lock() = state;
         Ok(())

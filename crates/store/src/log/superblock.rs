@@ -32,10 +32,13 @@ pub(super) struct Superblock {
     pub data_file_bytes: u64,
     /// The state of all shares before the batch at `start_offset`.
     pub checkpoint: Option<BlockPointer>,
-    /// The damaged tiles that checkpoints have freed without their subtrees. Version 2 lacks it, so it
-    /// is encoded separately.
+    /// The damaged tiles that checkpoints have freed without their subtrees. Version 2 lacks the last
+    /// two fields, so they are encoded separately.
     #[borsh(skip)]
     pub lost_tile_count: u64,
+    /// A stream offset that lies at the start of the ring.
+    #[borsh(skip)]
+    pub ring_origin: u64,
 }
 
 impl Superblock {
@@ -45,6 +48,8 @@ impl Superblock {
         self.ring_bytes > 0
             && is_valid_offset(self.ring_bytes)
             && is_valid_offset(self.start_offset)
+            && self.ring_origin <= self.start_offset
+            && self.ring_origin.is_multiple_of(PAGE_BYTES as u64)
             && self.min_next_position.0 < MAX_STORED_COUNTER
             && (2 * PAGE_BYTES as u64..=MAX_DATA_FILE_BYTES).contains(&self.data_file_bytes)
             && self.data_file_bytes.is_multiple_of(PAGE_BYTES as u64)
@@ -52,8 +57,12 @@ impl Superblock {
 
     fn decode_copy(sector: &[u8]) -> Result<Option<Self>> {
         const STRUCTURE: &str = "the log's superblock";
-        match decode_versioned_frame::<LOG_VERSION, (Self, u64)>(sector, 0, STRUCTURE) {
-            Ok(copy) => Ok(copy.map(|(copy, lost_tile_count)| Self { lost_tile_count, ..copy })),
+        match decode_versioned_frame::<LOG_VERSION, (Self, u64, u64)>(sector, 0, STRUCTURE) {
+            Ok(copy) => Ok(copy.map(|(copy, lost_tile_count, ring_origin)| Self {
+                lost_tile_count,
+                ring_origin,
+                ..copy
+            })),
             Err(error) => decode_frame(sector, 0, STRUCTURE).map_err(|_| error),
         }
     }
@@ -74,7 +83,8 @@ impl Superblock {
 
     /// Writes both copies and syncs them. Each is one sector, so a crash leaves it old or new.
     pub fn write_to(&self, file: &dyn DiskFile) -> io::Result<()> {
-        let mut sector = encode_versioned_frame(LOG_VERSION, &(self, self.lost_tile_count), 0);
+        let mut sector =
+            encode_versioned_frame(LOG_VERSION, &(self, self.lost_tile_count, self.ring_origin), 0);
         sector.resize(SECTOR_BYTES, 0);
         COPY_OFFSETS.into_iter().try_for_each(|offset| file.write_at(offset, &sector))?;
         file.sync_data()

@@ -111,6 +111,7 @@ pub(super) fn estimate_disk_bytes(geometry: Geometry, run: &RecordRun) -> u64 {
 fn charge_inline_run(context: &Context, geometry: Geometry, run: &RecordRun) {
     let slot_count = run.records.len() / geometry.get_record_bytes();
     context.dirty_bytes.add_amount((run.records.len() + slot_count * SLOT_MEMORY_BYTES) as u64);
+    context.dirty_run_count.add_amount(1);
     context.reserved_bytes.add_amount(estimate_disk_bytes(geometry, run));
 }
 

@@ -34,13 +34,13 @@ impl TreeReader {
     ) -> Result<Option<Arc<Tile>>> {
         let (pointer, height) = (location.get_tile_pointer(), self.geometry.get_tile_height(level));
         let is_expected =
-            |tile: &Arc<Tile>| tile.get_top_hash() == hash && tile.locations.len() == 1 << height;
+            |tile: &Arc<Tile>| tile.get_top_hash() == hash && tile.count_children() == 1 << height;
         if let Some(tile) = self.reader.get_cached_block(pointer.address)?.filter(is_expected) {
             return Ok(Some(tile));
         }
         let kind = self.geometry.get_tile_kind(level);
         let stored = Box::pin(self.reader.read_block(kind, pointer)).await?;
-        let tile = stored.map(|stored| Arc::new(Tile::from_stored(height, stored)));
+        let tile = stored.map(|stored| Arc::new(Tile::from_stored(self.geometry, level, stored)));
         Ok(tile.filter(is_expected).inspect(|tile| {
             self.reader.cache_block(pointer.address, tile.clone(), tile.measure_memory());
         }))

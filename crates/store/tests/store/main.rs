@@ -11,5 +11,6 @@ mod io_engines;
 mod migration;
 mod model;
 mod overwrites;
+mod saturation;
 mod space;
 mod unknown_formats;

@@ -1,0 +1,85 @@
+//! The fill: how far mutations are ahead of checkpoints.
+//!
+//! A checkpoint frees its log and its memory only when it ends. So that writers do not wait for that
+//! moment, the fill counts them as freed in proportion to the checkpoint's writes, and is 1 at half of
+//! each limit. The other half holds what the running checkpoint has written and not yet freed.
+
+use crate::context::Context;
+
+/// A checkpoint starts at this fill.
+const CHECKPOINT_FILL: f64 = 0.5;
+/// Above this fill, checkpoints are not keeping up, and run unpaced.
+pub(crate) const URGENT_FILL: f64 = 0.8;
+/// The fractions of a limit at which the fill is [`CHECKPOINT_FILL`], and 1.
+const CHECKPOINT_FRACTION: f64 = 0.35;
+const FULL_FRACTION: f64 = 0.5;
+/// The part of the ring that counts as its limit. The rest takes admitted mutations.
+const USABLE_LOG_FRACTION: f64 = 0.9;
+/// The limit on runs of records, each of which costs about one write. Without it, a checkpoint of small
+/// edits would free bytes too slowly for larger edits that follow.
+const MAX_DIRTY_RUN_COUNT: f64 = 32768.0;
+
+/// What the running checkpoint will free.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CheckpointProgress {
+    pub log_bytes: u64,
+    pub dirty_bytes: u64,
+    pub dirty_run_count: u64,
+    /// The part of its writes that has completed.
+    pub written_fraction: f64,
+}
+
+/// Returns the fill of one limit, of which the running checkpoint has written `written_amount`.
+fn compute_fill(used_amount: u64, written_amount: f64, limit: f64) -> f64 {
+    let used_fraction = used_amount as f64 / limit;
+    let fraction = (used_fraction - written_amount / limit).max(0.0);
+    let fill = match fraction - CHECKPOINT_FRACTION {
+        ..0.0 => CHECKPOINT_FILL * fraction / CHECKPOINT_FRACTION,
+        excess => {
+            CHECKPOINT_FILL
+                + (1.0 - CHECKPOINT_FILL) * excess / (FULL_FRACTION - CHECKPOINT_FRACTION)
+        }
+    };
+    if used_fraction > 1.0 { fill.max(used_fraction) } else { fill }
+}
+
+impl Context {
+    fn compute_log_fill(&self, progress: CheckpointProgress) -> f64 {
+        let limit = self.log.get_capacity_bytes() as f64 * USABLE_LOG_FRACTION;
+        let written_bytes = progress.log_bytes as f64 * progress.written_fraction;
+        compute_fill(self.log.get_used_bytes(), written_bytes, limit)
+    }
+
+    /// Returns the highest fill of the log, the overlay and the count of runs.
+    pub fn get_fill(&self) -> f64 {
+        let progress = *self.checkpoint_progress.lock();
+        let fills = [
+            (self.get_overlay_bytes(), progress.dirty_bytes, self.options.overlay_bytes as f64),
+            (self.dirty_run_count.get_total(), progress.dirty_run_count, MAX_DIRTY_RUN_COUNT),
+        ]
+        .map(|(used_amount, covered_amount, limit)| {
+            compute_fill(used_amount, covered_amount as f64 * progress.written_fraction, limit)
+        });
+        fills.into_iter().fold(self.compute_log_fill(progress), f64::max)
+    }
+
+    /// Returns whether the log alone requires a checkpoint.
+    pub fn is_log_short(&self) -> bool {
+        self.compute_log_fill(CheckpointProgress::default()) > CHECKPOINT_FILL
+    }
+
+    /// Returns whether checkpoints must run now, even at the expense of retention.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.get_fill() > CHECKPOINT_FILL
+    }
+
+    /// Returns whether checkpoints must run without pacing.
+    pub fn is_overlay_nearly_full(&self) -> bool {
+        self.get_fill() > URGENT_FILL
+    }
+
+    /// Returns whether new mutations must wait for a checkpoint.
+    pub fn is_overlay_full(&self) -> bool {
+        self.get_fill() > 1.0
+    }
+}
