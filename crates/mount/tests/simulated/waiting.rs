@@ -41,6 +41,31 @@ fn writes_wait_through_a_short_outage_and_fail_in_a_long_one() {
 }
 
 #[test]
+fn close_succeeds_after_all_connections_drop_silently() {
+    for length in [100, 8_000_000] {
+        run_simulation(async {
+            let fixture = Fixture::start().await;
+            let volume = fixture.start_volume().await;
+            let file = Descriptor::create_file(&volume, "file", O_RDWR).await;
+            for value in 1..=3 {
+                for offset in (0..length).step_by(1_000_000) {
+                    let data = vec![value; length.min(1_000_000) as usize];
+                    file.write_bytes(offset, data).await.unwrap();
+                }
+                file.close_file().await;
+                for server in fixture.grid.list_servers() {
+                    fixture
+                        .grid
+                        .get_network()
+                        .drop_connections_silently(fixture.grid.get_node(server));
+                }
+            }
+            assert_eq!(file.read_bytes(length - 1, 9).await[..], [3]);
+        });
+    }
+}
+
+#[test]
 fn append_whose_outcome_is_unknown_is_applied_once() {
     run_simulation(async {
         let fixture = Fixture::start().await;

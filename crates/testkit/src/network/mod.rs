@@ -164,6 +164,11 @@ impl SimulatedNetwork {
         self.0.lock().reset_connections(node, percent);
     }
 
+    /// Makes the open connections of `node` deliver nothing more, as after a NAT's timeout.
+    pub fn drop_connections_silently(&self, node: Node) {
+        self.0.lock().drop_connections_silently(node);
+    }
+
     /// Returns the totals of `node`.
     pub fn get_traffic(&self, node: Node) -> NodeTraffic {
         self.0.lock().nodes[node.0].traffic

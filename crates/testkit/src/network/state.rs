@@ -55,6 +55,8 @@ pub(super) struct Socket {
     pub(super) incoming: VecDeque<(Instant, Bytes)>,
     pub(super) incoming_bytes: usize,
     pub(super) is_closed: bool,
+    /// Whether the network discards everything that is sent to it.
+    is_unreachable: bool,
     pub(super) read_waker: Option<Waker>,
     pub(super) write_waker: Option<Waker>,
 }
@@ -66,13 +68,14 @@ impl Socket {
             incoming: VecDeque::new(),
             incoming_bytes: 0,
             is_closed: false,
+            is_unreachable: false,
             read_waker: None,
             write_waker: None,
         }
     }
 
     pub(super) fn push_chunk(&mut self, arrival_time: Instant, chunk: Bytes) {
-        if !self.is_closed {
+        if !self.is_closed && !self.is_unreachable {
             self.incoming_bytes += chunk.len();
             self.incoming.push_back((arrival_time, chunk));
             self.read_waker.take().into_iter().for_each(Waker::wake);
@@ -185,6 +188,13 @@ impl State {
         node_state.remaining_write_count = None;
         node_state.tasks.drain(..).for_each(|task| task.abort());
         node_state.listener.take()
+    }
+
+    pub(super) fn drop_connections_silently(&mut self, node: Node) {
+        for id in self.list_open_sockets(node) {
+            self.get_socket(id).is_unreachable = true;
+            self.get_socket(id ^ 1).is_unreachable = true;
+        }
     }
 
     pub(super) fn reset_connections(&mut self, node: Node, percent: u64) {

@@ -86,6 +86,7 @@ struct Connection {
     /// Whether the next tick is the idle timeout, so that an unused connection costs no CPU.
     is_idle: bool,
     received_bytes_at_tick: u64,
+    last_response_time: Instant,
     reported_traffic: Traffic,
 }
 
@@ -113,6 +114,7 @@ impl Connection {
             ticks,
             stall_time: Duration::ZERO,
             is_idle: false,
+            last_response_time: Instant::now(),
             reported_traffic: Traffic::default(),
         }
     }
@@ -156,6 +158,7 @@ impl Connection {
         // An expired request has no entry.
         if let Some(call) = self.written_calls.remove(&id) {
             let now = Instant::now();
+            self.last_response_time = now;
             state.get_lane(self.guard.lane).record_completion(now - call.start_time, now);
             drop(state);
             call.complete_with(Ok(response));
@@ -175,6 +178,11 @@ impl Connection {
             self.guard.peer.check_roster(&mut state)?;
             let is_pool_dropped = state.is_pool_dropped;
             let lane_state = state.get_lane(self.guard.lane);
+            if std::mem::take(&mut lane_state.is_suspect)
+                && self.last_response_time.elapsed() >= self.guard.peer.shared.options.stall_timeout
+            {
+                return Err(CallError::TimedOut);
+            }
             if self.is_idle && lane_state.outstanding_count > 0 {
                 self.is_idle = false;
                 self.ticks.reset();
@@ -231,10 +239,12 @@ impl Connection {
         if self.is_idle {
             self.ticks.reset_after(options.idle_timeout.max(TICK_INTERVAL));
         }
+        if self.stall_time >= options.stall_timeout {
+            self.guard.report_stall(&mut state);
+            return Err(CallError::TimedOut);
+        }
         // Skipping an unsent request would leave a gap in the order, so the connection fails.
-        if self.stall_time >= options.stall_timeout
-            || lane_state.queue.front().is_some_and(|queued| is_expired(&queued.call))
-        {
+        if lane_state.queue.front().is_some_and(|queued| is_expired(&queued.call)) {
             return Err(CallError::TimedOut);
         }
         while let Some(oldest) = self.written_calls.first_entry()

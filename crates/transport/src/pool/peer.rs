@@ -64,6 +64,8 @@ pub(super) struct LaneState {
     /// The start of the current wait for a connection or for the next response.
     pub(super) waiting_since: Option<Instant>,
     pub(super) waker: Option<Waker>,
+    /// Whether the other lane has just stalled.
+    pub(super) is_suspect: bool,
     smoothed_round_trip: Duration,
 }
 
@@ -242,6 +244,14 @@ impl LaneGuard {
             self.is_open = false;
         }
         !self.is_open
+    }
+
+    /// Makes the other lane check its connection. A NAT or a network change drops both silently, and
+    /// a second stall would outlast the timeout of the operation.
+    pub(super) fn report_stall(&self, state: &mut PeerState) {
+        let other = &mut state.lanes[1 - self.lane as usize];
+        other.is_suspect = other.phase == Phase::Connected;
+        other.waker.take().into_iter().for_each(Waker::wake);
     }
 
     /// Closes the lane, starts the backoff and fails the queued requests.
