@@ -247,10 +247,10 @@ impl Volume {
         self.open_files.get_handle(handle)?.session.sync_descriptor(handle).await
     }
 
-    /// Commits the changes to `file_id` that readers on this mount already see.
-    pub(crate) async fn flush_file(&self, file_id: FileId) -> Result<()> {
+    /// Commits the changes to `file_id` before `process` renames it.
+    pub(crate) async fn flush_file(&self, file_id: FileId, process: ProcessId) -> Result<()> {
         match self.write_back.find_session(file_id) {
-            Some(session) => session.flush_changes(FlushScope::All).await,
+            Some(session) => session.flush_changes(FlushScope::Process(process.pid)).await,
             None => Ok(()),
         }
     }

@@ -178,7 +178,7 @@ impl Rename<'_> {
         let (source, target) =
             tokio::try_join!(biased; directory.get_entry(name), destination.find_entry(new_name))?;
         // Otherwise a crash could leave the new name with an incomplete file.
-        volume.flush_file(source.file_id).await?;
+        volume.flush_file(source.file_id, self.caller).await?;
         if let Some(target) = target.as_ref().filter(|target| target.file_id == source.file_id) {
             return match directory.have_coexisted(&source, destination, target).await? {
                 true if !self.may_replace => Err(Errno::EEXIST.into()),

@@ -56,6 +56,11 @@ impl State {
         match scope {
             FlushScope::Ready => {}
             FlushScope::All => self.queue.end_rewrite(|_| true),
+            FlushScope::Process(pid) => self.queue.end_rewrite(|batch| {
+                let mut writers =
+                    batch.writers.keys().filter_map(|handle| self.descriptors.get(handle));
+                writers.any(|writer| writer.is_used_by(pid))
+            }),
             FlushScope::Descriptor { handle, pid } => {
                 let is_user = self.get_descriptor(handle).is_ok_and(|used| used.is_used_by(pid));
                 self.queue.end_rewrite(|batch| is_user && batch.writers.contains_key(&handle));

@@ -79,6 +79,8 @@ pub(crate) enum FlushScope {
     /// All but an unfinished rewrite.
     Ready,
     All,
+    /// All but a rewrite in which the process with this PID takes no part.
+    Process(u32),
     /// All that is complete, and what process `pid` may have begun through `handle`.
     Descriptor {
         handle: FileHandle,

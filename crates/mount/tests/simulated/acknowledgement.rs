@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use fuser::{Errno, LockType};
+use fuser::{Errno, INodeNo, LockType, RenameFlags};
 use libc::{O_APPEND, O_RDONLY, O_RDWR, O_SYNC, O_TRUNC, O_WRONLY};
+use truckee_mount::ThreadId;
 use truckee_testkit::run_simulation;
 
 use crate::support::{Descriptor, Fixture};
@@ -64,6 +65,24 @@ fn rewrite_is_published_only_by_the_close_of_its_opener_or_writer() {
             assert_eq!(reader.read_bytes(0, 9).await, "old");
             file.to_inherited(closer_pid).close_file().await;
             assert_eq!(reader.read_bytes(0, 9).await, "new");
+        }
+    });
+}
+
+#[test]
+fn rename_publishes_a_rewrite_only_if_its_process_takes_part_in_it() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let (local, remote) = (fixture.start_volume().await, fixture.start_volume().await);
+        let creator = Descriptor::create_file(&local, "a", O_WRONLY | O_SYNC).await;
+        creator.write_bytes(0, "old").await.unwrap();
+        let reader = Descriptor::open_file(&remote, "a", O_RDONLY).await;
+        let file = Descriptor::open_file(&local, "a", O_WRONLY | O_TRUNC).await;
+        file.write_bytes(0, "new").await.unwrap();
+        for (names, pid, expected) in [(["a", "b"], 2, "old"), (["b", "c"], 1, "new")] {
+            let [source, target] = names.map(|name| (INodeNo::ROOT, name.as_bytes()));
+            local.rename_entry(source, target, RenameFlags::empty(), ThreadId(pid)).await.unwrap();
+            assert_eq!(reader.read_bytes(0, 9).await, expected);
         }
     });
 }
