@@ -9,8 +9,9 @@ use truckee_protocol::machine::reader::ReadGoal;
 use truckee_protocol::{FileRequest, ShareSet, get_root_version};
 
 use crate::own_writes::ACTIVE_WRITER_DURATION;
+use crate::quorum_read::QuorumRead;
+use crate::read_answers::ReadAnswers;
 use crate::shared_round::{Follower, RoundRole};
-use crate::survey::Survey;
 use crate::{RangeCollector, RemoteFile, Unavailable};
 
 /// How long a follower waits before it runs its own round. The leader's caller may stop polling the
@@ -38,8 +39,8 @@ impl RemoteFile {
         let leader = match self.0.rounds.join_round() {
             RoundRole::Leader(round) => Some(round.admit_followers().await),
             RoundRole::Follower(follower) => {
-                if let Some(survey) = self.follow_round(follower, range, deadline).await {
-                    return self.conclude_survey(survey, range, deadline).await;
+                if let Some(answers) = self.follow_round(follower, range, deadline).await {
+                    return self.conclude_read(answers, range, deadline).await;
                 }
                 // A suspended leader would otherwise delay every later read.
                 self.0.rounds.close_round();
@@ -72,7 +73,11 @@ impl RemoteFile {
     /// Learns the placement and the roots of a read quorum. It writes nothing back and waits for no
     /// pending proposal, so [`RemoteFile::get_highest_root`] is then only a lower bound.
     pub async fn refresh_highest_root(&self, deadline: Instant) -> Result<(), Unavailable> {
-        while self.survey_shares(None, ReadGoal::Roots, deadline).await?.is_none() {}
+        while QuorumRead::new(self, None, ReadGoal::Roots, deadline)
+            .collect_answers(deadline)
+            .await?
+            .is_none()
+        {}
         self.check_fork()
     }
 
@@ -83,8 +88,10 @@ impl RemoteFile {
         deadline: Instant,
     ) -> Result<LatestRead, Unavailable> {
         loop {
-            if let Some(survey) = self.survey_shares(range, goal, deadline).await? {
-                return self.conclude_survey(survey, range, deadline).await;
+            if let Some(answers) =
+                QuorumRead::new(self, range, goal, deadline).collect_answers(deadline).await?
+            {
+                return self.conclude_read(answers, range, deadline).await;
             }
         }
     }
@@ -96,51 +103,43 @@ impl RemoteFile {
         follower: Follower,
         range: Option<SegmentRange>,
         deadline: Instant,
-    ) -> Option<Survey> {
+    ) -> Option<ReadAnswers> {
         let now = Instant::now();
         let deadline = now + MAX_FOLLOW_DURATION.min((deadline - now) / 2);
-        let mut survey = self.survey_shares(range, ReadGoal::Blocks, deadline).await.ok()??;
+        let mut answers = QuorumRead::new(self, range, ReadGoal::Blocks, deadline)
+            .collect_answers(deadline)
+            .await
+            .ok()??;
         let root = timeout_at(deadline, follower.wait_for_root()).await.ok()??;
-        if root.version > get_root_version(survey.head.as_ref()) {
-            (survey.head, survey.head_holders) = (Some(root), ShareSet::default());
+        if root.version > get_root_version(answers.head.as_ref()) {
+            (answers.head, answers.head_holders) = (Some(root), ShareSet::default());
         }
-        Some(survey)
+        Some(answers)
     }
 
-    /// Makes the head of `survey` safe to return, and verifies the records against it.
-    async fn conclude_survey(
+    /// Makes the head of `answers` safe to return, and verifies the records against it.
+    async fn conclude_read(
         &self,
-        survey: Survey,
+        answers: ReadAnswers,
         range: Option<SegmentRange>,
         deadline: Instant,
     ) -> Result<LatestRead, Unavailable> {
         self.check_fork()?;
-        let Some(root) = survey.head.clone() else {
+        let Some(root) = answers.head.clone() else {
             return Ok(LatestRead { root: None, collector: None });
         };
-        self.wait_until_confirmed(&root, Some((survey.epoch, survey.head_holders)), deadline)
+        self.wait_until_confirmed(&root, Some((answers.epoch, answers.head_holders)), deadline)
             .await?;
         // Tell a share that lags by more than the commit in flight, so that it catches up.
-        let lagging =
-            survey.versions.iter().filter(|(_, version)| version.get_next() < root.version);
+        let lagging = answers.select_lagging_shares(root.version);
         let request = FileRequest::PublishRoot {
-            epoch: survey.epoch,
+            epoch: answers.epoch,
             root: root.clone(),
             siblings: Vec::new(),
         };
-        self.notify_shares(&self.get_placement(), lagging.map(|share| share.0).collect(), &request);
-        let collector = range.map(|range| {
-            let mut collector = RangeCollector::new(self.get_encoding(), range, root.tree_root);
-            collector.set_equivalent_trees(survey.list_equivalent_trees(range));
-            let mut answers = survey.answers.into_iter().rev();
-            collector.add_answers(answers.by_ref().take(collector.count_missing_shares()));
-            for (index, data) in answers {
-                if collector.count_missing_shares() > 0 {
-                    collector.add_answer(index, data);
-                }
-            }
-            collector
-        });
+        self.notify_shares(&self.get_placement(), lagging, &request);
+        let collector =
+            range.map(|range| answers.verify_range(self.get_encoding(), range, root.tree_root));
         Ok(LatestRead { root: Some(root), collector })
     }
 }

@@ -28,7 +28,7 @@ pub(crate) struct ClientKnowledge {
 #[derive(Clone, Hash)]
 enum Phase {
     Idle,
-    Surveying { machine: Reader, required: Visibility, knowledge: ClientKnowledge },
+    Reading { machine: Reader, required: Visibility, knowledge: ClientKnowledge },
     WritingBack(WriteBackDriver),
 }
 
@@ -82,17 +82,17 @@ impl ReaderDriver {
         }
         match (input, &mut self.phase) {
             (Input::StartRead(required, knowledge), _) => {
-                self.start_survey(*required, knowledge.clone(), context)
+                self.start_quorum_read(*required, knowledge.clone(), context)
             }
             (_, Phase::Idle) => {}
-            (Input::Placement(_), Phase::Surveying { required, knowledge, .. }) => {
+            (Input::Placement(_), Phase::Reading { required, knowledge, .. }) => {
                 let (required, knowledge) = (*required, knowledge.clone());
-                self.start_survey(required, knowledge, context);
+                self.start_quorum_read(required, knowledge, context);
             }
-            (Input::Response(_, response), Phase::Surveying { .. }) => {
+            (Input::Response(_, response), Phase::Reading { .. }) => {
                 self.apply_events([convert_response(response.get_content(), context)], context)
             }
-            (Input::Timer(timer), Phase::Surveying { .. }) => {
+            (Input::Timer(timer), Phase::Reading { .. }) => {
                 self.apply_events([ReaderEvent::Timer(*timer)], context)
             }
             (Input::Placement(_), Phase::WritingBack(write_back)) => {
@@ -122,7 +122,7 @@ impl ReaderDriver {
     }
 
     /// The hedge timer expires until all shares are asked, so that any R of them may answer first.
-    fn start_survey(
+    fn start_quorum_read(
         &mut self,
         required: Visibility,
         knowledge: ClientKnowledge,
@@ -150,7 +150,7 @@ impl ReaderDriver {
             range,
             goal,
         });
-        self.phase = Phase::Surveying { machine, required, knowledge };
+        self.phase = Phase::Reading { machine, required, knowledge };
         let expiries = std::iter::repeat_n(ReaderEvent::Timer(Timer::Hedge), hedge_count);
         self.apply_events([ReaderEvent::Start].into_iter().chain(expiries), context);
     }
@@ -161,7 +161,7 @@ impl ReaderDriver {
         context: &mut Context,
     ) {
         let scope = get_scope(self.remaining_read_count);
-        let Phase::Surveying { machine, required, .. } = &mut self.phase else { return };
+        let Phase::Reading { machine, required, .. } = &mut self.phase else { return };
         let (mut actions, mut asked_shares, required) =
             (Vec::new(), ShareSet::default(), *required);
         events.into_iter().for_each(|event| machine.handle_event(event, &mut actions));

@@ -1,0 +1,233 @@
+//! Drives one freshness round: sends its requests, and authenticates the replies.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use truckee_format::{SegmentRange, ShareIndex, SignedProposal, SignedRoot, Version};
+use truckee_protocol::machine::Timer;
+use truckee_protocol::machine::reader::{
+    HeadAnswer, ReadGoal, ReadPlan, Reader, ReaderAction, ReaderEvent,
+};
+use truckee_protocol::{FileRequest, HeadReply, HeadRequest, Reply, ShareSet, get_root_version};
+use truckee_transport::Lane;
+
+use crate::ranking::LATE_REPLY_PENALTY;
+use crate::read_answers::ReadAnswers;
+use crate::{Event, Failure, RemoteFile, Round, Unavailable};
+
+/// One freshness round in one epoch.
+pub(crate) struct QuorumRead<'a> {
+    file: &'a RemoteFile,
+    round: Round,
+    machine: Reader,
+    answers: ReadAnswers,
+    range: Option<SegmentRange>,
+    /// Shares omit a root that is not above this version.
+    known_version: Version,
+    compares_roots: bool,
+    own_proposal: Option<Arc<SignedProposal>>,
+    is_active_writer: bool,
+    hedge_delay: Duration,
+    timer: Option<(Timer, Instant)>,
+}
+
+impl<'a> QuorumRead<'a> {
+    pub(crate) fn new(
+        file: &'a RemoteFile,
+        range: Option<SegmentRange>,
+        goal: ReadGoal,
+        deadline: Instant,
+    ) -> Self {
+        let (known_root, own_proposal, is_active_writer) = {
+            let state = file.0.state.lock();
+            let (root, own) = (state.readable_root.clone(), &state.own_writes);
+            let is_active_writer = own.is_active_writer(get_root_version(root.as_ref()));
+            (root, own.proposal.clone(), is_active_writer)
+        };
+        let round = Round::new(file, Lane::Interactive, deadline);
+        let placement = round.get_placement();
+        let ranking = file.rank_shares(&placement, placement.get_all_shares());
+        let hedge_delay = file.begin_hedged_round(&ranking);
+        // A share omits a root that the reader has, which would hide another root of that version.
+        let compares_roots = goal != ReadGoal::Blocks && file.is_root_comparison_due();
+        let known_version =
+            Version(get_root_version(known_root.as_ref()).0.saturating_sub(compares_roots.into()));
+        let answers = ReadAnswers::new(placement.epoch, known_root.clone());
+        let machine = Reader::new(ReadPlan {
+            placement,
+            share_order: ranking.shares,
+            known_root,
+            own_proposal: own_proposal.clone(),
+            is_active_writer,
+            range,
+            goal,
+        });
+        Self {
+            file,
+            round,
+            machine,
+            answers,
+            range,
+            known_version,
+            compares_roots,
+            own_proposal,
+            is_active_writer,
+            hedge_delay,
+            timer: None,
+        }
+    }
+
+    /// Runs the round. Returns `None` if the file moved meanwhile.
+    pub(crate) async fn collect_answers(
+        &mut self,
+        deadline: Instant,
+    ) -> Result<Option<ReadAnswers>, Unavailable> {
+        let (file, epoch) = (self.file, self.answers.epoch);
+        let (mut actions, mut event, mut has_ended) = (Vec::new(), ReaderEvent::Start, false);
+        loop {
+            self.machine.handle_event(event, &mut actions);
+            if self.machine.get_pending_version().is_some()
+                && let Some((proposal, shares)) = file.get_false_holders(epoch)
+            {
+                self.machine
+                    .handle_event(ReaderEvent::FalseHolders(proposal, shares), &mut actions);
+            }
+            if let Some(answers) = self.run_actions(&mut actions) {
+                return Ok(Some(answers));
+            }
+            if has_ended {
+                return Box::pin(self.explain_failure(deadline)).await.map(|()| None);
+            }
+            let awaited_version = self
+                .machine
+                .get_pending_version()
+                .filter(|it| *it > get_root_version(self.answers.head.as_ref()));
+            let received = tokio::select! {
+                biased;
+                received = self.round.receive_event(self.timer.map(|(_, time)| time)) => received,
+                () = file.wait_for_write_back(awaited_version.unwrap_or_default(), true), if awaited_version.is_some() => {
+                    let root = file.get_readable_root().expect("the awaited version is readable");
+                    event = ReaderEvent::ReadableRoot(self.answers.head.insert(root).clone());
+                    continue;
+                }
+            };
+            has_ended = matches!(received, Event::Ended);
+            event = match received {
+                Event::Reply(index, reply) => {
+                    self.authenticate_reply(index, reply).unwrap_or_else(|| {
+                        self.round.record_failure(index, Failure::InvalidReply);
+                        ReaderEvent::Failure(index)
+                    })
+                }
+                Event::Failed(index, _) => ReaderEvent::Failure(index),
+                Event::Timer | Event::Ended => {
+                    file.record_hedge();
+                    ReaderEvent::Timer(self.timer.take().map_or(Timer::Hedge, |(name, _)| name))
+                }
+                Event::Moved => return Ok(None),
+            };
+        }
+    }
+
+    /// Returns the answers if one of `actions` ends the round.
+    fn run_actions(&mut self, actions: &mut Vec<ReaderAction>) -> Option<ReadAnswers> {
+        // Of the shares that are asked for blocks together, the first supplies the proof.
+        let mut omits_proof = false;
+        for action in actions.drain(..) {
+            match action {
+                ReaderAction::Ask { index, needs_data, awaited_version, delay } => {
+                    let request = HeadRequest {
+                        epoch: self.answers.epoch,
+                        known_version: self.known_version,
+                        range: self.range.filter(|_| needs_data),
+                        omits_proof,
+                        awaited_version,
+                    };
+                    omits_proof |= needs_data;
+                    self.send_request(index, request, delay);
+                }
+                ReaderAction::AuditHolders(proposal, holders) => {
+                    let (epoch, parent) = (self.answers.epoch, self.machine.get_head());
+                    self.file.start_holder_audits(epoch, parent, &proposal, holders)
+                }
+                ReaderAction::SetTimer(name) => {
+                    self.timer =
+                        Some((name, Instant::now() + name.get_duration(self.hedge_delay, 0)));
+                }
+                ReaderAction::Return(root) => {
+                    return Some(self.finish_round(root, ShareSet::default()));
+                }
+                ReaderAction::WriteBack { root, holders } => {
+                    return Some(self.finish_round(Some(root), holders));
+                }
+            }
+        }
+        None
+    }
+
+    fn send_request(&mut self, index: ShareIndex, request: HeadRequest, delay: Option<Timer>) {
+        self.file.publish_root_to(ShareSet::from_iter([index]));
+        let request = FileRequest::ReadHead(request);
+        match delay.map(|delay| delay.get_duration(self.hedge_delay, 0)) {
+            Some(delay) => self.round.schedule_request(index, request, delay),
+            None => self.round.send_request(index, request),
+        }
+    }
+
+    /// Returns the machine's event if `reply` is authentic, and adds its records to the answers.
+    fn authenticate_reply(&mut self, index: ShareIndex, reply: Reply) -> Option<ReaderEvent> {
+        let Reply::Head(reply) = reply else { return None };
+        let HeadReply { version, is_root_durable, report, data } = *reply;
+        let root = report.latest_root.as_ref();
+        if !root.map_or(version <= self.known_version, |root| root.version == version)
+            || !self.file.authenticate_report(&report, None)
+        {
+            return None;
+        }
+        let has_data = data.is_some();
+        self.answers.add_answer(index, version, &report, data);
+        Some(ReaderEvent::Answer(
+            index,
+            Box::new(HeadAnswer { version, is_root_durable, report, has_data }),
+        ))
+    }
+
+    /// Fails with each share's reason, unless the file has moved.
+    async fn explain_failure(&mut self, deadline: Instant) -> Result<(), Unavailable> {
+        self.file.check_fork()?;
+        self.file.refresh_placement_until(deadline).await;
+        let quorums = self.round.get_placement().quorums;
+        let (operation, needed_count) = match self.machine.get_pending_version() {
+            _ if self.file.get_placement().epoch > self.answers.epoch => return Ok(()),
+            Some(_) => ("deciding an unfinished write", quorums.write),
+            None => ("reading the latest version", quorums.read),
+        };
+        Err(self.round.build_error(
+            operation,
+            needed_count.into(),
+            self.machine.get_answered_shares(),
+        ))
+    }
+
+    fn finish_round(
+        &mut self,
+        head: Option<Arc<SignedRoot>>,
+        head_holders: ShareSet,
+    ) -> ReadAnswers {
+        for index in self.machine.get_late_shares().iter() {
+            self.file.penalize_share(index, LATE_REPLY_PENALTY);
+        }
+        let is_foreign = |proposal: &Arc<SignedProposal>| {
+            proposal.body.is_fast() && Some(proposal) != self.own_proposal.as_ref()
+        };
+        if !self.is_active_writer && self.answers.proposals.iter().any(is_foreign) {
+            self.file.0.state.lock().last_foreign_proposal_time = Some(Instant::now());
+        }
+        if self.compares_roots {
+            self.file.0.state.lock().last_root_comparison = Some(Instant::now());
+        }
+        (self.answers.head, self.answers.head_holders) = (head, head_holders);
+        std::mem::take(&mut self.answers)
+    }
+}
