@@ -1,4 +1,4 @@
-//! Mounts a directory through FUSE. `docs/mount.md` states the semantics.
+//! Mounts a directory through FUSE. `docs/mount-rules.md` states the semantics.
 //!
 //! `dispatch` turns kernel requests into calls of `namespace`, `attributes`, `listing`, `open_file`
 //! and `file_data`. All descriptors of one file share a `session`, which holds its leases and locks,

@@ -1,4 +1,4 @@
-//! `truckee mount` on a grid of processes. `docs/mount.md` lists the programs that these tests need.
+//! `truckee mount` on a grid of processes. `scripts/test` lists the programs that these tests need.
 
 #[path = "../common/mod.rs"]
 mod common;

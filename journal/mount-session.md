@@ -1,0 +1,63 @@
+# A mount that does not inspect its callers
+
+## The problem
+
+To join the requests of one system call, and to follow data between processes, the mount read each caller's registers, memory,
+I/O counters, descriptors, ancestry and name. Directed tests found what that cost:
+
+| Reader | Fault |
+|---|---|
+| `/proc/PID/mem`, for the length of a `readv` | It needs the lock of the caller's address space. A thread that holds it in a page fault on the mount waits for a request thread, and all of those wait for the lock |
+| I/O counters | AIO changes none, so sequential asynchronous reads looked like one call and got `EINTR` |
+| The name `sync` | `sync otherfile` published every unfinished rewrite |
+| Ancestry and pipes | `n=$(wc -l log); mv log log.1` was refused |
+
+Each could be patched, but the guarantees would still depend on the caller's user and namespace. All readers went. What remains is the
+thread group ID. The start time that told reused IDs apart came from `/proc/PID/stat`, which blocks during an `exec` that is closing one of
+our files. The inode number of a pidfd serves the same purpose and never blocks.
+
+Four guarantees went with them: a call of any size as one version, `> file` as one rewrite, a base that passes between a script's processes,
+and a lost lock that restricts its holder's children. For the last I considered refusing every process on the mount while any lock is lost.
+One idle program would then block all saves of an artist, so I did not.
+
+Requests had been limited to 255 pages and one byte, so that a short one marked the end of nearly every call. Now that the request is the
+unit, a 1 MiB append must be one, so the limit is 1 MiB. `dd bs=1M` then never sends a short request, which is why the wait for one is bounded.
+
+## One owner
+
+The session had three mutexes with an order among them, and 91 places that took one. Whether a step was safe depended on which the caller held.
+
+| Option | Verdict |
+|---|---|
+| A task that owns the state, and a channel | Each buffered write would wake another thread and wait for it |
+| A state machine behind one mutex, driven on the caller's thread | Chosen |
+
+The `committer` lock became a rule: `must_defer` holds back the events that must know a commit's outcome. The `writer` lock became a
+queue of waiting changes. No existing test of the mount needed a change for this step.
+
+## The size after a mapping
+
+I first suspected a race, but it failed every time with one thread. A `getattr` that found stale pages invalidated them before it replied,
+and any notification makes the kernel discard the replies in flight. So `fstat` returned the new size while the inode kept the old one.
+A reply with another size drops the pages by itself, so the mount now sends nothing. If a second thread has asked within a second,
+its older reply could displace ours. Then the mount raises the size with a store before it invalidates.
+
+## Stale descriptors by range
+
+Two mounts that edited blocks 1 GiB apart refused each other in 30 of 30 edits. Now in none.
+
+| Option | Verdict |
+|---|---|
+| Hash the bytes of each read, and read them again | Costs CPU on every read, and the whole data on a conflict |
+| Compare tree hashes at each foreign version | A reader of a busy file would compare all its ranges at each read |
+| Compare tree hashes at the write | Chosen. An uncontended edit pays nothing |
+
+Servers keep a replaced version for 2 s, so a descriptor that has read and is still open at the next one-second tick pins its version.
+The ranges alone would lose data in one case: an archiver takes the size from `fstat`, which names no descriptor, and writes there after another
+client has appended. So the part of a write past the known end is compared too, with holes equal to zeros.
+
+## Silently dropped connections
+
+`close` of an 8 MiB write failed after 7.0 s with all servers up. The bulk connection took 5 s to count as stalled, and the retry's first
+request then stalled on the equally dead interactive one. A second attempt in the mount would have hidden that for the mount only, and doubled the time to
+report a real outage. Now a stall also closes the other connection, unless that has had a response lately. The `close` succeeds after 5.5 s.
