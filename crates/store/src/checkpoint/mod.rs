@@ -160,19 +160,16 @@ impl CheckpointSnapshot {
             planner.add_trees(&mut nodes, &trees);
             shares.push((&*snapshot, previous.unwrap_or_default(), nodes, trees));
         }
-        self.logged_groups
-            .iter()
-            .try_for_each(|extent| planner.release_group(*extent).map(drop))?;
         let mut garbage_tile_count = GARBAGE_TILE_COUNT;
         for (_, previous, nodes, _) in
             shares.iter_mut().filter(|share| share.0.get_status() != Status::Lost)
         {
             garbage_tile_count += previous.trees.len() + nodes.count_tiles();
-            previous
-                .trees
-                .iter()
-                .try_for_each(|tree| planner.release_tree(nodes, previous.geometry, *tree))?;
+            planner.release_trees(nodes, previous.geometry, &previous.trees)?;
         }
+        self.logged_groups
+            .iter()
+            .try_for_each(|extent| planner.release_group(*extent).map(drop))?;
         if !may_overwrite {
             planner.free_dead_groups();
         }

@@ -36,6 +36,8 @@ struct NewTile {
     tile: Box<Tile>,
     /// The index and the node identity of each child that is new too.
     new_children: Vec<(usize, usize)>,
+    /// One bit for the index of each stored child whose reference has not been added yet.
+    deferred_mask: u64,
 }
 
 #[derive(Default)]
@@ -51,7 +53,8 @@ pub(super) struct DirtyNodes {
     groups: Vec<NewGroup>,
     /// Children precede their parents.
     tiles: Vec<NewTile>,
-    tile_nodes: BTreeSet<NodeId>,
+    /// The index in `tiles` of each node's first new tile.
+    tile_indexes: BTreeMap<NodeId, usize>,
     /// The groups of the previous checkpoint that are dead, by index.
     replaced_groups: BTreeMap<u64, Location>,
 }
@@ -66,7 +69,12 @@ impl DirtyNodes {
     }
 }
 
-/// Call `add_trees` for all shares first, then `release_tree`, then `place_nodes`.
+/// Call `add_trees` for all shares first, then `release_trees`, `release_group` and `place_nodes`.
+///
+/// Most children of a new tile are those of the tile that it replaces, so their counts do not change.
+/// Their additions are deferred until the share's old trees are released, and cancelled there. That is
+/// safe because a stored node has one position, and a share gets it only from its own old trees or from
+/// the log.
 pub(super) struct TreePlanner<'a> {
     pub transaction: &'a mut Transaction,
     references: References,
@@ -129,10 +137,7 @@ impl<'a> TreePlanner<'a> {
         let height = geometry.get_tile_height(node.level);
         let ((tile, dirty_children), mut new_children) =
             (Tile::from_branch(geometry, node.level, link), Vec::new());
-        for (_, _, location) in tile.list_stored_children() {
-            let key = build_key(location.get_address(), tile.group_geometry.is_none());
-            self.references.add_reference(key);
-        }
+        let stored_mask = tile.list_stored_children().fold(0, |mask, child| mask | 1 << child.0);
         let mut tile = Box::new(tile);
         for (index, child) in dirty_children {
             let child_node =
@@ -142,9 +147,22 @@ impl<'a> TreePlanner<'a> {
                 None => new_children.push((index, child.get_node_identity())),
             }
         }
-        nodes.tile_nodes.insert(node);
-        nodes.tiles.push(NewTile { level: node.level, link: link.clone(), tile, new_children });
+        let (level, link) = (node.level, link.clone());
+        let mut new_tile = NewTile { level, link, tile, new_children, deferred_mask: stored_mask };
+        let first_index = *nodes.tile_indexes.entry(node).or_insert(nodes.tiles.len());
+        // A child with index 0 may be the top of an old tree, which is released without its parent.
+        if first_index != nodes.tiles.len() || node.index == 0 {
+            self.add_deferred_references(&mut new_tile);
+        }
+        nodes.tiles.push(new_tile);
         None
+    }
+
+    fn add_deferred_references(&mut self, NewTile { tile, deferred_mask, .. }: &mut NewTile) {
+        let (mask, is_tile) = (std::mem::take(deferred_mask), tile.group_geometry.is_none());
+        for (_, _, location) in tile.list_stored_children().filter(|next| mask >> next.0 & 1 == 1) {
+            self.references.add_reference(build_key(location.get_address(), is_tile));
+        }
     }
 
     /// Releases one reference to a group. Returns whether the group is dead.
@@ -154,18 +172,22 @@ impl<'a> TreePlanner<'a> {
         Ok(is_dead)
     }
 
-    /// Releases the reference of the previous checkpoint to one of a share's trees.
+    /// Releases the references of the previous checkpoint to a share's trees.
     ///
     /// It descends only through the tiles that `nodes` replaces. Any other tile becomes garbage, so
     /// that the work follows the share's changes and not its size.
-    pub fn release_tree(
+    pub fn release_trees(
         &mut self,
         nodes: &mut DirtyNodes,
         geometry: Geometry,
-        tree: StoredTree,
+        trees: &[StoredTree],
     ) -> Result<()> {
-        let node = NodeId { level: geometry.find_stored_level(tree.level), index: 0 };
-        self.release_node(nodes, geometry, node, (tree.hash, tree.location))
+        for tree in trees {
+            let node = NodeId { level: geometry.find_stored_level(tree.level), index: 0 };
+            self.release_node(nodes, geometry, node, (tree.hash, tree.location))?;
+        }
+        nodes.tiles.iter_mut().for_each(|tile| self.add_deferred_references(tile));
+        Ok(())
     }
 
     fn release_node(
@@ -185,13 +207,13 @@ impl<'a> TreePlanner<'a> {
         if self.references.cancel_addition(key) {
             return Ok(());
         }
-        if !nodes.tile_nodes.contains(&node) {
+        let Some(&tile_index) = nodes.tile_indexes.get(&node) else {
             self.garbage.push((
                 geometry,
                 StoredTree { level: node.level, location, hash, record_count: 0 },
             ));
             return Ok(());
-        }
+        };
         if !self.references.release_reference(key)? {
             return Ok(());
         }
@@ -204,6 +226,13 @@ impl<'a> TreePlanner<'a> {
         };
         let height = geometry.get_tile_height(node.level);
         tile.list_stored_children().try_for_each(|(index, hash, location)| {
+            if let Some(NewTile { tile, deferred_mask, .. }) = nodes.tiles.get_mut(tile_index)
+                && *deferred_mask >> index & 1 == 1
+                && tile.get_child(index).is_some_and(|child| child.1 == location)
+            {
+                *deferred_mask ^= 1 << index;
+                return Ok(());
+            }
             let child =
                 NodeId { level: node.level - height, index: (node.index << height) + index as u64 };
             self.release_node(nodes, geometry, child, (hash, location))
@@ -222,10 +251,10 @@ impl<'a> TreePlanner<'a> {
         for _ in 0..tile_count {
             let Some((geometry, tree)) = self.garbage.pop() else { break };
             let mut nodes = DirtyNodes::new(geometry);
-            nodes
-                .tile_nodes
-                .insert(NodeId { level: geometry.find_stored_level(tree.level), index: 0 });
-            self.release_tree(&mut nodes, geometry, tree)?;
+            // The top counts as replaced, by a tile that does not exist.
+            let top = NodeId { level: geometry.find_stored_level(tree.level), index: 0 };
+            nodes.tile_indexes.insert(top, 0);
+            self.release_trees(&mut nodes, geometry, &[tree])?;
         }
         Ok(())
     }
@@ -294,7 +323,7 @@ impl<'a> TreePlanner<'a> {
         for (group, location) in moved.into_iter().zip(locations) {
             self.write_group(geometry, group, location, false);
         }
-        for NewTile { level, link, mut tile, new_children } in nodes.tiles {
+        for NewTile { level, link, mut tile, new_children, .. } in nodes.tiles {
             for (index, identity) in new_children {
                 tile.set_location(index, self.new_nodes[&identity].location);
             }

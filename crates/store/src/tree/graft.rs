@@ -7,8 +7,9 @@ use super::{Content, DirtyGroup, Geometry, Link, MAX_GROUP_LEVEL, Slot, Tree, Tr
 use crate::reader::run_inline;
 use crate::{Result, StoreError};
 
-/// The memory of a full tile that a changed tree holds, and of the one that its checkpoint builds.
-const TILE_MEMORY_BYTES: usize = 6400;
+/// The memory of a full tile that a changed tree holds, and of the tile and the block that its
+/// checkpoint builds.
+const TILE_MEMORY_BYTES: usize = 9600;
 /// The memory of a dirty group, apart from its records.
 pub(crate) const GROUP_MEMORY_BYTES: usize = 512;
 

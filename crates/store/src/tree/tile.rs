@@ -12,6 +12,8 @@ const MAX_CHILD_COUNT: usize = 64;
 /// A tile keeps the hashes of the heap indexes below this. A path through it recomputes eight others,
 /// which saves a third of its memory.
 const KEPT_HASH_COUNT: usize = 16;
+/// A tile with at most this many children keeps only its top hash.
+const SPARSE_CHILD_COUNT: usize = 4;
 
 /// The content of a tile's block.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -31,7 +33,7 @@ pub(crate) struct Tile {
     height: u8,
     /// `None` unless the children are groups.
     pub group_geometry: Option<Geometry>,
-    upper_hashes: [Hash; KEPT_HASH_COUNT],
+    upper_hashes: Box<[Hash]>,
 }
 
 impl Tile {
@@ -47,9 +49,17 @@ impl Tile {
         let children = Vec::with_capacity(MAX_CHILD_COUNT);
         let mut tile = Self::new(geometry, level, StoredTile { children, ..StoredTile::default() });
         let mut dirty_children = Vec::new();
+        tile.upper_hashes = [Hash::HOLE; KEPT_HASH_COUNT].into();
         tile.add_subtree(1, branch, &mut dirty_children);
-        tile.stored.children.shrink_to_fit();
+        if tile.stored.children.len() < MAX_CHILD_COUNT {
+            tile.stored.children = tile.stored.children.to_vec();
+            tile.upper_hashes = tile.upper_hashes[..tile.count_kept_hashes()].into();
+        }
         (tile, dirty_children)
+    }
+
+    fn count_kept_hashes(&self) -> usize {
+        if self.stored.children.len() <= SPARSE_CHILD_COUNT { 2 } else { KEPT_HASH_COUNT }
     }
 
     fn add_subtree(
@@ -84,7 +94,7 @@ impl Tile {
 
     fn copy_subtree(&mut self, heap_index: usize, source: &Self) {
         if let Some(hash) = self.upper_hashes.get_mut(heap_index) {
-            *hash = source.upper_hashes[heap_index];
+            *hash = source.compute_hash(heap_index);
         }
         if let Some(index) = heap_index.checked_sub(self.count_children()) {
             source.get_child(index).into_iter().for_each(|child| self.push_child(index, child));
@@ -105,7 +115,8 @@ impl Tile {
 
     pub fn from_stored(geometry: Geometry, level: u8, stored: StoredTile) -> Self {
         let mut tile = Self::new(geometry, level, stored);
-        tile.upper_hashes = tile.stored.compute_upper_hashes(tile.height);
+        tile.upper_hashes =
+            tile.stored.compute_upper_hashes(tile.height)[..tile.count_kept_hashes()].into();
         tile
     }
 
@@ -124,6 +135,7 @@ impl Tile {
     pub fn measure_memory(&self) -> usize {
         let StoredTile { children, record_counts, lost_nodes, .. } = &self.stored;
         size_of::<Self>()
+            + size_of_val(&*self.upper_hashes)
             + size_of_val(&children[..])
             + size_of_val(&record_counts[..])
             + size_of_val(&lost_nodes[..])

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::STAT_BLOCK_BYTES;
 use crate::disk::{DiskDirectory, DiskFile, PAGE_BYTES};
@@ -56,7 +56,10 @@ impl DiskFile for File {
         let zeros = [0; PAGE_BYTES];
         (0..length).step_by(PAGE_BYTES).try_for_each(|offset| {
             self.write_all_at(&zeros[..PAGE_BYTES.min((length - offset) as usize)], offset)
-        })
+        })?;
+        // A direct write over a cached page would need a thread.
+        self.sync_data()?;
+        Ok(fadvise(self, 0, None, Advice::DontNeed)?)
     }
 
     fn get_creation_time(&self) -> Option<std::time::SystemTime> {

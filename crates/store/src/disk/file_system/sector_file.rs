@@ -29,9 +29,7 @@ pub(super) enum FileRole {
 pub(super) struct SectorFile {
     pub reader: File,
     pub writer: File,
-    role: FileRole,
-    has_direct_reads: bool,
-    has_direct_writes: bool,
+    is_direct: bool,
     /// A lower bound on the file's length.
     known_length: AtomicU64,
     growth_lock: Mutex<()>,
@@ -52,20 +50,15 @@ fn supports_direct_sectors(path: &Path) -> bool {
 
 impl SectorFile {
     pub fn open(path: &Path, role: FileRole, locked_directory: Arc<File>) -> io::Result<Self> {
-        let has_direct_writes = supports_direct_sectors(path);
-        // Only replay reads the log, and it needs readahead.
-        let has_direct_reads = has_direct_writes && role == FileRole::Data;
-        let get_flags = |is_direct| if is_direct { libc::O_DIRECT } else { 0 };
-        let reader =
-            OpenOptions::new().read(true).custom_flags(get_flags(has_direct_reads)).open(path)?;
-        let writer =
-            OpenOptions::new().write(true).custom_flags(get_flags(has_direct_writes)).open(path)?;
+        let is_direct = supports_direct_sectors(path);
+        let flags = if is_direct { libc::O_DIRECT } else { 0 };
+        let reader = OpenOptions::new().read(true).custom_flags(flags).open(path)?;
+        let writer = OpenOptions::new().write(true).custom_flags(flags).open(path)?;
         // Updating the access time can wait for the journal. Only the file's owner may disable it.
         let flags = rustix::fs::fcntl_getfl(&reader)? | rustix::fs::OFlags::NOATIME;
         let _ = rustix::fs::fcntl_setfl(&reader, flags);
-        if role == FileRole::Data {
-            fadvise(&reader, 0, None, Advice::Random)?;
-        }
+        // Readahead uses large folios, of which one bad sector makes every page unreadable.
+        fadvise(&reader, 0, None, Advice::Random)?;
         let length = writer.get_length()?;
         if role == FileRole::Data && !length.is_multiple_of(PAGE_BYTES as u64) {
             // Buffered writes left this length. The sync cleans the page before any direct write.
@@ -76,9 +69,7 @@ impl SectorFile {
             known_length: AtomicU64::new(writer.get_length()?),
             reader,
             writer,
-            role,
-            has_direct_reads,
-            has_direct_writes,
+            is_direct,
             growth_lock: Mutex::default(),
             _locked_directory: locked_directory,
         })
@@ -87,7 +78,7 @@ impl SectorFile {
     /// Returns whether the page cache has filled all of `buffer`. It does not wait for the device.
     pub fn try_read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
         let length = buffer.len();
-        !self.has_direct_reads
+        !self.is_direct
             && preadv2(&self.reader, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)
                 == Ok(length)
     }
@@ -99,7 +90,7 @@ impl SectorFile {
 
     /// Returns whether `write_to_device` up to the offset `end` is a single write call.
     pub fn is_write_one_call(&self, end: u64) -> bool {
-        self.has_direct_writes && end <= self.known_length.load(Ordering::Acquire)
+        self.is_direct && end <= self.known_length.load(Ordering::Acquire)
     }
 
     /// Extends the file with a hole. A direct write past the end would lock out all other requests
@@ -121,7 +112,7 @@ impl SectorFile {
 
     fn write_sectors(&self, offset: u64, buffer: &AlignedBuffer) -> io::Result<()> {
         let end = offset + buffer.len() as u64;
-        if self.has_direct_writes && !self.is_write_one_call(end) {
+        if self.is_direct && !self.is_write_one_call(end) {
             self.grow_file(end)?;
         }
         write_with_repair(self, offset, buffer.len(), || self.writer.write_all_at(buffer, offset))
@@ -130,7 +121,7 @@ impl SectorFile {
     /// Leaves no dirty page, so that the next sync does not flood the device queue. Blocks.
     pub fn write_to_device(&self, offset: u64, buffer: &AlignedBuffer) -> io::Result<()> {
         self.write_sectors(offset, buffer)?;
-        if self.has_direct_writes {
+        if self.is_direct {
             return Ok(());
         }
         // Linux reports a writeback error once to each descriptor, and `writer` must still see it.
@@ -155,12 +146,7 @@ impl DiskFile for SectorFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.writer.sync_data()?;
-        if self.role == FileRole::Log && self.has_direct_writes {
-            // Replay ends with a sync. A commit over pages that it cached would need a thread.
-            fadvise(&self.reader, 0, None, Advice::DontNeed)?;
-        }
-        Ok(())
+        self.writer.sync_data()
     }
 
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {
