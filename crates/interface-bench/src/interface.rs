@@ -1,6 +1,6 @@
 //! The operations that are timed.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 
@@ -20,6 +20,9 @@ pub trait Interface {
     fn put_file(&mut self, source: &Path, path: &str) -> Result<()>;
     fn get_file(&mut self, path: &str, destination: &Path) -> Result<()>;
 
+    fn get_mounted_path(&self, _path: &str) -> Result<PathBuf> {
+        Err(Unsupported.into())
+    }
     fn create_file(&mut self, _path: &str, _data: &[u8]) -> Result<()> {
         Err(Unsupported.into())
     }

@@ -12,7 +12,7 @@ use crate::fixtures::{
 };
 use crate::interface::Interface;
 
-const BLOCK_BYTES: usize = 4096;
+pub const BLOCK_BYTES: usize = 4096;
 const UNALIGNED_EDIT_BYTES: usize = 100;
 const SAMPLE_COUNT: usize = 60;
 const COLD_OPEN_COUNT: usize = 9;
@@ -30,9 +30,10 @@ pub struct Run<'a> {
 
 pub type Job = fn(&mut Run) -> Result<()>;
 
-pub const JOBS: [(&str, Job); 6] = [
+pub const JOBS: [(&str, Job); 7] = [
     ("transfer", measure_transfers),
     ("range", measure_ranges),
+    ("burst", crate::bursts::measure_bursts),
     ("lookup", measure_lookups),
     ("list", measure_listings),
     ("entry", measure_entry_changes),

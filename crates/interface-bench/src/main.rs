@@ -1,6 +1,7 @@
 //! Times the same operations through each interface of the grid that `TRUCKEE_CONFIG` names, and
 //! prints a Markdown table. `scripts/benchmark-interfaces` starts the grid and runs this.
 
+mod bursts;
 mod command_line;
 mod export;
 mod fixtures;

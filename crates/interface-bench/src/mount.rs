@@ -65,6 +65,10 @@ impl Interface for Mount {
         copy_path(&self.get_path(path), destination)
     }
 
+    fn get_mounted_path(&self, path: &str) -> Result<PathBuf> {
+        Ok(self.get_path(path))
+    }
+
     fn create_file(&mut self, path: &str, data: &[u8]) -> Result<()> {
         let mut file = File::create(self.get_path(path))?;
         file.write_all(data)?;
