@@ -19,7 +19,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
+use truckee_bench::PreciseTimer;
 
 /// Segment counts and their weights.
 const STUDIO_SIZES: [(u32, u32); 7] =
@@ -103,17 +104,17 @@ async fn run_load(
     let (latencies, mut operations) =
         (Arc::new(Mutex::new([Vec::new(), Vec::new()])), JoinSet::new());
     let (measure_time, mut start_time) = (Instant::now() + WARMUP, Instant::now());
+    let mut timer = PreciseTimer::create()?;
     while start_time < measure_time + duration {
         start_time += Duration::from_secs_f64(-(1.0 - rand::random::<f64>()).ln() / rate);
-        sleep_until(start_time).await;
+        timer.sleep_until(start_time).await;
         let connections = clients.choose(&mut rand::rng()).context("there is no client")?.clone();
         let data_bytes =
             STUDIO_SIZES.choose_weighted(&mut rand::rng(), |size| size.1)?.0 * RECORD_BYTES;
         let (is_write, latencies) = (rand::random_bool(0.2), latencies.clone());
         operations.spawn(async move {
             if is_write {
-                run_round(&connections, 7, |_| (data_bytes + 800, 40)).await;
-                run_round(&connections, 7, |_| (450, 40)).await;
+                run_round(&connections, 8, |_| (data_bytes + 800, 40)).await;
             } else {
                 run_round(&connections[..6], 6, |index| {
                     (90, if index < 3 { data_bytes + 1400 } else { 40 })

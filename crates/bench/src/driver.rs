@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 use truckee_client::{Error, File, Version};
 
 use crate::content::Tag;
@@ -17,6 +17,7 @@ use crate::history::{History, HistoryEntry};
 use crate::model::WriteOutcome;
 use crate::report::{Report, Statistics};
 use crate::scan::{RETRY_TIMEOUT, Subject};
+use crate::timer::PreciseTimer;
 use crate::workload::{Generator, OperationKind, Role, Workload};
 
 /// The most operations that an open-loop client has in flight. A further one counts as `dropped`.
@@ -114,7 +115,12 @@ fn count_error(statistics: &mut Statistics, kind: &str) {
 
 impl Driver {
     /// Offers this client's load until the end of the schedule, and waits for all of it.
-    pub(crate) async fn drive_load(&self, context: &RunContext, report: &Mutex<Report>) {
+    pub(crate) async fn drive_load(
+        &self,
+        mut timer: PreciseTimer,
+        context: &RunContext,
+        report: &Mutex<Report>,
+    ) {
         let (schedule, subject) = (context.schedule, &self.subject);
         let mut generator =
             Generator::new(&context.workload, self.role, subject.size, subject.content.seed);
@@ -122,7 +128,6 @@ impl Driver {
             (FuturesUnordered::new(), <[StallClock; 2]>::default());
         let mut next_time = schedule.load_start
             + self.role.rate.map_or(Duration::ZERO, |rate| generator.draw_interval(rate));
-        let mut timer = std::pin::pin!(sleep_until(next_time));
         loop {
             let now = Instant::now();
             if self.role.rate.is_none() {
@@ -145,13 +150,10 @@ impl Driver {
                 let error = Some("dropped");
                 Completion { operation, start_time: now, end_time: now, version: None, error }
             } else {
-                if may_start && timer.deadline() != next_time {
-                    timer.as_mut().reset(next_time);
-                }
                 tokio::select! {
                     biased;
                     Some(completion) = running.next() => completion,
-                    () = &mut timer, if may_start => continue,
+                    () = timer.sleep_until(next_time), if may_start => continue,
                     else => return,
                 }
             };

@@ -15,6 +15,7 @@ mod report;
 mod run;
 mod scan;
 mod summary;
+mod timer;
 mod workers;
 mod workload;
 
@@ -22,5 +23,6 @@ pub use manifest::{Manifest, Part};
 pub use prepare::{delete_files, prepare_files};
 pub use report::Report;
 pub use run::{RunOptions, run_load};
+pub use timer::PreciseTimer;
 pub use workers::Workers;
 pub use workload::{SizeMix, Workload};

@@ -18,6 +18,7 @@ use crate::driver::{Driver, RunContext, Schedule};
 use crate::history::History;
 use crate::report::{Usage, Verification};
 use crate::scan::{Subject, retry_transient_errors};
+use crate::timer::PreciseTimer;
 use crate::workload::Role;
 use crate::{Manifest, Part, Report, Workers, Workload};
 
@@ -73,14 +74,14 @@ async fn load_subjects(
 async fn connect_clients(
     workers: &Workers,
     assignments: Vec<(Arc<Subject>, Role)>,
-) -> Result<Vec<(Client, Driver)>> {
+) -> Result<Vec<(Client, (Driver, PreciseTimer))>> {
     // Without this check, a lack of descriptors would be measured as unreachable servers.
     let connection_count: usize = assignments.iter().map(|(subject, _)| subject.share_count).sum();
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     ensure!(
-        (connection_count + SPARE_DESCRIPTOR_COUNT) as u64 <= limit,
-        "{} clients need {connection_count} connections and {SPARE_DESCRIPTOR_COUNT} spare file \
-         descriptors, but the limit on open files is {limit}; raise it, or use more processes",
+        (connection_count + assignments.len() + SPARE_DESCRIPTOR_COUNT) as u64 <= limit,
+        "{} clients need {connection_count} connections, a timer each and {SPARE_DESCRIPTOR_COUNT} \
+         spare file descriptors, but the limit on open files is {limit}; raise it, or use more processes",
         assignments.len()
     );
     let start_connecting = |(client_index, (subject, role)): (usize, (Arc<Subject>, Role))| {
@@ -99,7 +100,7 @@ async fn connect_clients(
             let result = retry_transient_errors(open_file).await;
             let file =
                 result.with_context(|| format!("cannot open file {}", subject.file_index))?;
-            Ok((client, Driver { client_index, subject, file, role }))
+            Ok((client, (Driver { client_index, subject, file, role }, PreciseTimer::create()?)))
         })
     };
     let clients = stream::iter(assignments.into_iter().enumerate()).map(start_connecting);
@@ -143,7 +144,7 @@ fn measure_usage(clients: &[Client], baseline: &Usage) -> Usage {
 
 async fn measure_load(
     workers: &Workers,
-    connections: Vec<(Client, Driver)>,
+    connections: Vec<(Client, (Driver, PreciseTimer))>,
     context: &Arc<RunContext>,
 ) -> Result<Report> {
     let (clients, drivers): (Vec<_>, Vec<_>) = connections.into_iter().unzip();
@@ -154,10 +155,10 @@ async fn measure_load(
     // Each thread records into its own report, so these locks are never contended.
     let thread_reports: Vec<_> =
         (0..workers.count_threads()).map(|_| Arc::new(Mutex::new(report.clone()))).collect();
-    let start_driver = |driver: Driver| {
+    let start_driver = |(driver, timer): (Driver, PreciseTimer)| {
         let (index, context) = (driver.client_index, context.clone());
         let report = thread_reports[index % thread_reports.len()].clone();
-        workers.spawn_task(index, async move { driver.drive_load(&context, &report).await })
+        workers.spawn_task(index, async move { driver.drive_load(timer, &context, &report).await })
     };
     let tasks: Vec<_> = drivers.into_iter().map(start_driver).collect();
     sleep_until(schedule.measurement_start).await;
