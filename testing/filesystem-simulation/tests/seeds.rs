@@ -6,13 +6,13 @@ use truckee_filesystem_simulation::simulation::{run_seed, run_seeds};
 
 #[test]
 fn every_mix_is_linearizable_with_and_without_faults() {
-    let summary = run_seeds(0..24, NonZeroUsize::new(2).unwrap(), |_| {});
+    let summary = run_seeds(0..27, NonZeroUsize::new(2).unwrap(), |_| {});
     assert_eq!(summary.failures, []);
     let mut statistics = summary.statistics;
     // It needs a link that is removed first, which few seeds have.
     statistics.0.remove("RestoreLink");
     let successful = statistics.0.values().filter(|counts| counts.success_count > 0);
-    assert_eq!(successful.count(), 22, "a category of calls never succeeded:\n{statistics}");
+    assert_eq!(successful.count(), 24, "a category of calls never succeeded:\n{statistics}");
     assert_eq!(summary.fault_counts.len(), 9, "a fault is missing: {:?}", summary.fault_counts);
 }
 

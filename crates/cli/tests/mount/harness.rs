@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
+use nix::sched::{CloneFlags, unshare};
 use rustix::io::Errno;
 use rustix::process::Signal;
 use tempfile::TempDir;
@@ -48,6 +49,20 @@ pub fn close_file(file: File) -> io::Result<()> {
     Ok(unsafe { rustix::io::try_close(std::os::fd::IntoRawFd::into_raw_fd(file)) }?)
 }
 
+/// If this variable is set, each mount runs in its own PID namespace, and so sees no caller's ID.
+pub const PID_NAMESPACE_VARIABLE: &str = "TRUCKEE_TEST_PID_NAMESPACE";
+
+fn spawn_mount_process(mut command: Command) -> Child {
+    // `CLONE_NEWPID` applies to all later children of the calling thread.
+    let spawn_process = move || {
+        if std::env::var_os(PID_NAMESPACE_VARIABLE).is_some() {
+            unshare(CloneFlags::CLONE_NEWPID).expect("the test has CAP_SYS_ADMIN");
+        }
+        command.spawn().unwrap()
+    };
+    std::thread::spawn(spawn_process).join().unwrap()
+}
+
 /// A `truckee mount` process. Dropping it unmounts.
 pub struct Mount {
     /// It holds the mount point, the log and the recovery directory.
@@ -64,7 +79,7 @@ impl Mount {
         let mut command = grid.build_command(&["mount", target]);
         command.arg(mount_point).args(options).env("XDG_DATA_HOME", directory.path());
         command.stderr(File::create(directory.path().join("log")).unwrap());
-        let mut mount = Self { directory, process: command.spawn().unwrap() };
+        let mut mount = Self { directory, process: spawn_mount_process(command) };
         wait_until("the directory is mounted", || {
             assert_eq!(mount.process.try_wait().unwrap(), None, "the mount has exited");
             mount.is_mounted()

@@ -9,6 +9,7 @@ mod caching;
 mod callers;
 mod capacity;
 mod conflicts;
+mod environments;
 mod faults;
 mod files;
 mod harness;

@@ -43,7 +43,6 @@ impl FileSystem for SystemCalls {
     type Path = Arc<OwnedFd>;
     type File = File;
 
-    const HAS_ATOMIC_RENAME_LOOKUPS: bool = false;
     const IS_SHARED_PROCESS: bool = true;
 
     fn open_root(&self) -> Self::Path {

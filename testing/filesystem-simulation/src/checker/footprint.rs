@@ -18,9 +18,10 @@ impl Footprint {
         let (call, mut parts) = (&operation.call, Vec::new());
         let (source, target) = get_locations(call);
         let mut uses_ancestors = matches!(operation.outcome, Outcome::Refused(_));
+        let uses_objects = !call.is_read_only() || matches!(call, Call::CheckBase(..));
         for location in source.into_iter().chain(target) {
             parts.push((model.resolve_descriptor(location.0), Some(location.1)));
-            if let Some(entry) = model.find_entry(location).filter(|_| !call.is_read_only()) {
+            if let Some(entry) = model.find_entry(location).filter(|_| uses_objects) {
                 parts.push((entry.object, None));
                 uses_ancestors |= model.objects[&entry.object].kind == Kind::Directory;
             }

@@ -79,6 +79,8 @@ pub enum Replacement {
     Anything,
     /// No change that another client made after the [`Call::ReadBase`] through this descriptor.
     Base(Id),
+    /// Anything, but the source must be the file that [`Call::ReadBase`] read through this descriptor.
+    Backup(Id),
 }
 
 /// An atomic change of one file.
@@ -119,6 +121,9 @@ pub enum Call {
     Read(Id),
     /// Reads a whole file that the process will replace.
     ReadBase(Id),
+    /// The part of a successful [`Replacement::Backup`] rename which finds that no other client has
+    /// changed the entry since the [`Call::ReadBase`]. A writer that holds the file open may follow it.
+    CheckBase(Location, Id),
     /// Returns a file's block count and mode.
     Stat(Id),
     /// Changes a file. It lasts from `open` until `fsync` or `close` returns.
@@ -151,10 +156,16 @@ impl Call {
             | Self::Update(id, _)
             | Self::ListTrash(id)
             | Self::Purge(_, id) => vec![id],
-            Self::Rename((source, _), (target, _), Replacement::Base(base)) => {
+            Self::Rename(
+                (source, _),
+                (target, _),
+                Replacement::Base(base) | Replacement::Backup(base),
+            ) => {
                 vec![source, target, base]
             }
-            Self::Link(source, (target, _)) | Self::Rename((source, _), (target, _), _) => {
+            Self::Link(source, (target, _))
+            | Self::CheckBase((source, _), target)
+            | Self::Rename((source, _), (target, _), _) => {
                 vec![source, target]
             }
         }
@@ -162,8 +173,11 @@ impl Call {
 
     /// Returns whether the call never changes a file or a directory.
     pub fn is_read_only(&self) -> bool {
-        use Call::{List, ListTrash, LookUp, Read, ReadBase, Stat};
-        matches!(self, LookUp(_) | List(_) | Read(_) | ReadBase(_) | Stat(_) | ListTrash(_))
+        use Call::{CheckBase, List, ListTrash, LookUp, Read, ReadBase, Stat};
+        matches!(
+            self,
+            CheckBase(..) | LookUp(_) | List(_) | Read(_) | ReadBase(_) | Stat(_) | ListTrash(_)
+        )
     }
 
     /// Returns the name under which statistics count the call.
@@ -174,6 +188,7 @@ impl Call {
             Self::Remove(_, Removal::EmptyDirectory) => "RemoveDirectory",
             Self::Remove(_, Removal::Tree) => "RemoveTree",
             Self::Rename(_, _, Replacement::Base(_)) => "Save",
+            Self::Rename(_, _, Replacement::Backup(_)) => "Backup",
             call => call.into(),
         }
     }
@@ -230,7 +245,7 @@ pub enum Conditions {
     /// Other clients, so [`Refusal::Busy`] needs none.
     Concurrent,
     /// Also other threads of its process. Their earlier reads may cause [`Refusal::Stale`] for a
-    /// rename or an overwrite, so that needs no cause either.
+    /// rename, an unlink or an overwrite, so that needs no cause either.
     SharedProcess,
     /// Faults, so only the refusals that describe a directory's entries need one.
     Faulty,

@@ -31,6 +31,8 @@ pub(super) struct Object {
     mode: u16,
     /// The client that replaced this file. No other client may change it.
     pub(super) replacer: Option<ClientId>,
+    /// Whether a save has moved this file to a backup name.
+    pub(super) is_backup: bool,
     /// Whether this directory was removed as empty, so that it must stay empty.
     is_closed: bool,
 }
@@ -51,6 +53,8 @@ pub(super) struct Descriptor {
     is_outdated: bool,
     /// Like `is_outdated`, but it also counts an update that left the same contents.
     pub(super) may_conflict: bool,
+    /// Whether another client's save has since made the last change to the file's only name.
+    is_displaced: bool,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -77,12 +81,26 @@ impl Model {
 
     fn add_object(&mut self, id: Id, kind: Kind, blocks: Vec<Block>) {
         let (owner, mode) = (Owner::Root, INITIAL_MODE);
-        let object = Object { kind, owner, blocks, mode, replacer: None, is_closed: false };
+        let object = Object {
+            kind,
+            owner,
+            blocks,
+            mode,
+            replacer: None,
+            is_backup: false,
+            is_closed: false,
+        };
         self.objects.insert(id, Rc::new(object));
     }
 
     fn bind_descriptor(&mut self, id: Id, object: Id, client: ClientId) {
-        let descriptor = Descriptor { object, client, is_outdated: false, may_conflict: false };
+        let descriptor = Descriptor {
+            object,
+            client,
+            is_outdated: false,
+            may_conflict: false,
+            is_displaced: false,
+        };
         self.descriptors.insert(id, descriptor);
     }
 
@@ -159,6 +177,7 @@ impl Model {
             (Call::Stat(file), Outcome::Status(block_count, mode)) => {
                 (get_object(*file).blocks.len(), get_object(*file).mode) == (*block_count, *mode)
             }
+            (Call::CheckBase(..), Outcome::Done) => true,
             (_, Outcome::Done | Outcome::Unknown) => !call.is_read_only(),
             _ => false,
         }
@@ -174,6 +193,7 @@ impl Model {
             Call::ReadBase(file) => {
                 self.bind_descriptor(file, self.resolve_descriptor(file), client);
             }
+            Call::CheckBase(location, base) => self.check_base(self.find_entry(location)?, base)?,
             Call::Create(location, kind) => {
                 self.add_object(id, kind, Vec::new());
                 self.bind_descriptor(id, id, client);
@@ -191,6 +211,9 @@ impl Model {
                 self.rename_entry(client, source, target, replacement)?;
             }
             Call::Update(file, ref change) => {
+                // A rewrite of the backup would be a second successful save of one version.
+                let is_save = matches!(change, Change::Rewrite(blocks) if !blocks.is_empty());
+                require_condition(!(is_save && self.descriptors[&file].is_displaced))?;
                 self.update_file(client, self.resolve_descriptor(file), change)?;
             }
             Call::Restore(object, location) => {
@@ -219,6 +242,9 @@ impl Model {
         if !entry.is_link {
             require_condition(self.list_ancestors(directory).all(|id| id != entry.object))?;
             self.get_object_mut(entry.object).owner = Owner::Entry(directory);
+        }
+        for descriptor in self.descriptors.values_mut() {
+            descriptor.is_displaced &= descriptor.object != entry.object;
         }
         require_condition(self.entries.insert((directory, name), entry).is_none())
     }
@@ -254,6 +280,24 @@ impl Model {
         self.insert_entry(location, entry)
     }
 
+    /// Requires that `entry` has no change that another client made after the read through `base`.
+    fn check_base(&self, entry: Entry, base: Id) -> Option<()> {
+        let base = self.descriptors[&base];
+        require_condition(match entry.object == base.object {
+            true => !base.is_outdated,
+            false => entry.author == base.client,
+        })
+    }
+
+    fn record_backup(&mut self, client: ClientId, object: Id) {
+        self.get_object_mut(object).is_backup = true;
+        let has_link = self.entries.values().any(|entry| entry.object == object && entry.is_link);
+        for descriptor in self.descriptors.values_mut() {
+            descriptor.is_displaced |=
+                descriptor.object == object && descriptor.client != client && !has_link;
+        }
+    }
+
     fn rename_entry(
         &mut self,
         client: ClientId,
@@ -268,14 +312,16 @@ impl Model {
                 return Some(());
             }
             if let Replacement::Base(base) = replacement {
-                let base = self.descriptors[&base];
-                require_condition(match replaced.object == base.object {
-                    true => !base.is_outdated,
-                    false => replaced.author == client,
-                })?;
+                self.check_base(replaced, base)?;
             }
         }
         self.replace_entry(target, Entry { author: client, ..moved })?;
+        if let Replacement::Backup(base) = replacement {
+            require_condition(
+                moved.object == self.resolve_descriptor(base) || moved.author == client,
+            )?;
+            self.record_backup(client, moved.object);
+        }
         self.entries.remove(&self.resolve_location(source)).map(drop)
     }
 

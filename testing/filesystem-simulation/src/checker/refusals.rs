@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::model::{Entry, Model, Owner};
+use super::model::{Entry, Model, Object, Owner};
 use super::{
     Call, Change, Conditions, Id, Kind, Location, Operation, Refusal, Removal, Replacement,
 };
@@ -10,7 +10,9 @@ use super::{
 /// Returns the location whose entry `call` needs, and the one that it adds or replaces.
 pub(super) fn get_locations(call: &Call) -> (Option<Location>, Option<Location>) {
     match *call {
-        Call::LookUp(source) | Call::Remove(source, _) => (Some(source), None),
+        Call::LookUp(source) | Call::CheckBase(source, _) | Call::Remove(source, _) => {
+            (Some(source), None)
+        }
         Call::Create(target, _)
         | Call::Put(target, _)
         | Call::Link(_, target)
@@ -65,7 +67,11 @@ impl Model {
                     | (Removal::EmptyDirectory, Some(Kind::File))
             ),
             (Refusal::WrongKind, Call::Rename(..)) => {
-                source.zip(target).is_some_and(|(old, new)| get_kind(old) != get_kind(new))
+                // To Linux, a link to a directory is a symbolic link.
+                source.zip(target).is_some_and(|(old, new)| {
+                    get_kind(old) != get_kind(new)
+                        || get_kind(old) == Kind::Directory && old.is_link != new.is_link
+                })
             }
             (Refusal::Cycle, Call::Rename(_, (directory, _), _)) => source.is_some_and(|entry| {
                 self.is_reachable(self.resolve_descriptor(*directory), entry.object)
@@ -79,19 +85,21 @@ impl Model {
     fn has_conflict(&self, operation: &Operation) -> bool {
         let has_unknown_base = operation.conditions == Conditions::SharedProcess;
         match operation.call {
-            Call::Rename(..) if has_unknown_base => true,
+            Call::Rename(..) | Call::Remove(_, Removal::File) if has_unknown_base => true,
             Call::Update(file, ref change) => {
                 let descriptor = self.descriptors[&file];
-                let replacer = self.objects[&descriptor.object].replacer;
+                let Object { replacer, is_backup, .. } = *self.objects[&descriptor.object];
                 let depends_on_contents =
                     matches!(change, Change::Write(..) | Change::Truncate(_) | Change::Rewrite(_));
                 replacer.is_some()
-                    || depends_on_contents && (descriptor.may_conflict || has_unknown_base)
+                    || depends_on_contents
+                        && (descriptor.may_conflict || has_unknown_base || is_backup)
             }
             Call::Restore(object, _) => {
                 self.objects.contains_key(&object) && self.is_purged(object)
             }
-            Call::Rename(_, target, Replacement::Base(base)) => {
+            Call::Rename(_, target, Replacement::Base(base))
+            | Call::Rename(target, _, Replacement::Backup(base)) => {
                 let base = self.descriptors[&base];
                 base.may_conflict
                     || self.find_entry(target).is_none_or(|entry| entry.object != base.object)

@@ -88,11 +88,11 @@ impl SystemCalls {
     async fn hold_entry(
         &self,
         (parent, name): (&Arc<InodeReference>, Name),
-    ) -> Option<Arc<InodeReference>> {
+    ) -> Option<(Arc<InodeReference>, FileType)> {
         let name = name.to_bytes();
         let (attributes, _) =
             Box::pin(self.get_volume().look_up_entry(parent.number, &name)).await.ok()?;
-        Some(self.build_reference(attributes.ino, Some(parent)))
+        Some((self.build_reference(attributes.ino, Some(parent)), attributes.kind))
     }
 
     fn build_creation(&self, parent: &InodeReference, name: Name, id: Id) -> Creation {
@@ -111,7 +111,6 @@ impl FileSystem for SystemCalls {
     type Path = Arc<InodeReference>;
     type File = OpenFile;
 
-    const HAS_ATOMIC_RENAME_LOOKUPS: bool = true;
     const IS_SHARED_PROCESS: bool = false;
 
     fn open_root(&self) -> Self::Path {
@@ -129,7 +128,7 @@ impl FileSystem for SystemCalls {
         let kind =
             if attributes.kind == FileType::Directory { Kind::Directory } else { Kind::File };
         let inode =
-            Inode { number: attributes.ino.0, kind, object: decode_object_id(attributes.gid) };
+            Inode { number: attributes.gid.into(), kind, object: decode_object_id(attributes.gid) };
         let reference = self.build_reference(attributes.ino, Some(parent));
         if !ttls.name.is_zero() {
             let (reference, expiry_time) = (reference.clone(), Instant::now() + ttls.name);
@@ -171,7 +170,7 @@ impl FileSystem for SystemCalls {
         let request = || self.get_volume().create_open_file(&creation, flags);
         let (attributes, handle) = retry_stale(request).await?;
         let reference = self.build_reference(attributes.ino, Some(parent));
-        Ok((OpenFile { reference, handle, flags }, attributes.ino.0))
+        Ok((OpenFile { reference, handle, flags }, attributes.gid.into()))
     }
 
     async fn remove_entry(&self, parent: &Self::Path, name: Name, kind: Kind) -> Result<()> {
@@ -196,7 +195,16 @@ impl FileSystem for SystemCalls {
         if parent != new_parent {
             guards.push(self.superblock.lock_inode(parent.max(new_parent)).await);
         }
-        let _inodes = [self.hold_entry(source).await, self.hold_entry(target).await];
+        let inodes = [self.hold_entry(source).await, self.hold_entry(target).await];
+        // Linux sends no request if both names have one inode. It repeats both lookups if it finds a
+        // directory under two parents.
+        if let [Some((old, kind)), Some((new, _))] = &inodes
+            && old.number == new.number
+            && may_replace
+            && (*kind != FileType::Directory || parent == new_parent)
+        {
+            return Ok(());
+        }
         let flags = if may_replace { RenameFlags::empty() } else { RenameFlags::RENAME_NOREPLACE };
         let (volume, name, new_name) =
             (self.get_volume(), source.1.to_bytes(), target.1.to_bytes());

@@ -134,6 +134,25 @@ impl<F: FileSystem> Process<F> {
         self.record_change(call, request).await.map(drop)
     }
 
+    /// Renames the file that the process has read through `base`.
+    pub(super) async fn move_to_backup(
+        &self,
+        parent: &Descriptor<F>,
+        [name, backup_name]: [Name; 2],
+        base: Id,
+    ) -> Result<()> {
+        let recorder = &self.client.recorder;
+        let id = recorder.begin_operation(self.client.id, Call::CheckBase((parent.id, name), base));
+        let result = self
+            .rename_entry((parent, name), (parent, backup_name), Replacement::Backup(base))
+            .await;
+        match result {
+            Ok(()) => recorder.finish_operation(id, Outcome::Done),
+            Err(_) => recorder.discard_read(id),
+        }
+        result
+    }
+
     /// Opens `target` and makes `call`, which is a read or [`Call::Stat`].
     ///
     /// Processes on one mount see each other's uncommitted writes, which the model does not have.

@@ -29,10 +29,6 @@ pub trait FileSystem {
     /// An open file.
     type File;
 
-    /// It is false for Linux, which looks up the two names of a rename in turn. If another client
-    /// makes the same rename in between, Linux finds one inode twice, and returns 0 by itself.
-    const HAS_ATOMIC_RENAME_LOOKUPS: bool;
-
     /// Whether all programs are threads of one process, which has one base version for each name.
     const IS_SHARED_PROCESS: bool;
 

@@ -31,6 +31,10 @@ enum Program {
     Save,
     /// Like `Save`, without the read.
     Replace,
+    /// Reads a file, renames it to a backup name and creates a new one.
+    SaveWithBackup,
+    /// Renames an entry to the one name that its competitors choose too.
+    Claim(Kind),
 }
 
 /// A set of programs. A narrow one makes its races frequent.
@@ -50,8 +54,10 @@ pub enum Mix {
     Locks,
     /// Saves by rename, and appends.
     Saves,
-    /// All of the above.
+    /// All of the others.
     Everything,
+    /// Saves with a backup or in place, and claims entries by rename.
+    Backups,
 }
 
 impl Mix {
@@ -77,6 +83,19 @@ impl Mix {
             Self::Appends => &[Append, Append, Append, SetMode, Read, Stat],
             Self::Locks => &[Increment],
             Self::Saves => &[Save, Save, Replace, Append, Append, SetMode, Read, Read],
+            Self::Backups => &[
+                SaveWithBackup,
+                SaveWithBackup,
+                SaveWithBackup,
+                Rewrite,
+                Rewrite,
+                Append,
+                Read,
+                Claim(File),
+                Create(File),
+                Claim(Directory),
+                Create(Directory),
+            ],
             Self::Everything => {
                 let mix = random.choose_item(<Self as strum::VariantArray>::VARIANTS);
                 return mix.choose_program(random);
@@ -159,11 +178,17 @@ impl<F: FileSystem> Process<F> {
         };
         let name = match program {
             Program::Increment => COUNTER_NAME,
-            Program::Create(kind) | Program::Remove(kind) | Program::Rename(kind) => {
-                Mix::choose_name(kind, &mut self.random)
-            }
+            Program::Create(kind)
+            | Program::Claim(kind)
+            | Program::Remove(kind)
+            | Program::Rename(kind) => Mix::choose_name(kind, &mut self.random),
             _ => Mix::choose_name(Kind::File, &mut self.random),
         };
+        // A backup name appends a digit, which an index of 0 does not allow.
+        let needs_backup_name =
+            mix == Mix::Backups || matches!(program, Program::SaveWithBackup | Program::Claim(_));
+        let name = Name(name.0, name.1.max(needs_backup_name.into()));
+        let backup_name = Name(name.0, 10 * name.1);
         let client = self.client.clone();
         let recorder = &client.recorder;
         let change = match program {
@@ -180,25 +205,32 @@ impl<F: FileSystem> Process<F> {
             Program::Rename(kind) => {
                 let new_parent = self.choose_directory(mix).await?;
                 let target = (&new_parent, Mix::choose_name(kind, &mut self.random));
-                let replacement =
-                    match F::HAS_ATOMIC_RENAME_LOOKUPS && self.random.generate_bool(75) {
-                        true => Replacement::Anything,
-                        false => Replacement::Nothing,
-                    };
+                let replacement = match self.random.generate_bool(75) {
+                    true => Replacement::Anything,
+                    false => Replacement::Nothing,
+                };
                 return self.rename_entry((&parent, name), target, replacement).await;
             }
             Program::Increment => {
                 let counter = self.look_up_entry(&parent, name).await?;
                 return self.increment_counter(&counter).await;
             }
-            Program::Save => {
+            Program::Claim(_) => {
+                let target = (&parent, backup_name);
+                return self.rename_entry((&parent, name), target, Replacement::Anything).await;
+            }
+            Program::Save | Program::SaveWithBackup => {
                 let _guard =
                     if F::IS_SHARED_PROCESS { Some(client.base_lock.write().await) } else { None };
                 let base = self.look_up_entry(&parent, name).await?;
                 if !self.observe_file(&base, Call::ReadBase(base.id)).await? {
                     return Ok(());
                 }
-                return self.replace_file(&parent, name, Replacement::Base(base.id)).await;
+                if let Program::Save = program {
+                    return self.replace_file(&parent, name, Replacement::Base(base.id)).await;
+                }
+                self.move_to_backup(&parent, [name, backup_name], base.id).await?;
+                return self.create_file(&parent, name).await.map(drop);
             }
             Program::Replace => {
                 return self.replace_file(&parent, name, Replacement::Anything).await;

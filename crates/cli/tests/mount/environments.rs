@@ -1,0 +1,53 @@
+//! Repeats the other tests without privileges, and with callers outside the mount's PID namespace.
+
+use std::process::{Command, Stdio};
+
+use crate::common::Outcome;
+use crate::harness::{PID_NAMESPACE_VARIABLE, is_long_run};
+
+/// The tests whose results depend most on what the mount knows of its callers.
+const SHORT_RUN_FILTERS: &[&str] = &["atomicity::", "renames::", "saves::second_save"];
+
+/// These tests need a mount that tells two processes apart. For example, a child's close of an
+/// inherited descriptor otherwise ends its parent's rewrite.
+const PER_PROCESS_FILTERS: &[&str] = &[
+    "atomicity::large_sparse_rewrite",
+    "atomicity::mount_that_ends_during_a_rewrite",
+    "atomicity::sync_command",
+    "saves::second_save",
+];
+
+/// Returns a command that runs this test binary as the user `nobody` of a new user namespace.
+///
+/// Its one capability, which is void outside that namespace, replaces a set-user-ID `fusermount3`.
+fn build_unprivileged_run() -> Command {
+    let mut command = Command::new("unshare");
+    command.args(["--map-user=65534", "--map-group=65534", "--mount", "--keep-caps", "setpriv"]);
+    command.args(
+        ["inh-caps", "ambient-caps", "bounding-set"].map(|set| format!("--{set}=-all,+sys_admin")),
+    );
+    command.arg(std::env::current_exe().unwrap());
+    command.args(["--test-threads=2", "--skip=environments::"]);
+    command.args(if is_long_run() { &[] } else { SHORT_RUN_FILTERS });
+    command
+}
+
+#[track_caller]
+fn assert_tests_pass(command: &mut Command) {
+    let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let Outcome { exit_code, stdout, stderr } = Outcome::wait_for_child(child);
+    let stdout = String::from_utf8_lossy(&stdout);
+    assert!(exit_code == Some(0) && stdout.contains("... ok"), "{stdout}{stderr}");
+}
+
+#[test]
+fn guarantees_hold_for_an_unprivileged_user() {
+    assert_tests_pass(&mut build_unprivileged_run());
+}
+
+#[test]
+fn guarantees_hold_for_callers_in_another_pid_namespace() {
+    let mut command = build_unprivileged_run();
+    command.args(PER_PROCESS_FILTERS.iter().map(|filter| format!("--skip={filter}")));
+    assert_tests_pass(command.env(PID_NAMESPACE_VARIABLE, "1"));
+}
