@@ -1,0 +1,52 @@
+# What a rename checks of its source
+
+Three faults were found with directed tests on two or three mounts, without any injected failure.
+
+| Fault | Before | After |
+|---|---|---|
+| vim renames `f` to `f~` while another mount rewrites `f`, whose `fsync` then succeeds into a removed file | Every time | vim's save fails, and `f` has the other save |
+| Two saves of one version both rename `f` to `f.1` | 28 of 251 rounds | 0 of 30 in each run of `renames.rs` |
+| Three mounts rename `job` to `job.claimed`, and several succeed | 20 of 100 rounds | 0 of 500 |
+
+## Backup saves
+
+The mount compared the source with the saver's base, and the directory layer then looked the name up again and moved whatever it
+found. Nothing looked at leases.
+
+| Option | Verdict |
+|---|---|
+| Hold a shared lease on the source around the directory's change | 2 round trips, but a renamer that pauses for 12 s loses the lease and still commits. Not built |
+| Mark the source as replaced | The backup could never be written again. Not built |
+| A conditional version of the source inside the transaction | Chosen. Only a backup rename by a process that read the file pays for it |
+
+Every other rename of a regular file only lists the source's leases, in the round of its lookups. As a separate step that made
+a rename 3 round trips instead of 2.
+
+Three more holes of the same kind followed:
+
+- **A refusal is not the end.** After a failed `rename`, vim copies the file and unlinks it, and so does `shutil.move`. Checking every
+  `unlink` would refuse the removal of logs and lock files that other machines hold. So only a process that has tried a backup
+  rename of that name has its `unlink` checked.
+- **The in-place saver comes second.** Its lookup precedes the rename and its lease follows it, so it rewrites the backup. Comparing
+  the versions at the lookup and at the lease was the first idea. It fails, because a lookup can see the source's new version and
+  the still undecided name. So that version carries a mark until the next write, and a saver that finds it settles the name.
+- **Lookups that straddle a rename** find one file under both names. That path skipped the check and called the directory layer, which
+  by then found the winner's new file. The race test met this once, in its first run from another PID namespace.
+
+An append, or a write at another offset, through a descriptor that is already open still lands in the backup, as on a local disk.
+
+## Equal renames
+
+The guess was right: `vfs_rename` returns 0 if its two lookups give one inode, and sends no request. A file now gets a new node id when
+it is found under a new name; `st_ino` stays. Directories have the same fault within one parent, where `d_splice_alias` moves the
+dentry. Across parents it cannot take the rename mutex and fails with `ESTALE`, so there they keep their node, and `getcwd` recovers.
+
+The simulation had missed this for a plain reason: its kernel always sent the request, and the test on real mounts avoided
+replacing renames because of this very behaviour. Both exceptions are gone.
+
+## Retention
+
+A client 30 days ahead purged all trash, and one 30 days behind stored expiry times in the past. Both now use the median clock of a
+read quorum of the directory's servers. A time in every head reply would cost no round trip, but adds bytes to the hottest message.
+So it is a request of its own, whose answer is extrapolated for 90 s. A mount's collector renews it each minute, and a command
+pays one round trip.
