@@ -6,18 +6,22 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use futures::future::{FutureExt, Shared};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::oneshot;
 use truckee_format::SignedRoot;
 
 /// The round's root, once the leader may return it.
 type RoundResult = Option<Arc<SignedRoot>>;
 
+/// A `watch` channel would wake its receivers in a random order, so simulations would not replay.
+type RootReceiver = Shared<oneshot::Receiver<RoundResult>>;
+
 /// The freshness rounds of one file.
 #[derive(Default)]
 pub(crate) struct SharedRounds {
     /// The round that has sent nothing yet.
-    open_round: Mutex<Option<watch::Receiver<RoundResult>>>,
+    open_round: Mutex<Option<RootReceiver>>,
     active_read_count: AtomicUsize,
 }
 
@@ -32,14 +36,13 @@ pub(crate) enum RoundRole<'a> {
 /// A round that admits followers until this is dropped.
 pub(crate) struct OpenRound<'a> {
     rounds: &'a SharedRounds,
-    leader: Leader,
+    leader: Option<Leader>,
 }
 
 /// Dropping it without a result makes each follower run a round of its own.
-#[derive(Clone)]
-pub(crate) struct Leader(watch::Sender<RoundResult>);
+pub(crate) struct Leader(oneshot::Sender<RoundResult>);
 
-pub(crate) struct Follower(watch::Receiver<RoundResult>);
+pub(crate) struct Follower(RootReceiver);
 
 impl SharedRounds {
     pub(crate) fn begin_read(&self) -> ActiveRead<'_> {
@@ -62,9 +65,9 @@ impl SharedRounds {
         if let Some(receiver) = &*open_round {
             return RoundRole::Follower(Follower(receiver.clone()));
         }
-        let (sender, receiver) = watch::channel(None);
-        *open_round = Some(receiver);
-        RoundRole::Leader(OpenRound { rounds: self, leader: Leader(sender) })
+        let (sender, receiver) = oneshot::channel();
+        *open_round = Some(receiver.shared());
+        RoundRole::Leader(OpenRound { rounds: self, leader: Some(Leader(sender)) })
     }
 }
 
@@ -76,12 +79,12 @@ impl Drop for ActiveRead<'_> {
 
 impl OpenRound<'_> {
     /// Lets the reads that are runnable now join, and closes the round. It waits for no timer.
-    pub(crate) async fn admit_followers(self) -> Leader {
+    pub(crate) async fn admit_followers(mut self) -> Leader {
         // A lone read skips the trip through the scheduler.
         if self.rounds.count_active_reads() > 1 {
             tokio::task::yield_now().await;
         }
-        self.leader.clone()
+        self.leader.take().expect("only this method takes the leader")
     }
 }
 
@@ -93,13 +96,14 @@ impl Drop for OpenRound<'_> {
 
 impl Leader {
     pub(crate) fn publish_root(self, root: RoundResult) {
-        self.0.send_replace(root);
+        // A round may have no follower.
+        let _ = self.0.send(root);
     }
 }
 
 impl Follower {
     /// Returns `None` if the leader failed, was cancelled or found no version.
-    pub(crate) async fn wait_for_root(mut self) -> RoundResult {
-        self.0.wait_for(Option::is_some).await.ok()?.clone()
+    pub(crate) async fn wait_for_root(self) -> RoundResult {
+        self.0.await.ok()?
     }
 }
