@@ -41,7 +41,7 @@ const GENERATION: Generation = Generation(0);
 pub(crate) struct Dispatcher {
     volume: Arc<Volume>,
     runtime: Handle,
-    /// The lock requests in progress, which a signal to their caller interrupts.
+    /// The lock and open requests in progress, which a signal to their caller interrupts.
     interrupts: Arc<Mutex<HashMap<RequestId, CancellationToken>>>,
 }
 
@@ -129,12 +129,23 @@ impl Dispatcher {
         waits: bool,
         reply: ReplyEmpty,
     ) {
+        self.run_interruptible(request, async move |volume, interrupt| {
+            send_status(reply, volume.set_lock(handle, lock, waits, interrupt).await);
+        });
+    }
+
+    /// Like [`Self::run_request`], with a token that a signal to the caller cancels.
+    fn run_interruptible<F>(
+        &self,
+        request: &Request,
+        serve: impl FnOnce(Arc<Volume>, CancellationToken) -> F,
+    ) where
+        F: Future<Output = ()> + Send + 'static,
+    {
         let (id, interrupts) = (request.request_id(), self.interrupts.clone());
         let interrupt = interrupts.lock().entry(id).or_default().clone();
-        self.run_request(async move |volume| {
-            let result = volume.set_lock(handle, lock, waits, interrupt).await;
-            interrupts.lock().remove(&id);
-            send_status(reply, result);
+        self.run_request(|volume| {
+            serve(volume, interrupt).map(move |()| _ = interrupts.lock().remove(&id))
         });
     }
 
@@ -330,8 +341,12 @@ impl Filesystem for Dispatcher {
         reply: ReplyOpen,
     ) {
         let caller = get_caller(request);
-        self.run_request(async move |volume| {
-            send_handle(reply, volume.open_file(number, flags, caller).await, OPEN_FLAGS);
+        self.run_interruptible(request, async move |volume, interrupt| {
+            send_handle(
+                reply,
+                volume.open_file_until(number, flags, caller, interrupt).await,
+                OPEN_FLAGS,
+            );
         });
     }
 

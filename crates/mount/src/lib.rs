@@ -16,6 +16,7 @@ mod kernel;
 mod kernel_cache;
 mod linux;
 mod listing;
+mod lock_file;
 mod lock_table;
 mod lock_waits;
 mod lookup;

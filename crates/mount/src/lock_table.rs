@@ -1,7 +1,9 @@
 //! The `flock`, `fcntl` and open file description locks that one mount holds on one file.
 
+use std::sync::{Arc, Weak};
+
 use fuser::{FileHandle, LockOwner, LockType};
-use truckee_client::LeaseMode;
+use truckee_client::{LeaseMode, LockedRanges};
 
 /// The locked ranges of one file, past which a request fails with `ENOLCK`.
 pub(crate) const MAX_LOCK_COUNT: usize = 1 << 16;
@@ -52,9 +54,17 @@ pub(crate) struct HeldLock {
     pub(crate) lease_mode: LeaseMode,
 }
 
+impl HeldLock {
+    fn is_exclusive_range(&self) -> bool {
+        (self.lock.kind, self.lease_mode) == (LockKind::Posix, LeaseMode::Exclusive)
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct LockTable {
     locks: Vec<HeldLock>,
+    /// Each change replaces it.
+    revision: Arc<()>,
 }
 
 impl LockTable {
@@ -64,6 +74,25 @@ impl LockTable {
 
     pub(crate) fn needs_lease(&self, mode: LeaseMode) -> bool {
         self.locks.iter().any(|held| held.lease_mode == mode)
+    }
+
+    /// Returns whether an `fcntl` write lock has existed since the file last had no `fcntl` lock.
+    ///
+    /// Its holder may have initialized shared memory and kept a read lock, as SQLite's WAL mode does,
+    /// so the lease stays exclusive.
+    pub(crate) fn has_exclusive_range(&self) -> bool {
+        self.locks.iter().any(HeldLock::is_exclusive_range)
+    }
+
+    /// Returns a reference that is alive until the table changes.
+    pub(crate) fn get_revision(&self) -> Weak<()> {
+        Arc::downgrade(&self.revision)
+    }
+
+    /// Returns the locked bytes, including those of `pending`.
+    pub(crate) fn list_ranges(&self, pending: Option<LockRequest>) -> LockedRanges {
+        let locks = self.locks.iter().map(|held| held.lock).chain(pending);
+        locks.map(|lock| lock.start..=lock.end).collect()
     }
 
     pub(crate) fn find_conflict(&self, request: &LockRequest) -> Option<HeldLock> {
@@ -77,6 +106,10 @@ impl LockTable {
     /// Replaces the owner's locks in the range of `new`, and joins it with equal neighbours.
     pub(crate) fn insert_lock(&mut self, mut new: HeldLock) {
         self.remove_range(&new.lock);
+        if new.is_exclusive_range() {
+            let ranges = self.locks.iter_mut().filter(|held| held.lock.kind == LockKind::Posix);
+            ranges.for_each(|held| held.lease_mode = LeaseMode::Exclusive);
+        }
         self.locks.retain(|HeldLock { lock, lease_mode, .. }| {
             let is_neighbour = (lock.kind, lock.owner, lock.lock_type, *lease_mode)
                 == (new.lock.kind, new.lock.owner, new.lock.lock_type, new.lease_mode)
@@ -93,6 +126,7 @@ impl LockTable {
 
     /// Removes the range of `request` from the locks of its owner.
     pub(crate) fn remove_range(&mut self, request: &LockRequest) {
+        self.revision = Arc::default();
         let is_affected = |held: &mut HeldLock| {
             held.lock.owner == request.owner && held.lock.has_overlap(request)
         };
@@ -111,6 +145,7 @@ impl LockTable {
     /// Removes the locks that were set through `handle`. The kernel sends no request to unlock an
     /// open file description that it releases.
     pub(crate) fn remove_handle(&mut self, handle: FileHandle) {
+        self.revision = Arc::default();
         self.locks.retain(|held| held.handle != handle);
     }
 }

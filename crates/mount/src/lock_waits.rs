@@ -4,7 +4,6 @@ use std::sync::{Arc, Weak};
 
 use fuser::{Errno, LockOwner};
 use parking_lot::Mutex;
-use truckee_client::FileId;
 
 use crate::errno::Result;
 use crate::lock_table::{LockKind, LockRequest};
@@ -15,7 +14,8 @@ const MAX_CYCLE_LENGTH: usize = 10;
 struct Wait {
     waiter: LockOwner,
     holder: LockOwner,
-    file_id: FileId,
+    /// Dies when the file's locks change. A waiter that remains blocked then begins a new wait.
+    table_revision: Weak<()>,
 }
 
 #[derive(Default)]
@@ -32,7 +32,7 @@ impl LockWaits {
         &self,
         request: &LockRequest,
         holder: LockOwner,
-        file_id: FileId,
+        table_revision: Weak<()>,
     ) -> Result<Option<WaitGuard>> {
         if request.kind == LockKind::Flock {
             return Ok(None);
@@ -40,21 +40,21 @@ impl LockWaits {
         let mut waits = self.0.lock();
         waits.retain(|wait| wait.strong_count() > 0);
         let find_holder = |owner: &LockOwner| {
-            Some(waits.iter().filter_map(Weak::upgrade).find(|wait| wait.waiter == *owner)?.holder)
+            let mut waits = waits.iter().filter_map(Weak::upgrade);
+            Some(
+                waits
+                    .find(|it| it.waiter == *owner && it.table_revision.strong_count() > 0)?
+                    .holder,
+            )
         };
         let chain = std::iter::successors(Some(holder), find_holder);
-        if chain.take(MAX_CYCLE_LENGTH).any(|owner| owner == request.owner) {
+        if chain.take(MAX_CYCLE_LENGTH).any(|owner| owner == request.owner)
+            && table_revision.strong_count() > 0
+        {
             return Err(Errno::EDEADLK.into());
         }
-        let wait = Arc::new(Wait { waiter: request.owner, holder, file_id });
+        let wait = Arc::new(Wait { waiter: request.owner, holder, table_revision });
         waits.push(Arc::downgrade(&wait));
         Ok(Some(WaitGuard { _wait: wait }))
-    }
-
-    /// Ends the waits for `holder`, which unlocks a range of `file_id`. Each waiter that remains
-    /// blocked begins a new wait.
-    pub(crate) fn end_waits(&self, holder: LockOwner, file_id: FileId) {
-        let is_unaffected = |wait: Arc<Wait>| (wait.holder, wait.file_id) != (holder, file_id);
-        self.0.lock().retain(|wait| wait.upgrade().is_some_and(is_unaffected));
     }
 }

@@ -219,7 +219,7 @@ impl Volume {
         handle: FileHandle,
         request: LockRequest,
     ) -> Result<Option<LockRequest>> {
-        self.open_files.get_handle(handle)?.session.find_lock(handle, request).await
+        self.open_files.get_handle(handle)?.session.find_lock(request).await
     }
 
     /// Serves `close`, which commits only through a descriptor that can write, and removes the

@@ -206,7 +206,8 @@ fn sqlite_in_wal_mode_refuses_the_second_mount() {
         "PRAGMA journal_mode = wal; CREATE TABLE t (n); INSERT INTO t VALUES (1); SELECT 'ready';";
     let holder = start_program(&mut build_sqlite(&first), setup, "ready");
     let refused = build_sqlite(&second).arg("INSERT INTO t VALUES (9)").output().unwrap();
-    assert!(String::from_utf8_lossy(&refused.stderr).contains("database is locked"));
+    // SQLite reports this once it has failed to lock the `-shm` file for 10 s.
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("locking protocol"), "{refused:?}");
     finish_program(holder, "INSERT INTO t VALUES (2);");
     let input = ".timeout 60000\nINSERT INTO t VALUES (3); SELECT group_concat(n) FROM t;";
     let output = build_sqlite(&second).args(input.lines()).output().unwrap();
@@ -228,4 +229,25 @@ fn qemu_refuses_an_image_that_another_mount_writes() {
     assert!(String::from_utf8_lossy(&refused.stderr).contains("lock"));
     finish_program(holder, "write -P 1 4k 4k");
     grid.assert_contents(&format!("{root}/disk"), &[1; 8192]);
+}
+
+#[test]
+fn readers_of_a_database_or_an_image_do_not_exclude_each_other() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    fs::write(mounts[0].get_path("disk"), [0; 8192]).unwrap();
+    let mut setup = Command::new("sqlite3");
+    setup.arg(mounts[0].get_path("assets.db")).arg("CREATE TABLE t AS SELECT 'ready' AS n");
+    assert!(setup.status().unwrap().success());
+    let start_readers = |mount: &Mount| {
+        let (mut sqlite, mut qemu) = (Command::new("sqlite3"), Command::new("qemu-io"));
+        sqlite.arg("-bail").arg(mount.get_path("assets.db"));
+        qemu.args(["-r", "-f", "raw"]).arg(mount.get_path("disk"));
+        [
+            start_program(&mut sqlite, "BEGIN; SELECT n FROM t;", "ready"),
+            start_program(&mut qemu, "read 0 4k", "read 4096/4096"),
+        ]
+    };
+    let readers: Vec<_> = mounts.iter().flat_map(start_readers).collect();
+    readers.into_iter().for_each(|reader| finish_program(reader, ""));
 }

@@ -23,7 +23,7 @@ pub struct LeaseHolder {
     pub host: String,
     /// The lease's mode.
     pub mode: LeaseMode,
-    /// The bytes that it has locked under a shared lease.
+    /// The bytes that it has locked.
     pub ranges: LockedRanges,
     /// Whether it is the client that asked.
     pub is_own: bool,
@@ -91,7 +91,7 @@ impl ClientIdentity {
         self.next_generation.fetch_add(1, Ordering::Relaxed)
     }
 
-    /// Builds a claim on the whole file that belongs to no session.
+    /// Builds a claim that belongs to no session.
     pub(crate) fn build_claim(&self, mode: LeaseMode, ticket: u64) -> Result<LeaseClaim> {
         let reason = "a lease needs a client credential, and the pool has none";
         let credential = self.pool.get_credential().ok_or(Error::Rejected { reason })?.clone();

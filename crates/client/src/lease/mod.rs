@@ -109,8 +109,8 @@ impl File {
         }
     }
 
-    /// Sets the ranges that other clients find in this client's current and later shared leases.
-    /// [`Lease::verify_held`] publishes added ones, and the next renewal removed ones.
+    /// Sets the ranges that other clients find in this client's current and later leases. Each
+    /// renewal publishes them, and so does [`Lease::verify_held`] if a shared lease lacks one.
     pub fn set_locked_ranges(&self, ranges: LockedRanges) {
         self.shared.lease_slot.set_locked_ranges(ranges);
     }

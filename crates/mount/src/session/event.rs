@@ -19,7 +19,7 @@ use crate::attribute_change::AttributeChange;
 use crate::changes::ChangeSet;
 use crate::errno::Result;
 use crate::kernel::{ProcessId, ThreadId};
-use crate::lock_table::HeldLock;
+use crate::lock_table::LockRequest;
 use crate::recovery::RecoveryFiles;
 
 pub(super) struct Reply<T>(pub(super) oneshot::Sender<T>);
@@ -130,7 +130,7 @@ pub(super) enum Event {
     LeaseCreated(Arc<Lease>),
     LeaseLost(Arc<Lease>, Reply<Result<(), Error>>),
     TakeUnusedLeases(Reply<Vec<Arc<Lease>>>),
-    Lock(HeldLock, Option<Arc<Lease>>, Reply<Result<Option<LockBlocker>>>),
+    Lock((FileHandle, LockRequest), Option<Arc<Lease>>, Reply<Result<Option<LockBlocker>>>),
     /// The reply says whether that ended the last lock that needs the exclusive lease.
     Unlock(LockSelector, Reply<Result<bool>>),
 

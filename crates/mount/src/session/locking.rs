@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fuser::{Errno, FileHandle, LockOwner, LockType};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
-use truckee_client::{Lease, LeaseMode};
+use truckee_client::{Error, Lease, LeaseHolder, LeaseMode};
 
 use super::event::Event;
 use super::state::State;
@@ -20,11 +20,13 @@ use crate::lock_table::{HeldLock, LockKind, LockRequest, LockTable, MAX_LOCK_COU
 /// How long a request that must not block waits for a holder that may already have closed its
 /// descriptor. The kernel reports the last close only after `close` has returned.
 pub(super) const RELEASE_DELAY: Duration = Duration::from_millis(100);
+const OUTAGE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// What keeps a lock from being granted.
 pub(super) enum LockBlocker {
-    LocalLock(HeldLock),
-    MissingLease,
+    /// A lock in this revision of the table.
+    LocalLock(HeldLock, Weak<()>),
+    MissingLease(LeaseMode),
 }
 
 /// The locks that a call removes.
@@ -47,19 +49,20 @@ impl LockSelector {
 }
 
 impl State {
-    /// Any lock through a writable descriptor excludes other clients, because programs that hold
-    /// such locks may also share memory. A read capability allows only a shared lease.
-    fn choose_lease_mode(&self, handle: FileHandle, lock_type: LockType) -> Result<LeaseMode> {
-        let is_exclusive = self.get_descriptor(handle)?.can_write || lock_type == LockType::Write;
+    /// A read capability allows only a shared lease.
+    fn choose_lease_mode(&self, request: &LockRequest) -> LeaseMode {
+        let is_exclusive = request.lock_type == LockType::Write
+            || (request.kind == LockKind::Posix && self.locks.has_exclusive_range());
         let is_writable = self.file.get_capability().get_write_key().is_some();
-        Ok(if is_exclusive && is_writable { LeaseMode::Exclusive } else { LeaseMode::Shared })
+        if is_exclusive && is_writable { LeaseMode::Exclusive } else { LeaseMode::Shared }
     }
 
     pub(super) fn try_lock(
         &mut self,
-        new: HeldLock,
+        (handle, lock): (FileHandle, LockRequest),
         lease: Option<Arc<Lease>>,
     ) -> Result<Option<LockBlocker>> {
+        let new = HeldLock { lock, handle, lease_mode: self.choose_lease_mode(&lock) };
         let locks = self.locks.list_locks();
         let has_lock = locks.iter().any(|held| held.lock.owner == new.lock.owner);
         if locks.len() >= MAX_LOCK_COUNT || (self.are_locks_lost && has_lock) {
@@ -68,16 +71,16 @@ impl State {
         // Writes are refused until every lost lock is removed.
         let lost_lock = locks.first().copied().filter(|_| self.are_locks_lost);
         if let Some(held) = lost_lock.or_else(|| self.locks.find_conflict(&new.lock)) {
-            return Ok(Some(LockBlocker::LocalLock(held)));
+            return Ok(Some(LockBlocker::LocalLock(held, self.locks.get_revision())));
         }
         self.edit_descriptor(new.handle)?.has_locked = true;
         let slot = match new.lease_mode {
             LeaseMode::Exclusive => &mut self.exclusive_lease,
             LeaseMode::Shared => &mut self.shared_lease,
         };
-        *slot = slot.take().or(lease);
+        *slot = slot.take().or(lease.filter(|lease| lease.get_mode() == new.lease_mode));
         if slot.is_none() {
-            return Ok(Some(LockBlocker::MissingLease));
+            return Ok(Some(LockBlocker::MissingLease(new.lease_mode)));
         }
         self.locks.insert_lock(new);
         // The descriptors of the holder start again from the newest version.
@@ -91,8 +94,13 @@ impl State {
         Ok(None)
     }
 
+    fn update_locked_ranges(&self, pending: Option<LockRequest>) {
+        self.file.set_locked_ranges(self.locks.list_ranges(pending));
+    }
+
     pub(super) fn remove_locks(&mut self, selector: LockSelector) -> Result<bool> {
         let is_last = selector.remove_from(&mut self.locks);
+        self.update_locked_ranges(None);
         let was_lost =
             self.locks.list_locks().is_empty() && std::mem::take(&mut self.are_locks_lost);
         if was_lost { Err(Errno::ESTALE.into()) } else { Ok(is_last) }
@@ -116,7 +124,6 @@ impl Session {
             && held.is_some_and(|lock| lock.lock_type == LockType::Read);
         // As in Linux, an upgrade of a `flock` removes the lock first, so two upgrades cannot deadlock.
         if is_conversion || request.lock_type == LockType::Unlock {
-            self.write_back.lock_waits.end_waits(request.owner, self.file_id);
             self.remove_locks(LockSelector::Range(request)).await?;
             if !is_conversion {
                 let Some(LockRequest { pid, .. }) = held else { return Ok(()) };
@@ -124,35 +131,77 @@ impl Session {
                 return self.flush_changes(FlushScope::Ready).await;
             }
         }
-        let lease_mode =
-            self.inspect_state(|state| state.choose_lease_mode(handle, request.lock_type))?;
-        let (new, mut lease) = (HeldLock { lock: request, handle, lease_mode }, None);
-        loop {
-            self.verify_leases().await?;
-            let locks_changed = pin!(self.locks_changed.notified());
-            match self.send_request(|reply| Event::Lock(new, lease.take(), reply)).await? {
-                None => break,
-                Some(LockBlocker::MissingLease) => {
-                    lease = Some(self.acquire_lock_lease(lease_mode, waits, interrupt).await?);
-                }
-                Some(LockBlocker::LocalLock(held)) if waits => {
-                    let lock_waits = &self.write_back.lock_waits;
-                    let _wait = lock_waits.begin_wait(&request, held.lock.owner, self.file_id)?;
-                    interrupt.run_until_cancelled(locks_changed).await.ok_or(Errno::EINTR)?;
-                }
-                Some(LockBlocker::LocalLock(held)) => {
-                    let deadline = self.find_release_deadline(&held).ok_or(Errno::EAGAIN)?;
-                    timeout_at(deadline, locks_changed).await.map_err(|_| Errno::EAGAIN)?;
-                }
-            }
-        }
+        let is_upgrade = request.kind == LockKind::Posix && held.is_some();
+        let result = self.add_lock((handle, request), is_upgrade, waits.then_some(interrupt)).await;
+        self.inspect_state(|state| state.update_locked_ranges(None));
+        result?;
         // The new lock may have replaced a stronger one.
         self.locks_changed.notify_waiters();
         self.refresh_mappings().await;
-        if lease_mode == LeaseMode::Shared {
+        if request.lock_type == LockType::Read {
             self.release_unused_leases().await;
+            // This publishes the range. The lock holds even if that fails, and a renewal repeats it.
+            _ = self.verify_leases().await;
         }
         Ok(())
+    }
+
+    /// Without `interrupt`, it waits for no holder.
+    async fn add_lock(
+        self: &Arc<Self>,
+        new: (FileHandle, LockRequest),
+        is_upgrade: bool,
+        interrupt: Option<&CancellationToken>,
+    ) -> Result<()> {
+        let (mut lease, mut has_waited) = (None, false);
+        loop {
+            let locks_changed = pin!(self.locks_changed.notified());
+            let mut result = self.verify_leases().await;
+            if result.is_ok() {
+                let unlock_guard = self.unlock_mutex.lock().await;
+                let blocker =
+                    self.send_request(|reply| Event::Lock(new, lease.take(), reply)).await?;
+                drop(unlock_guard);
+                match (blocker, interrupt) {
+                    (None, _) => return Ok(()),
+                    (Some(LockBlocker::MissingLease(mode)), _) => {
+                        self.inspect_state(|state| state.update_locked_ranges(Some(new.1)));
+                        let acquired = self.acquire_lock_lease(mode, is_upgrade, interrupt).await;
+                        result = acquired.map(|acquired| lease = Some(acquired));
+                    }
+                    (Some(LockBlocker::LocalLock(held, revision)), Some(interrupt)) => {
+                        let _wait = self.write_back.lock_waits.begin_wait(
+                            &new.1,
+                            held.lock.owner,
+                            revision,
+                        )?;
+                        interrupt.run_until_cancelled(locks_changed).await.ok_or(Errno::EINTR)?;
+                        has_waited = true;
+                    }
+                    (Some(LockBlocker::LocalLock(held, _)), None) => {
+                        let deadline = self.find_release_deadline(&held).ok_or(Errno::EAGAIN)?;
+                        timeout_at(deadline, locks_changed).await.map_err(|_| Errno::EAGAIN)?;
+                    }
+                }
+            }
+            match (result, interrupt) {
+                (Ok(()), _) => {}
+                (Err(Error::Leased { .. }), Some(interrupt)) if interrupt.is_cancelled() => {
+                    return Err(Errno::EINTR.into());
+                }
+                (Err(Error::Unavailable(_)), Some(interrupt)) if has_waited => {
+                    interrupt
+                        .run_until_cancelled(sleep(OUTAGE_RETRY_DELAY))
+                        .await
+                        .ok_or(Errno::EINTR)?;
+                }
+                (Err(error @ Error::Leased { .. }), _) => {
+                    self.inspect_state(|state| state.report_refusal("lock", error));
+                    return Err(interrupt.map_or(Errno::EAGAIN, |_| Errno::EDEADLK).into());
+                }
+                (Err(error), _) => return Err(error.into()),
+            }
+        }
     }
 
     /// Returns the time by which `held` is removed, if its descriptor was just closed for good.
@@ -165,27 +214,18 @@ impl Session {
     async fn acquire_lock_lease(
         self: &Arc<Self>,
         mode: LeaseMode,
-        waits: bool,
-        interrupt: &CancellationToken,
-    ) -> Result<Arc<Lease>> {
+        is_upgrade: bool,
+        interrupt: Option<&CancellationToken>,
+    ) -> Result<Arc<Lease>, Error> {
         let file = self.inspect_state(|state| state.file.clone());
-        let result = match waits {
-            true => {
-                let acquire = file.wait_for_lease(mode, None);
-                interrupt.run_until_cancelled(acquire).await.ok_or(Errno::EINTR)?
+        let lease = match interrupt {
+            Some(interrupt) => {
+                file.wait_for_lease_until(mode, is_upgrade, interrupt.cancelled()).await?
             }
-            false => file.wait_for_lease(mode, Some(Instant::now() + RELEASE_DELAY)).await,
+            None => file.wait_for_lease(mode, Some(Instant::now() + RELEASE_DELAY)).await?,
         };
-        match result
-            .map_err(|error| self.inspect_state(|state| state.report_refusal("lock", error)))
-        {
-            Ok(lease) => {
-                self.observe_status(lease.get_status()).await?;
-                Ok(Arc::new(lease))
-            }
-            Err(failure) if failure.0 == Errno::EBUSY => Err(Errno::EAGAIN.into()),
-            Err(failure) => Err(failure),
-        }
+        self.observe_status(lease.get_status()).await?;
+        Ok(Arc::new(lease))
     }
 
     /// Removes the locks of `selector`. If that ends the last one that needs the exclusive lease, it
@@ -203,6 +243,7 @@ impl Session {
             mapped.map(|descriptor| descriptor.inode).collect()
         });
         self.invalidate_inodes(dirty_inodes).await;
+        let _unlock_guard = self.unlock_mutex.lock().await;
         let is_last = self.send_request(|reply| Event::Unlock(selector, reply)).await;
         self.locks_changed.notify_waiters();
         // A rewrite that began outside the lock keeps the lease, and stays incomplete.
@@ -264,10 +305,9 @@ impl Session {
         self.inspect_state(|state| !state.locks.list_locks().is_empty())
     }
 
-    /// Returns a lock that conflicts with `request`. Another client's lease covers the whole file.
+    /// Returns a lock that conflicts with `request`. It reports another client's as covering the whole file.
     pub(crate) async fn find_lock(
         self: &Arc<Self>,
-        handle: FileHandle,
         request: LockRequest,
     ) -> Result<Option<LockRequest>> {
         self.verify_leases().await?;
@@ -285,15 +325,18 @@ impl Session {
             return Ok(None);
         }
         let file = self.inspect_state(|state| state.file.clone());
-        let mode =
-            self.inspect_state(|state| state.choose_lease_mode(handle, request.lock_type))?;
+        let is_conflict = |holder: &LeaseHolder| {
+            holder.mode == LeaseMode::Exclusive
+                || (request.lock_type == LockType::Write
+                    && holder.ranges.has_overlap(&(request.start..=request.end)))
+        };
         let mut holders = file.list_leases().await?.into_iter().filter(|holder| !holder.is_own);
-        let lock_type =
-            match holders.find(|holder| [holder.mode, mode].contains(&LeaseMode::Exclusive)) {
-                None => return Ok(None),
-                Some(holder) if holder.mode == LeaseMode::Shared => LockType::Read,
-                Some(_) => LockType::Write,
+        Ok(holders.find(is_conflict).map(|holder| {
+            let lock_type = match holder.mode {
+                LeaseMode::Shared => LockType::Read,
+                LeaseMode::Exclusive => LockType::Write,
             };
-        Ok(Some(LockRequest::for_whole_file(request.kind, LockOwner(0), lock_type, 0)))
+            LockRequest::for_whole_file(request.kind, LockOwner(0), lock_type, 0)
+        }))
     }
 }

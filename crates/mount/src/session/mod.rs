@@ -41,6 +41,9 @@ pub(crate) struct Session {
     file_id: FileId,
     state: Mutex<State>,
     locks_changed: Notify,
+    /// An unlock holds it until it has released the lease, so the next local lock queues behind the
+    /// waiters of other mounts.
+    unlock_mutex: tokio::sync::Mutex<()>,
     /// Each page read that may reach the end of the file holds a clone.
     short_reads: Arc<()>,
 }
@@ -60,6 +63,7 @@ impl Session {
             file_id,
             state: Mutex::new(State::new(write_back.clone(), file.clone(), status.clone())),
             locks_changed: Notify::new(),
+            unlock_mutex: Default::default(),
             short_reads: Arc::default(),
         });
         let descriptor = Box::new(descriptor);

@@ -1,6 +1,7 @@
 //! File data through a [`truckee_mount::Volume`] on a simulated grid.
 
 mod acknowledgement;
+mod locks;
 mod round_trips;
 mod split_calls;
 mod stale_descriptors;

@@ -70,6 +70,12 @@ fn only_the_first_lock_and_the_last_unlock_take_a_round_trip() {
         let file = Descriptor::open_file(&volume, "file", O_RDWR).await;
         assert_eq!(count_round_trips(file.set_lock(1, LockType::Read)).await, (1, Ok(())));
         assert_eq!(count_round_trips(file.set_lock(2, LockType::Read)).await, (0, Ok(())));
+        assert_eq!(count_round_trips(file.set_lock(1, LockType::Unlock)).await, (0, Ok(())));
+        assert_eq!(count_round_trips(file.set_lock(2, LockType::Unlock)).await, (1, Ok(())));
+
+        assert_eq!(count_round_trips(file.set_lock(1, LockType::Write)).await, (1, Ok(())));
+        assert_eq!(count_round_trips(file.set_lock(1, LockType::Read)).await, (0, Ok(())));
+        assert_eq!(count_round_trips(file.set_lock(2, LockType::Read)).await, (0, Ok(())));
         assert_eq!(count_round_trips(edit_durably(&file)).await.0, 1);
         assert_eq!(count_round_trips(file.read_bytes(0, 4096)).await.0, 1);
         assert_eq!(count_round_trips(file.set_lock(1, LockType::Unlock)).await, (0, Ok(())));

@@ -88,8 +88,8 @@ impl Fixture {
 
 /// An open file in the root directory.
 pub struct Descriptor<'a> {
-    volume: &'a Volume,
-    handle: FileHandle,
+    pub volume: &'a Volume,
+    pub handle: FileHandle,
     flags: OpenFlags,
     caller: ThreadId,
 }

@@ -1,4 +1,4 @@
-//! The byte ranges that the holder of a shared lease has locked.
+//! The byte ranges that the holder of a lease has locked.
 
 use std::ops::RangeInclusive;
 
@@ -8,18 +8,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub const MAX_LOCKED_RANGES: usize = 16;
 
 /// Ascending, disjoint ranges with inclusive ends. They only answer `F_GETLK` on other clients: a
-/// lease always excludes writers from the whole file. The default is the whole file.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+/// lease always excludes writers from the whole file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct LockedRanges(Vec<(u64, u64)>);
 
-impl Default for LockedRanges {
-    fn default() -> Self {
-        Self(vec![(0, u64::MAX)])
-    }
-}
-
 impl FromIterator<RangeInclusive<u64>> for LockedRanges {
-    /// Joins the ranges past [`MAX_LOCKED_RANGES`] into one. No range at all yields the default.
+    /// Joins the ranges past [`MAX_LOCKED_RANGES`] into one.
     fn from_iter<I: IntoIterator<Item = RangeInclusive<u64>>>(ranges: I) -> Self {
         let mut ranges: Vec<_> = ranges.into_iter().map(RangeInclusive::into_inner).collect();
         ranges.sort_unstable();
@@ -33,14 +27,11 @@ impl FromIterator<RangeInclusive<u64>> for LockedRanges {
                 _ => joined.push((start, end)),
             }
         }
-        if joined.is_empty() { Self::default() } else { Self(joined) }
+        Self(joined)
     }
 }
 
 impl LockedRanges {
-    /// No byte.
-    pub const NONE: Self = Self(Vec::new());
-
     /// Returns the number of ranges.
     pub fn count_ranges(&self) -> usize {
         self.0.len()

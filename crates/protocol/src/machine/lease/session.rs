@@ -108,7 +108,7 @@ impl LeaseSession {
         if grant.revision.range_serial < self.revision.range_serial {
             // Shares may now drop ranges, so only the reply to this request shows what they have.
             grant.revision.range_serial = self.revision.range_serial;
-            grant.ranges = LockedRanges::NONE;
+            grant.ranges = LockedRanges::default();
         }
         Some(LeaseTerms { ranges: self.ranges.clone(), request_time: now, ..*grant })
     }
