@@ -34,7 +34,7 @@ impl File {
     ) -> Result<Option<WriteReceipt>> {
         pending.check_file(self.shared.remote.get_file_id())?;
         let root = loop {
-            match self.close_version(pending.version).await {
+            match self.close_version(pending).await {
                 Ok(root) => break root,
                 Err(error) if error.is_transient() && Instant::now() < deadline => {
                     sleep(RETRY_DELAY).await
@@ -53,9 +53,10 @@ impl File {
         }))
     }
 
-    /// Returns the committed root of `version`, after proposing an empty one if it has none.
-    async fn close_version(&self, version: Version) -> Result<Arc<SignedRoot>> {
-        let remote = &self.shared.remote;
+    /// Returns the committed root of the version of `pending`, after proposing an empty one if it has
+    /// none.
+    async fn close_version(&self, pending: PendingWrite) -> Result<Arc<SignedRoot>> {
+        let (remote, version) = (&self.shared.remote, pending.version);
         match self.get_write_key() {
             // A takeover finishes a pending proposal sooner than the servers' recovery does.
             Ok(_) => remote.refresh_highest_root(self.get_deadline()).await?,
@@ -75,6 +76,9 @@ impl File {
         // version proves that a write quorum has this root.
         if remote.get_highest_version() == version {
             remote.wait_until_confirmed(&root, None, self.get_deadline()).await?;
+        }
+        if root.write_id == pending.write_id {
+            remote.wait_until_stored(&root, self.get_deadline()).await?;
         }
         Ok(root)
     }

@@ -12,7 +12,7 @@ use crate::records::{PlacementId, get_placement_id};
 use crate::state::State;
 use crate::transition::{Transition, require};
 
-fn holds_proposal(share: &MemoryShare, write_id: WriteId) -> bool {
+pub(crate) fn holds_proposal(share: &MemoryShare, write_id: WriteId) -> bool {
     share.accepted.as_ref().is_some_and(|held| held.body.write_id == write_id)
 }
 
@@ -55,7 +55,8 @@ impl Model {
         shares: ShareSet,
         body: &ProposalBody,
     ) -> bool {
-        self.has_suppliers(state, id, shares, |share| holds_proposal(share, body.write_id))
+        body.deleted
+            || self.has_suppliers(state, id, shares, |share| holds_proposal(share, body.write_id))
     }
 }
 
@@ -70,7 +71,22 @@ impl Transition<'_> {
             .chain(std::iter::once(&control.placement))
             .map(|source| get_placement_id(source));
         require(sources.any(|id| self.model.can_fetch_version(self.state, id, &root)))?;
-        let share = MemoryShare { applied_root: Some(root), accepted: None, ..share.clone() };
+        require(share.has_space(root.version))?;
+        // A certificate carries its parent's root, which a server applies first.
+        let held_version = share.accepted.as_ref().map(|held| held.body.version);
+        let retained_version = held_version
+            .filter(|version| {
+                self.model.has_full_disks()
+                    && root.is_certified()
+                    && version.get_next() == root.version
+            })
+            .or(share.retained_version);
+        let share = MemoryShare {
+            applied_root: Some(root),
+            accepted: None,
+            retained_version,
+            ..share.clone()
+        };
         self.log_share(server, store_share(share));
         Some(())
     }
@@ -79,6 +95,19 @@ impl Transition<'_> {
         let task = &self.state.tasks[task_index];
         let root = match task.fetch.as_deref()? {
             Fetch::Root(version) => Some(self.state.history.find_root(*version)?.clone()),
+            Fetch::Storage(root) => {
+                let id = *self.state.history.placements.last()?;
+                let holders = self.model.select_members(id, |server| {
+                    let mut shares = self.state.nodes[server].get_durable_share().into_iter();
+                    self.model.servers[server].is_liar || shares.any(|it| holds_version(it, root))
+                });
+                let has_successor = self.state.history.find_root(root.version.get_next()).is_some();
+                let is_stored = self.model.placements[id].quorums.is_write_quorum(holders);
+                require(is_stored || has_successor || root.deleted)?;
+                self.state.get_task_mut(task_index).fetch = None;
+                self.deliver_input(task_index, Input::Stored, None);
+                return Some(());
+            }
             Fetch::Blocks { source, proposal, holders } => {
                 require(self.model.can_fetch_proposal(
                     self.state,
@@ -92,6 +121,7 @@ impl Transition<'_> {
                 require(adopter.all(|share| {
                     get_root_version(share.applied_root.as_ref()).get_next()
                         >= proposal.body.version
+                        || share.is_catch_up_blocked()
                 }))?;
                 None
             }
@@ -111,7 +141,7 @@ impl Transition<'_> {
             let find_denier = |server| {
                 state
                     .get_share(server)
-                    .filter(|share| !holds_proposal(share, proposal.body.write_id))
+                    .filter(|share| !share.build_acceptor_report().holds_body(&proposal.body))
             };
             require(!node.is_silent)?;
             match model.scenario.mutation {

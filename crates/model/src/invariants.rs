@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use truckee_format::SignedRoot;
-use truckee_protocol::{FileRequest, HeadRequest, Reply, get_root_version};
+use truckee_format::{SignedRoot, Version};
+use truckee_protocol::machine::share::MemoryShare;
+use truckee_protocol::{FileRequest, HeadRequest, Quorums, Reply, get_root_version};
 
 use crate::drivers::reader::{ClientKnowledge, ReaderDriver};
 use crate::drivers::{Channel, Context, Input, Output, Process};
-use crate::fetches::holds_version;
+use crate::fetches::{holds_proposal, holds_version};
 use crate::hashed::Message;
 use crate::liars::{EMPTY_LIE, Lie};
 use crate::model::Model;
@@ -21,7 +22,8 @@ use crate::transition::Effects;
 pub enum Property {
     /// Promise 1: W - L shares of an acknowledged or returned version remain after a power loss and
     /// the failure of any two racks. Servers that
-    /// lie, were wiped or rolled back, or are lost count against that margin.
+    /// lie, were wiped or rolled back, or are lost count against that margin. With full disks, a version
+    /// that is only returned needs k + f - L shares.
     Durability,
     /// Promise 1: no read in any epoch misses a version from which a writer may report an outcome.
     Freshness,
@@ -43,6 +45,15 @@ pub enum Property {
     WriteProgress,
     /// No assertion of a machine fails.
     Assertions,
+}
+
+type HolderPredicate = fn(&MemoryShare, &SignedRoot) -> bool;
+
+/// Returns whether `share` has every block of `root`, which a later version may have replaced.
+fn holds_exact_version(share: &MemoryShare, root: &SignedRoot) -> bool {
+    get_root_version(share.applied_root.as_ref()) == root.version
+        || share.retained_version == Some(root.version)
+        || holds_proposal(share, root.write_id)
 }
 
 impl History {
@@ -189,22 +200,49 @@ impl Model {
 
     /// Returns whether the visible version, or a later one with a root, has enough holders.
     fn is_durable(&self, state: &State) -> bool {
+        let (visible, acknowledged) = (state.visibility.version, state.acknowledged_version);
+        if !self.has_full_disks() {
+            return self.has_holders(state, visible, u8::MAX, holds_version);
+        }
+        // A deleter signs a certified root early, and the signed form makes no share retain its parent.
+        let is_holder =
+            if self.scenario.has_deletion { holds_version } else { holds_exact_version };
+        let block_quorum = Quorums::get_block_quorum(&self.encoding) as u8;
+        self.has_holders(state, visible, block_quorum, holds_version)
+            && (acknowledged == Version(0)
+                || state.have_faults_stopped
+                || self.has_holders(state, acknowledged, u8::MAX, is_holder))
+    }
+
+    /// Returns whether `version` or a later one has W or `max_count` holders, less those in two racks.
+    fn has_holders(
+        &self,
+        state: &State,
+        version: Version,
+        max_count: u8,
+        is_holder: HolderPredicate,
+    ) -> bool {
         let quorums = state.history.placements.iter().map(|id| self.placements[*id].quorums);
-        let required_count = quorums.map(|quorums| quorums.write - quorums.two_rack_shares).min();
-        let mut roots =
-            state.history.roots.iter().filter(|root| root.version >= state.visibility.version);
+        let counts = quorums.map(|it| it.write.min(max_count).saturating_sub(it.two_rack_shares));
+        let required_count = counts.min();
+        let mut roots = state.history.roots.iter().filter(|root| root.version >= version);
         roots.any(|root| {
-            root.deleted || Some(self.count_durable_shares(state, root) as u8) >= required_count
+            root.deleted
+                || Some(self.count_durable_shares(state, root, is_holder) as u8) >= required_count
         })
     }
 
     /// Counts the share indexes of `root` that outlive a power loss and the worst pair of racks.
-    fn count_durable_shares(&self, state: &State, root: &SignedRoot) -> usize {
+    fn count_durable_shares(
+        &self,
+        state: &State,
+        root: &SignedRoot,
+        is_holder: HolderPredicate,
+    ) -> usize {
         let mut index_racks = vec![0u64; self.encoding.total_shares()];
         for (node, server) in state.nodes.iter().zip(&self.servers) {
             let mut shares = node.get_durable_share().into_iter();
-            if server.is_liar || node.is_faulty() || shares.any(|share| holds_version(share, root))
-            {
+            if server.is_liar || node.is_faulty() || shares.any(|share| is_holder(share, root)) {
                 index_racks[server.index.as_usize()] |= 1 << server.rack;
             }
         }

@@ -55,7 +55,10 @@ impl History {
                     votes.recovery_promise = Some(request.ballot.clone());
                     match request.step.clone() {
                         RecoveryStep::Promise => {}
-                        RecoveryStep::Accept(promises) => votes.recovery_proposal = Some(promises),
+                        RecoveryStep::Accept(promises)
+                        | RecoveryStep::AcceptHashes { promises, .. } => {
+                            votes.recovery_proposal = Some(promises)
+                        }
                         RecoveryStep::Confirm(acceptances) => {
                             votes.confirmation = Some(Confirmation::Servers(acceptances))
                         }
@@ -91,11 +94,13 @@ impl History {
                 report.promised = Some(ballot.clone());
                 Reply::Promised { report, has_space: true }
             }
-            FileRequest::Propose { .. } => match (report.latest_root, report.promised) {
-                (Some(root), _) => return Err(Refusal::Superseded(root)),
-                (_, Some(ballot)) => return Err(Refusal::Preempted(ballot)),
-                _ => Reply::Accepted { proof: None, has_space: true },
-            },
+            FileRequest::Propose { .. } | FileRequest::ProposeHashes { .. } => {
+                match (report.latest_root, report.promised) {
+                    (Some(root), _) => return Err(Refusal::Superseded(root)),
+                    (_, Some(ballot)) => return Err(Refusal::Preempted(ballot)),
+                    _ => Reply::Accepted { proof: None, has_space: true },
+                }
+            }
             FileRequest::ReadHead(_) => {
                 report.promised = None;
                 let version = get_root_version(report.latest_root.as_ref());

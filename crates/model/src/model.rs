@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use truckee_format::{Encoding, ShareIndex};
+use truckee_format::{Encoding, ShareIndex, Version};
 use truckee_protocol::{Epoch, Incarnation, Member, Placement, Quorums, ShareSet, SignedPlacement};
 
 use crate::drivers::Reaction;
@@ -106,10 +106,24 @@ impl Model {
             let Server { rack, is_liar, .. } = self.servers[server];
             let shares_rack = self.servers.iter().filter(|other| other.rack == rack).count() > 1;
             if self.placements.iter().all(|placement| placement.signed.members[server] == *member) {
-                classes.entry((is_liar, shares_rack.then_some(rack))).or_default().push(server);
+                let key = (is_liar, self.get_full_version(server), shares_rack.then_some(rack));
+                classes.entry(key).or_default().push(server);
             }
         }
         classes.into_values().filter(|class| class.len() > 1).collect()
+    }
+
+    /// Returns the first version whose blocks do not fit on `server`.
+    pub(crate) fn get_full_version(&self, server: usize) -> Option<Version> {
+        self.scenario
+            .full_disks
+            .iter()
+            .find(|entry| entry.0 == server)
+            .map(|entry| Version(entry.1))
+    }
+
+    pub(crate) fn has_full_disks(&self) -> bool {
+        !self.scenario.full_disks.is_empty()
     }
 
     pub(crate) fn has_mutation(&self, mutation: Mutation) -> bool {

@@ -131,4 +131,14 @@ pub enum Mutation {
     ReadOnlyShareCommits,
     /// The reports of R - 1 previous members suffice for read access, and for exclusion in a handover.
     SmallerHandoverReadQuorum,
+    /// A full share votes with the hashes in a recovery before k + f shares have the blocks.
+    HashVoteWithoutBlockQuorum,
+    /// A share that holds only the hashes of a proposal does not report it.
+    HashHolderReportsNothing,
+    /// A writer acknowledges a root without waiting until W shares store its blocks.
+    AcknowledgementBeforeStorage,
+    /// A share frees the replaced records of a version that fewer than W shares store.
+    ParentIsNotRetained,
+    /// A full share refuses every proposal whose blocks it lacks.
+    NoHashVotes,
 }

@@ -12,7 +12,7 @@ use truckee_protocol::{FileRequest, ShareSet};
 use crate::drivers::Process;
 use crate::drivers::reader::ReaderDriver;
 use crate::drivers::recovery::RecoveryDriver;
-use crate::drivers::writer::WriterDriver;
+use crate::drivers::writer::{DELETER_ID, WriterDriver};
 use crate::liars::Lie;
 use crate::records::PlacementId;
 use crate::run::Run;
@@ -34,8 +34,12 @@ const MAX_PASS_COUNT: usize = 24;
 
 impl Transition<'_> {
     pub(crate) fn stop_faults(&mut self) {
+        let (id, write_count) = match self.model.scenario.expected_availability {
+            Some(Availability::Deletable) => (DELETER_ID, 1),
+            _ => (WRITER_ID, 8),
+        };
         let processes = [
-            Process::Writer(WriterDriver::new(self.model, WRITER_ID, 8, 32)),
+            Process::Writer(WriterDriver::new(self.model, id, write_count, 32)),
             Process::Reader(ReaderDriver::new(1, None)),
             Process::Recovery(RecoveryDriver::new(u8::MAX, false)),
             Process::Repair(Box::default()),
@@ -76,6 +80,7 @@ impl Run<'_> {
         let min_write_quorum = quorums.map(|quorums| usize::from(quorums.write)).min();
         let absent_count = servers().filter(|(node, _)| node.is_faulty()).count();
         state.rollback_count == 0
+            && !model.has_full_disks()
             && (state.power_loss_count == 0 || absent_count <= 2)
             && Some(fault_count + model.encoding.needed_shares()) <= min_write_quorum
     }
@@ -276,7 +281,7 @@ impl Run<'_> {
         self.check_read(newest)?;
         self.state = state;
         self.steps.truncate(step_count);
-        if availability == Availability::Writable { self.check_write(newest) } else { Ok(()) }
+        if availability == Availability::Readable { Ok(()) } else { self.check_write(newest) }
     }
 }
 

@@ -47,6 +47,8 @@ pub enum Availability {
     Readable,
     /// A read returns, and a write is acknowledged.
     Writable,
+    /// A read returns, and a deletion commits.
+    Deletable,
 }
 
 /// A grid, the processes that use one file on it, and the faults that may occur.
@@ -65,6 +67,8 @@ pub struct Scenario {
     /// Whether liars serve invalid blocks in every audit. Once faults stop, they then claim the last
     /// proposal or confirmation, instead of reporting nothing.
     pub has_false_holders: bool,
+    /// The servers with full disks, each with the first version whose blocks do not fit.
+    pub full_disks: Vec<(usize, u64)>,
     /// The number of writes and of ballots for each writer.
     pub writers: Vec<(u8, u8)>,
     /// The kind of their bodies.

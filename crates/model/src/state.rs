@@ -139,6 +139,8 @@ pub(crate) struct State {
     pub(crate) tasks: Vec<Rc<Task>>,
     pub(crate) history: Rc<History>,
     pub(crate) visibility: Visibility,
+    /// The highest acknowledged version. Only a scenario with full disks tracks it.
+    pub(crate) acknowledged_version: Version,
     pub(crate) power_loss_count: u8,
     pub(crate) rollback_count: u8,
     /// Whether progress is being checked. Liars supply no blocks then.
@@ -149,7 +151,8 @@ impl State {
     pub(crate) fn new(model: &Model) -> Self {
         let mut nodes = vec![Node::default(); model.servers.len()];
         for &server in &model.placements[0].members {
-            let share = MemoryShare::new(model.get_placement(0), model.servers[server].index);
+            let mut share = MemoryShare::new(model.get_placement(0), model.servers[server].index);
+            share.full_version = model.get_full_version(server);
             let last_incarnation = share.control.incarnation;
             let share = (!model.servers[server].is_liar).then(|| store_share(share));
             nodes[server] =
@@ -160,6 +163,7 @@ impl State {
             tasks: Process::list_initial(model).into_iter().map(Task::new).collect(),
             history: Rc::new(History { placements: vec![0], ..History::default() }),
             visibility: Visibility { version: Version(0), property: Property::Freshness },
+            acknowledged_version: Version(0),
             power_loss_count: 0,
             rollback_count: 0,
             have_faults_stopped: false,

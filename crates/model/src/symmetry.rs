@@ -115,7 +115,13 @@ impl<'a> Symmetry<'a> {
         let history = &state.history;
         (compute_set_hash(&history.requests), compute_set_hash(&history.rejected_writes))
             .hash(&mut hasher);
-        (state.visibility.version, state.power_loss_count, state.rollback_count).hash(&mut hasher);
+        (
+            state.visibility.version,
+            state.acknowledged_version,
+            state.power_loss_count,
+            state.rollback_count,
+        )
+            .hash(&mut hasher);
         hasher.finish()
     }
 }

@@ -157,6 +157,7 @@ impl Transition<'_> {
             (response.get_content(), &*task.process),
             (Ok(_), _)
                 | (Err(Refusal::Superseded(_)), Process::Writer(_))
+                | (Err(Refusal::DiskFull), Process::Writer(_) | Process::Recovery(_))
                 | (Err(Refusal::ReadOnly), Process::Reader(_))
                 | (Err(Refusal::NoSuchShare), Process::Repair(_))
         );

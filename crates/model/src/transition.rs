@@ -125,6 +125,7 @@ impl Transition<'_> {
                 }
                 if let FileRequest::Promise { .. }
                 | FileRequest::Propose { .. }
+                | FileRequest::ProposeHashes { .. }
                 | FileRequest::Confirm(_)
                 | FileRequest::Recover(_)
                 | FileRequest::ProposePlacement(_) = request.get_content()
@@ -157,6 +158,10 @@ impl Transition<'_> {
             Output::DiscardVotes(id, subject) => self.discard_votes(*id, subject),
             Output::Finish => {
                 (task.server, task.rounds, task.timers, task.fetch) = Default::default()
+            }
+            Output::Acknowledge(version) => {
+                self.state.acknowledged_version = self.state.acknowledged_version.max(*version);
+                self.effects.affects_invariants = true;
             }
             Output::Publish(request) => _ = self.record_request(request),
             Output::CheckRead { root, required, scope } => {

@@ -166,3 +166,10 @@ fn restarts_block_nothing_with_three_silent_servers() {
 fn witnessed_old_disks_within_their_bound_hide_no_write() {
     check_randomly("witnessed-old-disks", 2000, &[SyncRecovery, Read, AcknowledgementAfterMove]);
 }
+
+#[test]
+fn full_disks_leave_a_file_readable_and_deletable() {
+    check_exhaustively("full-disks", &[CertifiedRoot, SecondVersion]);
+    let milestones = [ReadNeededRecovery, Recovery, HandoverRecovery, SyncRecovery, FinalWrite];
+    check_randomly("full-disks", 4000, &milestones);
+}

@@ -19,8 +19,12 @@ pub fn get_root_version(root: Option<&Arc<SignedRoot>>) -> Version {
 pub struct AcceptorReport {
     /// The highest ballot that the share has promised or accepted.
     pub promised: Option<SignedBallot>,
-    /// The proposal that it holds for the version after `applied_version`.
+    /// The proposal that it holds for the version after `applied_version`, or after `latest_root`.
     pub accepted: Option<Arc<SignedProposal>>,
+    /// Whether it has only the hashes of `accepted`. It is a holder for exclusion, never for a fetch.
+    pub lacks_blocks: bool,
+    /// Whether its disk has no space for the blocks of `latest_root`.
+    pub is_catch_up_blocked: bool,
     /// The highest root that it has seen.
     pub latest_root: Option<Arc<SignedRoot>>,
     /// The version of its data.
@@ -29,7 +33,14 @@ pub struct AcceptorReport {
     pub fast_votes: FastVotes,
 }
 
-implement_extended_encoding!(AcceptorReport { promised, accepted, latest_root, applied_version });
+implement_extended_encoding!(AcceptorReport {
+    promised,
+    accepted,
+    latest_root,
+    applied_version,
+    lacks_blocks,
+    is_catch_up_blocked
+});
 
 /// Returns the higher of the ballot of `proposal` and the recovery ballot that `votes` has for it.
 fn get_proposal_rank(proposal: &SignedProposal, votes: &FastVotes) -> Rank {
@@ -41,6 +52,17 @@ impl AcceptorReport {
     /// Returns whether the share holds `body`, under any ballot.
     pub fn holds_body(&self, body: &ProposalBody) -> bool {
         self.accepted.as_ref().is_some_and(|held| held.body == *body)
+    }
+
+    /// Returns whether the share holds `body` and its blocks.
+    pub fn holds_blocks(&self, body: &ProposalBody) -> bool {
+        self.holds_body(body) && !self.lacks_blocks
+    }
+
+    /// Returns whether the share has the blocks of `root`, or of a later version.
+    pub fn stores_version(&self, root: &SignedRoot) -> bool {
+        let holds_body = self.accepted.iter().any(|held| held.body.write_id == root.write_id);
+        self.applied_version >= root.version || (holds_body && !self.lacks_blocks)
     }
 
     /// Returns the highest ballot under which the share holds its proposal.
@@ -65,6 +87,22 @@ impl AcceptorReport {
             _ => false,
         }
     }
+}
+
+/// Fails unless `root` is the writer-signed parent of `body`.
+pub(crate) fn check_parent_root(
+    root: Option<&Arc<SignedRoot>>,
+    body: &ProposalBody,
+) -> Result<(), Refusal> {
+    if get_root_version(root).get_next() != body.version {
+        return Err(Refusal::Behind);
+    }
+    if root.map_or(Hash::HOLE, |root| root.compute_digest()) != body.parent
+        || root.is_some_and(|root| root.is_certified())
+    {
+        return Err(Refusal::Invalid("the proposal's parent is not the applied root".into()));
+    }
+    Ok(())
 }
 
 /// A view of one share's voting state.
@@ -101,17 +139,9 @@ impl Acceptor<'_> {
         root.map_or(Ok(()), |root| Err(Refusal::Superseded(root.clone())))
     }
 
-    /// Fails unless the share's data is at the parent of `body`.
+    /// Fails unless the share's data is at the parent of `body`. A deletion needs only that root.
     pub fn check_parent(&self, body: &ProposalBody) -> Result<(), Refusal> {
-        if get_root_version(self.applied_root).get_next() != body.version {
-            return Err(Refusal::Behind);
-        }
-        if self.applied_root.map_or(Hash::HOLE, |root| root.compute_digest()) != body.parent
-            || self.applied_root.is_some_and(|root| root.is_certified())
-        {
-            return Err(Refusal::Invalid("the proposal's parent is not the applied root".into()));
-        }
-        Ok(())
+        check_parent_root(if body.deleted { self.latest_root } else { self.applied_root }, body)
     }
 
     /// Checks `proposal`, and returns whether `promised` must rise to its ballot.
@@ -135,7 +165,7 @@ impl Acceptor<'_> {
             accepted: self.accepted.cloned(),
             latest_root: self.latest_root.cloned(),
             applied_version: get_root_version(self.applied_root),
-            fast_votes: FastVotes::default(),
+            ..AcceptorReport::default()
         }
     }
 }

@@ -121,6 +121,9 @@ impl<'a> Evidence<'a> {
         if proposals.any(|(other_rank, other)| other_rank > rank && other.body != *body) {
             return true;
         }
+        if self.has_too_few_suppliers(body, false_holders) {
+            return true;
+        }
         // A confirmation of an earlier epoch proves nothing: if it was part of a decision, the handover
         // has made every honest member a holder. A later epoch's may have replaced this epoch's.
         let confirmers = self.select_shares(|report| {
@@ -146,6 +149,18 @@ impl<'a> Evidence<'a> {
             && confirmers.difference(false_holders).is_empty()
             && non_holders.count_shares()
                 >= self.quorums.get_exclusion_threshold(&self.encoding, body.is_fast())
+    }
+
+    /// Returns whether fewer than k members can have the blocks of `body`. A decision leaves them on k
+    /// honest ones. Full shares that adopt the hashes can keep every other rule from excluding it.
+    fn has_too_few_suppliers(self, body: &ProposalBody, false_holders: ShareSet) -> bool {
+        let non_suppliers = self.select_shares(|report| {
+            !report.holds_blocks(body)
+                && get_root_version(report.latest_root.as_ref()) < self.version
+        });
+        self.reports.values().any(|report| report.lacks_blocks)
+            && non_suppliers.union(false_holders).count_shares() + self.encoding.needed_shares()
+                > self.encoding.total_shares()
     }
 
     /// Returns the held proposal that may be decided, if any. At most one body is not excluded.

@@ -60,6 +60,13 @@ pub enum RecoveryStep {
     Accept(Arc<VoteCertificate>),
     /// Records W acceptances as a confirmation.
     Confirm(Arc<VoteCertificate>),
+    /// Like [`RecoveryStep::Accept`], and a share without space for the blocks votes without them.
+    AcceptHashes {
+        /// W promises.
+        promises: Arc<VoteCertificate>,
+        /// k + f acceptances.
+        acceptances: Arc<VoteCertificate>,
+    },
 }
 
 impl RecoveryStep {
@@ -67,7 +74,9 @@ impl RecoveryStep {
     pub fn get_certificate(&self) -> Option<(VotePhase, &VoteCertificate)> {
         match self {
             Self::Promise => None,
-            Self::Accept(promises) => Some((VotePhase::Promise, promises)),
+            Self::Accept(promises) | Self::AcceptHashes { promises, .. } => {
+                Some((VotePhase::Promise, promises))
+            }
             Self::Confirm(acceptances) => Some((VotePhase::Accept, acceptances)),
         }
     }
@@ -78,7 +87,7 @@ impl RecoveryRequest {
     pub fn build_vote(&self) -> ServerVote {
         let phase = match self.step {
             RecoveryStep::Promise => VotePhase::Promise,
-            RecoveryStep::Accept(_) => VotePhase::Accept,
+            RecoveryStep::Accept(_) | RecoveryStep::AcceptHashes { .. } => VotePhase::Accept,
             RecoveryStep::Confirm(_) => VotePhase::Confirm,
         };
         ServerVote { phase, subject: self.ballot.build_subject(self.epoch) }

@@ -227,6 +227,14 @@ pub enum FileRequest {
     Recover(RecoveryRequest),
     /// Like [`FileRequest::Create`], and a full server takes the space from its reserve.
     CreateInReserve(Arc<SignedPlacement>),
+    /// Repeats a proposal that k + f shares have accepted, and asks for [`Reply::Accepted`]. A share
+    /// without its blocks votes with the hashes alone. Needs the file's key.
+    ProposeHashes {
+        /// The placement that the writer uses.
+        epoch: Epoch,
+        /// The proposal.
+        proposal: Arc<SignedProposal>,
+    },
 }
 
 /// One step in the life of a staging.

@@ -191,6 +191,12 @@ impl Quorums {
         shares.count_shares() >= usize::from(self.write)
     }
 
+    /// Returns k + f, the number of acceptances with blocks after which full shares may vote with the
+    /// hashes alone. k honest shares can then supply the blocks.
+    pub fn get_block_quorum(encoding: &Encoding) -> usize {
+        encoding.needed_shares() + encoding.tolerated_liars()
+    }
+
     /// Returns F, the number of acceptances that decide a fast proposal.
     ///
     /// Any W reports then include k honest holders. So W honest reports either exclude a proposal or

@@ -73,6 +73,7 @@ impl FileRequest {
             | Self::ProposePlacement(_)
             | Self::InstallPlacement { .. }
             | Self::InstallTombstone(_)
+            | Self::ProposeHashes { .. }
             | Self::GetTime
             | Self::Lease { .. } => 0,
         }

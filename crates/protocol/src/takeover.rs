@@ -26,7 +26,7 @@ pub enum TakeoverStep {
     Recover {
         /// The proposal with the highest ballot.
         candidate: Arc<SignedProposal>,
-        /// The shares that claim to hold it.
+        /// The shares that claim to hold its blocks.
         holders: ShareSet,
     },
 }
@@ -119,7 +119,7 @@ impl Takeover {
         self.live.difference(non_holders).count_shares() >= self.encoding.needed_shares()
     }
 
-    fn select_shares(&self, predicate: impl Fn(&AcceptorReport) -> bool) -> ShareSet {
+    pub(crate) fn select_shares(&self, predicate: impl Fn(&AcceptorReport) -> bool) -> ShareSet {
         self.reports
             .iter()
             .filter(|(_, report)| predicate(report))
@@ -158,6 +158,10 @@ impl Takeover {
             heard_shares = heard_shares.union(self.non_voters);
         }
         if holders.count_shares() >= self.encoding.needed_shares() {
+            let holders = holders.difference(self.select_shares(|report| report.lacks_blocks));
+            if holders.count_shares() < self.encoding.needed_shares() {
+                return TakeoverStep::Wait;
+            }
             TakeoverStep::Recover { candidate: candidate.clone(), holders }
         } else if suffices_for_late_join(reporters.difference(holders)) {
             TakeoverStep::Proceed

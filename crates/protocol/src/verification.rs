@@ -6,7 +6,7 @@ use truckee_format::{
 };
 
 use crate::{
-    AcceptorReport, Confirmation, Epoch, Placement, RecoveryBallot, Role, RootCertificate,
+    AcceptorReport, Confirmation, Epoch, Placement, Quorums, RecoveryBallot, Role, RootCertificate,
     ServerVote, SignedPlacement, TreeProof, VerifiedRoster, VoteCertificate, VotePhase,
     VoteSubject,
 };
@@ -83,12 +83,27 @@ impl VerifiedRoster {
         phase: VotePhase,
         certificate: &VoteCertificate,
     ) -> bool {
+        certificate.signatures.len() == usize::from(certificate.placement.quorums.write)
+            && self.has_valid_signatures(file_id, phase, certificate)
+    }
+
+    /// Returns whether k + f members of a placement of `file_id` signed `acceptances`.
+    pub fn is_valid_block_quorum(&self, file_id: &FileId, acceptances: &VoteCertificate) -> bool {
+        acceptances.signatures.len() == Quorums::get_block_quorum(&acceptances.placement.encoding)
+            && self.has_valid_signatures(file_id, VotePhase::Accept, acceptances)
+    }
+
+    fn has_valid_signatures(
+        &self,
+        file_id: &FileId,
+        phase: VotePhase,
+        certificate: &VoteCertificate,
+    ) -> bool {
         let VoteCertificate { subject, placement, signatures } = certificate;
         let vote = ServerVote { phase, subject: *subject };
         (subject.file_id, subject.epoch) == (*file_id, placement.epoch)
             && subject.rank.origin.is_some()
             && signatures.is_sorted_by(|(first, _), (second, _)| first < second)
-            && signatures.len() == usize::from(placement.quorums.write)
             && self.is_past_placement(file_id, placement)
             && signatures
                 .iter()

@@ -108,7 +108,8 @@ pub struct VoteCertificate {
     pub subject: VoteSubject,
     /// The placement of the subject's epoch, so that the certificate stays verifiable after moves.
     pub placement: Arc<SignedPlacement>,
-    /// Exactly W signatures, in ascending order of share index.
+    /// Exactly W signatures, or k + f in [`crate::RecoveryStep::AcceptHashes`], in
+    /// ascending order of share index.
     pub signatures: Vec<(ShareIndex, Signature)>,
 }
 

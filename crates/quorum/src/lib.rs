@@ -20,6 +20,7 @@ mod rebuild;
 mod remote_file;
 mod round;
 mod shared_round;
+mod storage;
 mod unavailable;
 mod walk;
 mod write_back;

@@ -7,7 +7,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use truckee_format::{FileId, NodeId, SignedRoot};
 use truckee_protocol::machine::share::{Control, ReadGrant, ShareHost};
-use truckee_protocol::{Refusal, ShareSet, SignedPlacement, SignedTombstone};
+use truckee_protocol::{Refusal, RootCertificate, ShareSet, SignedPlacement, SignedTombstone};
 use truckee_store::{Share, ShareGuard, StoreError};
 
 use crate::Server;
@@ -15,6 +15,7 @@ use crate::backlog::Backlog;
 use crate::error::convert_store_error;
 use crate::recovery::RecoveryState;
 use crate::repair::SpaceShortage;
+use crate::space_refusals::SpaceRefusals;
 
 /// The damaged nodes that one share remembers. Scrubbing finds the rest again.
 const MAX_DAMAGED_NODES: usize = 4096;
@@ -38,6 +39,7 @@ pub(crate) struct State {
     /// The subtrees to fetch again although their hashes match.
     pub(crate) damaged_nodes: Vec<NodeId>,
     pub(crate) space_shortage: Option<SpaceShortage>,
+    pub(crate) space_refusals: SpaceRefusals,
     /// Whether a repair task exists for the share.
     pub(crate) is_repairing: bool,
     /// Whether damage is being replaced, for which the applied version must stand still.
@@ -74,6 +76,7 @@ impl HostedShare {
             recovery: RecoveryState::default(),
             damaged_nodes: Vec::new(),
             space_shortage: None,
+            space_refusals: SpaceRefusals::default(),
             is_repairing: false,
             is_healing: false,
             needs_resync: false,
@@ -122,6 +125,14 @@ impl LockedShare<'_> {
             || !root.supersedes_root(self.store.get_applied_root().map(Arc::as_ref))
         {
             return Ok(());
+        }
+        // A share retains the parent of a certified root only if it has applied it.
+        let parent = RootCertificate::from_root(root).and_then(|certificate| certificate.parent);
+        if let Some(parent) = parent
+            && self.store.get_accepted_digest() == Some(parent.proposal_digest)
+            && parent.is_valid_for(&root.file_id)
+        {
+            self.get_machine().record_root(&parent)?;
         }
         self.state.backlog.add_root(root);
         let result = self.get_machine().record_root(root);

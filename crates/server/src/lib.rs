@@ -20,6 +20,7 @@ mod requests;
 mod rollback;
 mod server;
 mod share_host;
+mod space_refusals;
 
 pub use error::ServerError;
 pub use options::{ServerOptions, WallClock};

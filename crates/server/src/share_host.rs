@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use truckee_format::{Ballot, Payload, ShareIndex, SignedProposal, SignedRoot, encode_to_vec};
+use truckee_format::{
+    Ballot, Payload, ShareIndex, SignedProposal, SignedRoot, Version, encode_to_vec,
+};
 use truckee_protocol::machine::share::{Control, ReadGrant, ShareHost};
 use truckee_protocol::{Acceptor, Refusal, ServerId, SyncState};
 use truckee_store::{Share, StoreError};
@@ -31,9 +33,11 @@ impl ShareHost for LockedShare<'_> {
     }
 
     fn get_acceptor(&self) -> Acceptor<'_> {
+        let hash_only_proposal =
+            self.state.control.get_hash_only_proposal(self.store.get_latest_root());
         Acceptor {
             promised: self.state.control.promised.as_ref(),
-            accepted: self.store.get_accepted(),
+            accepted: hash_only_proposal.or(self.store.get_accepted()),
             latest_root: self.store.get_latest_root(),
             applied_root: self.store.get_applied_root(),
         }
@@ -61,6 +65,14 @@ impl ShareHost for LockedShare<'_> {
 
     fn is_healing(&self) -> bool {
         self.state.is_healing
+    }
+
+    fn is_catch_up_blocked(&self) -> bool {
+        self.state.space_refusals.is_catch_up_blocked(|| self.server.get_status().free_bytes)
+    }
+
+    fn get_retained_version(&self) -> Option<Version> {
+        self.store.get_permanent_pin()
     }
 
     fn get_read_grant(&self) -> Option<ReadGrant> {
@@ -98,7 +110,14 @@ impl ShareHost for LockedShare<'_> {
     fn log_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), StoreError> {
         self.store.record_root(root.clone())?;
         self.hosted.head_change.notify_waiters();
+        if self.has_retained_parent() {
+            self.restart_recovery_timer();
+        }
         Ok(())
+    }
+
+    fn log_retained_version(&mut self, version: Option<Version>) -> Result<(), StoreError> {
+        self.store.set_permanent_pin(version)
     }
 
     fn adopt_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), StoreError> {

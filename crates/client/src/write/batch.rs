@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use truckee_format::{Hash, MAX_CHANGE_COUNT, SignedRoot, Version};
-use truckee_protocol::machine::writer::{AdmissionError, LeasePolicy, Write};
+use truckee_protocol::machine::writer::{AdmissionError, Event, LeasePolicy, Write};
 use truckee_protocol::{ClientId, get_root_version};
 use truckee_quorum::Unavailable;
 
@@ -134,7 +134,10 @@ impl<'a> Batch<'a> {
         }
         self.head_state = HeadState::Fresh;
         let policy = if ignores_leases { LeasePolicy::Override } else { LeasePolicy::Respect };
-        Box::pin(self.driver.prepare_session(policy)).await
+        let is_deletion = self.edits[0].edit.deletes_file;
+        let event =
+            if is_deletion { Event::PrepareDeletion(policy) } else { Event::Prepare(policy) };
+        Box::pin(self.driver.prepare_session(event)).await
     }
 
     /// Returns the base version that the edits require, if that is not `head`.

@@ -56,19 +56,28 @@ impl Exchange {
         }
     }
 
-    /// Sends `sent` to all shares, and returns those that are known to be slow or unreachable.
-    pub(super) fn send_proposal(&mut self, sent: SentProposal, records: &Records) -> ShareSet {
+    /// Sends `sent` to all shares, and returns those that are known to be slow or unreachable. Without
+    /// `records`, a share that lacks them votes with the hashes alone.
+    pub(super) fn send_proposal(
+        &mut self,
+        sent: SentProposal,
+        records: Option<&Records>,
+    ) -> ShareSet {
         let placement = self.round.get_placement();
         let needs_proof = !sent.proposal.body.changes.is_empty();
         // The client's link may be the limit, so the fastest servers get their records first.
         let ranked_shares = self.remote.list_ranked_shares(&placement);
         for (position, index) in ranked_shares.iter().enumerate() {
-            let request = FileRequest::Propose {
-                epoch: placement.epoch,
-                parent: sent.parent.clone(),
-                proposal: sent.proposal.clone(),
-                payload: records.build_payload(*index),
-                include_proof: needs_proof && position < PROVER_COUNT,
+            let (epoch, proposal) = (placement.epoch, sent.proposal.clone());
+            let request = match records {
+                Some(records) => FileRequest::Propose {
+                    epoch,
+                    parent: sent.parent.clone(),
+                    proposal,
+                    payload: records.build_payload(*index),
+                    include_proof: needs_proof && position < PROVER_COUNT,
+                },
+                None => FileRequest::ProposeHashes { epoch, proposal },
             };
             self.round.send_request(*index, request);
         }

@@ -144,6 +144,8 @@ impl Writer {
         edit: Edit,
         lineage: Option<Lineage>,
     ) -> Result<WriteReceipt> {
+        // Shares vote for a deletion without blocks, so no later step may add any.
+        let edit = if edit.deletes_file { edit.set_size(0) } else { edit };
         let (sender, receiver) = oneshot::channel();
         {
             let mut queue = self.queue.lock();

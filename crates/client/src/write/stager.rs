@@ -78,7 +78,17 @@ struct PendingStep {
     byte_count: usize,
 }
 
+/// The shares that count toward the W that each step needs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum StagingQuorum {
+    /// Those that have taken the step.
+    Stored,
+    /// Also those without space, which can vote for an unfinished proposal with its hashes alone.
+    IncludingFullDisks,
+}
+
 pub(crate) struct Stager {
+    quorum: StagingQuorum,
     staged: StagedBlocks,
     timeout: Duration,
     /// The shares that have taken every step so far.
@@ -102,6 +112,15 @@ impl Stager {
         key: &WriteKey,
         timeout: Duration,
     ) -> Result<Self> {
+        Self::begin_with_quorum(remote, key, timeout, StagingQuorum::Stored).await
+    }
+
+    pub(super) async fn begin_with_quorum(
+        remote: &RemoteFile,
+        key: &WriteKey,
+        timeout: Duration,
+        quorum: StagingQuorum,
+    ) -> Result<Self> {
         let deadline = Instant::now() + timeout;
         loop {
             // A vote finds the current placement, and waits out servers that are restarting.
@@ -115,6 +134,7 @@ impl Stager {
             let (key, staging_id) =
                 (key.get_signing_key().clone(), StagingId(remote.get_entropy().generate_u128()));
             let mut stager = Self {
+                quorum,
                 live_shares: placement.get_all_shares(),
                 staged: StagedBlocks { remote: remote.clone(), placement, key, staging_id },
                 timeout: deadline.saturating_duration_since(Instant::now()),
@@ -197,6 +217,15 @@ impl Stager {
         self.window.push_back(PendingStep { round, requests, byte_count });
     }
 
+    fn has_quorum(&self, done: ShareSet) -> bool {
+        let full_shares = self.dropped_shares.iter().filter(|(_, failure)| {
+            self.quorum == StagingQuorum::IncludingFullDisks
+                && matches!(failure, Failure::Refused(Refusal::DiskFull))
+        });
+        let shares = done.union(full_shares.map(|(index, _)| *index).collect());
+        self.staged.placement.quorums.is_write_quorum(shares)
+    }
+
     async fn wait_for_all_steps(&mut self) -> Result<()> {
         while !self.window.is_empty() {
             self.wait_for_oldest_step().await?;
@@ -230,7 +259,7 @@ impl Stager {
                 Event::Ended => break,
                 _ => {}
             }
-            if quorums.is_write_quorum(done) {
+            if self.has_quorum(done) {
                 let quorum_time = *quorum_time.get_or_insert_with(Instant::now);
                 let late_times = self
                     .live_shares
@@ -246,7 +275,7 @@ impl Stager {
         self.dropped_shares
             .extend(self.live_shares.difference(done).iter().map(|index| (index, Failure::Silent)));
         self.live_shares = done;
-        if quorums.is_write_quorum(done) {
+        if self.has_quorum(done) {
             return Ok(());
         }
         for (index, failure) in self.dropped_shares.drain(..) {

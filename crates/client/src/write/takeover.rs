@@ -6,9 +6,10 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use truckee_format::{ProposalBody, SignedRoot, Version};
 use truckee_protocol::ShareSet;
-use truckee_quorum::{FetchError, Rebuilt, RemoteFile, TreeSource, TreeWalk};
+use truckee_quorum::{FetchError, Rebuilt, RemoteFile, TreeSource, TreeWalk, Unavailable};
 
 use super::host::WriteContext;
+use super::stager::StagingQuorum;
 use super::upload::{Records, Upload};
 use crate::Error;
 
@@ -18,6 +19,9 @@ pub(super) enum JobError {
     /// The machine may try again.
     #[error(transparent)]
     Fetch(#[from] FetchError),
+    /// The operation ends for lack of a quorum.
+    #[error(transparent)]
+    Unavailable(Unavailable),
     /// The operation ends with this error.
     #[error(transparent)]
     Fatal(#[from] Error),
@@ -45,7 +49,8 @@ pub(super) async fn fetch_records(
     let remote = &context.remote;
     let source = remote.build_accepted_source(parent, body, holders).await?;
     let mut walk = TreeWalk::new(remote, &source, body.changes.clone());
-    let mut upload = Upload::new(remote, &context.key, context.timeout, None);
+    let mut upload = Upload::new(remote, &context.key, context.timeout, None)
+        .with_quorum(StagingQuorum::IncludingFullDisks);
     loop {
         let batch = walk.fetch_next_batch(|_| {}).await?;
         if batch.is_empty() {

@@ -7,6 +7,7 @@ use truckee_format::{Blob, EncodedSegments, Payload, RecordRun, ShareIndex, Writ
 use truckee_protocol::MAX_INLINE_BYTES;
 use truckee_quorum::RemoteFile;
 
+use super::stager::StagingQuorum;
 use super::{StagedBlocks, Stager};
 use crate::Result;
 
@@ -42,6 +43,7 @@ pub(super) struct Upload<'a> {
     records: Records,
     inline_bytes: usize,
     stager: Option<Stager>,
+    quorum: StagingQuorum,
 }
 
 impl<'a> Upload<'a> {
@@ -59,7 +61,12 @@ impl<'a> Upload<'a> {
             records: Records { inline_runs: Vec::new(), staged },
             inline_bytes: 0,
             stager: None,
+            quorum: StagingQuorum::Stored,
         }
+    }
+
+    pub(super) fn with_quorum(self, quorum: StagingQuorum) -> Self {
+        Self { quorum, ..self }
     }
 
     /// Adds segments that follow all earlier ones and fit one request.
@@ -73,9 +80,11 @@ impl<'a> Upload<'a> {
         if self.inline_bytes > MAX_INLINE_BYTES {
             let stager = match &mut self.stager {
                 Some(stager) => stager,
-                None => self
-                    .stager
-                    .insert(Box::pin(Stager::begin(self.remote, self.key, self.timeout)).await?),
+                None => {
+                    let stager =
+                        Stager::begin_with_quorum(self.remote, self.key, self.timeout, self.quorum);
+                    self.stager.insert(Box::pin(stager).await?)
+                }
             };
             for (first_segment, encoded) in std::mem::take(&mut self.records.inline_runs) {
                 stager.append_segments(first_segment, &encoded).await?;

@@ -44,6 +44,13 @@ pub fn list_exhaustive_scenarios() -> Vec<(&'static str, Scenario)> {
             "forged-recovery",
             Scenario { forged_recovery_count: 1, ..add_creator_and_rival(majority()) },
         ),
+        (
+            "full-disks",
+            Scenario {
+                recovery_count: 1,
+                ..add_full_disks(2, 2, add_writers(&[(2, 1)], majority()))
+            },
+        ),
         ("move", add_release(add_creator(1, majority()))),
         ("power-loss", Scenario { power_loss_count: 1, ..add_creator(2, fast()) }),
         (

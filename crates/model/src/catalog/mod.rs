@@ -54,6 +54,11 @@ fn add_forged_certificates(max_holder_count: usize, grid: Scenario) -> Scenario 
     )
 }
 
+/// The first `server_count` servers have no space for `version`.
+fn add_full_disks(server_count: usize, version: u64, grid: Scenario) -> Scenario {
+    Scenario { full_disks: (0..server_count).map(|server| (server, version)).collect(), ..grid }
+}
+
 /// One manager moves the shares `indexes`.
 fn add_move(indexes: &[u8], grid: Scenario) -> Scenario {
     Scenario { moves: vec![build_move(1, indexes)], ..grid }

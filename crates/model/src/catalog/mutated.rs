@@ -1,7 +1,7 @@
 //! For each mutation, a small scenario in which it can break a property.
 
 use super::*;
-use crate::{Mutation, Rollbacks};
+use crate::{Availability, Mutation, Rollbacks};
 
 fn add_race(grid: Scenario) -> Scenario {
     Scenario { writers: vec![(2, 4), (2, 4), (1, 4)], ..grid }
@@ -116,6 +116,19 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
             Scenario { forged_recovery_count: 4, read_count: 20, ..add_creator_and_rival(fast) }
         }
         OwnReadsIgnoreRepeatedBody => Scenario { own_read_count: 1, ..add_creator_and_rival(fast) },
+        HashVoteWithoutBlockQuorum
+        | AcknowledgementBeforeStorage
+        | ParentIsNotRetained
+        | NoHashVotes => Scenario {
+            writers: vec![(2, 4)],
+            has_creator: true,
+            recovery_count: 3,
+            read_count: 4,
+            liars: Vec::new(),
+            expected_availability: Some(Availability::Deletable),
+            ..add_full_disks(4, 2, add_fast_bodies(build_grid(3, 10, 2)))
+        },
+        HashHolderReportsNothing => add_full_disks(4, 1, add_race(build_grid(3, 10, 2))),
         UnsyncedRootCounts => {
             Scenario { read_count: 8, power_loss_count: 3, ..add_creator(2, majority) }
         }

@@ -12,7 +12,7 @@ use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 pub type ScenarioBuilder = fn(u64) -> Scenario;
 
 /// The named families of random scenarios.
-pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 12] = [
+pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 13] = [
     ("small-grids", build_small_scenario),
     ("4-racks", |seed| build_default_scenario(4, seed)),
     ("5-racks", |seed| build_default_scenario(5, seed)),
@@ -25,6 +25,7 @@ pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 12] = [
     ("false-holders", build_false_holder_scenario),
     ("forged-certificates", |_| add_forged_certificates(1, build_grid(3, 10, 2))),
     ("drains", build_drain_scenario),
+    ("full-disks", build_full_disk_scenario),
 ];
 
 fn draw_servers(
@@ -202,6 +203,29 @@ pub(super) fn build_false_holder_scenario(seed: u64) -> Scenario {
         expected_availability: Some(Availability::Writable),
         ..build_grid(3, 10, 2)
     }
+}
+
+/// Disks fill at any version. Odd seeds add all other faults. With even seeds k + f servers have space and
+/// writers die at any step, also during a move. The file must then be readable and deletable.
+fn build_full_disk_scenario(seed: u64) -> Scenario {
+    let mut generator = Xoshiro256PlusPlus::seed_from_u64(seed.rotate_left(32));
+    let mut scenario = match seed % 4 {
+        1 => draw_any_scenario(seed),
+        3 => build_power_loss_scenario(seed),
+        _ => Scenario {
+            bodies: [Bodies::Fast, Bodies::Classic, Bodies::Mixed][generator.random_range(0..3)],
+            max_step_count: Some(generator.random_range(2..400)),
+            silent_servers: Vec::new(),
+            expected_availability: Some(Availability::Deletable),
+            ..build_dead_writer_scenario(seed)
+        },
+    };
+    let share_count = scenario.racks.len();
+    let max_count = share_count - usize::from(scenario.needed_shares + scenario.tolerated_liars);
+    let full_count = generator.random_range(max_count.div_ceil(2)..=max_count);
+    let servers = draw_servers(&mut generator, share_count, full_count).into_iter();
+    scenario.full_disks = servers.map(|server| (server, generator.random_range(1..=2))).collect();
+    scenario
 }
 
 /// Two of 4 to 9 racks fail at any step of a drain. The file must stay readable.

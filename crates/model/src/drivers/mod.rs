@@ -43,8 +43,14 @@ pub(crate) enum Channel {
 /// A transfer of verified data, which is one step of the model.
 #[derive(Hash)]
 pub(crate) enum Fetch {
-    Blocks { source: PlacementId, proposal: Arc<SignedProposal>, holders: ShareSet },
+    Blocks {
+        source: PlacementId,
+        proposal: Arc<SignedProposal>,
+        holders: ShareSet,
+    },
     Root(Version),
+    /// The reports of W shares that they store this version.
+    Storage(Arc<SignedRoot>),
 }
 
 #[derive(Hash)]
@@ -65,6 +71,8 @@ pub(crate) enum Input {
     Timer(Timer),
     /// The fetch has succeeded, with the root that it asked for.
     Fetched(Option<Arc<SignedRoot>>),
+    /// A [`Fetch::Storage`] has succeeded.
+    Stored,
     /// The fetch has failed. Any [`Stimulus::sender`] has denied the blocks, and has this root.
     FetchFailed(Option<Arc<SignedRoot>>),
     /// The round's deadline has passed.
@@ -110,6 +118,7 @@ pub(crate) enum Output {
         scope: ReadScope,
     },
     MarkVisible(Visibility),
+    Acknowledge(Version),
     RejectWrite(WriteId),
     Reach(Milestone),
 }

@@ -136,6 +136,7 @@ impl Attempt {
             }
             Ok(Reply::Done) => RecoveryEvent::Committed(index),
             Err(Refusal::Superseded(root)) => RecoveryEvent::Root(root.clone()),
+            Err(Refusal::DiskFull) => RecoveryEvent::DiskFull(index),
             _ => RecoveryEvent::Failed(index),
         }
     }

@@ -287,7 +287,8 @@ fn adopt_proposal(
     proposal: &Arc<SignedProposal>,
     votes: &FastVotes,
 ) -> RepairEvent {
-    let result = share.get_machine().adopt_proposal(proposal, votes, &());
+    let payload = share.has_space(proposal.body.version).then_some(&());
+    let result = share.get_machine().adopt_proposal(proposal, votes, payload);
     result.expect("the share's data is at the proposal's parent");
     RepairEvent::Completed
 }

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use truckee_format::{ShareIndex, SignedProposal};
+use truckee_format::{ShareIndex, SignedProposal, Version};
 use truckee_protocol::machine::share::{MemoryShare, ReadAccess, ShareHost};
 use truckee_protocol::{
     Confirmation, Epoch, FileRequest, HeadReply, RecoveryRequest, RecoveryStep, Refusal, Reply,
-    Response, SyncState, get_root_version,
+    Response, SyncState, VotePhase, get_root_version,
 };
 
 use crate::Mutation;
@@ -64,7 +64,18 @@ impl Model {
     ) -> Answer {
         self.answers.get_or_compute((server, stored, request, storage), || {
             let (response, share) = self.update_share(server, stored, |share| {
-                self.dispatch_request(share, request.get_content(), storage)
+                let mut response = self.dispatch_request(share, request.get_content(), storage);
+                if self.has_mutation(Mutation::HashHolderReportsNothing)
+                    && let Ok(Reply::Promised { report, .. }) = &mut response
+                    && report.lacks_blocks
+                {
+                    (report.accepted, report.fast_votes) = Default::default();
+                }
+                // Without full disks, the retained version would only multiply the states.
+                if !self.has_full_disks() || self.has_mutation(Mutation::ParentIsNotRetained) {
+                    share.retained_version = None;
+                }
+                response
             });
             Answer { response: Message::from_content(response), share }
         })
@@ -89,6 +100,15 @@ impl Model {
             FileRequest::Propose { epoch, parent, proposal, .. } => {
                 parent.iter().try_for_each(|root| share.get_machine().record_root(root))?;
                 self.accept_proposal(share, *epoch, proposal, storage.has_blocks)?;
+                Ok(Reply::Accepted { proof: None, has_space: true })
+            }
+            FileRequest::ProposeHashes { .. }
+            | FileRequest::Recover(RecoveryRequest {
+                step: RecoveryStep::AcceptHashes { .. },
+                ..
+            }) if self.has_mutation(Mutation::NoHashVotes) => Err(Refusal::DiskFull),
+            FileRequest::ProposeHashes { epoch, proposal } => {
+                share.get_machine().accept_hashes(*epoch, proposal)?;
                 Ok(Reply::Accepted { proof: None, has_space: true })
             }
             FileRequest::Confirm(subject) => {
@@ -140,7 +160,14 @@ impl Model {
         has_blocks: bool,
     ) -> Result<(), Refusal> {
         let (held, promised) = (share.accepted.clone(), share.control.promised.clone());
+        // The store refuses a body without its blocks at the same step as one that does not fit.
+        let lacks_blocks = !has_blocks
+            && !proposal.body.deleted
+            && held.as_ref().is_none_or(|held| held.body != proposal.body);
+        let full_version = share.full_version;
+        share.full_version = if lacks_blocks { Some(Version(0)) } else { full_version };
         let result = share.get_machine().accept_proposal(epoch, proposal, &());
+        share.full_version = full_version;
         match (self.scenario.mutation, &result) {
             (Some(Mutation::AcceptWithoutPromise), Ok(())) => share.control.promised = promised,
             (Some(Mutation::AcceptWithoutParent), Err(Refusal::Behind)) => return Ok(()),
@@ -150,12 +177,8 @@ impl Model {
             {
                 return Ok(());
             }
+            (_, Err(Refusal::DiskFull)) if lacks_blocks => return Err(Refusal::StagingUnavailable),
             _ => result?,
-        }
-        // The store refuses a body without its blocks after the machine has logged the control record.
-        if !has_blocks && held.as_ref().is_none_or(|held| held.body != proposal.body) {
-            share.accepted = held;
-            return Err(Refusal::StagingUnavailable);
         }
         Ok(())
     }
@@ -166,8 +189,12 @@ impl Model {
         request: &RecoveryRequest,
         has_blocks: bool,
     ) -> Response {
-        let holds_body = share.accepted.iter().any(|held| held.body == request.ballot.origin.body);
-        if matches!(request.step, RecoveryStep::Accept(_)) && !holds_body && !has_blocks {
+        let body = &request.ballot.origin.body;
+        let needs_blocks = request.build_vote().phase == VotePhase::Accept
+            && !body.deleted
+            && !share.build_acceptor_report().holds_blocks(body);
+        let payload = (!needs_blocks || share.has_space(body.version)).then_some(&());
+        if needs_blocks && payload.is_some() && !has_blocks {
             share.get_machine().check_recovery(request)?;
             return Err(Refusal::Behind);
         }
@@ -175,7 +202,13 @@ impl Model {
             request.step == RecoveryStep::Promise
                 && self.has_mutation(Mutation::RecoveryIgnoresOrigin)
         });
-        let result = share.get_machine().vote_in_recovery(request, &());
+        let mut request = request.clone();
+        if let RecoveryStep::Accept(promises) = request.step.clone()
+            && self.has_mutation(Mutation::HashVoteWithoutBlockQuorum)
+        {
+            request.step = RecoveryStep::AcceptHashes { acceptances: promises.clone(), promises };
+        }
+        let result = share.get_machine().vote_in_recovery(&request, payload);
         share.accepted = hidden_proposal.or(share.accepted.take());
         result.map(|_| Reply::Vote(SIGNATURE))
     }

@@ -19,6 +19,9 @@ use crate::model::Model;
 use crate::records::{PlacementId, get_writer_id, replace_quorums};
 use crate::{Milestone, Mutation, Property};
 
+/// The id of the writer that deletes the file once faults stop.
+pub(crate) const DELETER_ID: u8 = 14;
+
 /// The default is a writer that has finished or died.
 #[derive(Clone, Default, Hash)]
 pub(crate) struct WriterDriver {
@@ -39,6 +42,7 @@ impl WriterDriver {
         driver.client = Client {
             id,
             remaining_write_count: write_count,
+            has_deletion: (id == 0 && scenario.has_deletion) || id == DELETER_ID,
             remaining_ballot_count: Some(ballot_count),
             ..Client::default()
         };
@@ -108,6 +112,7 @@ impl WriterDriver {
             Input::Timer(timer) => Some(Event::Timer(*timer)),
             Input::Fetched(None) => Some(Event::RecordsFetched),
             Input::Fetched(Some(root)) => Some(Event::RootFetched(root.clone())),
+            Input::Stored => Some(Event::VersionStored),
             Input::FetchFailed(root) => {
                 root.iter().for_each(|root| self.client.remember_root(root));
                 Some(Event::FetchFailed { denying_shares: context.sender.into_iter().collect() })
@@ -138,7 +143,15 @@ impl WriterDriver {
     fn start_operation(&mut self, context: &Context) -> Event {
         self.has_operation = true;
         let Some(session) = self.machine.get_session() else {
-            return Event::Prepare(LeasePolicy::Override);
+            let is_deletion = self.client.has_deletion
+                && self.client.remaining_write_count == 1
+                && !context.model.has_mutation(Mutation::WriteAfterDeletion);
+            let policy = LeasePolicy::Override;
+            return if is_deletion {
+                Event::PrepareDeletion(policy)
+            } else {
+                Event::Prepare(policy)
+            };
         };
         if context.model.has_mutation(Mutation::SecondProposalInBallot) {
             self.mutator.reused_machine = Some(Box::new(self.machine.clone()));
@@ -240,8 +253,10 @@ impl WriterDriver {
         let placement = context.model.get_placement(self.client.placement);
         let staging = (records != RecordSource::Omitted).then_some(StagingId(0));
         let (epoch, payload) = (placement.epoch, Payload { staging, runs: Vec::new() });
-        let request =
-            FileRequest::Propose { epoch, parent, proposal, payload, include_proof: false };
+        let request = match records {
+            RecordSource::HashesOnly => FileRequest::ProposeHashes { epoch, proposal },
+            _ => FileRequest::Propose { epoch, parent, proposal, payload, include_proof: false },
+        };
         context.send_request(Channel::Main, placement.get_all_shares(), request);
     }
 
@@ -255,6 +270,13 @@ impl WriterDriver {
                 Fetch::Blocks { source: self.client.placement, proposal, holders }
             }
             Job::FetchRoot(version) => Fetch::Root(version),
+            Job::AwaitStorage(root)
+                if context.model.has_full_disks()
+                    && !context.model.has_mutation(Mutation::AcknowledgementBeforeStorage) =>
+            {
+                Fetch::Storage(root)
+            }
+            Job::AwaitStorage(_) => return Some(Event::VersionStored),
             Job::FetchTreeRoot => unreachable!("every acceptance proves the tree root"),
         };
         context.outputs.push(Output::StartFetch(Hashed::new(fetch)));
@@ -294,7 +316,12 @@ impl WriterDriver {
                 context.mark_milestone(Milestone::Conflict, true);
                 self.reject_write(context);
             }
-            Outcome::Unavailable | Outcome::Leased(_) => self.reject_write(context),
+            Outcome::Decided(root) if context.model.has_full_disks() => {
+                context.outputs.push(Output::Acknowledge(root.version))
+            }
+            Outcome::Unavailable | Outcome::Leased(_) | Outcome::DiskFull { .. } => {
+                self.reject_write(context)
+            }
             Outcome::Indeterminate
                 if context.model.has_mutation(Mutation::RefusalAfterProposal) =>
             {

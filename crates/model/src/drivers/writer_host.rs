@@ -17,6 +17,8 @@ pub(super) struct Client {
     pub(super) placement: PlacementId,
     pub(super) highest_root: Option<Arc<SignedRoot>>,
     pub(super) remaining_write_count: u8,
+    /// Whether its last write deletes the file.
+    pub(super) has_deletion: bool,
     /// `None` once the writer has exceeded the scenario's bound, and so has died.
     pub(super) remaining_ballot_count: Option<u8>,
 }
@@ -42,7 +44,7 @@ impl Client {
                 Bodies::Fast => true,
                 Bodies::Mixed => (self.id + number).is_multiple_of(2),
             } && model.placements[self.placement].quorums.supports_fast_proposals(&model.encoding);
-        let is_deletion = model.scenario.has_deletion && (self.id, number) == (0, 0);
+        let is_deletion = self.has_deletion && number == 0;
         let write_id = build_write_id(self.id, number, is_deletion, is_fast);
         ProposalBody {
             file_id: FILE_ID,
@@ -98,7 +100,7 @@ impl WriterHost for Host<'_, '_> {
     }
 
     fn generate_empty_body(&mut self, _: Option<&Arc<SignedRoot>>) -> ProposalBody {
-        unreachable!("the model has no leases and no full disks")
+        unreachable!("the model has no leases, and no write of it sets needs_space")
     }
 
     fn sign_record<T: Signable>(&mut self, content: T) -> Signed<T> {

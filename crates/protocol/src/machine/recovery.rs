@@ -10,7 +10,7 @@ use truckee_format::{ShareIndex, Signature, SignedProposal, SignedRoot};
 
 use super::Timer;
 use crate::{
-    AcceptorReport, Evidence, FalseHolders, RecoveryBallot, RecoveryRequest, RecoveryStep,
+    AcceptorReport, Evidence, FalseHolders, Quorums, RecoveryBallot, RecoveryRequest, RecoveryStep,
     ShareSet, SignedPlacement, VoteCertificate, VoteSubject, get_root_version,
 };
 
@@ -25,6 +25,8 @@ pub enum RecoveryEvent {
     Vote(ShareIndex, Signature),
     /// A member has made the root durable.
     Committed(ShareIndex),
+    /// A member has no space for the blocks.
+    DiskFull(ShareIndex),
     /// A member refused, was unreachable, or sent an invalid reply.
     Failed(ShareIndex),
     /// A root from a refusal, or the result of [`RecoveryAction::BuildRoot`].
@@ -89,6 +91,8 @@ pub struct RecoveryMachine {
     /// The members that have failed in the current phase.
     failed_shares: ShareSet,
     false_holders: FalseHolders,
+    /// The members that have refused the accept step for lack of space.
+    full_shares: ShareSet,
     phase: Phase,
 }
 
@@ -111,6 +115,7 @@ impl RecoveryMachine {
             is_forced,
             failed_shares: ShareSet::default(),
             false_holders: FalseHolders::default(),
+            full_shares: ShareSet::default(),
             phase,
         }
     }
@@ -139,7 +144,15 @@ impl RecoveryMachine {
             (RecoveryEvent::FalseHolders(proposal, shares), _) => {
                 self.false_holders.add_shares(&proposal.body, shares)
             }
-            (RecoveryEvent::Failed(index), _) => self.failed_shares.insert(index),
+            (RecoveryEvent::DiskFull(index), Phase::Voting { request, .. })
+                if matches!(request.step, RecoveryStep::Accept(_)) =>
+            {
+                self.full_shares.insert(index);
+                self.evaluate_votes(actions);
+            }
+            (RecoveryEvent::Failed(index) | RecoveryEvent::DiskFull(index), _) => {
+                self.failed_shares.insert(index)
+            }
             (RecoveryEvent::Root(_), Phase::Committing { .. }) => {}
             (RecoveryEvent::Root(root), _) => self.receive_root(root, actions),
             (RecoveryEvent::Timeout(Timer::RecoveryStraggler), _) => self.start_ballot(actions),
@@ -254,22 +267,36 @@ impl RecoveryMachine {
     fn evaluate_votes(&mut self, actions: &mut Vec<RecoveryAction>) {
         let Phase::Voting { request, signatures } = &self.phase else { return };
         let write_quorum = usize::from(self.placement.quorums.write);
+        let build_certificate = |vote_count| {
+            Arc::new(VoteCertificate {
+                subject: request.build_vote().subject,
+                placement: self.placement.clone(),
+                signatures: signatures.clone().into_iter().take(vote_count).collect(),
+            })
+        };
         if signatures.len() < write_quorum {
+            let block_quorum = Quorums::get_block_quorum(&self.placement.encoding);
+            if let RecoveryStep::Accept(promises) = request.step.clone()
+                && signatures.len() >= block_quorum
+                && signatures.len() + self.full_shares.count_shares() >= write_quorum
+            {
+                let acceptances = build_certificate(block_quorum);
+                let step = RecoveryStep::AcceptHashes { promises, acceptances };
+                self.request_votes(RecoveryRequest { step, ..request.clone() }, actions);
+            }
             return;
         }
         assert_eq!(signatures.len(), write_quorum, "a phase ends at its W-th vote");
-        let certificate = Arc::new(VoteCertificate {
-            subject: request.build_vote().subject,
-            placement: self.placement.clone(),
-            signatures: signatures.clone().into_iter().collect(),
-        });
+        let certificate = build_certificate(write_quorum);
         let proposal = request.ballot.origin.clone();
         let step = match request.step {
             RecoveryStep::Promise if proposal.body.is_fast() => RecoveryStep::Accept(certificate),
             RecoveryStep::Promise => {
                 return self.finish_attempt(RecoveryOutcome::Excluded, actions);
             }
-            RecoveryStep::Accept(_) => RecoveryStep::Confirm(certificate),
+            RecoveryStep::Accept(_) | RecoveryStep::AcceptHashes { .. } => {
+                RecoveryStep::Confirm(certificate)
+            }
             RecoveryStep::Confirm(_) => {
                 let action = RecoveryAction::BuildRoot { proposal, confirmations: certificate };
                 return self.enter_phase(Phase::BuildingRoot, action, actions);

@@ -115,7 +115,7 @@ fn higher_rival_excludes_only_the_ballots_below_it() {
 #[test]
 fn adopted_proposal_is_held_but_cannot_be_confirmed() {
     let (mut share, proposal) = (create_share(), sign_fast_proposal(1, 1));
-    share.get_machine().adopt_proposal(&proposal, &FastVotes::default(), &()).unwrap();
+    share.get_machine().adopt_proposal(&proposal, &FastVotes::default(), Some(&())).unwrap();
     assert_eq!(evaluate_shares(Epoch(0), &[&share, &share], 4), (true, true));
     assert_eq!(share.build_acceptor_report().fast_votes.acceptance, None);
     assert_eq!(

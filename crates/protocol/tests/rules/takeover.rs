@@ -169,3 +169,23 @@ fn late_joiner_needs_only_over_f_voters_of_its_own_epoch() {
         assert_eq!(takeover.decide_step(), expected, "{holder_count} of {report_count} hold it");
     }
 }
+
+#[test]
+fn hash_holders_prevent_exclusion_only_while_k_members_may_have_the_blocks() {
+    let proposal = sign_proposal(1, build_body(None, 1));
+    for (supplier_count, report_count, expected) in [
+        (3, 10, build_recovery(&proposal, 4..7)),
+        (2, 9, TakeoverStep::Wait),
+        (2, 10, TakeoverStep::Proceed),
+    ] {
+        let mut takeover = start_takeover(0..10);
+        for index in 0..4 {
+            let accepted = Some(proposal.clone());
+            let report = AcceptorReport { accepted, lacks_blocks: true, ..Default::default() };
+            takeover.add_report(ShareIndex(index), report);
+        }
+        add_reports(&mut takeover, 4..4 + supplier_count, Some(&proposal));
+        add_reports(&mut takeover, 4 + supplier_count..report_count, None);
+        assert_eq!(takeover.decide_step(), expected, "{supplier_count} of {report_count}");
+    }
+}

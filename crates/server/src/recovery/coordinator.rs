@@ -138,6 +138,9 @@ impl<'a> Coordinator<'a> {
                 {
                     RecoveryEvent::Root(root)
                 }
+                Event::Failed(index, Failure::Refused(Refusal::DiskFull)) => {
+                    RecoveryEvent::DiskFull(index)
+                }
                 Event::Failed(index, _) => RecoveryEvent::Failed(index),
                 Event::Timer | Event::Ended | Event::Moved => {
                     timers.remove(&timer);

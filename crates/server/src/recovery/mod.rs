@@ -1,6 +1,7 @@
 //! Decides when a share coordinates the recovery of a fast proposal whose root has not arrived.
 
 mod coordinator;
+mod retention;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,7 +28,7 @@ const MAX_ACTIVE_RECOVERIES: usize = 64;
 /// How often the watched shares are checked. One scan costs less than a timer for each proposal.
 const SCAN_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The shares that hold a fast proposal, or at which a reader awaits a root.
+/// The shares that hold a fast proposal or a retained parent, or at which a reader awaits a root.
 #[derive(Default)]
 pub(crate) struct WatchList {
     shares: Mutex<BTreeMap<FileId, Arc<HostedShare>>>,
@@ -55,6 +56,16 @@ pub(crate) struct RecoveryState {
     requested_version: Version,
 }
 
+impl RecoveryState {
+    fn finish_attempt(&mut self, has_failed: bool) {
+        self.is_running = false;
+        self.failure_count = if has_failed { self.failure_count.saturating_add(1) } else { 0 };
+        if has_failed {
+            self.wait_start_time = Some(Instant::now());
+        }
+    }
+}
+
 impl LockedShare<'_> {
     /// Returns whether the share may promise `ballot` without preempting a live writer.
     pub(crate) fn is_writer_silent(&self, ballot: &RecoveryBallot) -> bool {
@@ -79,9 +90,10 @@ impl LockedShare<'_> {
         }
     }
 
-    /// Restarts the wait after which the share recovers its pending proposal, if it has one.
+    /// Restarts the wait after which the share recovers its pending proposal, or tries to free its
+    /// retained parent.
     pub(crate) fn restart_recovery_timer(&mut self) {
-        if self.get_pending_proposal().is_some() {
+        if self.get_pending_proposal().is_some() || self.has_retained_parent() {
             self.state.recovery.wait_start_time = Some(Instant::now());
             self.watch_share();
         }
@@ -106,13 +118,17 @@ impl LockedShare<'_> {
         self.state.recovery.requested_version > get_root_version(self.store.get_latest_root())
     }
 
+    fn needs_recovery(&self) -> bool {
+        self.get_pending_proposal().is_some() || self.is_recovery_forced()
+    }
+
     /// Returns whether an attempt starts now, and stops watching a share that needs none.
     fn poll_recovery(&mut self) -> bool {
         if self.state.recovery.is_running {
             return false;
         }
         let membership_state = self.get_membership_state();
-        if (self.get_pending_proposal().is_none() && !self.is_recovery_forced())
+        if (!self.needs_recovery() && !self.has_retained_parent())
             || !matches!(membership_state, MembershipState::Voting | MembershipState::Joining)
             || self.hosted.store_share.is_removed()
             || self.check_fork().is_err()
@@ -161,6 +177,12 @@ pub(crate) async fn run_recoveries(server: &Server) {
 }
 
 async fn run_attempt(server: &Server, hosted: Arc<HostedShare>) {
+    let has_retained_parent = hosted.lock(server).has_retained_parent();
+    let is_released =
+        !has_retained_parent || Box::pin(retention::release_parent(server, &hosted)).await;
+    if !hosted.lock(server).needs_recovery() {
+        return hosted.lock(server).state.recovery.finish_attempt(!is_released);
+    }
     let (coordinator, is_forced, last_writer_time) = {
         let mut share = hosted.lock(server);
         let is_forced = share.is_recovery_forced();
@@ -180,10 +202,9 @@ async fn run_attempt(server: &Server, hosted: Arc<HostedShare>) {
     };
     server.repair_metrics.failed_recoveries.inc_by(has_failed.into());
     let state = &mut share.state.recovery;
-    state.is_running = false;
-    state.failure_count = if has_failed { state.failure_count.saturating_add(1) } else { 0 };
+    state.finish_attempt(has_failed);
     // Any reader can force an attempt, so those are rate-limited like failures.
-    if has_failed || (is_forced && outcome == RecoveryOutcome::Excluded) {
+    if is_forced && outcome == RecoveryOutcome::Excluded {
         state.wait_start_time = Some(Instant::now());
     }
     // A later vote that could decide the proposal makes its voter watch again.

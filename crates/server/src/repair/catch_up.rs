@@ -24,6 +24,9 @@ impl Repair<'_> {
     /// Catches up, and records the outcome for the server's health report.
     pub(super) async fn catch_up(&self) -> RepairResult {
         let result = self.copy_latest_version().await;
+        let is_full = matches!(result, Err(RepairError::Store(StoreError::DiskFull)));
+        self.hosted.lock(self.server).state.space_refusals.catch_up_free_bytes =
+            is_full.then(|| self.server.get_status().free_bytes);
         let (failures, file_id) = (&self.server.catch_up_failures, self.hosted.get_file_id());
         let is_voting =
             self.hosted.lock(self.server).get_membership_state() == MembershipState::Voting;

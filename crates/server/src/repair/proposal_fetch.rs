@@ -5,9 +5,11 @@ use std::sync::Arc;
 use truckee_format::{Payload, ProposalBody, SignedProposal};
 use truckee_protocol::machine::repair::RepairEvent;
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{FastVotes, Refusal, ShareSet, SignedPlacement};
+use truckee_protocol::{
+    FastVotes, Refusal, ShareSet, SignedPlacement, SyncState, get_root_version,
+};
 use truckee_quorum::{RemoteFile, TreeSource, TreeWalk};
-use truckee_store::StagingBase;
+use truckee_store::{StagingBase, StoreError};
 use truckee_transport::Lane;
 
 use super::sink::Sink;
@@ -24,10 +26,33 @@ impl Repair<'_> {
         votes: &FastVotes,
         holders: ShareSet,
     ) -> RepairEvent {
-        self.try_adopt_proposal(source, proposal, votes, holders).await.unwrap_or_else(|error| {
+        let result = match self.try_adopt_proposal(source, proposal, votes, holders).await {
+            Err(RepairError::Store(StoreError::DiskFull)) => self.adopt_hashes(proposal, votes),
+            result => result,
+        };
+        result.unwrap_or_else(|error| {
             tracing::debug!(file_id = %source.file_id, %error, "cannot adopt a proposal");
             RepairEvent::AdoptionFailed { denying_shares: ShareSet::default() }
         })
+    }
+
+    /// Adopts `proposal` without its blocks, unless the share may replace a holder of them: as the
+    /// target of a move, or on an old disk.
+    fn adopt_hashes(
+        &self,
+        proposal: &Arc<SignedProposal>,
+        votes: &FastVotes,
+    ) -> RepairResult<RepairEvent> {
+        let mut share = self.hosted.lock(self.server);
+        let open_version = get_root_version(share.store.get_latest_root()).get_next();
+        if share.get_control().voted_epoch.is_none()
+            || share.get_sync_state() > SyncState::Restarted
+            || proposal.body.version > open_version
+        {
+            return Err(StoreError::DiskFull.into());
+        }
+        share.get_machine().adopt_proposal(proposal, votes, None)?;
+        Ok(RepairEvent::Completed)
     }
 
     async fn try_adopt_proposal(
@@ -62,7 +87,7 @@ impl Repair<'_> {
             }
         }
         let payload = Payload { staging: sink.staging_id, runs: sink.runs.clone() };
-        hosted.lock(server).get_machine().adopt_proposal(proposal, votes, &payload)?;
+        hosted.lock(server).get_machine().adopt_proposal(proposal, votes, Some(&payload))?;
         Ok(RepairEvent::Completed)
     }
 
@@ -108,7 +133,10 @@ pub(crate) async fn fetch_proposal_blocks<T>(
         Box::pin(repair.copy_proposal(&repair.remote, &proposal.body, peers, &mut sink)).await
     {
         tracing::debug!(file_id = %hosted.get_file_id(), %error, "cannot fetch a proposal");
-        return Err(Refusal::Behind);
+        return Err(match error {
+            RepairError::Store(StoreError::DiskFull) => Refusal::DiskFull,
+            _ => Refusal::Behind,
+        });
     }
     accept(&Payload { staging: sink.staging_id, runs: sink.runs.clone() })
 }

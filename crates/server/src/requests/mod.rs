@@ -47,6 +47,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         | FileRequest::Promise { .. }
         | FileRequest::PromiseWithLease { .. }
         | FileRequest::Propose { .. }
+        | FileRequest::ProposeHashes { .. }
         | FileRequest::Stage { .. } => caller.is_writer,
         // A server knows file identifiers, and must not block their writers.
         FileRequest::Lease { request, .. } => {
@@ -220,6 +221,7 @@ impl Server {
                 share.receive_root(caller, parent.as_ref())?;
                 share.accept_proposal(epoch, proposal, payload, include_proof)
             }
+            FileRequest::ProposeHashes { epoch, proposal } => share.accept_hashes(epoch, &proposal),
             FileRequest::Commit { epoch, root } => {
                 share.compare_with_history(&root)?;
                 share.receive_root(caller, Some(&root))?;

@@ -96,6 +96,13 @@ impl LockedShare<'_> {
             View::Accepted(_) if self.get_control().voted_epoch.is_none() => {
                 Err(Refusal::NoSuchShare)
             }
+            View::Accepted(digest)
+                if self
+                    .get_hash_only_proposal()
+                    .is_some_and(|held| held.body.compute_digest() == digest) =>
+            {
+                Err(Refusal::DiskFull)
+            }
             View::Accepted(_) | View::Version(_) => Ok(()),
         }
     }

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use truckee_format::Payload;
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{RecoveryRequest, RecoveryStep, Refusal, Reply, Response, ServerId};
+use truckee_protocol::{
+    RecoveryRequest, RecoveryStep, Refusal, Reply, Response, ServerId, VotePhase,
+};
 use truckee_transport::Caller;
 
 use crate::Server;
@@ -37,7 +39,14 @@ impl LockedShare<'_> {
             votes.placement.placement == self.get_control().placement.placement
                 && roster.is_valid_certificate(&file_id, phase, votes)
         });
-        if !is_authorized || !request.ballot.is_valid_for(&file_id) {
+        let has_block_quorum = match &request.step {
+            RecoveryStep::AcceptHashes { promises, acceptances } => {
+                acceptances.placement == promises.placement
+                    && roster.is_valid_block_quorum(&file_id, acceptances)
+            }
+            _ => true,
+        };
+        if !is_authorized || !has_block_quorum || !request.ballot.is_valid_for(&file_id) {
             return Err(Refusal::Invalid(
                 "the recovery ballot or its certificate has an invalid signature".into(),
             ));
@@ -58,25 +67,40 @@ impl Server {
         let vote_lock = timeout(lock_timeout, hosted.recovery_vote_lock.lock()).await;
         let _vote_guard = vote_lock.map_err(|_| Refusal::Overloaded)?;
         let origin = &request.ballot.origin;
-        let needs_blocks = {
+        let (needs_blocks, is_full) = {
             let mut share = hosted.lock(self);
             share.get_machine().check_recovery(&request)?;
-            let needs_blocks = matches!(request.step, RecoveryStep::Accept(_))
-                && share.store.get_accepted().is_none_or(|held| held.body != origin.body);
-            if needs_blocks {
+            let report = share.build_acceptor_report();
+            let needs_blocks = request.build_vote().phase == VotePhase::Accept
+                && !origin.body.deleted
+                && !report.holds_blocks(&origin.body);
+            let is_full = report.is_catch_up_blocked
+                || share.state.space_refusals.has_refused_proposal(origin.body.write_id);
+            if needs_blocks && !is_full {
                 share.get_acceptor().check_parent(&origin.body)?;
             }
-            needs_blocks
+            (needs_blocks, is_full)
         };
-        let cast_vote = |payload: &Payload| {
+        let cast_vote = |payload: Option<&Payload>| {
             let mut share = hosted.lock(self);
             let vote = share.get_machine().vote_in_recovery(&request, payload)?;
             Ok((vote, share.store.get_log_position()))
         };
-        let (vote, position) = if needs_blocks {
-            fetch_proposal_blocks(self, hosted, origin, cast_vote).await?
+        let (vote, position) = if !needs_blocks {
+            cast_vote(Some(&Payload::default()))?
+        } else if is_full {
+            cast_vote(None)?
         } else {
-            cast_vote(&Payload::default())?
+            match fetch_proposal_blocks(self, hosted, origin, |payload| cast_vote(Some(payload)))
+                .await
+            {
+                Err(Refusal::DiskFull) => {
+                    hosted.lock(self).state.space_refusals.proposal =
+                        Some((origin.body.write_id, Instant::now()));
+                    cast_vote(None)?
+                }
+                result => result?,
+            }
         };
         self.store.wait_until_durable(position).await.map_err(convert_store_error)?;
         Ok(Reply::Vote(self.key.sign_record(vote).signature))

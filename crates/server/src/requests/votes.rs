@@ -10,7 +10,7 @@ use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
     Confirmation, Epoch, MAX_INLINE_BYTES, MAX_NODE_COUNT, Refusal, Reply, StagingStep, VoteSubject,
 };
-use truckee_store::StagingBase;
+use truckee_store::{StagingBase, StoreError};
 
 use super::reads::{PendingRead, ReadSubject};
 use super::{Answer, Answered};
@@ -38,6 +38,11 @@ impl LockedShare<'_> {
             )));
         }
         if let Err(refusal) = self.get_machine().accept_proposal(epoch, &proposal, &payload) {
+            if refusal == Refusal::StagingUnavailable
+                && payload.staging == self.state.space_refusals.staging_id
+            {
+                return Err(Refusal::DiskFull);
+            }
             self.defer_proposal(proposal, payload, &refusal);
             return Err(refusal);
         }
@@ -45,6 +50,17 @@ impl LockedShare<'_> {
         let read = if include_proof { self.start_proof_read(&proposal) } else { None };
         let reply = Reply::Accepted { proof: None, has_space: self.server.has_space() };
         Ok(Answer { read, ..self.answer_durably(reply) })
+    }
+
+    pub(super) fn accept_hashes(
+        &mut self,
+        epoch: Epoch,
+        proposal: &Arc<SignedProposal>,
+    ) -> Answered {
+        proposal.body.validate().map_err(|error| Refusal::Invalid(error.to_string()))?;
+        self.get_machine().accept_hashes(epoch, proposal)?;
+        self.record_writer_activity();
+        Ok(self.answer_durably(Reply::Accepted { proof: None, has_space: self.server.has_space() }))
     }
 
     pub(super) fn confirm_proposal(&mut self, subject: Arc<Signed<VoteSubject>>) -> Answered {
@@ -93,10 +109,13 @@ impl LockedShare<'_> {
                 self.store.close_staging(staging_id).map_err(convert_store_error)?;
                 return Ok(self.answer_durably(Reply::Done));
             }
-            _ if !self.server.has_space() => return Err(Refusal::DiskFull),
+            _ if !self.server.has_space() => Err(StoreError::DiskFull),
             StagingStep::Begin => self.store.create_staging(staging_id, StagingBase::Empty),
             StagingStep::Append(run) => self.store.stage_records(staging_id, &run),
         };
+        if matches!(result, Err(StoreError::DiskFull)) {
+            self.state.space_refusals.staging_id = Some(staging_id);
+        }
         result.map(|()| Reply::Done.into()).map_err(convert_store_error)
     }
 }

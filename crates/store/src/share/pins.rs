@@ -13,6 +13,8 @@ use crate::{MAX_PIN_COUNT, Result, StoreError};
 
 /// A longer time to live is shortened to this.
 const MAX_PIN_TTL: Duration = Duration::from_secs(7 * 24 * 3600);
+/// The pin of [`ShareGuard::set_permanent_pin`].
+const PERMANENT_PIN_ID: u128 = u128::MAX;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Pin {
@@ -43,6 +45,9 @@ impl ShareGuard<'_> {
     /// `StoreOptions::pin_quota_bytes` of the version are replaced, or any of it on a full disk.
     pub fn pin(&mut self, pin_id: u128, version: Version, ttl: Duration) -> Result<()> {
         self.check_intact()?;
+        if pin_id == PERMANENT_PIN_ID {
+            return Err(StoreError::InvalidArgument("pin_id is the reserved value 2^128 - 1"));
+        }
         if version == Version(0) {
             self.unpin(pin_id);
             return Ok(());
@@ -66,12 +71,29 @@ impl ShareGuard<'_> {
         Ok(())
     }
 
-    /// Ends a pin, if it exists.
+    /// Ends a pin, if it exists and is not the permanent one.
     pub fn unpin(&mut self, pin_id: u128) {
         self.core.pin_leases.remove(&pin_id);
-        if self.core.state.pins.contains_key(&pin_id) {
+        if pin_id != PERMANENT_PIN_ID && self.core.state.pins.contains_key(&pin_id) {
             // Only a store that has stopped refuses the entry.
             drop(self.submit_entry(Entry::Unpin(pin_id)));
+        }
+    }
+
+    /// Returns the version of the permanent pin.
+    pub fn get_permanent_pin(&self) -> Option<Version> {
+        self.core.state.pins.get(&PERMANENT_PIN_ID).map(|pin| pin.version)
+    }
+
+    /// Replaces or ends the share's one pin that no timeout, quota or full disk ends.
+    pub fn set_permanent_pin(&mut self, version: Option<Version>) -> Result<()> {
+        self.check_intact()?;
+        match version {
+            _ if version == self.get_permanent_pin() => Ok(()),
+            Some(version) => {
+                self.submit_entry(Entry::Pin { pin_id: PERMANENT_PIN_ID, version, ttl_ms: 0 })
+            }
+            None => self.submit_entry(Entry::Unpin(PERMANENT_PIN_ID)),
         }
     }
 

@@ -53,7 +53,9 @@ impl FileRecords {
             FastVotes { recovery_promise: Some(request.ballot.clone()), ..FastVotes::default() };
         match request.step.clone() {
             RecoveryStep::Promise => {}
-            RecoveryStep::Accept(promises) => votes.recovery_proposal = Some(promises),
+            RecoveryStep::Accept(promises) | RecoveryStep::AcceptHashes { promises, .. } => {
+                votes.recovery_proposal = Some(promises)
+            }
             RecoveryStep::Confirm(acceptances) => {
                 votes.confirmation = Some(Confirmation::Servers(acceptances))
             }

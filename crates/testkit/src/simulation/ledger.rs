@@ -95,6 +95,16 @@ impl Ledger {
         }
     }
 
+    /// Checks that k + f servers have accepted a proposal whose writer asks for hash votes.
+    pub(super) fn check_block_quorum(&mut self, subject: &VoteSubject) {
+        let acceptors = self.get_tally(subject).acceptors.clone();
+        let placement = &self.placements[&(subject.file_id, subject.epoch)];
+        let count = self.count_votes(placement, &acceptors);
+        if count < placement.encoding.needed_shares() + placement.encoding.tolerated_liars() {
+            self.record_violation(format!("hash votes after {count} acceptances: {subject:?}"));
+        }
+    }
+
     fn is_decisive(&self, placement: &Placement, tally: &Tally) -> bool {
         let (encoding, write) = (placement.encoding, usize::from(placement.quorums.write));
         let fast =

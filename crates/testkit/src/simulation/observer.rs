@@ -197,6 +197,12 @@ impl Observer {
                 self.observations.lock().ledger.record_proposal(&subject, proposal);
                 return Some(ServerVote { phase: VotePhase::Accept, subject });
             }
+            FileRequest::ProposeHashes { epoch, proposal } => {
+                let subject =
+                    VoteSubject::new(*epoch, Rank::from(&proposal.ballot), &proposal.body);
+                self.observations.lock().ledger.check_block_quorum(&subject);
+                return Some(ServerVote { phase: VotePhase::Accept, subject });
+            }
             FileRequest::Confirm(subject) => {
                 self.fire_triggers(caller, Phase::Confirm);
                 self.count_event(Event::ProposalConfirmed);

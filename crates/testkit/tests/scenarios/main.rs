@@ -15,6 +15,7 @@ mod fast_votes;
 mod forks;
 mod full_disks;
 mod handover;
+mod hash_votes;
 mod hostile_readers;
 mod interrupted_moves;
 mod keyless_recovery;

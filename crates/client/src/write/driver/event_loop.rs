@@ -24,6 +24,7 @@ pub(super) enum JobOutput {
     Records(Records, Duration),
     Proof(TreeProof),
     Root(Arc<SignedRoot>),
+    VersionStored,
     PlacementRefreshed,
 }
 
@@ -161,9 +162,10 @@ impl Driver {
             Action::SendProposal { parent, proposal, records, is_new_body } => {
                 context.remote.remember_own_proposal(&proposal, is_new_body);
                 let records = match records {
-                    RecordSource::Own => &operation.own_records,
-                    RecordSource::Fetched => &operation.fetched_records,
-                    RecordSource::Omitted => &Records::default(),
+                    RecordSource::Own => Some(&operation.own_records),
+                    RecordSource::Fetched => Some(&operation.fetched_records),
+                    RecordSource::Omitted => Some(&Records::default()),
+                    RecordSource::HashesOnly => None,
                 };
                 let sent = SentProposal { parent, proposal };
                 let slow_shares = get_exchange(exchange).send_proposal(sent, records);
@@ -242,6 +244,12 @@ impl Driver {
                     Ok(JobOutput::Proof(proof))
                 })
             }
+            Job::AwaitStorage(root) => Box::pin(async move {
+                let result =
+                    context.remote.wait_until_stored(&root, Instant::now() + context.timeout).await;
+                result.map_err(JobError::Unavailable)?;
+                Ok(JobOutput::VersionStored)
+            }),
             Job::FetchRoot(version) => Box::pin(async move {
                 Ok(JobOutput::Root(find_root(&context.remote, version, context.timeout).await?))
             }),
@@ -270,6 +278,11 @@ impl Driver {
                 Event::TreeRootFetched(tree_root.expect("the fetch has verified the proof"))
             }
             Ok(JobOutput::Root(root)) => Event::RootFetched(root),
+            Ok(JobOutput::VersionStored) => Event::VersionStored,
+            Err(JobError::Unavailable(cause)) => {
+                operation.cause = Some(cause);
+                Event::Abort
+            }
             Ok(JobOutput::PlacementRefreshed) => Event::RoundEnded,
             Err(JobError::Fetch(error)) => {
                 operation.record_cause(error.cause);

@@ -116,17 +116,19 @@ impl Driver {
         }
     }
 
-    /// Wins a new ballot, and returns the latest root, which may not be committed yet.
+    /// Wins a new ballot with an [`Event::Prepare`] or [`Event::PrepareDeletion`], and returns the latest
+    /// root, which may not be committed yet.
     pub(super) async fn prepare_session(
         &mut self,
-        policy: LeasePolicy,
+        event: Event,
     ) -> Result<Option<Arc<SignedRoot>>> {
-        match self.run_operation(Event::Prepare(policy), Records::default()).await {
+        match self.run_operation(event, Records::default()).await {
             (Outcome::Prepared(head), _) => Ok(head),
             (Outcome::Decided(root), _) => Ok(Some(root)),
             (Outcome::Leased(claim), _) => {
                 Err(self.host.context.identity.build_lease_error(&claim))
             }
+            (Outcome::DiskFull { full_count }, _) => Err(Error::DiskFull { full_count }),
             // Only an empty version can be undecided here, and the caller does not depend on it.
             (Outcome::Unavailable | Outcome::Indeterminate, mut state) => {
                 Err(state.fatal_error.take().unwrap_or_else(|| state.take_cause().into()))
@@ -140,7 +142,7 @@ impl Driver {
         claim: Arc<LeaseClaim>,
     ) -> Result<Option<Arc<SignedRoot>>> {
         self.contention = Contention::default();
-        let head = self.prepare_session(LeasePolicy::Acquire(claim)).await?;
+        let head = self.prepare_session(Event::Prepare(LeasePolicy::Acquire(claim))).await?;
         self.wait_until_committed(head.as_ref()).await?;
         Ok(head)
     }

@@ -40,7 +40,7 @@ impl SyncAdoption {
         // An old disk may hold the proposal and have lost its confirmation.
         if let Some(held) = host.get_pending_proposal().cloned() {
             let votes = round.collect_votes(&held);
-            host.get_machine().adopt_proposal(&held, &votes, &H::Payload::default())?;
+            host.get_machine().adopt_proposal(&held, &votes, None)?;
         }
         Ok(match round.decide_step(&host.build_acceptor_report()) {
             SyncStep::Wait => Some(RepairOutcome::TooFewPeers),

@@ -1,14 +1,34 @@
 //! A share's durable record of its placement and its promises.
 
+use std::io;
 use std::sync::Arc;
 
-use truckee_format::{ShareIndex, SignedBallot, VersionByte};
+use borsh::{BorshDeserialize, BorshSerialize};
+use truckee_format::{ShareIndex, SignedBallot, SignedProposal, SignedRoot, VersionByte};
 
 use crate::votes::implement_extended_encoding;
 use crate::{
     Epoch, FastVotes, Incarnation, MembershipState, PlacementRegister, ServerId, SignedPlacement,
-    SignedTombstone,
+    SignedTombstone, get_root_version,
 };
+
+/// The optional last field of a record. `None` has no bytes, as in the records of earlier releases.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct TrailingField<T>(pub(super) Option<T>);
+
+impl<T: BorshSerialize> BorshSerialize for TrailingField<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.iter().try_for_each(|value| value.serialize(writer))
+    }
+}
+
+impl<T: BorshDeserialize> BorshDeserialize for TrailingField<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes)?;
+        (!bytes.is_empty()).then(|| borsh::from_slice(&bytes)).transpose().map(Self)
+    }
+}
 
 /// The store keeps this record for the server and does not interpret it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -35,6 +55,8 @@ pub struct Control {
     pub tombstone: Option<Arc<SignedTombstone>>,
     /// Logged before the proposal that they concern, so only those that match the held one count.
     pub fast_votes: FastVotes,
+    /// A proposal that the share holds without blocks. It replaces the one in the store.
+    pub(super) hash_only_proposal: TrailingField<Arc<SignedProposal>>,
 }
 
 implement_extended_encoding!(Control {
@@ -47,7 +69,8 @@ implement_extended_encoding!(Control {
     promised,
     register,
     synced_boot_id,
-    tombstone
+    tombstone,
+    hash_only_proposal
 });
 
 impl Control {
@@ -65,7 +88,17 @@ impl Control {
             synced_boot_id: boot_id,
             tombstone: None,
             fast_votes: FastVotes::default(),
+            hash_only_proposal: TrailingField(None),
         }
+    }
+
+    /// Returns the proposal that the share holds without blocks, unless `latest_root` has ended it.
+    pub fn get_hash_only_proposal(
+        &self,
+        latest_root: Option<&Arc<SignedRoot>>,
+    ) -> Option<&Arc<SignedProposal>> {
+        let proposal = self.hash_only_proposal.0.as_ref();
+        proposal.filter(|held| held.body.version > get_root_version(latest_root))
     }
 
     /// Returns the relation of the share `index` on `server` to the installed placement.

@@ -105,14 +105,15 @@ impl<H: ShareHost> ShareMachine<'_, H> {
     }
 
     /// Makes the share a holder of a proposal that may be decided, with the peers' `votes` on its body.
-    /// The share's data must be at the proposal's parent, or beyond.
+    /// The share's data must be at the proposal's parent, or beyond. Only a share that has voted before
+    /// may omit the `payload`, if its disk is full: a move must not reduce the holders of the blocks.
     ///
     /// An adoption ignores the promised ballot, so it never counts as an acceptance.
     pub fn adopt_proposal(
         &mut self,
         proposal: &Arc<SignedProposal>,
         votes: &FastVotes,
-        payload: &H::Payload,
+        payload: Option<&H::Payload>,
     ) -> Result<(), H::Error> {
         let own = self.host.build_acceptor_report();
         if own.covers_votes(proposal, votes) {
@@ -125,7 +126,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
             let recovery_promise = control.fast_votes.recovery_promise.take();
             control.fast_votes = FastVotes { recovery_promise, ..merged };
         })?;
-        self.hold_proposal(proposal, payload)
+        self.hold_proposal(proposal, payload.filter(|_| !own.holds_body(&proposal.body)))
     }
 
     /// Lets the share vote once its handover into `epoch` is complete, unless it has moved on since.

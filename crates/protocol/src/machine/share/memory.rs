@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use truckee_format::{Ballot, DataEffect, RootEffect, ShareIndex, SignedProposal, SignedRoot};
+use truckee_format::{
+    Ballot, DataEffect, RootEffect, ShareIndex, SignedProposal, SignedRoot, Version,
+};
 
 use super::{Control, ReadGrant, ShareHost};
 use crate::{Acceptor, Epoch, Refusal, ServerId, SignedPlacement, SyncState, get_root_version};
@@ -29,6 +31,10 @@ pub struct MemoryShare {
     pub latest_root: Option<Arc<SignedRoot>>,
     /// The root of the share's data.
     pub applied_root: Option<Arc<SignedRoot>>,
+    /// The version whose records outlast their replacement.
+    pub retained_version: Option<Version>,
+    /// The first version for whose blocks the disk has no space.
+    pub full_version: Option<Version>,
 }
 
 impl MemoryShare {
@@ -48,7 +54,14 @@ impl MemoryShare {
             accepted,
             latest_root,
             applied_root,
+            retained_version: None,
+            full_version: None,
         }
+    }
+
+    /// Returns whether the blocks of `version` fit on the disk.
+    pub fn has_space(&self, version: Version) -> bool {
+        self.full_version.is_none_or(|full_version| version < full_version)
     }
 }
 
@@ -65,9 +78,10 @@ impl ShareHost for MemoryShare {
     }
 
     fn get_acceptor(&self) -> Acceptor<'_> {
+        let hash_only_proposal = self.control.get_hash_only_proposal(self.latest_root.as_ref());
         Acceptor {
             promised: self.control.promised.as_ref(),
-            accepted: self.accepted.as_ref(),
+            accepted: hash_only_proposal.or(self.accepted.as_ref()),
             latest_root: self.latest_root.as_ref(),
             applied_root: self.applied_root.as_ref(),
         }
@@ -93,6 +107,14 @@ impl ShareHost for MemoryShare {
         false
     }
 
+    fn is_catch_up_blocked(&self) -> bool {
+        !self.has_space(get_root_version(self.latest_root.as_ref()))
+    }
+
+    fn get_retained_version(&self) -> Option<Version> {
+        self.retained_version
+    }
+
     fn get_read_grant(&self) -> Option<ReadGrant> {
         self.read_grant
     }
@@ -109,6 +131,9 @@ impl ShareHost for MemoryShare {
     fn log_proposal(&mut self, proposal: &Arc<SignedProposal>, (): &()) -> Result<(), Refusal> {
         if proposal.body.version != get_root_version(self.applied_root.as_ref()).get_next() {
             return Err(Refusal::Behind);
+        }
+        if !proposal.body.deleted && !self.has_space(proposal.body.version) {
+            return Err(Refusal::DiskFull);
         }
         self.accepted = Some(proposal.clone());
         Ok(())
@@ -131,6 +156,11 @@ impl ShareHost for MemoryShare {
                 (self.applied_root, self.accepted) = (Some(root.clone()), None)
             }
         }
+        Ok(())
+    }
+
+    fn log_retained_version(&mut self, version: Option<Version>) -> Result<(), Refusal> {
+        self.retained_version = version;
         Ok(())
     }
 

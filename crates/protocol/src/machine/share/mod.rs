@@ -15,7 +15,7 @@ use std::sync::Arc;
 pub use control::Control;
 pub use memory::MemoryShare;
 pub use reads::{ReadAccess, ReadGrant};
-use truckee_format::{Ballot, ShareIndex, SignedProposal, SignedRoot};
+use truckee_format::{Ballot, ShareIndex, SignedProposal, SignedRoot, Version};
 
 use crate::{
     Acceptor, AcceptorReport, Epoch, FastVotes, MembershipState, Refusal, ServerId, ShareReport,
@@ -33,7 +33,8 @@ pub trait ShareHost: Sized {
     fn get_identity(&self) -> (ServerId, ShareIndex);
     /// Returns the last logged control record.
     fn get_control(&self) -> &Control;
-    /// Returns the promised ballot, the accepted proposal and the roots, as last logged.
+    /// Returns the promised ballot, the accepted proposal and the roots, as last logged. The
+    /// proposal is [`Control::get_hash_only_proposal`], if there is one.
     fn get_acceptor(&self) -> Acceptor<'_>;
     /// Returns the number that changes when the server starts or detects a rollback.
     fn get_boot_id(&self) -> u128;
@@ -45,6 +46,10 @@ pub trait ShareHost: Sized {
     fn admit_writer(&self, ballot: &Ballot) -> Result<(), Refusal>;
     /// Returns whether damage is being replaced, for which the applied version must not change.
     fn is_healing(&self) -> bool;
+    /// Returns whether the disk has no space for the blocks of the latest root.
+    fn is_catch_up_blocked(&self) -> bool;
+    /// Returns the last logged retained version.
+    fn get_retained_version(&self) -> Option<Version>;
     /// Returns the last grant of a handover.
     fn get_read_grant(&self) -> Option<ReadGrant>;
 
@@ -60,6 +65,9 @@ pub trait ShareHost: Sized {
     ) -> Result<(), Self::Error>;
     /// Carries out the [`truckee_format::RootEffect`] of `root`.
     fn log_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), Self::Error>;
+    /// Keeps the records of the applied `version` after a later one replaces them. `None` frees them,
+    /// which a driver logs once W shares store a later version.
+    fn log_retained_version(&mut self, version: Option<Version>) -> Result<(), Self::Error>;
     /// Starts the work that lets the share vote. With `needs_resync`, it asks its peers even if synced.
     fn request_repair(&mut self, needs_resync: bool);
     /// Returns the refusal that reports `error`.
@@ -92,6 +100,11 @@ pub trait ShareHost: Sized {
         get_root_version(applied_root) < get_root_version(latest_root)
     }
 
+    /// Returns the held proposal if the share's store does not have it.
+    fn get_hash_only_proposal(&self) -> Option<&Arc<SignedProposal>> {
+        self.get_control().get_hash_only_proposal(self.get_acceptor().latest_root)
+    }
+
     /// Returns the held proposal if it is fast and has no root. It may be acknowledged.
     fn get_pending_proposal(&self) -> Option<&Arc<SignedProposal>> {
         let Acceptor { accepted, latest_root, .. } = self.get_acceptor();
@@ -104,6 +117,8 @@ pub trait ShareHost: Sized {
         let (mut report, logged) =
             (self.get_acceptor().build_report(), &self.get_control().fast_votes);
         let latest_version = get_root_version(report.latest_root.as_ref());
+        report.lacks_blocks = self.get_hash_only_proposal().is_some_and(|held| !held.body.deleted);
+        report.is_catch_up_blocked = self.is_behind() && self.is_catch_up_blocked();
         if let Some(held) = self.get_pending_proposal() {
             let is_held = |digest| digest == held.body.compute_digest();
             let FastVotes { confirmation, recovery_proposal, .. } = logged.clone();
@@ -168,19 +183,42 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         if self.host.get_control().is_released {
             return Ok(());
         }
+        // A certificate does not show how many of its voters have the blocks.
+        if root.is_certified() {
+            self.retain_parent(root.version)?;
+        }
         self.host.log_root(root)?;
-        let votes = &self.host.get_control().fast_votes;
-        if votes.list_subjects().next().is_none() && votes.recovery_promise.is_none() {
+        // No proposal leaves before W shares store its parent.
+        if self.host.get_retained_version().is_some_and(|version| root.version > version.get_next())
+        {
+            self.host.log_retained_version(None)?;
+        }
+        let Control { fast_votes: votes, hash_only_proposal, .. } = self.host.get_control();
+        if votes.list_subjects().next().is_none()
+            && votes.recovery_promise.is_none()
+            && hash_only_proposal.0.is_none()
+        {
             return Ok(());
         }
         // The root is logged first, so no crash loses both it and the votes that it replaces.
-        self.update_control(|Control { fast_votes: votes, .. }| {
+        self.update_control(|Control { fast_votes: votes, hash_only_proposal, .. }| {
+            hash_only_proposal.0.take_if(|held| held.body.version <= root.version);
             votes
                 .confirmation
                 .take_if(|confirmation| confirmation.get_subject().version <= root.version);
             votes.recovery_proposal.take_if(|promises| promises.subject.version <= root.version);
             votes.recovery_promise.take_if(|ballot| ballot.origin.body.version <= root.version);
         })
+    }
+
+    /// Retains the applied version if it is the parent of `version`, which may have fewer than W holders.
+    fn retain_parent(&mut self, version: Version) -> Result<(), H::Error> {
+        match self.host.get_acceptor().applied_root.map(|root| root.version) {
+            Some(applied) if applied.get_next() == version => {
+                self.host.log_retained_version(Some(applied))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Changes the control record, and logs it if it differs.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::{ShareHost, ShareMachine};
+use crate::acceptor::check_parent_root;
 use crate::{
     Confirmation, Epoch, Rank, RecoveryBallot, RecoveryRequest, RecoveryStep, Refusal, ServerVote,
     VoteCertificate, VoteSubject, get_root_version,
@@ -10,16 +11,18 @@ use crate::{
 
 impl<H: ShareHost> ShareMachine<'_, H> {
     /// Casts the vote that `request` asks for, and returns it for signing. Record the request's parent
-    /// root first. Only the accept step on a share that does not hold the body uses `payload`.
+    /// root first. Only an accept step on a share without the body's blocks uses `payload`, which is
+    /// `None` if they do not fit on the disk.
     pub fn vote_in_recovery(
         &mut self,
         request: &RecoveryRequest,
-        payload: &H::Payload,
+        payload: Option<&H::Payload>,
     ) -> Result<ServerVote, Refusal> {
         self.check_recovery(request)?;
         match &request.step {
             RecoveryStep::Promise => self.promise_recovery(&request.ballot)?,
-            RecoveryStep::Accept(promises) => {
+            RecoveryStep::Accept(_) if payload.is_none() => return Err(Refusal::DiskFull),
+            RecoveryStep::Accept(promises) | RecoveryStep::AcceptHashes { promises, .. } => {
                 self.accept_recovery(request.epoch, &request.ballot, promises, payload)?
             }
             RecoveryStep::Confirm(acceptances) => {
@@ -38,7 +41,10 @@ impl<H: ShareHost> ShareMachine<'_, H> {
             return Err(Refusal::Behind);
         }
         let subject = request.build_vote().subject;
-        if request.step.get_certificate().is_some_and(|(_, votes)| votes.subject != subject) {
+        if request.step.get_certificate().is_some_and(|(_, votes)| votes.subject != subject)
+            || matches!(&request.step, RecoveryStep::AcceptHashes { acceptances, .. }
+                if acceptances.subject != subject)
+        {
             return Err(Refusal::Invalid("the certificate is for another recovery ballot".into()));
         }
         self.check_rank(subject.rank)
@@ -76,14 +82,16 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         epoch: Epoch,
         ballot: &Arc<RecoveryBallot>,
         promises: &Arc<VoteCertificate>,
-        payload: &H::Payload,
+        payload: Option<&H::Payload>,
     ) -> Result<(), Refusal> {
         if !ballot.origin.body.is_fast() {
             return Err(Refusal::Invalid("only a fast proposal can be recovered".into()));
         }
-        self.host.get_acceptor().check_parent(&ballot.origin.body)?;
-        if self.host.is_healing() {
-            return Err(Refusal::Behind);
+        let (acceptor, body) = (self.host.get_acceptor(), &ballot.origin.body);
+        match payload {
+            Some(_) if self.host.is_healing() => return Err(Refusal::Behind),
+            Some(_) => acceptor.check_parent(body)?,
+            None => check_parent_root(acceptor.latest_root, body)?,
         }
         self.log_vote(|control| {
             control.raise_promised(&ballot.promised);

@@ -45,6 +45,25 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         proposal: &Arc<SignedProposal>,
         payload: &H::Payload,
     ) -> Result<(), Refusal> {
+        self.log_acceptance(epoch, proposal, Some(payload))
+    }
+
+    /// Accepts a writer's proposal that k + f shares have accepted, with or without its blocks.
+    pub fn accept_hashes(
+        &mut self,
+        epoch: Epoch,
+        proposal: &Arc<SignedProposal>,
+    ) -> Result<(), Refusal> {
+        self.log_acceptance(epoch, proposal, None)?;
+        self.retain_parent(proposal.body.version).map_err(|error| self.host.convert_error(error))
+    }
+
+    fn log_acceptance(
+        &mut self,
+        epoch: Epoch,
+        proposal: &Arc<SignedProposal>,
+        payload: Option<&H::Payload>,
+    ) -> Result<(), Refusal> {
         self.check_vote(epoch)?;
         let raises_promised = self.host.get_acceptor().check_proposal(proposal)?;
         let rank = Rank::from(&proposal.ballot);
@@ -65,21 +84,35 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         self.hold_proposal(proposal, payload).map_err(|error| self.host.convert_error(error))
     }
 
-    /// Logs `proposal`, unless the share holds its body under a higher writer ballot.
+    /// Logs `proposal`, unless the share holds its body under a higher writer ballot. Without a
+    /// `payload`, it keeps any blocks that it has of that body.
     pub(super) fn hold_proposal(
         &mut self,
         proposal: &Arc<SignedProposal>,
-        payload: &H::Payload,
+        payload: Option<&H::Payload>,
     ) -> Result<(), H::Error> {
         let (acceptor, ballot) = (self.host.get_acceptor(), proposal.ballot.content);
         assert!(
             acceptor.promised.is_some_and(|promised| promised.content >= ballot),
             "the proposal's ballot must be logged as promised first"
         );
-        match acceptor.accepted {
-            Some(held) if held.ballot.content > ballot && held.body == proposal.body => Ok(()),
-            _ => self.host.log_proposal(proposal, payload),
+        let held = acceptor.accepted.filter(|held| held.body == proposal.body);
+        let was_hash_only = self.host.get_hash_only_proposal().is_some();
+        let is_stored = held.is_some() && !was_hash_only;
+        let proposal = held.filter(|held| held.ballot.content > ballot).unwrap_or(proposal).clone();
+        // The store takes only a proposal that follows its data, which a deletion need not.
+        match payload.filter(|_| !(proposal.body.deleted && self.host.is_behind())) {
+            Some(payload) => self.host.log_proposal(&proposal, payload)?,
+            None if is_stored => self.host.log_proposal(&proposal, &H::Payload::default())?,
+            None => {
+                return self
+                    .update_control(|control| control.hash_only_proposal.0 = Some(proposal));
+            }
         }
+        if was_hash_only {
+            self.update_control(|control| control.hash_only_proposal.0 = None)?;
+        }
+        Ok(())
     }
 
     /// Records a confirmation, if the share accepted that proposal and has promised nothing higher.

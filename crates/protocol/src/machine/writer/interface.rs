@@ -55,6 +55,8 @@ pub enum LeasePolicy {
 pub enum Event {
     /// Starts an operation that replaces the session. No operation may be running.
     Prepare(LeasePolicy),
+    /// Like [`Event::Prepare`], for a deletion. That needs no share to have the head's blocks.
+    PrepareDeletion(LeasePolicy),
     /// Starts an operation that decides the version after the session's head. The session must admit
     /// the write.
     Propose(Arc<Write>),
@@ -104,6 +106,8 @@ pub enum Event {
     TreeRootFetched(Hash),
     /// [`Job::FetchRoot`] has succeeded.
     RootFetched(Arc<SignedRoot>),
+    /// [`Job::AwaitStorage`] has succeeded.
+    VersionStored,
     /// A fetch has failed.
     FetchFailed {
         /// The shares that returned invalid data or denied having it. Silent ones are not here.
@@ -166,6 +170,8 @@ pub enum RecordSource {
     Fetched,
     /// None, because the body has none or the shares hold them.
     Omitted,
+    /// None, and a share that lacks them votes with the hashes alone.
+    HashesOnly,
 }
 
 /// Work that the driver does while the machine waits.
@@ -186,6 +192,8 @@ pub enum Job {
     FetchTreeRoot,
     /// Looks up the root of a decided version in the shares' histories.
     FetchRoot(Version),
+    /// Waits until W shares durably store the blocks of this root, or of a later version.
+    AwaitStorage(Arc<SignedRoot>),
 }
 
 /// The result of an operation. Report nothing from a root in it until its version is committed.
@@ -200,6 +208,11 @@ pub enum Outcome {
     Leased(Arc<LeaseClaim>),
     /// Too few shares answered. No write of this operation was proposed.
     Unavailable,
-    /// The write was proposed, and may or may not win its version.
+    /// Fewer than W shares have space for the head's blocks. No write of this operation was proposed.
+    DiskFull {
+        /// The number of shares without space.
+        full_count: usize,
+    },
+    /// The write was proposed. It may or may not win its version, or fewer than W shares store it.
     Indeterminate,
 }

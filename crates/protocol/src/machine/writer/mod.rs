@@ -22,7 +22,7 @@ pub use session::{AdmissionError, Session, Write};
 use truckee_format::{Hash, SignedRoot, Version};
 
 use super::Timer;
-use crate::{LeaseClaim, LeaseRefusals};
+use crate::{LeaseClaim, LeaseRefusals, ShareSet};
 
 /// The state of one file's writer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -31,6 +31,8 @@ pub struct WriterMachine {
     operation: Operation,
     /// The highest ballot counter that this writer has used or seen.
     highest_counter: u64,
+    /// The highest version whose blocks W shares are known to have stored.
+    stored_version: Version,
     /// What the last promise round learned about leases.
     lease_refusals: LeaseRefusals,
     committer: Committer,
@@ -47,6 +49,8 @@ enum Phase {
     BackingOff,
     /// The write's version is older than the highest root.
     FetchingRoot(Option<Session>),
+    /// The write has this root, for which some shares may have voted without blocks.
+    AwaitingStorage(Option<Session>, Arc<SignedRoot>),
 }
 
 impl Default for Phase {
@@ -59,6 +63,9 @@ impl Default for Phase {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Operation {
     lease_policy: LeasePolicy,
+    prepares_deletion: bool,
+    /// The shares that have refused the write's last proposal for lack of space.
+    full_shares: ShareSet,
     /// The write that has been proposed, and whose version has no known root.
     write: Option<Arc<Write>>,
     /// The lease from which further ballots are exempt.
@@ -162,8 +169,13 @@ impl<H: WriterHost> Transition<'_, H> {
                 self.machine.operation = Operation { lease_policy, ..Operation::default() };
                 self.start_ballot()
             }
+            (Phase::Idle(_), Event::PrepareDeletion(lease_policy)) => {
+                self.machine.operation =
+                    Operation { lease_policy, prepares_deletion: true, ..Operation::default() };
+                self.start_ballot()
+            }
             (Phase::Idle(Some(session)), Event::Propose(write)) => self.start_write(session, write),
-            (_, Event::Prepare(_) | Event::Propose(_)) => {
+            (_, Event::Prepare(_) | Event::PrepareDeletion(_) | Event::Propose(_)) => {
                 panic!("an operation is running, or a proposal has no session")
             }
             (Phase::Promising(round), event) => self.handle_promise_event(round, event),
@@ -180,9 +192,13 @@ impl<H: WriterHost> Transition<'_, H> {
             (Phase::FetchingRoot(session), Event::RootFetched(root)) => {
                 self.finish_with_foreign_root(session, root)
             }
-            (Phase::FetchingRoot(session), Event::FetchFailed { .. } | Event::Abort) => {
-                self.finish_operation(session, Outcome::Indeterminate)
+            (Phase::AwaitingStorage(session, root), Event::VersionStored) => {
+                self.finish_operation(session, Outcome::Decided(root))
             }
+            (
+                Phase::FetchingRoot(session) | Phase::AwaitingStorage(session, _),
+                Event::FetchFailed { .. } | Event::Abort,
+            ) => self.finish_operation(session, Outcome::Indeterminate),
             (phase, _) => phase,
         }
     }
@@ -209,7 +225,7 @@ impl<H: WriterHost> Transition<'_, H> {
             return self.finish_operation(Some(session), outcome);
         };
         if let Some(head) = session.head.clone().filter(|head| head.version == write.body.version) {
-            self.finish_operation(Some(session), Outcome::Decided(head))
+            self.finish_write(Some(session), head)
         } else if session.get_open_version() > write.body.version {
             self.find_deciding_root(Some(session), write.body.version)
         } else if session.is_deleted() {
@@ -218,6 +234,9 @@ impl<H: WriterHost> Transition<'_, H> {
             self.fail_operation()
         } else if session.check_admission(&self.host.get_placement(), &write).is_ok() {
             self.propose_body(session, write.body.clone(), RecordSource::Own, Purpose::Retry)
+        } else if session.is_deletion_only {
+            self.abandon_round("preparing the write", 1, Default::default());
+            self.fail_operation()
         } else {
             // After a new lease or a full disk, an empty version makes the failure definite.
             let body = self.host.generate_empty_body(session.head.as_ref());
@@ -283,7 +302,22 @@ impl<H: WriterHost> Transition<'_, H> {
         root: Arc<SignedRoot>,
     ) -> Phase {
         self.commit_root(&root);
-        self.finish_operation(session, Outcome::Decided(root))
+        self.finish_write(session, root)
+    }
+
+    /// Ends the operation with the `root` of its write's version, once a winning write is on W shares.
+    fn finish_write(&mut self, session: Option<Session>, root: Arc<SignedRoot>) -> Phase {
+        let has_won =
+            self.machine.operation.write.iter().any(|it| it.body.write_id == root.write_id);
+        if !has_won || self.machine.stored_version >= root.version {
+            return self.finish_operation(session, Outcome::Decided(root));
+        }
+        self.actions.push(Action::StartJob(Job::AwaitStorage(root.clone())));
+        Phase::AwaitingStorage(session, root)
+    }
+
+    fn mark_stored(&mut self, version: Version) {
+        self.machine.stored_version = self.machine.stored_version.max(version);
     }
 
     fn commit_root(&mut self, root: &Arc<SignedRoot>) {
@@ -299,7 +333,10 @@ impl<H: WriterHost> Transition<'_, H> {
                 assert_eq!(Some(root.version), version, "the root is not of the write's version")
             }
             Outcome::Indeterminate => assert!(version.is_some(), "no write was proposed"),
-            Outcome::Prepared(_) | Outcome::Leased(_) | Outcome::Unavailable => {
+            Outcome::Prepared(_)
+            | Outcome::Leased(_)
+            | Outcome::Unavailable
+            | Outcome::DiskFull { .. } => {
                 assert_eq!(version, None, "a proposed write needs a root for a definite outcome")
             }
         }

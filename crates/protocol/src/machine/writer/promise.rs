@@ -55,14 +55,13 @@ impl PromiseRound {
     /// If the head needs a write-back, they also have it durably. Otherwise it suffices that they hold
     /// its body, since a proposal carries its parent.
     fn get_ready_shares(&self) -> ShareSet {
-        let current_shares = self.takeover.get_current_shares();
-        let Some(head) = self.takeover.get_head().filter(|head| !head.needs_write_back()) else {
-            return current_shares;
-        };
-        let holders = self.takeover.get_evidence().reports.iter().filter(|(_, report)| {
-            report.accepted.as_ref().is_some_and(|held| held.body.write_id == head.write_id)
+        let Some(head) = self.takeover.get_head() else { return self.takeover.get_reporters() };
+        let other_shares = self.takeover.select_shares(|report| {
+            let has_root = get_root_version(report.latest_root.as_ref()) >= head.version;
+            (self.session.is_deletion_only && has_root)
+                || (!head.needs_write_back() && report.stores_version(head))
         });
-        current_shares.union(holders.map(|(index, _)| *index).collect())
+        self.takeover.get_current_shares().union(other_shares)
     }
 }
 
@@ -174,7 +173,8 @@ impl<H: WriterHost> Transition<'_, H> {
         }
         round.reasked_shares.remove(index);
         round.takeover.add_report(index, report);
-        round.session.record_space(index, has_space);
+        let has_refused_write = self.machine.operation.full_shares.contains(index);
+        round.session.record_space(index, has_space && !has_refused_write);
         round.session.head = round.takeover.get_head().cloned();
         self.machine.lease_refusals.record_grant(index);
     }
@@ -210,12 +210,28 @@ impl<H: WriterHost> Transition<'_, H> {
             // Only this process, or a share outside the quorum, has the newest root.
             return self.update_lagging_shares(round, reporters, root);
         }
+        round.session.is_deletion_only = false;
+        if quorums.is_write_quorum(round.get_ready_shares()) {
+            self.mark_stored(head_version);
+        } else {
+            round.session.is_deletion_only = self.proposes_deletion(&round);
+        }
         let ready_shares = round.get_ready_shares();
+        let full_shares = round.takeover.select_shares(|report| report.is_catch_up_blocked);
+        let full_count = full_shares.difference(ready_shares).count_shares();
         match round.session.head.clone() {
             Some(head) if quorums.is_write_quorum(ready_shares) => {
                 self.machine.committer.mark_committed(&head, self.actions)
             }
             Some(head) if head.deleted => self.commit_root(&head),
+            Some(_)
+                if !quorums.is_writable_without(&round.placement.encoding, full_count)
+                    && !self.machine.operation.prepares_deletion
+                    && !self.machine.has_undecided_write()
+                    && round.takeover.decide_step() == TakeoverStep::Proceed =>
+            {
+                return self.finish_operation(None, Outcome::DiskFull { full_count });
+            }
             // No proposal leaves before a write quorum is able to accept it.
             Some(head) => {
                 return self.update_lagging_shares(round, reporters.difference(ready_shares), head);
@@ -245,6 +261,17 @@ impl<H: WriterHost> Transition<'_, H> {
             }
             TakeoverStep::Recover { candidate, holders } => {
                 self.recover_candidate(RecordFetch { round, candidate, holders })
+            }
+        }
+    }
+
+    /// Returns whether the first proposal under the round's ballot will be a deletion.
+    fn proposes_deletion(&self, round: &PromiseRound) -> bool {
+        let operation = &self.machine.operation;
+        match round.takeover.decide_step() {
+            TakeoverStep::Recover { candidate, .. } => candidate.body.deleted,
+            TakeoverStep::Proceed | TakeoverStep::Wait => {
+                operation.prepares_deletion || operation.write.iter().any(|it| it.body.deleted)
             }
         }
     }

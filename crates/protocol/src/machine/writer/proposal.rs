@@ -7,7 +7,7 @@ use truckee_format::{Hash, Proposal, ProposalBody, ShareIndex, SignedProposal, S
 use super::round::Wait;
 use super::{Action, Event, Job, Operation, Phase, RecordSource, Session, Transition, WriterHost};
 use crate::machine::Timer;
-use crate::{FileRequest, Rank, Refusal, ShareSet, SignedPlacement, VoteSubject};
+use crate::{FileRequest, Quorums, Rank, Refusal, ShareSet, SignedPlacement, VoteSubject};
 
 /// Why a body is proposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -46,6 +46,12 @@ struct Tally {
     /// The shares whose unproven refusal a new ballot may overcome.
     objectors: ShareSet,
     lacks_staging: bool,
+    /// The failed shares that have no space for the blocks.
+    full_shares: ShareSet,
+    /// Whether k + f shares had accepted before, so that the votes need no blocks.
+    is_hashes_only: bool,
+    /// The wait for acceptances with blocks, before full shares are asked to vote without them.
+    block_wait: Wait,
     /// The wait for F acceptances.
     fast_quorum_wait: Wait,
     /// The time that the other shares get once an honest share has refused the ballot.
@@ -75,7 +81,18 @@ impl ProposalRound {
 
     fn is_quorum_unreachable(&self) -> bool {
         let voters = self.placement.get_all_shares().difference(self.tally.failed_shares);
-        !self.is_write_quorum(voters) && !self.is_fast_quorum(voters.union(self.tally.acceptors))
+        !self.is_write_quorum(voters)
+            && !self.is_fast_quorum(voters.union(self.tally.acceptors))
+            && !self.allows_hash_votes(voters)
+    }
+
+    /// Returns whether the full shares may complete a write quorum once `acceptors` have the blocks.
+    /// That is only for a body that can no longer be excluded.
+    fn allows_hash_votes(&self, acceptors: ShareSet) -> bool {
+        self.purpose == Purpose::Recovery
+            && !self.tally.is_hashes_only
+            && acceptors.count_shares() >= Quorums::get_block_quorum(&self.placement.encoding)
+            && self.is_write_quorum(acceptors.union(self.tally.full_shares))
     }
 
     /// Returns whether W promisers claimed the body, so that it travels without records.
@@ -106,17 +123,20 @@ impl<H: WriterHost> Transition<'_, H> {
         let (placement, tally) = (self.host.get_placement(), Tally::default());
         let round =
             ProposalRound { placement, session, proposal, records, purpose, tree_root, tally };
-        self.send_proposal(Box::new(round))
+        self.send_proposal(Box::new(round), records)
     }
 
-    fn send_proposal(&mut self, mut round: Box<ProposalRound>) -> Phase {
-        round.tally =
-            Tally { awaited_shares: round.placement.get_all_shares(), ..Tally::default() };
+    fn send_proposal(&mut self, mut round: Box<ProposalRound>, records: RecordSource) -> Phase {
+        round.tally = Tally {
+            awaited_shares: round.placement.get_all_shares(),
+            is_hashes_only: records == RecordSource::HashesOnly,
+            ..Tally::default()
+        };
         self.actions.push(Action::StartRound(round.placement.clone()));
         self.actions.push(Action::SendProposal {
             parent: round.session.head.clone(),
             proposal: round.proposal.clone(),
-            records: round.records,
+            records,
             is_new_body: round.purpose == Purpose::FirstAttempt,
         });
         if round.is_reacceptance() {
@@ -158,6 +178,7 @@ impl<H: WriterHost> Transition<'_, H> {
             Event::Timer(Timer::Confirm) => round.tally.fast_quorum_wait.record_expiry(),
             Event::Timer(Timer::Hedge) => round.tally.preemption_wait.record_expiry(),
             Event::Timer(Timer::UnprovenRefusal) => round.tally.objection_wait.record_expiry(),
+            Event::Timer(Timer::Straggler) => round.tally.block_wait.record_expiry(),
             Event::Timer(Timer::Proof) => round.tally.proof_wait.record_expiry(),
             // Without records, no other share can replace a holder that fails to accept or confirm.
             Event::Timer(Timer::Reacceptance) if round.is_reacceptance() && !is_decided => {
@@ -168,7 +189,8 @@ impl<H: WriterHost> Transition<'_, H> {
             }
             Event::RoundEnded if self.has_moved(&round.placement) => {
                 round.placement = self.host.get_placement();
-                return self.send_proposal(round);
+                let records = round.records;
+                return self.send_proposal(round, records);
             }
             Event::RoundEnded => return self.abandon_proposal(&round),
             Event::Abort => {
@@ -207,6 +229,7 @@ impl<H: WriterHost> Transition<'_, H> {
             }
             // The share no longer has its acceptance, so it will never record the confirmation.
             Refusal::Behind if tally.acceptors.contains(index) => tally.objectors.insert(index),
+            Refusal::DiskFull => tally.full_shares.insert(index),
             Refusal::StagingUnavailable => tally.lacks_staging = true,
             _ => {}
         }
@@ -246,6 +269,12 @@ impl<H: WriterHost> Transition<'_, H> {
             if !awaits_fast_quorum {
                 self.request_confirmations(&mut round);
             }
+        } else if round.allows_hash_votes(acceptors) {
+            let awaits_blocks = round.is_write_quorum(acceptors.union(awaited_shares))
+                && self.start_wait(&mut round.tally.block_wait, Timer::Straggler);
+            if !awaits_blocks {
+                return self.send_proposal(round, RecordSource::HashesOnly);
+            }
         }
         Phase::Proposing(round)
     }
@@ -274,6 +303,10 @@ impl<H: WriterHost> Transition<'_, H> {
         assert!(round.is_decided(), "the proposal for version {} is not decided", body.version);
         let root = self.host.sign_root(body.build_root(round.placement.encoding, tree_root));
         self.machine.committer.add_own_root(&root, self.actions);
+        if round.tally.is_hashes_only {
+            return self.resume_operation();
+        }
+        self.mark_stored(root.version);
         let mut session = round.session;
         session.head = Some(root);
         self.continue_with_session(session)
@@ -312,7 +345,11 @@ impl<H: WriterHost> Transition<'_, H> {
     pub(super) fn retry_proposal(&mut self, round: &ProposalRound) -> Phase {
         let operation = &mut self.machine.operation;
         if round.purpose != Purpose::Recovery {
-            *operation = Operation { write: operation.write.take(), ..Operation::default() };
+            *operation = Operation {
+                write: operation.write.take(),
+                full_shares: round.tally.full_shares,
+                ..Operation::default()
+            };
             return self.back_off();
         }
         let is_preempted = round.tally.preemption_wait != Wait::Unstarted

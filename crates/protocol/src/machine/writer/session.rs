@@ -43,11 +43,19 @@ pub struct Session {
     pub(super) rival_lease: Option<Arc<LeaseClaim>>,
     /// The shares that last said that they have no room.
     full_shares: ShareSet,
+    /// Whether fewer than W shares store the head, so that only a deletion may follow it.
+    pub(super) is_deletion_only: bool,
 }
 
 impl Session {
     pub(super) fn new(ballot: SignedBallot, rival_lease: Option<Arc<LeaseClaim>>) -> Self {
-        Self { ballot, head: None, rival_lease, full_shares: ShareSet::default() }
+        Self {
+            ballot,
+            head: None,
+            rival_lease,
+            full_shares: ShareSet::default(),
+            is_deletion_only: false,
+        }
     }
 
     /// Returns the version after the head.
@@ -79,10 +87,10 @@ impl Session {
             return Err(AdmissionError::Leased(claim.clone()));
         }
         let shares_with_space = placement.get_all_shares().difference(self.full_shares);
-        if write.needs_space
+        let lacks_space = write.needs_space
             && self.head.as_ref().is_none_or(|head| write.body.size >= head.size)
-            && !placement.quorums.is_write_quorum(shares_with_space)
-        {
+            && !placement.quorums.is_write_quorum(shares_with_space);
+        if lacks_space || (self.is_deletion_only && !write.body.deleted) {
             return Err(AdmissionError::DiskFull { full_count: self.full_shares.count_shares() });
         }
         Ok(())

@@ -1,0 +1,165 @@
+//! Four disks fill while a write is in flight, so it can be neither excluded nor stored on W shares.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use truckee_client::Error;
+use truckee_format::{SegmentRange, Version, View};
+use truckee_protocol::{
+    FileRequest, HeadRequest, RecoveryRequest, RecoveryStep, Refusal, Response,
+};
+use truckee_testkit::{PowerLoss, SimulatedGrid, run_simulation};
+
+use crate::raw_writer::RawWriter;
+use crate::support::{
+    KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, drop_requests, reopen_file,
+    start_grid, wait_until_current,
+};
+
+/// The store's reserve file still has space for metadata.
+const FULL_DISK_FREE_BYTES: u64 = 0;
+const EMPTY_DISK_FREE_BYTES: u64 = 1024 * MIB;
+
+fn set_free_bytes(grid: &SimulatedGrid, servers: &[usize], free_bytes: u64) {
+    for disk in servers.iter().map(|server| grid.get_disk(*server)) {
+        disk.set_capacity(disk.get_allocated_bytes() + free_bytes);
+    }
+}
+
+/// Returns a writer whose shares 6 to 9 are on full disks.
+async fn start_with_full_disks() -> RawWriter {
+    let writer = RawWriter::start().await;
+    set_free_bytes(&writer.grid, &writer.holders[6..], FULL_DISK_FREE_BYTES);
+    writer
+}
+
+async fn read_first_version(writer: &RawWriter, index: usize) -> Response {
+    let (view, range) = (View::Version(Version(1)), SegmentRange::new(0, 1));
+    writer.send_request(index, FileRequest::ReadRange { view, root: None, range }).await
+}
+
+#[test]
+fn write_is_readable_at_once_and_acknowledged_only_on_a_write_quorum() {
+    for rack_count in [5, 10] {
+        run_simulation(async {
+            let grid = start_grid(rack_count, 0);
+            let (file, _) = create_filled_file(&grid, 64 * KIB).await;
+            wait_until_current(&file).await;
+            let full_servers = &grid.list_holders(&file)[..4];
+            set_free_bytes(&grid, full_servers, FULL_DISK_FREE_BYTES);
+            let contents = vec![7; 64 << 10];
+            let result = file.write(0, contents.clone()).await;
+            let Err(Error::Indeterminate { pending, cause }) = result else { panic!("{result:?}") };
+            assert!(cause.count_full_disks() >= 3, "{cause}");
+            assert_contents(&reopen_file(&grid, &file).await, &contents).await;
+            let result = file.resolve_write(pending).await;
+            assert!(matches!(result, Err(Error::Indeterminate { .. })), "{result:?}");
+            let result = file.write(0, vec![8; 4096]).await;
+            assert!(matches!(result, Err(Error::DiskFull { .. })), "{result:?}");
+
+            set_free_bytes(&grid, full_servers, EMPTY_DISK_FREE_BYTES);
+            assert!(file.resolve_write(pending).await.unwrap());
+            file.write(0, vec![7; 4096]).await.unwrap();
+            assert_shares_sound(&file).await;
+            assert_contents(&file, &contents).await;
+        });
+    }
+}
+
+#[test]
+fn servers_finish_a_dead_writers_proposal_and_retain_its_parent() {
+    run_simulation(async {
+        let writer = start_with_full_disks().await;
+        let (grid, edit) = (&writer.grid, writer.build_edit(1));
+        writer.propose_edit(0..6, &edit, 1).await;
+        assert_contents(&reopen_file(grid, &writer.file).await, &edit.contents).await;
+        writer.send_request(0, FileRequest::Unpin { pin_id: u128::MAX }).await.unwrap();
+        sleep(Duration::from_secs(100)).await;
+        writer.holders.iter().for_each(|server| grid.cut_power(*server, PowerLoss::DropUnsynced));
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(100)).await;
+        assert_contents(&reopen_file(grid, &writer.file).await, &edit.contents).await;
+        for index in 0..10 {
+            read_first_version(&writer, index).await.unwrap();
+        }
+
+        set_free_bytes(grid, &writer.holders[6..], EMPTY_DISK_FREE_BYTES);
+        sleep(Duration::from_secs(400)).await;
+        for index in 0..10 {
+            let response = read_first_version(&writer, index).await;
+            assert!(matches!(response, Err(Refusal::ViewUnavailable(_))), "share {index}");
+        }
+        writer.assert_readable_and_writable(&edit.contents).await;
+    });
+}
+
+#[test]
+fn deletion_finishes_an_inline_or_staged_proposal_without_recovery() {
+    for is_staged in [false, true] {
+        run_simulation(async {
+            let writer = start_with_full_disks().await;
+            drop_requests(&writer.grid, &writer.holders, |it| {
+                matches!(it, FileRequest::Recover(_))
+            });
+            let mut edit = writer.build_long_edit(1, if is_staged { 9 << 20 } else { 4096 });
+            if is_staged {
+                writer.stage_edit(0..6, &mut edit).await;
+            }
+            writer.propose_edit(0..6, &edit, 1).await;
+            let file = reopen_file(&writer.grid, &writer.file).await;
+            assert_eq!(file.delete().await.unwrap().version, Version(3));
+            sleep(Duration::from_secs(1)).await;
+            for report in writer.collect_reports(0..10).await.values() {
+                assert_eq!(report.applied_version, Version(3));
+            }
+        });
+    }
+}
+
+#[test]
+fn full_share_votes_with_hashes_only_after_five_acceptances() {
+    run_simulation(async {
+        let writer = start_with_full_disks().await;
+        let edit = writer.build_edit(1);
+        drop_requests(&writer.grid, &writer.holders, |it| matches!(it, FileRequest::Inspect));
+        writer.propose_edit(0..6, &edit, 1).await;
+        sleep(Duration::from_millis(600)).await;
+        let request = writer.build_recovery(&edit, 1, 1);
+        let promises = writer.collect_votes(0..7, &request).await;
+        let accept = RecoveryRequest { step: RecoveryStep::Accept(promises.clone()), ..request };
+        let response = writer.send_as_member(9, FileRequest::Recover(accept.clone())).await;
+        assert_eq!(response, Err(Refusal::DiskFull));
+        for acceptance_count in [4, 5] {
+            let acceptances = writer.collect_votes(0..acceptance_count, &accept).await;
+            let step = RecoveryStep::AcceptHashes { promises: promises.clone(), acceptances };
+            let request = FileRequest::Recover(RecoveryRequest { step, ..accept.clone() });
+            let response = writer.send_as_member(9, request).await;
+            assert_eq!(response.is_ok(), acceptance_count == 5, "{response:?}");
+        }
+        let report = writer.read_head(9, None).await.report;
+        assert!(report.holds_body(&edit.body) && report.lacks_blocks);
+        let (view, range) = (View::Accepted(edit.body.compute_digest()), SegmentRange::new(0, 1));
+        let response = writer.send_request(9, FileRequest::ReadRange { view, root: None, range });
+        assert_eq!(response.await, Err(Refusal::DiskFull));
+    });
+}
+
+#[test]
+fn full_shares_sync_after_a_power_loss_during_an_unfinished_write() {
+    run_simulation(async {
+        let writer = start_with_full_disks().await;
+        let (grid, edit) = (&writer.grid, writer.build_edit(1));
+        writer.propose_edit(0..6, &edit, 1).await;
+        // The second start loads the control records that hold the adopted hashes.
+        for _ in 0..2 {
+            writer.holders.iter().for_each(|it| grid.cut_power(*it, PowerLoss::DropUnsynced));
+            grid.start_stopped_servers();
+            sleep(Duration::from_millis(200)).await;
+            let request = FileRequest::ReadHead(HeadRequest::default());
+            assert_eq!(writer.send_request(9, request).await, Err(Refusal::Syncing));
+            sleep(Duration::from_millis(600)).await;
+            assert!(writer.read_head(9, None).await.report.lacks_blocks);
+        }
+        assert_contents(&reopen_file(grid, &writer.file).await, &edit.contents).await;
+    });
+}
