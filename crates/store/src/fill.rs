@@ -15,9 +15,10 @@ const CHECKPOINT_FRACTION: f64 = 0.35;
 const FULL_FRACTION: f64 = 0.5;
 /// The part of the ring that counts as its limit. The rest takes admitted mutations.
 const USABLE_LOG_FRACTION: f64 = 0.9;
-/// The limit on runs of records, each of which costs about one write. Without it, a checkpoint of small
-/// edits would free bytes too slowly for larger edits that follow.
-const MAX_DIRTY_RUN_COUNT: f64 = 32768.0;
+/// A run of records costs a checkpoint about one write, so the log takes at most one for each this many
+/// bytes. Otherwise a checkpoint of small edits would free bytes too slowly for larger edits that follow.
+const LOG_BYTES_PER_RUN: f64 = 11264.0;
+const MIN_RUN_LIMIT: f64 = 4096.0;
 
 /// What the running checkpoint will free.
 #[derive(Clone, Copy, Default)]
@@ -47,20 +48,21 @@ impl Context {
     fn compute_log_fill(&self, progress: CheckpointProgress) -> f64 {
         let limit = self.log.get_capacity_bytes() as f64 * USABLE_LOG_FRACTION;
         let written_bytes = progress.log_bytes as f64 * progress.written_fraction;
-        compute_fill(self.log.get_used_bytes(), written_bytes, limit)
+        let written_count = progress.dirty_run_count as f64 * progress.written_fraction;
+        let run_limit = MIN_RUN_LIMIT.max(limit / LOG_BYTES_PER_RUN);
+        compute_fill(self.log.get_used_bytes(), written_bytes, limit).max(compute_fill(
+            self.dirty_run_count.get_total(),
+            written_count,
+            run_limit,
+        ))
     }
 
-    /// Returns the highest fill of the log, the overlay and the count of runs.
+    /// Returns the fill of the log or of the overlay, whichever is higher.
     pub fn get_fill(&self) -> f64 {
         let progress = *self.checkpoint_progress.lock();
-        let fills = [
-            (self.get_overlay_bytes(), progress.dirty_bytes, self.options.overlay_bytes as f64),
-            (self.dirty_run_count.get_total(), progress.dirty_run_count, MAX_DIRTY_RUN_COUNT),
-        ]
-        .map(|(used_amount, covered_amount, limit)| {
-            compute_fill(used_amount, covered_amount as f64 * progress.written_fraction, limit)
-        });
-        fills.into_iter().fold(self.compute_log_fill(progress), f64::max)
+        let written_bytes = progress.dirty_bytes as f64 * progress.written_fraction;
+        compute_fill(self.get_overlay_bytes(), written_bytes, self.options.overlay_bytes as f64)
+            .max(self.compute_log_fill(progress))
     }
 
     /// Returns whether the log alone requires a checkpoint.
