@@ -29,7 +29,8 @@ Three more holes of the same kind followed:
   rename of that name has its `unlink` checked.
 - **The in-place saver comes second.** Its lookup precedes the rename and its lease follows it, so it rewrites the backup. Comparing
   the versions at the lookup and at the lease was the first idea. It fails, because a lookup can see the source's new version and
-  the still undecided name. So that version carries a mark until the next write, and a saver that finds it settles the name.
+  the still undecided name. So that version marks the file, and a saver that finds the mark settles the name. At first
+  the next write cleared it; 2 of 300 seeds then let a rewrite through behind an append.
 - **Lookups that straddle a rename** find one file under both names. That path skipped the check and called the directory layer, which
   by then found the winner's new file. The race test met this once, in its first run from another PID namespace.
 

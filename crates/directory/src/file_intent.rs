@@ -27,12 +27,12 @@ pub(crate) struct FileState {
     id: TransactionId,
     was_replaced: bool,
     is_replaced: bool,
-    /// Whether a rename has checked the bytes since their last change. It is stored as a suffix in
+    /// Whether a rename has ever checked the file's bytes. It is stored as a suffix in
     /// which both other flags are false.
     is_rename_source: bool,
 }
 
-/// Returns whether [`crate::Directory::rename_entry_if`] has checked the bytes of `status`. The
+/// Returns whether [`crate::Directory::rename_entry_if`] has ever checked the file of `status`. The
 /// file may then have lost its name, which [`crate::Directory::find_settled_entry`] tells.
 pub fn is_rename_source(status: &FileStatus) -> bool {
     FileState::split_metadata(&status.metadata).1.is_rename_source
@@ -112,11 +112,8 @@ impl Directories {
     /// that these `Directories` replaced stays writable for them while it has a [`crate::FileHold`].
     pub async fn commit_edit(&self, file: &File, edit: Edit) -> Result<WriteReceipt> {
         let (directories, file_id) = (self.clone(), file.get_capability().get_file_id());
-        let check_state = move |state: FileState| {
-            directories
-                .is_writable(&file_id, state)
-                .then_some(FileState { is_rename_source: false, ..state })
-        };
+        let check_state =
+            move |state: FileState| directories.is_writable(&file_id, state).then_some(state);
         self.commit_with_state(file, edit, check_state).await
     }
 
