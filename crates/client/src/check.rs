@@ -205,7 +205,12 @@ impl File {
             Round::new(remote, Lane::Bulk, self.get_deadline()).with_single_attempt(&placement);
         round.send_to_shares(
             shares,
-            &FileRequest::ReadRange { view: source.view, root: source.root.clone(), range },
+            &FileRequest::ReadRange {
+                view: source.view,
+                root: source.root.clone(),
+                range,
+                omissions: Default::default(),
+            },
         );
         let mut problems = Vec::new();
         loop {

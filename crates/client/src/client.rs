@@ -14,9 +14,9 @@ use truckee_protocol::{ServerId, ServerStatus};
 use truckee_quorum::RemoteFile;
 use truckee_transport::Pool;
 
+use crate::cache::ReadCache;
 use crate::lease::{ClientIdentity, LeaseSlot};
 use crate::observer::ObserverCell;
-use crate::segment_cache::SegmentCache;
 use crate::write::Writer;
 use crate::{Error, File, Operation, Result};
 
@@ -51,7 +51,7 @@ pub(crate) struct ClientState {
     pub(crate) host_name: Arc<str>,
     pub(crate) observer: ObserverCell,
     files: Mutex<FileCache>,
-    segment_cache: Arc<SegmentCache>,
+    cache: Arc<ReadCache>,
     /// The last answer of each server that a creation probed, and when it came.
     pub(crate) server_statuses: Mutex<BTreeMap<ServerId, (Instant, Option<ServerStatus>)>>,
     /// The quarantined servers that each server named at its last probe.
@@ -74,7 +74,7 @@ pub(crate) struct SharedFile {
     pub(crate) forces_classic_proposals: Arc<AtomicBool>,
     pub(crate) identity: Arc<ClientIdentity>,
     pub(crate) lease_slot: LeaseSlot,
-    pub(crate) segment_cache: Arc<SegmentCache>,
+    pub(crate) cache: Arc<ReadCache>,
 }
 
 impl Client {
@@ -100,7 +100,7 @@ impl Client {
         options: ClientOptions,
         host_name: &str,
     ) -> Self {
-        let (observer, files, segment_cache, server_statuses) = Default::default();
+        let (observer, files, cache, server_statuses) = Default::default();
         Self(Arc::new(ClientState {
             pool,
             entropy,
@@ -108,7 +108,7 @@ impl Client {
             host_name: host_name.into(),
             observer,
             files,
-            segment_cache,
+            cache,
             reported_quarantines: Mutex::default(),
             server_statuses,
         }))
@@ -117,6 +117,12 @@ impl Client {
     /// Returns the client's connections, with their roster and traffic counters.
     pub fn get_pool(&self) -> &Pool {
         &self.0.pool
+    }
+
+    /// Limits the memory of the client's cache of verified segments and tree nodes, which is
+    /// [`crate::DEFAULT_CACHE_BYTES`] at first. 0 turns it off.
+    pub fn set_cache_capacity(&self, capacity_bytes: usize) {
+        self.0.cache.set_capacity(capacity_bytes);
     }
 
     /// Returns the client's source of randomness.
@@ -174,7 +180,7 @@ impl Client {
                         self.0.host_name.clone(),
                     )),
                     lease_slot: LeaseSlot::default(),
-                    segment_cache: self.0.segment_cache.clone(),
+                    cache: self.0.cache.clone(),
                 })
             })
             .clone()

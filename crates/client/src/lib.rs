@@ -32,6 +32,7 @@
 //!
 //! Dropping the future of a write does not cancel the write.
 
+mod cache;
 mod check;
 mod client;
 mod create;
@@ -41,15 +42,16 @@ mod file;
 mod flush;
 mod lease;
 mod observer;
+mod range_reader;
 mod read;
 mod resolve;
 mod salvage;
-mod segment_cache;
 mod server_status;
 mod server_time;
 mod stream;
 mod write;
 
+pub use cache::DEFAULT_CACHE_BYTES;
 pub use check::{CheckReport, ShareHealth, ShareState};
 pub use client::{Client, ClientOptions};
 pub use edit::{Edit, MAX_EDIT_BYTES, WriteReceipt};

@@ -6,16 +6,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tokio::time::Instant;
-use truckee_format::{
-    Change, DecodeError, Hash, MAX_FILE_BYTES, ReadKey, SegmentCodec, SegmentRange, SignedRoot,
-    Version,
-};
+use truckee_format::{Change, Hash, MAX_FILE_BYTES, SegmentRange, SignedRoot, Version};
 use truckee_protocol::get_max_range_segments;
 use truckee_protocol::machine::reader::ReadGoal;
-use truckee_quorum::{TreeSource, TreeWalk, VerifiedRange, VersionPin};
+use truckee_quorum::{TreeSource, TreeWalk, VersionPin};
 use truckee_transport::Lane;
 
 use crate::file::require_version;
+use crate::range_reader::RangeReader;
 use crate::write::find_root;
 use crate::{Error, File, FileStatus, Operation, Result};
 
@@ -35,26 +33,6 @@ pub struct ReadResult {
     pub size: u64,
     /// The bytes, cut at the end of the file.
     pub data: Bytes,
-}
-
-/// Decrypts `runs` into whole segments, with zeros for the holes in `range`.
-pub(crate) fn decode_range(
-    codec: &SegmentCodec,
-    key: &ReadKey,
-    range: SegmentRange,
-    runs: &VerifiedRange,
-) -> Result<Vec<u8>> {
-    let segment_bytes = codec.get_encoding().segment_bytes();
-    let mut plaintext = Vec::with_capacity(range.count_segments() as usize * segment_bytes);
-    for run in runs {
-        plaintext.resize((run.segments.start - range.start) as usize * segment_bytes, 0);
-        match codec.decode_segments(key, run.segments.start, &run.get_sources(), &mut plaintext) {
-            Err(DecodeError::InvalidSources) => unreachable!("a verified run has k equal sources"),
-            result => result.map_err(|_| Error::WrongKey)?,
-        }
-    }
-    plaintext.resize(range.count_segments() as usize * segment_bytes, 0);
-    Ok(plaintext)
 }
 
 fn clip_range(offset: u64, length: u64, size: u64) -> Range<u64> {
@@ -127,9 +105,14 @@ impl File {
         let requested = clip_range(offset, length, MAX_FILE_BYTES);
         let segments = encoding.locate_bytes(requested.start, requested.end);
         let first_chunk = segments.split_into_chunks(get_max_range_segments(&encoding)).next();
+        let known_root = remote.get_highest_root();
+        let build_query = |chunk| {
+            self.shared.cache.build_query(known_root.as_ref().map(|root| &root.content), chunk)
+        };
+        let (query, cached) = first_chunk.map(build_query).unzip();
         let latest = match goal == ReadGoal::Bytes && first_chunk == Some(segments) {
-            true => Box::pin(remote.read_latest_bytes(first_chunk, self.get_deadline())).await,
-            false => remote.read_latest(first_chunk, self.get_deadline()).await,
+            true => Box::pin(remote.read_latest_bytes(query, self.get_deadline())).await,
+            false => remote.read_latest(query, self.get_deadline()).await,
         };
         let latest = latest.map_err(|error| (error.into(), None))?;
         let root = require_version(latest.root).map_err(|error| (error, None))?;
@@ -137,15 +120,19 @@ impl File {
             let mut bytes = clip_range(offset, length, root.size);
             let (mut first, source) = (Bytes::new(), self.build_source(&root, Lane::Interactive));
             let mut has_decrypted = false;
-            if let Some(collector) = latest.collector.filter(|_| !bytes.is_empty()) {
+            if let Some((mut collector, cached)) =
+                latest.collector.zip(cached).filter(|_| !bytes.is_empty())
+            {
                 let chunk = collector.get_range();
-                let runs = remote.complete_range(&source, collector).await?;
-                has_decrypted = !runs.is_empty();
-                first = self.decode_chunk(&source, chunk, &runs, &bytes)?;
+                let reader = self.get_range_reader()?;
+                let plaintext = reader.complete_plaintext(&source, &mut collector, cached).await?;
+                let mut leaves = collector.get_proof().into_iter().flat_map(|(leaves, _)| leaves);
+                has_decrypted = !collector.is_cached() && leaves.any(|leaf| !leaf.is_hole());
+                first = self.slice_chunk(chunk, &plaintext, &bytes);
                 bytes.start += first.len() as u64;
             }
             if !has_decrypted {
-                // Holes decrypt nothing, so only the metadata shows a wrong key.
+                // Holes and cached segments decrypt nothing, so only the metadata shows a wrong key.
                 self.build_status(&root)?;
             }
             if bytes.is_empty() {
@@ -211,29 +198,38 @@ impl File {
         TreeSource::from_root(Some(root), lane, self.shared.timeout)
     }
 
-    /// Returns the part of `bytes` that lies in the segments `chunk`.
-    fn decode_chunk(
-        &self,
-        source: &TreeSource,
-        chunk: SegmentRange,
-        runs: &VerifiedRange,
-        bytes: &Range<u64>,
-    ) -> Result<Bytes> {
-        let plaintext = Bytes::from(decode_range(
-            self.shared.remote.get_codec(),
-            self.get_read_key()?,
-            chunk,
-            runs,
-        )?);
-        if let Some(root) = &source.root
-            && source.lane == Lane::Interactive
-            && self.get_capability().get_write_key().is_some()
-        {
-            self.shared.segment_cache.record_read(root, chunk, plaintext.clone());
-        }
+    fn get_range_reader(&self) -> Result<RangeReader<'_>> {
+        Ok(RangeReader {
+            remote: &self.shared.remote,
+            cache: &self.shared.cache,
+            key: self.get_read_key()?,
+        })
+    }
+
+    /// Returns the part of `bytes` that lies in `plaintext`, which is that of the segments `chunk`.
+    fn slice_chunk(&self, chunk: SegmentRange, plaintext: &Bytes, bytes: &Range<u64>) -> Bytes {
         let chunk_start = chunk.start * self.get_encoding().segment_bytes() as u64;
         let end = plaintext.len().min((bytes.end - chunk_start) as usize);
-        Ok(plaintext.slice(bytes.start.saturating_sub(chunk_start) as usize..end))
+        plaintext.slice(bytes.start.saturating_sub(chunk_start) as usize..end)
+    }
+
+    /// Returns the part of `bytes` that lies in the segments `chunk`.
+    async fn fetch_chunk(
+        self,
+        source: TreeSource,
+        chunk: SegmentRange,
+        bytes: Range<u64>,
+    ) -> Result<Bytes> {
+        let timer = self.shared.observer.start_timer();
+        let plaintext = self.get_range_reader()?.fetch_plaintext(&source, chunk).await;
+        let plaintext = timer.record_result(Operation::ReadChunk, plaintext);
+        if plaintext.is_err()
+            && self.shared.remote.get_highest_root().is_some_and(|root| root.deleted)
+        {
+            // A deletion frees pinned versions too, so trying again would never help.
+            Box::pin(self.fetch_latest_root()).await?;
+        }
+        Ok(self.slice_chunk(chunk, &plaintext?, &bytes))
     }
 
     fn stream_chunks(
@@ -245,24 +241,15 @@ impl File {
             return stream::empty().boxed();
         }
         let (file, encoding) = (self.clone(), self.get_encoding());
-        let chunks = encoding
-            .locate_bytes(bytes.start, bytes.end)
-            .split_into_chunks(get_max_range_segments(&encoding));
+        let (segments, max_segments) =
+            (encoding.locate_bytes(bytes.start, bytes.end), get_max_range_segments(&encoding));
+        if segments.count_segments() <= max_segments {
+            return stream::once(file.fetch_chunk(source, segments, bytes)).boxed();
+        }
+        let chunks = segments.split_into_chunks(max_segments);
         let fetch_chunk = move |chunk| {
-            let (file, source, bytes) = (file.clone(), source.clone(), bytes.clone());
             // A task for each chunk spreads the hashing and decryption over the runtime's threads.
-            let task = tokio::spawn(async move {
-                let timer = file.shared.observer.start_timer();
-                let runs = file.shared.remote.fetch_range(&source, chunk).await;
-                let runs = timer.record_result(Operation::ReadChunk, runs.map_err(Error::from));
-                if runs.is_err()
-                    && file.shared.remote.get_highest_root().is_some_and(|root| root.deleted)
-                {
-                    // A deletion frees pinned versions too, so trying again would never help.
-                    Box::pin(file.fetch_latest_root()).await?;
-                }
-                file.decode_chunk(&source, chunk, &runs?, &bytes)
-            });
+            let task = tokio::spawn(file.clone().fetch_chunk(source.clone(), chunk, bytes.clone()));
             async { task.await.expect("the read task does not panic") }
         };
         stream::iter(chunks).map(fetch_chunk).buffered(READ_WINDOW).boxed()

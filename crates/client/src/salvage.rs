@@ -23,7 +23,7 @@ use truckee_protocol::{
 use truckee_quorum::{Failure, RangeCollector, Unavailable, VerifiedRange};
 use truckee_transport::{Lane, Pool};
 
-use crate::read::decode_range;
+use crate::range_reader::decode_range;
 use crate::{Client, Error, Result};
 
 /// The most chunks of about 1 MiB that are being fetched at once.
@@ -468,7 +468,8 @@ impl Survivors {
         views.dedup();
         let mut result = Err(Failure::Silent);
         for view in views {
-            let request = FileRequest::ReadRange { view, root: None, range };
+            let request =
+                FileRequest::ReadRange { view, root: None, range, omissions: Default::default() };
             result = match self.call_server(holder.server, request).await {
                 Ok(Reply::Range(data)) => return Ok(data),
                 Ok(_) => Err(Failure::InvalidReply),

@@ -62,6 +62,7 @@ impl RangeData {
     /// Returns whether `leaves` are the segment hashes of `range` in the tree with `tree_root`.
     pub fn proves_leaves(&self, range: SegmentRange, tree_root: &Hash) -> bool {
         self.leaves.len() as u64 == range.count_segments()
+            && (range.is_empty() || self.siblings.len() == range.count_siblings())
             && fold_tree(&compute_changes(range.start, &self.leaves), &self.siblings)
                 == Some(*tree_root)
     }

@@ -61,6 +61,11 @@ impl SegmentRange {
         nodes
     }
 
+    /// Returns the number of hashes that prove this range, which is not empty.
+    pub fn count_siblings(&self) -> usize {
+        (self.start.count_ones() + (SEGMENT_LIMIT - self.end).count_ones()) as usize
+    }
+
     /// Splits the range into pieces of at most `max_count` segments.
     pub fn split_into_chunks(self, max_count: u64) -> impl Iterator<Item = Self> {
         (self.start..self.end)

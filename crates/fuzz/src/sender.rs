@@ -309,7 +309,7 @@ impl<'a> Sender<'a> {
                 range: Some(range),
                 ..HeadRequest::default()
             }),
-            1 => FileRequest::ReadRange { view, root, range },
+            1 => FileRequest::ReadRange { view, root, range, omissions: Default::default() },
             2 => FileRequest::GetNodes { view, root, nodes },
             3 => FileRequest::GetRoots { newest: version, count: 3 },
             4 if let Some(root) = root => FileRequest::Pin { pin_id: 1, root },

@@ -68,6 +68,7 @@ impl Challenge {
             view: View::Version(self.root.version),
             root: Some(self.root.clone()),
             range: SegmentRange::new(self.segment, self.segment + 1),
+            omissions: Default::default(),
         };
         let request = Request::File(self.root.file_id, request);
         let response = remote.get_pool().send(server, Lane::Interactive, request, None);

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{RangeData, SegmentRange, SignedRoot, Version};
 
-use crate::{AcceptorReport, Epoch, RecoveryBallot, ServerVote, VoteCertificate, VotePhase};
+use crate::{
+    AcceptorReport, Epoch, Omissions, RecoveryBallot, ServerVote, VoteCertificate, VotePhase,
+};
 
 /// Asks a voting share for its latest root and its pending proposal.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -16,8 +18,8 @@ pub struct HeadRequest {
     pub known_version: Version,
     /// The segments to return from the applied version.
     pub range: Option<SegmentRange>,
-    /// Whether to leave out the range's sibling hashes, because another share supplies them.
-    pub omits_proof: bool,
+    /// The parts of the range to leave out.
+    pub omissions: Omissions,
     /// Delays the reply until the share has a root of this version or above, or until
     /// [`crate::machine::Timer::RootWait`] expires. The share recovers that version if its writer
     /// stays silent.

@@ -18,6 +18,7 @@ mod lease;
 pub mod machine;
 mod messages;
 mod notice;
+mod omissions;
 mod placement;
 mod position;
 mod quorums;
@@ -49,6 +50,7 @@ pub use layout::RackLayout;
 pub use lease::*;
 pub use messages::*;
 pub use notice::{ConnectionId, Notice};
+pub use omissions::{CachedProof, Omissions};
 pub use placement::{
     Epoch, Incarnation, Member, Placement, PlacementCertificate, PlacementError, SignedPlacement,
 };

@@ -12,7 +12,7 @@ use truckee_format::{
 
 use crate::{
     AcceptorReport, DurablePosition, Epoch, HeadReply, HeadRequest, HealthReport, Incarnation,
-    LeaseClaim, LeaseRequest, Placement, PlacementRegister, RecoveryRequest, Refusal,
+    LeaseClaim, LeaseRequest, Omissions, Placement, PlacementRegister, RecoveryRequest, Refusal,
     RelayedAnnouncement, ServerId, SignedAnnouncement, SignedManagerBallot, SignedPlacement,
     SignedPlacementProposal, SignedPosition, SignedTombstone, SyncState, SyncStatus, VoteSubject,
 };
@@ -132,6 +132,8 @@ pub enum FileRequest {
         root: Option<Arc<SignedRoot>>,
         /// The segments.
         range: SegmentRange,
+        /// The parts to leave out of a committed version.
+        omissions: Omissions,
     },
     /// Asks for [`Reply::Nodes`].
     GetNodes {

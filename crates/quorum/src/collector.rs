@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use truckee_format::{Encoding, Hash, RangeData, SegmentRange, ShareIndex, compute_source_hashes};
-use truckee_protocol::ShareSet;
+use truckee_protocol::{Omissions, ShareSet};
+
+use crate::RangeQuery;
 
 /// Consecutive segments and the verified records of k shares.
 #[derive(Clone, Debug)]
@@ -34,27 +36,43 @@ struct Source {
 /// An answer from another version helps for each segment that the two versions have in common.
 pub struct RangeCollector {
     encoding: Encoding,
-    range: SegmentRange,
+    query: RangeQuery,
     tree_root: Hash,
     /// Other trees that are known to have the same segments in the range.
     equivalent_trees: Vec<Hash>,
     /// The range's segment hashes, once some answer has proved them.
     leaves: Option<Vec<Hash>>,
+    /// The siblings that proved them.
+    siblings: Vec<Hash>,
     unchecked: Vec<(ShareIndex, RangeData)>,
     sources: Vec<Source>,
+    is_cached: bool,
     missing_count: usize,
     complete_shares: ShareSet,
     corrupt_shares: ShareSet,
 }
 
 impl RangeCollector {
-    /// Starts collecting `range` of the tree with `tree_root`.
-    pub fn new(encoding: Encoding, range: SegmentRange, tree_root: Hash) -> Self {
+    /// Starts collecting the range of `query` in the tree with `tree_root`.
+    pub fn new(encoding: Encoding, query: impl Into<RangeQuery>, tree_root: Hash) -> Self {
+        Self::with_equivalent_trees(encoding, query.into(), tree_root, Vec::new())
+    }
+
+    pub(crate) fn with_equivalent_trees(
+        encoding: Encoding,
+        query: RangeQuery,
+        tree_root: Hash,
+        equivalent_trees: Vec<Hash>,
+    ) -> Self {
+        let is_cached =
+            equivalent_trees.iter().chain([&tree_root]).any(|tree| query.is_cached_in(tree));
         Self {
             encoding,
-            range,
+            query,
+            is_cached,
+            siblings: Vec::new(),
             tree_root,
-            equivalent_trees: Vec::new(),
+            equivalent_trees,
             leaves: None,
             unchecked: Vec::new(),
             sources: Vec::new(),
@@ -64,18 +82,33 @@ impl RangeCollector {
         }
     }
 
-    pub(crate) fn set_equivalent_trees(&mut self, tree_roots: Vec<Hash>) {
-        self.equivalent_trees = tree_roots;
+    /// Returns whether the tree has the query's cached segments, so that no record is needed.
+    pub fn is_cached(&self) -> bool {
+        self.is_cached
+    }
+
+    /// Returns the range's segment hashes and their siblings, once some answer has proved them.
+    pub fn get_proof(&self) -> Option<(&[Hash], &[Hash])> {
+        Some((self.leaves.as_ref()?, &self.siblings))
+    }
+
+    /// Returns what further answers may leave out.
+    pub(crate) fn build_omissions(&self) -> Omissions {
+        match self.leaves {
+            Some(_) => Omissions { omits_proof: true, ..Omissions::default() },
+            None => self.query.build_omissions(),
+        }
     }
 
     /// Returns the range.
     pub fn get_range(&self) -> SegmentRange {
-        self.range
+        self.query.range
     }
 
     /// Returns how many more sound answers the range needs.
     pub fn count_missing_shares(&self) -> usize {
         match self.leaves {
+            _ if self.is_cached => 0,
             Some(_) => self.missing_count,
             None => self.missing_count.saturating_sub(self.unchecked.len()).max(1),
         }
@@ -98,14 +131,26 @@ impl RangeCollector {
 
     /// Verifies several answers. For a short range that is faster than one at a time.
     pub fn add_answers(&mut self, answers: impl IntoIterator<Item = (ShareIndex, RangeData)>) {
-        for (index, data) in answers {
-            let mut trees = [&self.tree_root].into_iter().chain(&self.equivalent_trees);
-            if self.leaves.is_none() && trees.any(|tree| data.proves_leaves(self.range, tree)) {
-                self.leaves = Some(data.leaves.clone());
+        for (index, mut data) in answers {
+            let cached_leaves =
+                self.query.cached_leaves.as_ref().filter(|_| data.leaves.is_empty());
+            if let Some(leaves) = cached_leaves {
+                data.leaves.clone_from(leaves);
             }
-            self.unchecked.push((index, data));
+            if self.leaves.is_none() {
+                self.query.restore_proof(&mut data);
+                let mut trees = [&self.tree_root].into_iter().chain(&self.equivalent_trees);
+                if trees.any(|tree| data.proves_leaves(self.query.range, tree)) {
+                    self.leaves = Some(data.leaves.clone());
+                    self.siblings = std::mem::take(&mut data.siblings);
+                    self.is_cached |= self.leaves == self.query.cached_leaves;
+                }
+            }
+            if cached_leaves.is_none() {
+                self.unchecked.push((index, data));
+            }
         }
-        let Some(leaves) = self.leaves.take() else { return };
+        let Some(leaves) = self.leaves.take_if(|_| !self.is_cached) else { return };
         let unchecked = std::mem::take(&mut self.unchecked);
         if self.are_answers_complete(&leaves, &unchecked) {
             for (index, data) in unchecked {
@@ -137,12 +182,12 @@ impl RangeCollector {
         }
         let sources: Vec<_> =
             answers.iter().map(|(index, data)| (*index, &data.records[..])).collect();
-        let computed = compute_source_hashes(&self.encoding, self.range.start, &sources);
+        let computed = compute_source_hashes(&self.encoding, self.query.range.start, &sources);
         computed.chunks(leaves.len()).all(|hashes| hashes == leaves)
     }
 
     fn check_records(&mut self, leaves: &[Hash], index: ShareIndex, data: RangeData) {
-        let Some(computed) = data.compute_leaves(&self.encoding, index, self.range) else {
+        let Some(computed) = data.compute_leaves(&self.encoding, index, self.query.range) else {
             self.corrupt_shares.insert(index);
             return;
         };
@@ -171,7 +216,7 @@ impl RangeCollector {
         })
     }
 
-    /// Returns the verified records, or `None` while shares are missing.
+    /// Returns the verified records, or `None` while shares are missing or if the range is cached.
     pub fn build_result(&self) -> Option<VerifiedRange> {
         let leaves = self.leaves.as_ref().filter(|_| self.missing_count == 0)?;
         let record_bytes = self.encoding.record_bytes();
@@ -197,7 +242,7 @@ impl RangeCollector {
                         .slice(position * record_bytes..(position + length) * record_bytes),
                 )
             };
-            let start = self.range.start + offset as u64;
+            let start = self.query.range.start + offset as u64;
             let segments = SegmentRange::new(start, start + length as u64);
             runs.push(VerifiedRun {
                 segments,

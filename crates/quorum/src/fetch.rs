@@ -1,6 +1,6 @@
 //! Hedged reads of a named tree. They verify themselves, so they need no quorum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -69,28 +69,83 @@ pub fn apply_changes(parent_root: &Hash, changes: &[Change], proof: &TreeProof) 
     proof.apply_changes(parent_root, changes)
 }
 
-/// What one reply did for a hedged fetch.
-pub(crate) struct Progress {
-    pub(crate) is_valid: bool,
-    pub(crate) missing_count: usize,
+/// The requests and the replies of one hedged fetch.
+trait HedgedFetch {
+    fn count_missing_replies(&self) -> usize;
+    /// `is_first` marks one of the shares that are asked together.
+    fn build_request(&mut self, index: ShareIndex, is_first: bool) -> FileRequest;
+    /// Returns whether `reply` is valid, or `None` if that depends on another share's proof.
+    fn add_reply(&mut self, index: ShareIndex, reply: Reply) -> Option<bool>;
+}
+
+/// A fetch that ends at the first reply that `validate` accepts.
+struct SingleFetch<'a, F, T> {
+    request: &'a FileRequest,
+    validate: F,
+    result: Option<T>,
+}
+
+impl<T, F: FnMut(Reply) -> Option<T>> HedgedFetch for SingleFetch<'_, F, T> {
+    fn count_missing_replies(&self) -> usize {
+        self.result.is_none().into()
+    }
+
+    fn build_request(&mut self, _: ShareIndex, _: bool) -> FileRequest {
+        self.request.clone()
+    }
+
+    fn add_reply(&mut self, _: ShareIndex, reply: Reply) -> Option<bool> {
+        self.result = (self.validate)(reply);
+        Some(self.result.is_some())
+    }
+}
+
+/// A fetch of the records that `collector` lacks.
+struct RangeFetch<'a> {
+    source: &'a TreeSource,
+    collector: &'a mut RangeCollector,
+    /// The shares that were asked without the proof, and those that were asked for it.
+    non_provers: ShareSet,
+    provers: ShareSet,
+}
+
+impl HedgedFetch for RangeFetch<'_> {
+    fn count_missing_replies(&self) -> usize {
+        self.collector.count_missing_shares()
+    }
+
+    fn build_request(&mut self, index: ShareIndex, is_first: bool) -> FileRequest {
+        let (view, mut omissions) = (self.source.view, self.collector.build_omissions());
+        omissions.omits_proof |= !is_first && !self.non_provers.contains(index);
+        // Each holder of a proposal is judged by its own reply, which omits nothing.
+        if !omissions.omits_proof || matches!(view, View::Accepted(_)) {
+            self.provers.insert(index);
+        } else {
+            self.non_provers.insert(index);
+        }
+        let (root, range) = (self.source.root.clone(), self.collector.get_range());
+        FileRequest::ReadRange { view, root, range, omissions }
+    }
+
+    fn add_reply(&mut self, index: ShareIndex, reply: Reply) -> Option<bool> {
+        let Reply::Range(data) = reply else { return Some(false) };
+        self.collector.add_answer(index, data);
+        let awaits_proof = self.collector.get_proof().is_none() && !self.provers.contains(index);
+        let is_valid =
+            self.collector.is_cached() || self.collector.get_complete_shares().contains(index);
+        (!awaits_proof).then_some(is_valid)
+    }
 }
 
 impl RemoteFile {
-    /// Sends `request` to the best `missing_count` shares, and to more whenever one fails or is
-    /// late, until `handle_reply` misses no more.
+    /// Asks the best shares for what `fetch` misses, and more whenever one fails or is late.
     async fn fetch_hedged(
         &self,
         source: &TreeSource,
-        request: &FileRequest,
-        mut missing_count: usize,
-        mut handle_reply: impl FnMut(ShareIndex, Reply) -> Progress,
+        lane: Lane,
+        fetch: &mut impl HedgedFetch,
     ) -> Result<(), FetchError> {
         let deadline = Instant::now() + source.timeout;
-        let lane = if matches!(request, FileRequest::ReadRange { .. }) {
-            source.lane
-        } else {
-            Lane::Interactive
-        };
         'placement: loop {
             let mut round = Round::new(self, lane, deadline);
             let placement = round.get_placement();
@@ -98,21 +153,24 @@ impl RemoteFile {
                 .rank_shares(&placement, placement.get_all_shares().difference(source.excluded));
             let hedge_delay = ranking.get_hedge_delay()
                 + if lane == Lane::Bulk { BULK_HEDGE_DELAY } else { Duration::ZERO };
-            let mut unasked = ranking.shares.into_iter();
+            let mut unasked = VecDeque::from(ranking.shares);
             let [mut late, mut usable, mut denying_shares, mut invalid_shares] =
                 [ShareSet::default(); 4];
             let mut hedge_time = Instant::now() + hedge_delay;
-            while missing_count > 0 {
+            while let missing_count @ 1.. = fetch.count_missing_replies() {
                 let awaited_count = round.get_awaited_shares().difference(late).count_shares();
-                for index in unasked.by_ref().take(missing_count.saturating_sub(awaited_count)) {
-                    round.send_request(index, request.clone());
+                let batch_length = missing_count.saturating_sub(awaited_count).min(unasked.len());
+                for (position, index) in unasked.drain(..batch_length).enumerate() {
+                    round.send_request(index, fetch.build_request(index, position == 0));
                     hedge_time = Instant::now() + hedge_delay;
                 }
-                match round.receive_event((unasked.len() > 0).then_some(hedge_time)).await {
+                match round.receive_event((!unasked.is_empty()).then_some(hedge_time)).await {
                     Event::Reply(index, reply) => {
-                        let progress = handle_reply(index, reply);
-                        missing_count = progress.missing_count;
-                        if progress.is_valid {
+                        let verdict = fetch.add_reply(index, reply);
+                        if verdict.is_none() {
+                            // If all provers fail, this share is asked for the proof.
+                            unasked.push_back(index);
+                        } else if verdict == Some(true) {
                             usable.insert(index);
                         } else {
                             denying_shares.insert(index);
@@ -138,7 +196,7 @@ impl RemoteFile {
                 // Waiting for silent shares is pointless once the others have dropped this version.
                 let is_superseded = !matches!(source.view, View::Version(version) if version >= self.get_highest_version());
                 if is_superseded
-                    && unasked.len() == 0
+                    && unasked.is_empty()
                     && denying_shares.count_shares() > placement.encoding.tolerated_liars()
                 {
                     round.set_deadline(deadline.min(hedge_time + 4 * hedge_delay));
@@ -156,15 +214,13 @@ impl RemoteFile {
         &self,
         source: &TreeSource,
         request: &FileRequest,
-        mut validate: impl FnMut(Reply) -> Option<T>,
+        validate: impl FnMut(Reply) -> Option<T>,
     ) -> Result<T, FetchError> {
-        let mut result = None;
-        let handle_reply = |_, reply| {
-            result = validate(reply);
-            Progress { is_valid: result.is_some(), missing_count: usize::from(result.is_none()) }
-        };
-        self.fetch_hedged(source, request, 1, handle_reply).await?;
-        Ok(result.expect("the fetch ends on a valid reply"))
+        let is_range = matches!(request, FileRequest::ReadRange { .. });
+        let lane = if is_range { source.lane } else { Lane::Interactive };
+        let mut fetch = SingleFetch { request, validate, result: None };
+        self.fetch_hedged(source, lane, &mut fetch).await?;
+        Ok(fetch.result.expect("the fetch ends on a valid reply"))
     }
 
     /// Returns k verified records of each segment in `range`, which must fit one request.
@@ -173,44 +229,34 @@ impl RemoteFile {
         source: &TreeSource,
         range: SegmentRange,
     ) -> Result<VerifiedRange, FetchError> {
-        self.complete_range(
-            source,
-            RangeCollector::new(self.get_encoding(), range, source.tree_root),
-        )
-        .await
+        let mut collector = RangeCollector::new(self.get_encoding(), range, source.tree_root);
+        self.complete_range(source, &mut collector).await?;
+        Ok(collector.build_result().expect("no share is missing"))
     }
 
     /// Fetches what `collector` still lacks. Shares with corrupt records are asked to repair them.
     pub async fn complete_range(
         &self,
         source: &TreeSource,
-        mut collector: RangeCollector,
-    ) -> Result<VerifiedRange, FetchError> {
-        let range = collector.get_range();
+        collector: &mut RangeCollector,
+    ) -> Result<(), FetchError> {
         let mut result = Ok(());
         if collector.count_missing_shares() > 0 {
-            let request =
-                FileRequest::ReadRange { view: source.view, root: source.root.clone(), range };
             let excluded = source.excluded.union(collector.get_complete_shares());
-            let source = TreeSource { excluded, ..source.clone() };
-            let missing_count = collector.count_missing_shares();
-            let handle_reply = |index, reply| {
-                if let Reply::Range(data) = reply {
-                    collector.add_answer(index, data);
-                }
-                let is_valid = collector.get_complete_shares().contains(index);
-                Progress { is_valid, missing_count: collector.count_missing_shares() }
-            };
-            result = self.fetch_hedged(&source, &request, missing_count, handle_reply).await;
+            let source = &TreeSource { excluded, ..source.clone() };
+            let (non_provers, provers) = Default::default();
+            let mut fetch = RangeFetch { source, collector, non_provers, provers };
+            result = Box::pin(self.fetch_hedged(source, source.lane, &mut fetch)).await;
         }
         let corrupt_shares = collector.get_corrupt_shares();
         if !corrupt_shares.is_empty() {
             corrupt_shares
                 .iter()
                 .for_each(|index| self.penalize_share(index, INVALID_REPLY_PENALTY));
-            self.notify_shares(&self.get_placement(), corrupt_shares, &FileRequest::Scrub(range));
+            let request = FileRequest::Scrub(collector.get_range());
+            self.notify_shares(&self.get_placement(), corrupt_shares, &request);
         }
-        result.map(|()| collector.build_result().expect("no share is missing"))
+        result
     }
 
     /// Returns the verified proof of `changes` in the tree of `source`.

@@ -62,7 +62,12 @@ impl RemoteFile {
                         && data.compute_leaves(&encoding, index, range)? == data.leaves;
                     is_valid.then_some(())
                 };
-                let request = FileRequest::ReadRange { view: source.view, root: None, range };
+                let request = FileRequest::ReadRange {
+                    view: source.view,
+                    root: None,
+                    range,
+                    omissions: Default::default(),
+                };
                 self.fetch_from_any(&source, &request, validate).await?;
             }
         }

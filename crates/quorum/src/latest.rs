@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
-use truckee_format::{SegmentRange, SignedRoot};
+use truckee_format::SignedRoot;
 use truckee_protocol::machine::reader::ReadGoal;
 use truckee_protocol::{FileRequest, ShareSet, get_root_version};
 
@@ -12,7 +12,7 @@ use crate::own_writes::ACTIVE_WRITER_DURATION;
 use crate::quorum_read::QuorumRead;
 use crate::read_answers::ReadAnswers;
 use crate::shared_round::{Follower, RoundRole};
-use crate::{RangeCollector, RemoteFile, Unavailable};
+use crate::{RangeCollector, RangeQuery, RemoteFile, Unavailable};
 
 /// How long a follower waits before it runs its own round. The leader's caller may stop polling the
 /// leader without dropping it.
@@ -28,10 +28,10 @@ pub struct LatestRead {
 
 impl RemoteFile {
     /// Returns a root at least as new as every one acknowledged or returned before the call, and in
-    /// the same round trip asks k shares for `range`.
+    /// the same round trip asks k shares for `query`.
     pub async fn read_latest(
         &self,
-        range: Option<SegmentRange>,
+        query: Option<RangeQuery>,
         deadline: Instant,
     ) -> Result<LatestRead, Unavailable> {
         let _permit = self.admit_read(deadline).await?;
@@ -39,35 +39,35 @@ impl RemoteFile {
         let leader = match self.0.rounds.join_round() {
             RoundRole::Leader(round) => Some(round.admit_followers().await),
             RoundRole::Follower(follower) => {
-                if let Some(answers) = self.follow_round(follower, range, deadline).await {
-                    return self.conclude_read(answers, range, deadline).await;
+                if let Some(answers) = self.follow_round(follower, query.as_ref(), deadline).await {
+                    return self.conclude_read(answers, query, deadline).await;
                 }
                 // A suspended leader would otherwise delay every later read.
                 self.0.rounds.close_round();
                 None
             }
         };
-        let latest = self.run_freshness_round(range, ReadGoal::Version, deadline).await?;
+        let latest = self.run_freshness_round(query, ReadGoal::Version, deadline).await?;
         if let Some(leader) = leader {
             leader.publish_root(latest.root.clone());
         }
         Ok(latest)
     }
 
-    /// Like [`Self::read_latest`], but the root is only as new as `range` and the file's size need.
+    /// Like [`Self::read_latest`], but the root is only as new as `query` and the file's size need.
     /// So it does not wait for another client's edit elsewhere in the file.
     pub async fn read_latest_bytes(
         &self,
-        range: Option<SegmentRange>,
+        query: Option<RangeQuery>,
         deadline: Instant,
     ) -> Result<LatestRead, Unavailable> {
         // Such a round is fresh for no other range, so rounds are shared unless another client writes.
         let proposal_time = self.0.state.lock().last_foreign_proposal_time;
         if proposal_time.is_none_or(|time| time.elapsed() > ACTIVE_WRITER_DURATION) {
-            return self.read_latest(range, deadline).await;
+            return self.read_latest(query, deadline).await;
         }
         let _permit = self.admit_read(deadline).await?;
-        Box::pin(self.run_freshness_round(range, ReadGoal::Bytes, deadline)).await
+        Box::pin(self.run_freshness_round(query, ReadGoal::Bytes, deadline)).await
     }
 
     /// Learns the placement and the roots of a read quorum. It writes nothing back and waits for no
@@ -83,30 +83,31 @@ impl RemoteFile {
 
     async fn run_freshness_round(
         &self,
-        range: Option<SegmentRange>,
+        query: Option<RangeQuery>,
         goal: ReadGoal,
         deadline: Instant,
     ) -> Result<LatestRead, Unavailable> {
         loop {
-            if let Some(answers) =
-                QuorumRead::new(self, range, goal, deadline).collect_answers(deadline).await?
+            if let Some(answers) = QuorumRead::new(self, query.as_ref(), goal, deadline)
+                .collect_answers(deadline)
+                .await?
             {
-                return self.conclude_read(answers, range, deadline).await;
+                return self.conclude_read(answers, query, deadline).await;
             }
         }
     }
 
-    /// Asks k shares for `range`, and takes the freshness of its root from the leader's round.
+    /// Asks k shares for `query`, and takes the freshness of its root from the leader's round.
     /// Returns `None` if the caller must run a round of its own.
     async fn follow_round(
         &self,
         follower: Follower,
-        range: Option<SegmentRange>,
+        query: Option<&RangeQuery>,
         deadline: Instant,
     ) -> Option<ReadAnswers> {
         let now = Instant::now();
         let deadline = now + MAX_FOLLOW_DURATION.min((deadline - now) / 2);
-        let mut answers = QuorumRead::new(self, range, ReadGoal::Blocks, deadline)
+        let mut answers = QuorumRead::new(self, query, ReadGoal::Blocks, deadline)
             .collect_answers(deadline)
             .await
             .ok()??;
@@ -121,7 +122,7 @@ impl RemoteFile {
     async fn conclude_read(
         &self,
         answers: ReadAnswers,
-        range: Option<SegmentRange>,
+        query: Option<RangeQuery>,
         deadline: Instant,
     ) -> Result<LatestRead, Unavailable> {
         self.check_fork()?;
@@ -139,7 +140,7 @@ impl RemoteFile {
         };
         self.notify_shares(&self.get_placement(), lagging, &request);
         let collector =
-            range.map(|range| answers.verify_range(self.get_encoding(), range, root.tree_root));
+            query.map(|query| answers.verify_range(self.get_encoding(), query, root.tree_root));
         Ok(LatestRead { root: Some(root), collector })
     }
 }

@@ -9,12 +9,14 @@ use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::reader::{
     HeadAnswer, ReadGoal, ReadPlan, Reader, ReaderAction, ReaderEvent,
 };
-use truckee_protocol::{FileRequest, HeadReply, HeadRequest, Reply, ShareSet, get_root_version};
+use truckee_protocol::{
+    FileRequest, HeadReply, HeadRequest, Omissions, Reply, ShareSet, get_root_version,
+};
 use truckee_transport::Lane;
 
 use crate::ranking::LATE_REPLY_PENALTY;
 use crate::read_answers::ReadAnswers;
-use crate::{Event, Failure, RemoteFile, Round, Unavailable};
+use crate::{Event, Failure, RangeQuery, RemoteFile, Round, Unavailable};
 
 /// One freshness round in one epoch.
 pub(crate) struct QuorumRead<'a> {
@@ -23,6 +25,7 @@ pub(crate) struct QuorumRead<'a> {
     machine: Reader,
     answers: ReadAnswers,
     range: Option<SegmentRange>,
+    omissions: Omissions,
     /// Shares omit a root that is not above this version.
     known_version: Version,
     compares_roots: bool,
@@ -35,7 +38,7 @@ pub(crate) struct QuorumRead<'a> {
 impl<'a> QuorumRead<'a> {
     pub(crate) fn new(
         file: &'a RemoteFile,
-        range: Option<SegmentRange>,
+        query: Option<&RangeQuery>,
         goal: ReadGoal,
         deadline: Instant,
     ) -> Self {
@@ -53,6 +56,7 @@ impl<'a> QuorumRead<'a> {
         let compares_roots = goal != ReadGoal::Blocks && file.is_root_comparison_due();
         let known_version =
             Version(get_root_version(known_root.as_ref()).0.saturating_sub(compares_roots.into()));
+        let range = query.map(|query| query.range);
         let answers = ReadAnswers::new(placement.epoch, known_root.clone());
         let machine = Reader::new(ReadPlan {
             placement,
@@ -69,6 +73,7 @@ impl<'a> QuorumRead<'a> {
             machine,
             answers,
             range,
+            omissions: query.map(RangeQuery::build_omissions).unwrap_or_default(),
             known_version,
             compares_roots,
             own_proposal,
@@ -133,7 +138,7 @@ impl<'a> QuorumRead<'a> {
     /// Returns the answers if one of `actions` ends the round.
     fn run_actions(&mut self, actions: &mut Vec<ReaderAction>) -> Option<ReadAnswers> {
         // Of the shares that are asked for blocks together, the first supplies the proof.
-        let mut omits_proof = false;
+        let mut omissions = self.omissions;
         for action in actions.drain(..) {
             match action {
                 ReaderAction::Ask { index, needs_data, awaited_version, delay } => {
@@ -141,10 +146,10 @@ impl<'a> QuorumRead<'a> {
                         epoch: self.answers.epoch,
                         known_version: self.known_version,
                         range: self.range.filter(|_| needs_data),
-                        omits_proof,
+                        omissions: if needs_data { omissions } else { Omissions::default() },
                         awaited_version,
                     };
-                    omits_proof |= needs_data;
+                    omissions.omits_proof |= needs_data;
                     self.send_request(index, request, delay);
                 }
                 ReaderAction::AuditHolders(proposal, holders) => {

@@ -8,7 +8,7 @@ use truckee_format::{
 use truckee_protocol::machine::reader::changes_range;
 use truckee_protocol::{AcceptorReport, Epoch, ShareSet};
 
-use crate::RangeCollector;
+use crate::{RangeCollector, RangeQuery};
 
 /// One round of honest shares shows at most this many roots, and as many proposals.
 const MAX_RECORD_COUNT: usize = 8;
@@ -77,15 +77,16 @@ impl ReadAnswers {
         ancestors.map(|root| root.tree_root).collect()
     }
 
-    /// Verifies the newest blocks against the head's `tree_root`, until `range` lacks none.
+    /// Verifies the newest blocks against the head's `tree_root`, until `query` lacks none.
     pub(crate) fn verify_range(
         self,
         encoding: Encoding,
-        range: SegmentRange,
+        query: RangeQuery,
         tree_root: Hash,
     ) -> RangeCollector {
-        let mut collector = RangeCollector::new(encoding, range, tree_root);
-        collector.set_equivalent_trees(self.list_equivalent_trees(range));
+        let trees = self.list_equivalent_trees(query.range);
+        let mut collector =
+            RangeCollector::with_equivalent_trees(encoding, query, tree_root, trees);
         let mut ranges = self.ranges.into_iter().rev();
         collector.add_answers(ranges.by_ref().take(collector.count_missing_shares()));
         for (index, data) in ranges {

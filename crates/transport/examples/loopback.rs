@@ -141,7 +141,10 @@ async fn main() {
         let data =
             RangeData { records: handler.get_records(segment_count), ..RangeData::default() };
         (
-            Request::File(file_id, FileRequest::ReadRange { view, root: None, range }),
+            Request::File(
+                file_id,
+                FileRequest::ReadRange { view, root: None, range, omissions: Default::default() },
+            ),
             Reply::Range(data),
         )
     };

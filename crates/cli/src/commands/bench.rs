@@ -48,6 +48,10 @@ pub struct Arguments {
     /// The number of threads [default: one for each core]
     #[arg(long, global = true, value_name = "COUNT", help_heading = None)]
     threads: Option<NonZeroUsize>,
+    /// The memory of each client's cache of verified segments. 0 turns it off
+    #[arg(long, global = true, value_name = "SIZE", value_parser = parse_size, help_heading = None)]
+    #[arg(default_value_t = truckee_client::DEFAULT_CACHE_BYTES as u64)]
+    cache_size: u64,
 }
 
 #[derive(Subcommand)]
@@ -240,7 +244,11 @@ impl OutputOptions {
 }
 
 /// Starts the threads. Their clients share one roster and nothing else.
-fn start_workers(options: &GlobalOptions, thread_count: Option<NonZeroUsize>) -> Result<Workers> {
+fn start_workers(
+    options: &GlobalOptions,
+    thread_count: Option<NonZeroUsize>,
+    cache_bytes: u64,
+) -> Result<Workers> {
     let config = ClientConfig::load(&ClientConfig::find_path(options.config.as_deref())?)?;
     let roster = open_roster(&config.roster_path, config.authority)?;
     let client_options = options.get_client_options();
@@ -248,7 +256,9 @@ fn start_workers(options: &GlobalOptions, thread_count: Option<NonZeroUsize>) ->
         let network = Arc::new(TlsNetwork::new(config.private_key.clone()));
         let credential = Some(config.credential.clone());
         let pool = Pool::new(network, credential, roster.clone(), PoolOptions::default());
-        Client::new(pool, Entropy::from_system(), client_options.clone())
+        let client = Client::new(pool, Entropy::from_system(), client_options.clone());
+        client.set_cache_capacity(cache_bytes as usize);
+        client
     };
     let thread_count = thread_count.map_or_else(available_parallelism, Ok)?;
     Workers::start_threads(thread_count, create_client).context("cannot start the threads")
@@ -301,7 +311,7 @@ async fn run_on_temporary_files(
 
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
-        let start_workers = || start_workers(options, self.threads);
+        let start_workers = || start_workers(options, self.threads, self.cache_size);
         run_future(Threading::Single, async {
             match self.step.map(|step| *step) {
                 None => {

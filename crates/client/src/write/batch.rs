@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-use truckee_format::{Hash, MAX_CHANGE_COUNT, SignedRoot, Version};
+use truckee_format::{MAX_CHANGE_COUNT, SignedRoot, Version};
 use truckee_protocol::machine::writer::{AdmissionError, Event, LeasePolicy, Write};
 use truckee_protocol::{ClientId, get_root_version};
 use truckee_quorum::Unavailable;
@@ -15,7 +15,6 @@ use super::host::WriteContext;
 use super::plan::Plan;
 use super::upload::Records;
 use super::{Lineage, find_root};
-use crate::segment_cache::SegmentRun;
 use crate::{ContentId, Edit, Error, PendingWrite, Result, WriteReceipt};
 
 pub(super) struct QueuedEdit {
@@ -78,8 +77,6 @@ struct Candidate {
     records: Records,
     /// The file's size after each edit.
     sizes: Vec<u64>,
-    parent_tree_root: Hash,
-    cached_runs: Vec<SegmentRun>,
 }
 
 pub(super) struct Batch<'a> {
@@ -204,7 +201,7 @@ impl<'a> Batch<'a> {
     }
 
     async fn propose_candidate(&mut self, candidate: Candidate) -> Result<()> {
-        let Candidate { write, records, sizes, parent_tree_root, cached_runs } = candidate;
+        let Candidate { write, records, sizes } = candidate;
         if let Err(error) = self.check_admission(&write) {
             return if self.suspect_head() { Ok(()) } else { Err(error) };
         }
@@ -218,12 +215,6 @@ impl<'a> Batch<'a> {
             commit.await.map_err(to_indeterminate)?;
             return Box::pin(self.handle_loss(root.version, &write)).await;
         }
-        self.context.segment_cache.record_write(
-            parent_tree_root,
-            &root,
-            &body.changes,
-            cached_runs,
-        );
         let callers = self.edits.drain(..).map(|queued| queued.sender).zip(sizes).collect();
         self.driver.acknowledge_batch(DecidedBatch { root, callers });
         Ok(())
@@ -308,8 +299,7 @@ impl<'a> Batch<'a> {
         )?;
         let first = &self.edits[0].edit;
         let encoding = encode_plan(&self.context, head, &plan, layout, first.staged.clone());
-        let EncodedPlan { changes, records, cached_runs } =
-            self.driver.run_alongside(encoding).await?;
+        let EncodedPlan { changes, records } = self.driver.run_alongside(encoding).await?;
         let mut body = self.context.build_empty_body(head);
         (body.size, body.changes, body.deleted) = (plan.get_size(), changes, first.deletes_file);
         if let Some(metadata) = &metadata {
@@ -319,7 +309,6 @@ impl<'a> Batch<'a> {
         let (needs_space, ignores_leases) =
             (records.needs_space() && !uses_reserve, first.is_lease_exempt());
         let write = Arc::new(Write { body, needs_space, ignores_leases });
-        let parent_tree_root = head.map_or(Hash::HOLE, |head| head.tree_root);
-        Ok(Some(Candidate { write, records, sizes, parent_tree_root, cached_runs }))
+        Ok(Some(Candidate { write, records, sizes }))
     }
 }

@@ -15,9 +15,9 @@ use truckee_protocol::{
 use truckee_quorum::RemoteFile;
 
 use super::Lineage;
+use crate::cache::ReadCache;
 use crate::client::SharedFile;
 use crate::lease::ClientIdentity;
-use crate::segment_cache::SegmentCache;
 
 /// A published root is accompanied by its changes' siblings below this tree level.
 const PUBLISHED_SIBLING_LEVELS: u8 = 4;
@@ -28,16 +28,16 @@ pub(super) struct WriteContext {
     pub(super) key: WriteKey,
     pub(super) timeout: Duration,
     pub(super) identity: Arc<ClientIdentity>,
-    pub(super) segment_cache: Arc<SegmentCache>,
+    pub(super) cache: Arc<ReadCache>,
     forces_classic_proposals: Arc<AtomicBool>,
 }
 
 impl WriteContext {
     pub(super) fn new(shared: &SharedFile, key: WriteKey) -> Arc<Self> {
         let (remote, identity) = (shared.remote.clone(), shared.identity.clone());
-        let (timeout, segment_cache) = (shared.timeout, shared.segment_cache.clone());
+        let (timeout, cache) = (shared.timeout, shared.cache.clone());
         let forces_classic_proposals = shared.forces_classic_proposals.clone();
-        Arc::new(Self { remote, key, timeout, identity, segment_cache, forces_classic_proposals })
+        Arc::new(Self { remote, key, timeout, identity, cache, forces_classic_proposals })
     }
 
     /// Returns a proposal that follows `head` and changes nothing.
@@ -70,22 +70,29 @@ pub(super) struct Host {
     pub(super) context: Arc<WriteContext>,
     /// The exclusive handle whose write is being decided. It must recognize an empty version as its own.
     pub(super) lineage: Option<Lineage>,
-    /// The tree root that was last proved, and the siblings to publish with it.
-    proved_siblings: Option<(Hash, Vec<Hash>)>,
+    /// The tree root that was last proved, with its changes and their siblings.
+    proved_tree: Option<(Hash, Vec<Change>, Vec<Hash>)>,
 }
 
 impl Host {
     pub(super) fn new(context: Arc<WriteContext>) -> Self {
-        Self { context, lineage: None, proved_siblings: None }
+        Self { context, lineage: None, proved_tree: None }
     }
 
-    /// Keeps the part of the verified `proof` that spares servers disk reads when they apply the root.
+    /// Keeps the verified `proof` until the root is signed.
     pub(super) fn remember_proof(&mut self, tree_root: Hash, changes: &[Change], proof: TreeProof) {
-        let nodes = list_siblings(changes.iter().map(|change| change.node));
-        let siblings = nodes.iter().zip(proof.siblings);
-        let siblings = siblings.filter(|(node, _)| node.level < PUBLISHED_SIBLING_LEVELS);
-        self.proved_siblings = Some((tree_root, siblings.map(|(_, hash)| hash).collect()));
+        self.proved_tree = Some((tree_root, changes.to_vec(), proof.siblings));
     }
+}
+
+/// Returns those `siblings` of `changes` that spare servers disk reads when they apply the root.
+fn select_published_siblings(changes: &[Change], siblings: &[Hash]) -> Vec<Hash> {
+    let nodes = list_siblings(changes.iter().map(|change| change.node));
+    let siblings = nodes.iter().zip(siblings);
+    siblings
+        .filter(|(node, _)| node.level < PUBLISHED_SIBLING_LEVELS)
+        .map(|(_, hash)| *hash)
+        .collect()
 }
 
 impl WriterHost for Host {
@@ -123,9 +130,13 @@ impl WriterHost for Host {
     fn sign_root(&mut self, root: Root) -> Arc<SignedRoot> {
         let (remote, key) = (&self.context.remote, self.context.key.get_signing_key());
         let root = Arc::new(key.sign_root(root));
-        let proved = self.proved_siblings.take().filter(|(hash, _)| *hash == root.tree_root);
-        let siblings = proved.map(|(_, siblings)| siblings).unwrap_or_default();
-        remote.remember_own_root(&root, key, siblings);
+        let proved = self.proved_tree.take().filter(|(hash, ..)| *hash == root.tree_root);
+        let mut published_siblings = Vec::new();
+        if let Some((_, changes, siblings)) = proved {
+            published_siblings = select_published_siblings(&changes, &siblings);
+            self.context.cache.record_tree(&root.file_id, changes, &siblings);
+        }
+        remote.remember_own_root(&root, key, published_siblings);
         root
     }
 }

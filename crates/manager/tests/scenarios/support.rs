@@ -161,7 +161,9 @@ impl ModeledFile {
     /// Asserts that the contents are right, and that every block of all N shares verifies.
     pub async fn assert_intact(&self, grid: &SimulatedGrid) {
         let file = self.reopen_file(grid).await;
-        let actual = file.read(0, self.contents.len() as u64 + 1).await.unwrap().data;
+        // A read of this length bypasses the client's cache.
+        let actual =
+            file.read(0, (self.contents.len() as u64 + 1).max(512 << 10)).await.unwrap().data;
         assert!(actual == self.contents, "the contents differ");
         let report = file.verify(|_, _| {}).await.unwrap();
         assert!(report.is_healthy(), "{report:?}");

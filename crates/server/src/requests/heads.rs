@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::timeout;
+use truckee_format::RangeData;
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::share::{ReadAccess, ShareHost};
 use truckee_protocol::{HeadReply, HeadRequest, Reply, Response, get_root_version};
@@ -28,8 +29,9 @@ impl LockedShare<'_> {
         if self.is_behind() {
             self.start_repair();
         }
-        let mut read = self.start_applied_read(request.range);
-        read.iter_mut().for_each(|read| read.omits_proof = request.omits_proof);
+        let is_cached = request.omissions.omits_everything(self.store.get_applied_version());
+        let range = request.range.filter(|_| !is_cached);
+        let read = range.and_then(|range| self.start_applied_read(range, request.omissions));
         let mut report = self.build_acceptor_report();
         let version = get_root_version(report.latest_root.as_ref());
         report.promised = None;
@@ -38,7 +40,12 @@ impl LockedShare<'_> {
         report.fast_votes.acceptance.take_if(|_| !store.is_durable(self.store.get_log_position()));
         let is_root_durable =
             access == ReadAccess::Full && store.is_durable(self.store.get_root_log_position());
-        let head = HeadReply { version, is_root_durable, report, data: None };
+        let head = HeadReply {
+            version,
+            is_root_durable,
+            report,
+            data: is_cached.then(RangeData::default),
+        };
         Ok(Answer { read, ..Reply::Head(Box::new(head)).into() })
     }
 }

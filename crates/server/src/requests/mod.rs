@@ -238,9 +238,9 @@ impl Server {
                 Ok(share.delay_request(DelayedRequest::Recovery(request)))
             }
             FileRequest::Stage { staging_id, step } => share.update_staging(staging_id, step),
-            FileRequest::ReadRange { view, root, range } => {
+            FileRequest::ReadRange { view, root, range, omissions } => {
                 share.receive_root(caller, root.as_ref())?;
-                share.answer_range_request(view, range)
+                share.answer_range_request(view, range, omissions)
             }
             FileRequest::GetNodes { view, root, nodes } => {
                 share.receive_root(caller, root.as_ref())?;

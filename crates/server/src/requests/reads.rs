@@ -6,7 +6,8 @@ use std::sync::Arc;
 use truckee_format::{NodeId, SegmentRange, Version, View};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    MAX_ROOT_COUNT, PIN_LIFETIME, Refusal, Reply, Response, TreeProof, get_max_range_segments,
+    MAX_ROOT_COUNT, Omissions, PIN_LIFETIME, Refusal, Reply, Response, TreeProof,
+    get_max_range_segments,
 };
 use truckee_store::{IoPriority, TreeView};
 
@@ -15,7 +16,7 @@ use crate::Server;
 use crate::hosted_share::{HostedShare, LockedShare};
 
 pub(super) enum ReadSubject {
-    Range(SegmentRange),
+    Range(SegmentRange, Version, Omissions),
     /// A range of the accepted proposal. Invalid records would prove a lie, so damaged ones are refused.
     PendingRange(SegmentRange),
     Nodes(Vec<NodeId>),
@@ -33,19 +34,17 @@ pub(super) struct PendingRead {
     hosted: Arc<HostedShare>,
     view: TreeView,
     subject: ReadSubject,
-    /// Whether a range comes without its siblings.
-    pub(super) omits_proof: bool,
 }
 
 impl PendingRead {
     /// Adds the result to `reply`. If the reply's data is optional, a failure only omits it.
     pub(super) async fn complete_reply(self, server: &Server, mut reply: Reply) -> Response {
-        let Self { hosted, view, subject, omits_proof } = self;
+        let Self { hosted, view, subject } = self;
         let convert_error = |error| hosted.lock(server).handle_store_error(error);
         match subject {
-            ReadSubject::Range(range) => {
+            ReadSubject::Range(range, version, omissions) => {
                 let mut result = view.read_range(range, true).await.map_err(convert_error);
-                result.iter_mut().filter(|_| omits_proof).for_each(|data| data.siblings.clear());
+                result.iter_mut().for_each(|data| omissions.trim_answer(version, range, data));
                 match &mut reply {
                     Reply::Head(head) => head.data = result.ok(),
                     _ => return result.map(Reply::Range),
@@ -112,7 +111,7 @@ impl LockedShare<'_> {
         view: View,
         subject: ReadSubject,
     ) -> Result<PendingRead, Refusal> {
-        if let ReadSubject::Range(range)
+        if let ReadSubject::Range(range, ..)
         | ReadSubject::PendingRange(range)
         | ReadSubject::Damage(range) = subject
         {
@@ -123,24 +122,30 @@ impl LockedShare<'_> {
         let priority = if is_scrub { IoPriority::Bulk } else { IoPriority::Foreground };
         let view =
             self.store.get_view(view, priority).map_err(|error| self.handle_store_error(error))?;
-        Ok(PendingRead { hosted: self.hosted.clone(), view, subject, omits_proof: false })
+        Ok(PendingRead { hosted: self.hosted.clone(), view, subject })
     }
 
     pub(super) fn start_applied_read(
         &mut self,
-        range: Option<SegmentRange>,
+        range: SegmentRange,
+        omissions: Omissions,
     ) -> Option<PendingRead> {
-        let view = View::Version(self.store.get_applied_version());
-        self.start_read(view, ReadSubject::Range(range?)).ok()
+        let version = self.store.get_applied_version();
+        self.start_read(View::Version(version), ReadSubject::Range(range, version, omissions)).ok()
     }
 
     fn answer_with_read(&mut self, view: View, subject: ReadSubject) -> Answered {
         Ok(Answer { read: Some(self.start_read(view, subject)?), ..Reply::Done.into() })
     }
 
-    pub(super) fn answer_range_request(&mut self, view: View, range: SegmentRange) -> Answered {
+    pub(super) fn answer_range_request(
+        &mut self,
+        view: View,
+        range: SegmentRange,
+        omissions: Omissions,
+    ) -> Answered {
         let subject = match view {
-            View::Version(_) => ReadSubject::Range(range),
+            View::Version(version) => ReadSubject::Range(range, version, omissions),
             View::Accepted(_) => ReadSubject::PendingRange(range),
         };
         self.answer_with_read(view, subject)

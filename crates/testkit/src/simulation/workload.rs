@@ -87,6 +87,10 @@ impl Actor {
         world.observer.add_client(client.key.get_public_key(), client.process.clone());
         let mut state = world.state.lock();
         let number = state.clients.len() as u64 + 1;
+        // The simulated files fit the default cache, which would spare liars most requests for blocks.
+        client.set_cache_capacity(
+            [0, truckee_client::DEFAULT_CACHE_BYTES, 64 << 10][number as usize % 3],
+        );
         state.clients.push((number, client.process.get_node()));
         tracing::info!(client = number, key = ?client.key, "starting");
         Self { world: world.clone(), number, client }

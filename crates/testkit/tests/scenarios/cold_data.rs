@@ -80,6 +80,10 @@ async fn measure_read_latency(is_cold: bool) -> (Duration, u64) {
     let options = GridOptions { server, max_disk_delay: Duration::ZERO, ..GridOptions::default() };
     let grid = SimulatedGrid::start(options);
     let (file, model) = &create_filled_file(&grid, FILE_BYTES).await;
+    let client = grid.create_client();
+    client.set_cache_capacity(0);
+    let file = &client.open_file(file.get_capability()).await.unwrap();
+    wait_until_current(file).await;
     sleep(CHECKPOINT_DELAY).await;
     if is_cold {
         for server in grid.list_servers() {

@@ -123,7 +123,8 @@ fn share_refuses_damaged_blocks_of_a_pending_proposal() {
         writer.stage_edit(0..1, &mut edit).await;
         writer.propose_edit(0..1, &edit, 10).await;
         let (view, range) = (View::Accepted(edit.body.compute_digest()), SegmentRange::new(7, 8));
-        let request = FileRequest::ReadRange { view, root: None, range };
+        let request =
+            FileRequest::ReadRange { view, root: None, range, omissions: Default::default() };
         let response = writer.send_request(0, request.clone()).await;
         let Ok(Reply::Range(data)) = response else { panic!("expected a range, got {response:?}") };
 

@@ -35,7 +35,12 @@ async fn start_with_full_disks() -> RawWriter {
 
 async fn read_first_version(writer: &RawWriter, index: usize) -> Response {
     let (view, range) = (View::Version(Version(1)), SegmentRange::new(0, 1));
-    writer.send_request(index, FileRequest::ReadRange { view, root: None, range }).await
+    writer
+        .send_request(
+            index,
+            FileRequest::ReadRange { view, root: None, range, omissions: Default::default() },
+        )
+        .await
 }
 
 #[test]
@@ -139,7 +144,10 @@ fn full_share_votes_with_hashes_only_after_five_acceptances() {
         let report = writer.read_head(9, None).await.report;
         assert!(report.holds_body(&edit.body) && report.lacks_blocks);
         let (view, range) = (View::Accepted(edit.body.compute_digest()), SegmentRange::new(0, 1));
-        let response = writer.send_request(9, FileRequest::ReadRange { view, root: None, range });
+        let response = writer.send_request(
+            9,
+            FileRequest::ReadRange { view, root: None, range, omissions: Default::default() },
+        );
         assert_eq!(response.await, Err(Refusal::DiskFull));
     });
 }

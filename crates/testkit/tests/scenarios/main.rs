@@ -29,6 +29,7 @@ mod pending_versions;
 mod power_loss;
 mod racing_writers;
 mod raw_writer;
+mod read_cache;
 mod regressions;
 mod restarts;
 mod round_trips;

@@ -169,6 +169,9 @@ fn classic_edit_takes_two_rounds_and_a_fast_edit_can_follow_it() {
 fn partial_edit_of_a_recent_segment_adds_no_round_trip() {
     run_simulation(async {
         let mut fixture = Fixture::start().await;
+        // The creator has cached the whole file. A new client's first edit wins a ballot.
+        fixture.file = reopen_file(&fixture.grid, &fixture.file).await;
+        fixture.count_edit_round_trips(128 * KIB, 4 * KIB).await;
         assert_eq!(fixture.count_edit_round_trips(100, 10).await, 2, "an unknown segment");
         assert_eq!(fixture.count_edit_round_trips(200, 10).await, 1, "a written segment");
         fixture.file.read(16 * KIB + 1, 32 * KIB).await.unwrap();

@@ -53,7 +53,8 @@ pub async fn write_random_bytes(
 
 /// Asserts that the latest version equals `expected`, without printing megabytes if it does not.
 pub async fn assert_contents(file: &File, expected: &[u8]) {
-    let actual = file.read(0, expected.len() as u64 + 1).await.unwrap().data;
+    // A read of this length bypasses the client's cache, so the servers must supply every block.
+    let actual = file.read(0, (expected.len() as u64 + 1).max(512 * KIB)).await.unwrap().data;
     assert_eq!(actual.len(), expected.len(), "file size");
     let difference = || actual.iter().zip(expected).position(|(first, second)| first != second);
     assert!(actual == expected, "first differing offset: {:?}", difference());

@@ -75,7 +75,12 @@ pub fn create_upload(byte_count: usize) -> Request {
 
 pub fn create_read(segment_count: u64) -> Request {
     let (view, range) = (View::Version(Version(1)), SegmentRange::new(0, segment_count));
-    create_file_request(FileRequest::ReadRange { view, root: None, range })
+    create_file_request(FileRequest::ReadRange {
+        view,
+        root: None,
+        range,
+        omissions: Default::default(),
+    })
 }
 
 pub fn create_range_reply(byte_count: usize) -> Response {

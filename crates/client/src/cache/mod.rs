@@ -1,0 +1,146 @@
+//! The verified tree nodes and the plaintext that a client has read or written.
+//!
+//! Every entry is tied to a hash, so the cache says nothing about freshness. A read still finds the
+//! latest root, and the cache spares it what that root's tree has in common with earlier ones.
+
+mod segments;
+mod tree;
+
+use parking_lot::{Mutex, MutexGuard};
+use truckee_format::{Change, Encoding, FileId, Hash, NodeId, Root, SegmentRange, list_siblings};
+use truckee_protocol::CachedProof;
+use truckee_quorum::{KnownProof, RangeQuery};
+
+pub(crate) use self::segments::CachedSegments;
+use self::segments::SegmentCache;
+use self::tree::TreeCache;
+
+/// The default memory of a client's cache. A quarter of it holds tree nodes.
+pub const DEFAULT_CACHE_BYTES: usize = 32 << 20;
+/// A longer range is part of a transfer, which would only evict what small reads use.
+const MAX_RANGE_BYTES: usize = 256 << 10;
+
+/// The cache of all files of one client. The caller checks that its read key is the file's.
+pub(crate) struct ReadCache(Mutex<State>);
+
+struct State {
+    is_enabled: bool,
+    tree: TreeCache,
+    segments: SegmentCache,
+}
+
+/// An unaligned read spans one more segment.
+fn is_cacheable(encoding: &Encoding, range: SegmentRange) -> bool {
+    range.count_segments() as usize <= MAX_RANGE_BYTES / encoding.segment_bytes() + 1
+}
+
+fn list_leaves(first_segment: u64, hashes: &[Hash]) -> Vec<Change> {
+    let nodes = (first_segment..).map(NodeId::from_segment);
+    nodes.zip(hashes).map(|(node, hash)| Change { node, hash: *hash }).collect()
+}
+
+impl Default for ReadCache {
+    fn default() -> Self {
+        let state =
+            State { is_enabled: true, tree: TreeCache::new(), segments: SegmentCache::new() };
+        let cache = Self(Mutex::new(state));
+        cache.set_capacity(DEFAULT_CACHE_BYTES);
+        cache
+    }
+}
+
+impl ReadCache {
+    pub(crate) fn set_capacity(&self, capacity_bytes: usize) {
+        let mut state = self.0.lock();
+        state.is_enabled = capacity_bytes > 0;
+        state.tree.set_capacity(capacity_bytes / 4);
+        state.segments.set_capacity(capacity_bytes / 4 * 3);
+    }
+
+    fn lock_if_enabled(&self) -> Option<MutexGuard<'_, State>> {
+        Some(self.0.lock()).filter(|state| state.is_enabled)
+    }
+
+    /// Describes what the cache has of `range`, given the newest known `root`. The segments are the
+    /// range's contents if a collector of the query says that it is cached.
+    pub(crate) fn build_query(
+        &self,
+        root: Option<&Root>,
+        range: SegmentRange,
+    ) -> (RangeQuery, CachedSegments) {
+        let root = root.filter(|root| is_cacheable(&root.encoding, range));
+        let Some((root, mut state)) = root.zip(self.lock_if_enabled()) else {
+            return (range.into(), CachedSegments::default());
+        };
+        let mut known = state.tree.find_proof(root, range);
+        let (cached_leaves, segments) =
+            state.segments.find_segments(root.file_id, range.start, &known.leaves).unzip();
+        drop(state);
+        known.siblings.retain(|(node, _)| node.level >= known.level);
+        let has_records = cached_leaves.is_some() && known.leaves.iter().all(Option::is_some);
+        let proof = KnownProof {
+            summary: CachedProof { version: root.version, level: known.level, has_records },
+            tree_root: root.tree_root,
+            siblings: known.siblings.iter().map(|(_, hash)| *hash).collect(),
+            left_count: known
+                .siblings
+                .partition_point(|(node, _)| node.get_segments().end <= range.start),
+        };
+        (RangeQuery { range, proof: Some(proof), cached_leaves }, segments.unwrap_or_default())
+    }
+
+    /// Records the tree that has the ascending `subtrees`, and `siblings` around them.
+    pub(crate) fn record_tree(
+        &self,
+        file_id: &FileId,
+        mut subtrees: Vec<Change>,
+        siblings: &[Hash],
+    ) {
+        let Some(mut state) = self.lock_if_enabled() else { return };
+        let nodes = list_siblings(subtrees.iter().map(|subtree| subtree.node));
+        subtrees.extend(
+            nodes.into_iter().zip(siblings).map(|(node, hash)| Change { node, hash: *hash }),
+        );
+        subtrees.sort_by_key(|subtree| subtree.node.get_segments().start);
+        state.tree.insert_nodes(file_id, NodeId::ROOT, &mut &subtrees[..]);
+    }
+
+    /// Records the `plaintext` that a read of `range` has decrypted, and the proof that verified it.
+    pub(crate) fn record_read(
+        &self,
+        root: &Root,
+        range: SegmentRange,
+        (leaves, siblings): (&[Hash], &[Hash]),
+        plaintext: &[u8],
+    ) {
+        if is_cacheable(&root.encoding, range)
+            && let Some(mut state) = self.lock_if_enabled()
+        {
+            state.segments.insert_segments(root.file_id, range.start, leaves, plaintext);
+            drop(state);
+            self.record_tree(&root.file_id, list_leaves(range.start, leaves), siblings);
+        }
+    }
+
+    /// Records that `plaintext` was encoded into `leaves` for `range`. Of a long range it keeps the last
+    /// segment, which an append rewrites.
+    pub(crate) fn record_encoding(
+        &self,
+        file_id: FileId,
+        encoding: &Encoding,
+        range: SegmentRange,
+        leaves: &[Hash],
+        plaintext: &[u8],
+    ) {
+        let Some(mut state) = self.lock_if_enabled() else { return };
+        let skipped_count = if is_cacheable(encoding, range) { 0 } else { leaves.len() - 1 };
+        let (first_segment, leaves) =
+            (range.start + skipped_count as u64, &leaves[skipped_count..]);
+        let plaintext = &plaintext[skipped_count * encoding.segment_bytes()..];
+        state.segments.insert_segments(file_id, first_segment, leaves, plaintext);
+        let mut subtrees = &list_leaves(first_segment, leaves)[..];
+        for node in SegmentRange::new(first_segment, range.end).list_covering_nodes() {
+            state.tree.insert_nodes(&file_id, node, &mut subtrees);
+        }
+    }
+}

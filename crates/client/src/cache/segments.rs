@@ -1,0 +1,122 @@
+//! The plaintext of the segments that a client has seen.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lru::LruCache;
+use truckee_format::{FileId, Hash};
+
+/// The memory of a segment's entry, apart from its plaintext.
+const ENTRY_OVERHEAD_BYTES: usize = 192;
+
+/// The plaintext of each segment of a range, or `None` for a hole.
+#[derive(Default)]
+pub(crate) struct CachedSegments(Vec<Option<Arc<[u8]>>>);
+
+impl CachedSegments {
+    /// Joins the segments, without a copy if there is only one.
+    pub(crate) fn into_plaintext(self, segment_bytes: usize) -> Bytes {
+        if let [Some(segment)] = &self.0[..] {
+            return Bytes::from_owner(segment.clone());
+        }
+        let mut plaintext = Vec::with_capacity(self.0.len() * segment_bytes);
+        for segment in &self.0 {
+            match segment {
+                Some(segment) => plaintext.extend_from_slice(segment),
+                None => plaintext.resize(plaintext.len() + segment_bytes, 0),
+            }
+        }
+        plaintext.into()
+    }
+}
+
+struct Segment {
+    hash: Hash,
+    plaintext: Arc<[u8]>,
+}
+
+/// The content that each segment had when it was last seen.
+pub(super) struct SegmentCache {
+    segments: LruCache<(FileId, u64), Segment>,
+    total_bytes: usize,
+    capacity_bytes: usize,
+}
+
+impl SegmentCache {
+    pub(super) fn new() -> Self {
+        Self { segments: LruCache::unbounded(), total_bytes: 0, capacity_bytes: 0 }
+    }
+
+    pub(super) fn set_capacity(&mut self, capacity_bytes: usize) {
+        self.capacity_bytes = capacity_bytes;
+        self.evict_segments();
+    }
+
+    /// Evicts down to the capacity, and returns the last evicted buffer.
+    fn evict_segments(&mut self) -> Option<Arc<[u8]>> {
+        let mut buffer = None;
+        while self.total_bytes > self.capacity_bytes
+            && let Some((_, segment)) = self.segments.pop_lru()
+        {
+            self.total_bytes -= segment.plaintext.len() + ENTRY_OVERHEAD_BYTES;
+            buffer = Some(segment.plaintext);
+        }
+        buffer
+    }
+
+    /// Returns the hashes and the plaintext of the segments from `first_segment`, unless one is missing
+    /// or differs from its entry in `known_leaves`.
+    pub(super) fn find_segments(
+        &mut self,
+        file_id: FileId,
+        first_segment: u64,
+        known_leaves: &[Option<Hash>],
+    ) -> Option<(Vec<Hash>, CachedSegments)> {
+        let find_segment = |(index, known): (u64, &Option<Hash>)| {
+            if *known == Some(Hash::HOLE) {
+                return Some((Hash::HOLE, None));
+            }
+            let Segment { hash, plaintext } = self.segments.get(&(file_id, index))?;
+            known.is_none_or(|known| known == *hash).then(|| (*hash, Some(plaintext.clone())))
+        };
+        let (leaves, segments) =
+            (first_segment..).zip(known_leaves).map(find_segment).collect::<Option<_>>()?;
+        Some((leaves, CachedSegments(segments)))
+    }
+
+    /// Copies each segment, because a slice would keep the caller's whole buffer allocated.
+    pub(super) fn insert_segments(
+        &mut self,
+        file_id: FileId,
+        first_segment: u64,
+        leaves: &[Hash],
+        plaintext: &[u8],
+    ) {
+        let segments = leaves.iter().zip(plaintext.chunks(plaintext.len() / leaves.len()));
+        for (index, (hash, bytes)) in
+            (first_segment..).zip(segments).filter(|(_, (hash, _))| !hash.is_hole())
+        {
+            match self.segments.get_mut(&(file_id, index)) {
+                Some(segment) if segment.hash == *hash => {}
+                // Only a writer that signs two encodings for one file changes the length.
+                Some(segment) if segment.plaintext.len() != bytes.len() => {}
+                Some(segment) => {
+                    segment.hash = *hash;
+                    Arc::make_mut(&mut segment.plaintext).copy_from_slice(bytes);
+                }
+                None => {
+                    self.total_bytes += bytes.len() + ENTRY_OVERHEAD_BYTES;
+                    let plaintext =
+                        match self.evict_segments().filter(|buffer| buffer.len() == bytes.len()) {
+                            Some(mut buffer) => {
+                                Arc::make_mut(&mut buffer).copy_from_slice(bytes);
+                                buffer
+                            }
+                            None => bytes.into(),
+                        };
+                    self.segments.put((file_id, index), Segment { hash: *hash, plaintext });
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Turns one range of one version into plaintext, from the cache or from k shares.
+
+use bytes::Bytes;
+use truckee_format::{DecodeError, ReadKey, SegmentCodec, SegmentRange};
+use truckee_quorum::{RangeCollector, RemoteFile, TreeSource, VerifiedRange};
+
+use crate::cache::{CachedSegments, ReadCache};
+use crate::{Error, Result};
+
+/// Decrypts `runs` into whole segments, with zeros for the holes in `range`.
+pub(crate) fn decode_range(
+    codec: &SegmentCodec,
+    key: &ReadKey,
+    range: SegmentRange,
+    runs: &VerifiedRange,
+) -> Result<Vec<u8>> {
+    let segment_bytes = codec.get_encoding().segment_bytes();
+    let mut plaintext = Vec::with_capacity(range.count_segments() as usize * segment_bytes);
+    for run in runs {
+        plaintext.resize((run.segments.start - range.start) as usize * segment_bytes, 0);
+        match codec.decode_segments(key, run.segments.start, &run.get_sources(), &mut plaintext) {
+            Err(DecodeError::InvalidSources) => unreachable!("a verified run has k equal sources"),
+            result => result.map_err(|_| Error::WrongKey)?,
+        }
+    }
+    plaintext.resize(range.count_segments() as usize * segment_bytes, 0);
+    Ok(plaintext)
+}
+
+/// The ranges of one file. A cached range decrypts nothing, so the caller checks `key` otherwise.
+pub(crate) struct RangeReader<'a> {
+    pub(crate) remote: &'a RemoteFile,
+    pub(crate) cache: &'a ReadCache,
+    pub(crate) key: &'a ReadKey,
+}
+
+impl RangeReader<'_> {
+    /// Returns the whole segments of `range` in the version of `source`. A hit sends nothing.
+    pub(crate) async fn fetch_plaintext(
+        &self,
+        source: &TreeSource,
+        range: SegmentRange,
+    ) -> Result<Bytes> {
+        let (query, cached) =
+            self.cache.build_query(source.root.as_ref().map(|root| &root.content), range);
+        let mut collector =
+            RangeCollector::new(self.remote.get_encoding(), query, source.tree_root);
+        if !collector.is_cached() {
+            // The shares that are read then need not check the root's signature.
+            self.remote.publish_root();
+        }
+        self.complete_plaintext(source, &mut collector, cached).await
+    }
+
+    /// Like [`Self::fetch_plaintext`], for a `collector` whose query came with `cached`.
+    pub(crate) async fn complete_plaintext(
+        &self,
+        source: &TreeSource,
+        collector: &mut RangeCollector,
+        cached: CachedSegments,
+    ) -> Result<Bytes> {
+        self.remote.complete_range(source, collector).await?;
+        let (codec, range) = (self.remote.get_codec(), collector.get_range());
+        let plaintext = if collector.is_cached() {
+            cached.into_plaintext(codec.get_encoding().segment_bytes())
+        } else {
+            let runs = collector.build_result().expect("no share is missing");
+            decode_range(codec, self.key, range, &runs)?.into()
+        };
+        if let Some((root, proof)) = source.root.as_ref().zip(collector.get_proof()) {
+            self.cache.record_read(root, range, proof, &plaintext);
+        }
+        Ok(plaintext)
+    }
+}
