@@ -20,6 +20,11 @@ impl ShareSet {
         self.0 &= !(1 << index.0);
     }
 
+    /// Adds or removes `index`.
+    pub fn set_membership(&mut self, index: ShareIndex, is_member: bool) {
+        if is_member { self.insert(index) } else { self.remove(index) }
+    }
+
     /// Returns whether `index` is in the set.
     pub fn contains(self, index: ShareIndex) -> bool {
         self.0 & (1 << index.0) != 0

@@ -50,6 +50,10 @@ pub struct RangeCollector {
     missing_count: usize,
     complete_shares: ShareSet,
     corrupt_shares: ShareSet,
+    /// The shares whose proof or records are not those of the tree.
+    mismatched_shares: ShareSet,
+    /// The shares that claim the tree's root.
+    pub(crate) current_shares: ShareSet,
 }
 
 impl RangeCollector {
@@ -79,6 +83,8 @@ impl RangeCollector {
             missing_count: encoding.needed_shares(),
             complete_shares: ShareSet::default(),
             corrupt_shares: ShareSet::default(),
+            mismatched_shares: ShareSet::default(),
+            current_shares: ShareSet::default(),
         }
     }
 
@@ -122,6 +128,16 @@ impl RangeCollector {
     /// Returns the shares whose records contradict their own segment hashes.
     pub fn get_corrupt_shares(&self) -> ShareSet {
         self.corrupt_shares
+    }
+
+    /// Returns the shares that claim the tree's root, and have answered from another tree.
+    pub(crate) fn get_stale_shares(&self) -> ShareSet {
+        self.mismatched_shares.intersection(self.current_shares)
+    }
+
+    /// Records that `provers` have answered, and that none of their proofs is valid.
+    pub(crate) fn reject_provers(&mut self, provers: ShareSet) {
+        self.mismatched_shares = self.mismatched_shares.union(provers);
     }
 
     /// Verifies one share's answer.
@@ -202,6 +218,8 @@ impl RangeCollector {
         if positions.iter().zip(leaves).all(|(position, leaf)| position.is_some() || leaf.is_hole())
         {
             self.complete_shares.insert(index);
+        } else {
+            self.mismatched_shares.insert(index);
         }
         self.sources.push(Source { index, records: data.records.0, positions });
     }

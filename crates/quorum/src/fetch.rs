@@ -248,13 +248,20 @@ impl RemoteFile {
             let mut fetch = RangeFetch { source, collector, non_provers, provers };
             result = Box::pin(self.fetch_hedged(source, source.lane, &mut fetch)).await;
         }
-        let corrupt_shares = collector.get_corrupt_shares();
-        if !corrupt_shares.is_empty() {
-            corrupt_shares
-                .iter()
-                .for_each(|index| self.penalize_share(index, INVALID_REPLY_PENALTY));
-            let request = FileRequest::Scrub(collector.get_range());
-            self.notify_shares(&self.get_placement(), corrupt_shares, &request);
+        let (corrupt_shares, stale_shares) =
+            (collector.get_corrupt_shares(), collector.get_stale_shares());
+        if !corrupt_shares.union(stale_shares).is_empty() {
+            let placement = self.get_placement();
+            for (shares, penalty) in
+                [(corrupt_shares, INVALID_REPLY_PENALTY), (stale_shares, LATE_REPLY_PENALTY)]
+            {
+                shares.iter().for_each(|index| self.penalize_server(&placement, index, penalty));
+            }
+            self.notify_shares(
+                &placement,
+                corrupt_shares,
+                &FileRequest::Scrub(collector.get_range()),
+            );
         }
         result
     }

@@ -26,6 +26,8 @@ pub(crate) struct QuorumRead<'a> {
     answers: ReadAnswers,
     range: Option<SegmentRange>,
     omissions: Omissions,
+    /// The shares whose last request asked for the range.
+    data_shares: ShareSet,
     /// Shares omit a root that is not above this version.
     known_version: Version,
     compares_roots: bool,
@@ -74,6 +76,7 @@ impl<'a> QuorumRead<'a> {
             answers,
             range,
             omissions: query.map(RangeQuery::build_omissions).unwrap_or_default(),
+            data_shares: ShareSet::default(),
             known_version,
             compares_roots,
             own_proposal,
@@ -125,7 +128,16 @@ impl<'a> QuorumRead<'a> {
                         ReaderEvent::Failure(index)
                     })
                 }
-                Event::Failed(index, _) => ReaderEvent::Failure(index),
+                Event::Failed(index, failure) => {
+                    if matches!(failure, Failure::Refused(_) | Failure::Uncorroborated) {
+                        file.penalize_server(
+                            &self.round.get_placement(),
+                            index,
+                            LATE_REPLY_PENALTY,
+                        );
+                    }
+                    ReaderEvent::Failure(index)
+                }
                 Event::Timer | Event::Ended => {
                     file.record_hedge();
                     ReaderEvent::Timer(self.timer.take().map_or(Timer::Hedge, |(name, _)| name))
@@ -172,6 +184,10 @@ impl<'a> QuorumRead<'a> {
     }
 
     fn send_request(&mut self, index: ShareIndex, request: HeadRequest, delay: Option<Timer>) {
+        self.data_shares.set_membership(index, request.range.is_some());
+        self.answers
+            .provers
+            .set_membership(index, request.range.is_some() && !request.omissions.omits_proof);
         self.file.publish_root_to(ShareSet::from_iter([index]));
         let request = FileRequest::ReadHead(request);
         match delay.map(|delay| delay.get_duration(self.hedge_delay, 0)) {
@@ -191,6 +207,13 @@ impl<'a> QuorumRead<'a> {
             return None;
         }
         let has_data = data.is_some();
+        // A root may still be on its way to a share that holds its proposal.
+        let held_version =
+            report.accepted.as_ref().map_or(report.applied_version, |held| held.body.version);
+        let is_behind = held_version < self.machine.get_known_version();
+        if self.data_shares.contains(index) && (is_behind || !has_data) {
+            self.file.penalize_server(&self.round.get_placement(), index, LATE_REPLY_PENALTY);
+        }
         self.answers.add_answer(index, version, &report, data);
         Some(ReaderEvent::Answer(
             index,

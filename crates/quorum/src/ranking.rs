@@ -8,7 +8,7 @@ use truckee_protocol::{Placement, ShareSet};
 
 use crate::RemoteFile;
 
-/// How long a share that returned invalid data is asked last.
+/// How long a server that returned invalid data is asked last, at its first fault.
 pub(crate) const INVALID_REPLY_PENALTY: Duration = Duration::from_secs(60);
 /// How long a share that refused, lagged or was outrun by a hedge is asked last.
 pub(crate) const LATE_REPLY_PENALTY: Duration = Duration::from_secs(1);
@@ -95,6 +95,16 @@ impl RemoteFile {
         *until = (*until).max(Some(Instant::now() + duration));
     }
 
+    /// Like [`Self::penalize_share`], for every file that the share's server holds.
+    pub(crate) fn penalize_server(
+        &self,
+        placement: &Placement,
+        index: ShareIndex,
+        duration: Duration,
+    ) {
+        self.0.pool.get_penalties().add_penalty(placement.get_member(index).server, duration);
+    }
+
     pub(crate) fn rank_shares(&self, placement: &Placement, candidates: ShareSet) -> Ranking {
         let estimate_latency =
             |index: ShareIndex| self.0.pool.estimate_latency(placement.get_member(index).server);
@@ -115,9 +125,12 @@ impl RemoteFile {
         let slow_latency = hedge_delay * 2 / 5;
         let (now, total) = (Instant::now(), placement.members.len());
         let state = self.0.state.lock();
-        shares.sort_by_key(|(index, latency)| {
-            let penalty =
-                state.penalties.penalized_until[index.as_usize()].filter(|until| *until > now);
+        shares.sort_by_cached_key(|(index, latency)| {
+            let server_penalty =
+                self.0.pool.get_penalties().get_end_time(&placement.get_member(*index).server);
+            let penalty = state.penalties.penalized_until[index.as_usize()]
+                .max(server_penalty)
+                .filter(|until| *until > now);
             (
                 latency.is_none(),
                 latency.filter(|latency| *latency > hedge_delay),

@@ -6,7 +6,7 @@ use truckee_format::{
     Encoding, Hash, RangeData, SegmentRange, ShareIndex, SignedProposal, SignedRoot, Version,
 };
 use truckee_protocol::machine::reader::changes_range;
-use truckee_protocol::{AcceptorReport, Epoch, ShareSet};
+use truckee_protocol::{AcceptorReport, Epoch, ShareSet, get_root_version};
 
 use crate::{RangeCollector, RangeQuery};
 
@@ -23,6 +23,8 @@ pub(crate) struct ReadAnswers {
     versions: Vec<(ShareIndex, Version)>,
     /// The last blocks of each share that sent any, in the order of their arrival.
     ranges: Vec<(ShareIndex, RangeData)>,
+    /// The shares whose last request asked for a proof.
+    pub(crate) provers: ShareSet,
     roots: Vec<Arc<SignedRoot>>,
     pub(crate) proposals: Vec<Arc<SignedProposal>>,
 }
@@ -87,12 +89,18 @@ impl ReadAnswers {
         let trees = self.list_equivalent_trees(query.range);
         let mut collector =
             RangeCollector::with_equivalent_trees(encoding, query, tree_root, trees);
+        let head_version = get_root_version(self.head.as_ref());
+        let current = self.versions.iter().filter(|(_, version)| *version == head_version);
+        collector.current_shares = current.map(|(index, _)| *index).collect();
         let mut ranges = self.ranges.into_iter().rev();
         collector.add_answers(ranges.by_ref().take(collector.count_missing_shares()));
         for (index, data) in ranges {
             if collector.count_missing_shares() > 0 {
                 collector.add_answer(index, data);
             }
+        }
+        if !collector.is_cached() && collector.get_proof().is_none() {
+            collector.reject_provers(self.provers);
         }
         collector
     }

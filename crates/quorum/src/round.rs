@@ -172,7 +172,7 @@ impl Round {
             Failure::InvalidReply => {
                 let server = self.placement.get_member(index).server;
                 tracing::debug!(%server, share = index.0, "a reply failed verification");
-                self.file.penalize_share(index, INVALID_REPLY_PENALTY);
+                self.file.penalize_server(&self.placement, index, INVALID_REPLY_PENALTY);
             }
             _ => self.file.penalize_share(index, LATE_REPLY_PENALTY),
         }

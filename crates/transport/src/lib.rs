@@ -15,7 +15,10 @@ mod wire;
 pub use link::{Link, Network, Stream};
 #[cfg(feature = "memory-network")]
 pub use memory::MemoryNetwork;
-pub use pool::{CallError, Lane, NoticeSubscription, PendingResponse, Pool, PoolOptions, Traffic};
+pub use pool::{
+    CallError, Lane, NoticeSubscription, PendingResponse, Pool, PoolOptions, ServerPenalties,
+    Traffic,
+};
 pub use roster_cell::RosterCell;
 pub use serve::{Caller, Handler, NoticeSender, Outcome, ServeBudget, serve_link};
 pub use tls::{TlsListener, TlsNetwork};

@@ -1,11 +1,16 @@
 //! Up to f liars change nothing. More may stop a file, but never forge a byte of it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::time::sleep;
 use truckee_client::{Edit, Error, File, Version};
-use truckee_protocol::Quorums;
-use truckee_testkit::{Coalition, Liar, Lie, SimulatedGrid, Strategy, run_simulation};
+use truckee_protocol::{FileRequest, Quorums, Request};
+use truckee_testkit::{Coalition, Interceptor, Liar, Lie, SimulatedGrid, Strategy, run_simulation};
+use truckee_transport::{Caller, Handler};
 
 use crate::support::{
     KIB, RACK_COUNTS, assert_contents, assert_shares_sound, create_filled_file, reopen_file,
@@ -155,4 +160,38 @@ fn any_number_of_liars_forge_no_byte() {
         }
     }
     assert!(success_count > 400 && failure_count > 400, "{success_count}, {failure_count}");
+}
+
+#[test]
+fn known_liar_is_no_longer_asked_for_blocks_of_any_file() {
+    for lie in [Lie::CorruptBlocks, Lie::CorruptHashes, Lie::DenyHistory, Lie::RefuseArbitrarily] {
+        run_simulation(async {
+            let grid = start_grid(10, 0);
+            let (client, mut files) = (grid.create_client(), Vec::new());
+            client.set_cache_capacity(0);
+            for _ in 0..10 {
+                let (file, contents) = create_filled_file(&grid, 4 * KIB).await;
+                files.push((client.open_file(file.get_capability()).await.unwrap(), contents));
+            }
+            let liar =
+                Liar::new(Strategy::from_lie(lie), &Coalition::default(), grid.fork_generator());
+            let request_count = Arc::new(AtomicUsize::new(0));
+            let counter = request_count.clone();
+            let count_request = move |handler: &dyn Handler, caller: &Caller, request: Request| {
+                if let Request::File(_, FileRequest::ReadHead(head)) = &request {
+                    counter.fetch_add(head.range.is_some().into(), Ordering::Relaxed);
+                }
+                liar.intercept_request(handler, caller, request)
+            };
+            grid.set_interceptor(0, Some(Arc::new(count_request)));
+            // 600 reads in 10 minutes. Each follows an edit, so a liar that drops edits is never current.
+            for (file, contents) in files.iter().cycle().take(600) {
+                file.write(0, contents.clone()).await.unwrap();
+                assert!(file.read(0, 4 * KIB).await.unwrap().data == *contents);
+                sleep(Duration::from_secs(1)).await;
+            }
+            let request_count = request_count.load(Ordering::Relaxed);
+            assert!((1..=8).contains(&request_count), "{lie:?} got {request_count} requests");
+        });
+    }
 }

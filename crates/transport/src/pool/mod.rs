@@ -4,9 +4,11 @@ mod connection;
 mod error;
 mod notices;
 mod peer;
+mod penalties;
 
 pub use error::CallError;
 pub use notices::NoticeSubscription;
+pub use penalties::ServerPenalties;
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
@@ -94,6 +96,7 @@ struct Shared {
 struct Peers {
     shared: Arc<Shared>,
     by_id: RwLock<BTreeMap<ServerId, Arc<Peer>>>,
+    penalties: ServerPenalties,
 }
 
 impl Drop for Peers {
@@ -127,7 +130,11 @@ impl Pool {
             bytes_received,
             request_count,
         };
-        Self(Arc::new(Peers { shared: Arc::new(shared), by_id: RwLock::default() }))
+        Self(Arc::new(Peers {
+            shared: Arc::new(shared),
+            by_id: RwLock::default(),
+            penalties: ServerPenalties::default(),
+        }))
     }
 
     /// Returns the current roster.
@@ -187,6 +194,11 @@ impl Pool {
     /// connection attempt if the backoff has passed.
     pub fn estimate_latency(&self, server: ServerId) -> Option<Duration> {
         self.find_peer(server)?.estimate_latency()
+    }
+
+    /// Returns the record of the servers whose replies were useless.
+    pub fn get_penalties(&self) -> &ServerPenalties {
+        &self.0.penalties
     }
 
     /// Returns the totals over all connections.

@@ -161,6 +161,11 @@ impl Reader {
         }
     }
 
+    /// Returns the version of [`ReadPlan::known_root`].
+    pub fn get_known_version(&self) -> Version {
+        get_root_version(self.plan.known_root.as_ref())
+    }
+
     /// Returns the highest root so far.
     pub fn get_head(&self) -> Option<&Arc<SignedRoot>> {
         self.head.as_ref()
