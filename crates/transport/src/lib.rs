@@ -3,6 +3,7 @@
 //! A [`Pool`] sends requests and [`serve_link`] answers them. Both work on any [`Link`], so a
 //! simulator runs the same code as TLS does. `docs/transport.md` specifies the frames and limits.
 
+mod buffers;
 mod link;
 #[cfg(feature = "memory-network")]
 mod memory;

@@ -9,6 +9,7 @@ use tokio_util::io::poll_read_buf;
 use super::create_format_error;
 use super::frame::{Frame, HEADER_BYTES, LENGTH_BYTES, get_frame_limit};
 use crate::Stream;
+use crate::buffers::{acquire_buffer, release_buffer};
 
 /// The buffer for frames up to this size. It holds one TLS record.
 pub(crate) const READ_BUFFER_BYTES: usize = 16 << 10;
@@ -41,10 +42,11 @@ impl FrameReader {
         while self.get_unread().len() < required_bytes {
             self.buffer.drain(..self.consumed_bytes);
             self.consumed_bytes = 0;
+            acquire_buffer(&mut self.buffer, READ_BUFFER_BYTES);
             self.buffer.reserve_exact(required_bytes.max(READ_BUFFER_BYTES) - self.buffer.len());
             let polled = poll_read_buf(Pin::new(&mut *stream), context, &mut self.buffer);
             if self.buffer.is_empty() {
-                self.buffer = Vec::new();
+                release_buffer(&mut self.buffer);
             }
             match ready!(polled)? {
                 0 => return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),

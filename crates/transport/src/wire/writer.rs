@@ -9,9 +9,10 @@ use bytes::{Buf, Bytes};
 
 use super::frame::{Frame, encode_frame};
 use crate::Stream;
+use crate::buffers::{acquire_buffer, release_buffer};
 
-/// Frames share a chunk until it has this size, which is what rustls encrypts for one system call.
-const CHUNK_BYTES: usize = 64 << 10;
+/// Frames share a chunk until it has this size, which is what TLS encrypts for one system call.
+const CHUNK_BYTES: usize = 112 << 10;
 
 /// The encoded frames that a stream has not yet taken. It holds no buffer while it is empty.
 #[derive(Default)]
@@ -42,6 +43,7 @@ impl FrameWriter {
     }
 
     pub(crate) fn push_frame(&mut self, frame: &Frame) {
+        acquire_buffer(&mut self.tail, CHUNK_BYTES);
         encode_frame(frame, &mut self.tail);
         if self.tail.len() >= CHUNK_BYTES {
             self.seal_tail();
@@ -65,6 +67,19 @@ impl FrameWriter {
         }
     }
 
+    /// Removes `byte_count` written bytes from the first chunk, or from `tail` if there is none.
+    fn consume_bytes(&mut self, byte_count: usize) {
+        if self.chunks.is_empty() {
+            if byte_count == self.tail.len() {
+                return release_buffer(&mut self.tail);
+            }
+            self.seal_tail();
+        }
+        self.chunks[0].advance(byte_count);
+        self.chunks.pop_front_if(|chunk| chunk.is_empty());
+        self.chunk_bytes -= byte_count;
+    }
+
     /// Writes and flushes every queued frame.
     pub(crate) fn poll_flush(
         &mut self,
@@ -72,19 +87,15 @@ impl FrameWriter {
         stream: &mut dyn Stream,
     ) -> Poll<io::Result<()>> {
         loop {
-            if self.chunks.is_empty() {
-                self.seal_tail();
+            let bytes = self.chunks.front().map_or(&self.tail[..], |chunk| chunk);
+            if bytes.is_empty() {
+                break;
             }
-            let Some(chunk) = self.chunks.front_mut() else { break };
-            let byte_count = ready!(Pin::new(&mut *stream).poll_write(context, chunk))?;
+            let byte_count = ready!(Pin::new(&mut *stream).poll_write(context, bytes))?;
             if byte_count == 0 {
                 return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
             }
-            chunk.advance(byte_count);
-            if chunk.is_empty() {
-                self.chunks.pop_front();
-            }
-            self.chunk_bytes -= byte_count;
+            self.consume_bytes(byte_count);
             self.total_bytes += byte_count as u64;
             self.needs_flush = true;
         }
