@@ -1,29 +1,31 @@
 //! Links over TLS 1.3 and TCP.
 
+mod handshake;
 mod identity;
 mod randomness;
+mod record;
 mod socket;
+mod stream;
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use rustix::process::{Resource, getrlimit};
-use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ServerConfig};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, ToSocketAddrs, lookup_host};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 use truckee_format::SigningKey;
 use truckee_protocol::ServerEntry;
 
 use crate::{Handler, Link, Network, RosterCell, ServeBudget, serve_link};
-use identity::{create_client_config, create_server_config, identify_peer};
-use socket::ReadAheadSocket;
+use handshake::{accept_link, connect_link};
+use identity::{create_client_config, create_server_config};
 
 const LISTEN_BACKLOG: u32 = 4096;
 /// Further connections wait in the listen backlog.
@@ -40,26 +42,19 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Connects to the addresses in the roster.
-pub struct TlsNetwork(TlsConnector);
+pub struct TlsNetwork(Arc<ClientConfig>);
 
 impl TlsNetwork {
     /// Creates a network whose connections prove `key`.
     pub fn new(key: Arc<SigningKey>) -> Self {
-        Self(create_client_config(&key).into())
+        Self(create_client_config(&key))
     }
 }
 
 impl Network for TlsNetwork {
     fn connect(&self, server: &ServerEntry) -> BoxFuture<'static, io::Result<Link>> {
-        let (connector, address) = (self.0.clone(), server.address.clone());
-        async move {
-            let socket = ReadAheadSocket::new(TcpStream::connect(address).await?)?;
-            // The key identifies the server. With an IP address as its name, rustls sends no SNI.
-            let stream = connector.connect(ServerName::from(Ipv4Addr::UNSPECIFIED), socket).await?;
-            let (peer_key, channel_binding) = identify_peer(stream.get_ref().1)?;
-            Ok(Link { stream: Box::new(stream), peer_key, channel_binding })
-        }
-        .boxed()
+        let (config, address) = (self.0.clone(), server.address.clone());
+        async move { connect_link(config, TcpStream::connect(address).await?).await }.boxed()
     }
 }
 
@@ -67,7 +62,7 @@ impl Network for TlsNetwork {
 pub struct TlsListener {
     listener: TcpListener,
     local_address: SocketAddr,
-    acceptor: TlsAcceptor,
+    config: Arc<ServerConfig>,
 }
 
 impl TlsListener {
@@ -79,7 +74,7 @@ impl TlsListener {
         socket.bind(address)?;
         let listener = socket.listen(LISTEN_BACKLOG)?;
         let local_address = listener.local_addr()?;
-        Ok(Self { listener, local_address, acceptor: create_server_config(&key).into() })
+        Ok(Self { listener, local_address, config: create_server_config(&key) })
     }
 
     /// Returns the bound address.
@@ -123,11 +118,12 @@ impl TlsListener {
                 continue;
             }
             // Boxed, so that the handshake's state is freed when it ends.
-            let handshake = Box::pin(accept_link(self.acceptor.clone(), stream));
+            let handshake =
+                Box::pin(timeout(HANDSHAKE_TIMEOUT, accept_link(self.config.clone(), stream)));
             let (roster, handler, budget) = (roster.clone(), handler.clone(), budget.clone());
             let adapt_link = adapt_link.clone();
             connections.spawn(async move {
-                let accepted = handshake.await;
+                let accepted = handshake.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
                 drop(permit);
                 match accepted {
                     Ok(link) => serve_link(adapt_link(link), roster, handler, budget).await,
@@ -143,11 +139,4 @@ fn get_connection_limit() -> usize {
     let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let reserved_count = MAX_RESERVED_DESCRIPTOR_COUNT.min(descriptor_limit / 4);
     (descriptor_limit - reserved_count).min(MAX_CONNECTION_COUNT as u64) as usize
-}
-
-async fn accept_link(acceptor: TlsAcceptor, stream: TcpStream) -> io::Result<Link> {
-    let stream =
-        timeout(HANDSHAKE_TIMEOUT, acceptor.accept(ReadAheadSocket::new(stream)?)).await??;
-    let (peer_key, channel_binding) = identify_peer(stream.get_ref().1)?;
-    Ok(Link { stream: Box::new(stream), peer_key, channel_binding })
 }

@@ -1,77 +1,88 @@
-//! A TCP stream that reads ahead, because rustls asks for at most 4 KiB at a time.
+//! A TCP socket that sends and receives whole TLS records. It holds a buffer only while that has bytes.
 
-use std::io::{self, IoSlice};
+use std::io;
+use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, BytesMut};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
 use tokio_util::io::poll_read_buf;
 
-const READ_AHEAD_BYTES: usize = 64 << 10;
+use super::record::{MAX_CONTENT_BYTES, OVERHEAD_BYTES, measure_record};
+use crate::buffers::{acquire_buffer, release_buffer};
 
-/// Unlike `BufReader`, it holds a buffer only while that has unread bytes.
-pub(super) struct ReadAheadSocket {
-    stream: TcpStream,
-    unread: BytesMut,
+/// The records of one system call. They hold a share's part of a 256 KiB edit or read.
+pub(super) const BUFFER_RECORD_COUNT: usize = 7;
+const BUFFER_BYTES: usize = BUFFER_RECORD_COUNT * (MAX_CONTENT_BYTES + OVERHEAD_BYTES);
+
+pub(super) struct RecordSocket {
+    pub(super) stream: TcpStream,
+    pub(super) input: Vec<u8>,
+    /// The offset in `input` of the next record.
+    input_offset: usize,
+    output: Vec<u8>,
+    /// The offset in `output` of the next byte to send.
+    output_offset: usize,
 }
 
-impl ReadAheadSocket {
+impl RecordSocket {
     pub(super) fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        Ok(Self { stream, unread: BytesMut::new() })
+        Ok(Self {
+            stream,
+            input: Vec::new(),
+            input_offset: 0,
+            output: Vec::new(),
+            output_offset: 0,
+        })
     }
-}
 
-impl AsyncRead for ReadAheadSocket {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
+    /// Returns the range of `input` that holds the next record. It is valid until the next call.
+    pub(super) fn poll_record(
+        &mut self,
         context: &mut Context<'_>,
-        output: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        if self.unread.is_empty() {
-            ready!(self.stream.poll_read_ready(context))?;
-            let mut buffer = BytesMut::with_capacity(READ_AHEAD_BYTES);
-            ready!(poll_read_buf(Pin::new(&mut self.stream), context, &mut buffer))?;
-            self.unread = buffer;
+    ) -> Poll<io::Result<Range<usize>>> {
+        loop {
+            let start = self.input_offset;
+            if let Some(record_bytes) = measure_record(&self.input[start..])? {
+                self.input_offset += record_bytes;
+                return Poll::Ready(Ok(start..self.input_offset));
+            }
+            self.input.drain(..start);
+            self.input_offset = 0;
+            let polled = self.poll_fill(context);
+            if self.input.is_empty() {
+                release_buffer(&mut self.input);
+            }
+            if ready!(polled)? == 0 {
+                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+            }
         }
-        let byte_count = self.unread.len().min(output.remaining());
-        output.put_slice(&self.unread[..byte_count]);
-        self.unread.advance(byte_count);
-        if self.unread.is_empty() {
-            self.unread = BytesMut::new();
+    }
+
+    fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        ready!(self.stream.poll_read_ready(context))?;
+        acquire_buffer(&mut self.input, BUFFER_BYTES);
+        poll_read_buf(Pin::new(&mut self.stream), context, &mut self.input)
+    }
+
+    /// Returns the buffer to which records are appended for `poll_send`.
+    pub(super) fn get_output(&mut self) -> &mut Vec<u8> {
+        acquire_buffer(&mut self.output, BUFFER_BYTES);
+        &mut self.output
+    }
+
+    /// Sends all of the output.
+    pub(super) fn poll_send(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while let unsent @ [_, ..] = &self.output[self.output_offset..] {
+            match ready!(Pin::new(&mut self.stream).poll_write(context, unsent))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                byte_count => self.output_offset += byte_count,
+            }
         }
+        self.output_offset = 0;
+        release_buffer(&mut self.output);
         Poll::Ready(Ok(()))
-    }
-}
-
-impl AsyncWrite for ReadAheadSocket {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

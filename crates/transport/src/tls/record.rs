@@ -1,0 +1,159 @@
+//! The protection of TLS 1.3 records with AES-128-GCM (RFC 8446, sections 5.2, 5.3, 7.2 and 7.3).
+//!
+//! rustls allocates for each record and copies it three times: see journal/transport-buffers.md.
+
+use std::io;
+
+use aws_lc_rs::aead::{
+    AES_128_GCM, Aad, NONCE_LEN, Nonce, TlsProtocolId, TlsRecordOpeningKey, TlsRecordSealingKey,
+};
+use aws_lc_rs::error::Unspecified;
+use aws_lc_rs::{aead, hkdf};
+use zeroize::Zeroizing;
+
+use crate::wire::create_format_error;
+
+pub(super) const HEADER_BYTES: usize = 5;
+pub(super) const MAX_CONTENT_BYTES: usize = 1 << 14;
+/// The header, the content type and the tag.
+pub(super) const OVERHEAD_BYTES: usize = HEADER_BYTES + 1 + 16;
+const MAX_CIPHERTEXT_BYTES: usize = MAX_CONTENT_BYTES + 256;
+/// The records that one key may seal (RFC 8446, section 5.5).
+const MAX_RECORDS_PER_KEY: u64 = if cfg!(test) { 5 } else { 1 << 24 };
+
+const ALERT: u8 = 21;
+const HANDSHAKE: u8 = 22;
+const APPLICATION_DATA: u8 = 23;
+const CLOSE_NOTIFY: &[u8] = &[1, 0];
+/// A `KeyUpdate` message that requests no update from the peer.
+const KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 0];
+
+pub(super) type TrafficSecret = Zeroizing<[u8; 32]>;
+type KeyConstructor<K> =
+    fn(&'static aead::Algorithm, TlsProtocolId, &[u8]) -> Result<K, Unspecified>;
+
+struct OutputLength(usize);
+
+impl hkdf::KeyType for OutputLength {
+    fn len(&self) -> usize {
+        self.0
+    }
+}
+
+/// `HKDF-Expand-Label` with an empty context.
+fn expand_label<const N: usize>(secret: &TrafficSecret, label: &[u8]) -> Zeroizing<[u8; N]> {
+    let (prefix, mut output) = (b"tls13 ", Zeroizing::new([0; N]));
+    let info = [&[0, N as u8, (prefix.len() + label.len()) as u8][..], prefix, label, &[0]];
+    (hkdf::Prk::new_less_safe(hkdf::HKDF_SHA256, &**secret).expand(&info, OutputLength(N)))
+        .and_then(|expansion| expansion.fill(&mut *output))
+        .expect("the output is at most one digest long");
+    output
+}
+
+/// The key and the sequence number of one direction.
+pub(super) struct RecordCipher<K> {
+    key: K,
+    initialization_vector: Zeroizing<[u8; NONCE_LEN]>,
+    sequence_number: u64,
+    secret: TrafficSecret,
+    create_key: KeyConstructor<K>,
+}
+
+pub(super) type Sealer = RecordCipher<TlsRecordSealingKey>;
+pub(super) type Opener = RecordCipher<TlsRecordOpeningKey>;
+
+impl<K> RecordCipher<K> {
+    fn derive_keys(secret: TrafficSecret, create_key: KeyConstructor<K>) -> Self {
+        let key =
+            create_key(&AES_128_GCM, TlsProtocolId::TLS13, &*expand_label::<16>(&secret, b"key"))
+                .expect("AES-128 takes 16 bytes");
+        let initialization_vector = expand_label(&secret, b"iv");
+        Self { key, initialization_vector, sequence_number: 0, secret, create_key }
+    }
+
+    fn update_key(&mut self) {
+        *self = Self::derive_keys(expand_label(&self.secret, b"traffic upd"), self.create_key);
+    }
+
+    fn take_nonce(&mut self) -> Nonce {
+        let mut nonce = *self.initialization_vector;
+        let counter = self.sequence_number.to_le_bytes();
+        nonce.iter_mut().rev().zip(counter).for_each(|(byte, mask)| *byte ^= mask);
+        self.sequence_number += 1;
+        Nonce::assume_unique_for_key(nonce)
+    }
+}
+
+impl Sealer {
+    pub(super) fn new(secret: TrafficSecret) -> Self {
+        Self::derive_keys(secret, TlsRecordSealingKey::new)
+    }
+
+    fn append_record(&mut self, content_type: u8, content: &[u8], output: &mut Vec<u8>) {
+        let length = ((content.len() + OVERHEAD_BYTES - HEADER_BYTES) as u16).to_be_bytes();
+        let (header, nonce) = ([APPLICATION_DATA, 3, 3, length[0], length[1]], self.take_nonce());
+        output.extend_from_slice(&header);
+        (self.key.seal_out_of_place_append(
+            nonce,
+            Aad::from(header),
+            content,
+            &[content_type],
+            output,
+        ))
+        .expect("the nonce is the next in sequence");
+    }
+
+    /// Appends `data` to `output` as records.
+    pub(super) fn seal_data(&mut self, data: &[u8], output: &mut Vec<u8>) {
+        for content in data.chunks(MAX_CONTENT_BYTES) {
+            if self.sequence_number + 1 == MAX_RECORDS_PER_KEY {
+                self.append_record(HANDSHAKE, KEY_UPDATE, output);
+                self.update_key();
+            }
+            self.append_record(APPLICATION_DATA, content, output);
+        }
+    }
+
+    pub(super) fn seal_close_notify(&mut self, output: &mut Vec<u8>) {
+        self.append_record(ALERT, CLOSE_NOTIFY, output);
+    }
+}
+
+impl Opener {
+    pub(super) fn new(secret: TrafficSecret) -> Self {
+        Self::derive_keys(secret, TlsRecordOpeningKey::new)
+    }
+
+    /// Decrypts `record` in place. Returns the length of the application data that follows its header,
+    /// or `None` if the peer has closed the stream.
+    pub(super) fn open_record(&mut self, record: &mut [u8]) -> io::Result<Option<usize>> {
+        let ((header, ciphertext), nonce) = (record.split_at_mut(HEADER_BYTES), self.take_nonce());
+        let plaintext = (self.key.open_in_place(nonce, Aad::from(header), ciphertext))
+            .map_err(|_| create_format_error("a TLS record fails authentication"))?;
+        let type_index = plaintext.iter().rposition(|byte| *byte != 0);
+        match type_index.map(|index| (plaintext[index], &plaintext[..index])) {
+            Some((APPLICATION_DATA, data)) => Ok(Some(data.len())),
+            Some((ALERT, CLOSE_NOTIFY)) => Ok(None),
+            Some((HANDSHAKE, KEY_UPDATE)) => {
+                self.update_key();
+                Ok(Some(0))
+            }
+            // No peer sends session tickets or requests an update.
+            _ => Err(create_format_error(
+                "expected TLS application data, a key update or close_notify",
+            )),
+        }
+    }
+}
+
+/// Returns the length of the record at the start of `input`, if all of it is there.
+pub(super) fn measure_record(input: &[u8]) -> io::Result<Option<usize>> {
+    let Some(&[.., high, low]) = input.first_chunk::<HEADER_BYTES>() else { return Ok(None) };
+    let length = usize::from(u16::from_be_bytes([high, low]));
+    if length > MAX_CIPHERTEXT_BYTES {
+        return Err(create_format_error(format!(
+            "TLS record of {length} bytes, limit {MAX_CIPHERTEXT_BYTES}"
+        )));
+    }
+    Ok(Some(HEADER_BYTES + length).filter(|record_bytes| *record_bytes <= input.len()))
+}
