@@ -36,7 +36,8 @@ pub fn run_client<T>(
         Workload::Transfer => Threading::Multiple,
     };
     run_future(threading, async {
-        let client = connect_client(options)?;
+        // A command reads nothing twice, so its lease could only delay the next writer.
+        let client = connect_client(options)?.with_read_leases(false);
         let result = cancel_on_signal(operation(&client)).await;
         if workload != Workload::Query {
             client.flush_requests().await;
@@ -52,8 +53,10 @@ pub fn connect_client(options: &GlobalOptions) -> Result<Client> {
 
 /// Like [`connect_client`], for the configuration at `config_path`.
 pub fn load_client(config_path: &Path, options: &GlobalOptions) -> Result<Client> {
-    let pool = ClientConfig::load(config_path)?.connect_pool()?;
-    Ok(Client::new(pool, Entropy::from_system(), options.get_client_options()))
+    let config = ClientConfig::load(config_path)?;
+    let client =
+        Client::new(config.connect_pool()?, Entropy::from_system(), options.get_client_options());
+    Ok(client.with_read_leases(config.read_leases))
 }
 
 /// Builds a manager from the configuration at `path`. It needs a runtime.

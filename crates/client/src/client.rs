@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -49,6 +49,7 @@ pub(crate) struct ClientState {
     pub(crate) entropy: Entropy,
     pub(crate) options: ClientOptions,
     pub(crate) host_name: Arc<str>,
+    uses_read_leases: AtomicBool,
     pub(crate) observer: ObserverCell,
     files: Mutex<FileCache>,
     cache: Arc<ReadCache>,
@@ -74,6 +75,7 @@ pub(crate) struct SharedFile {
     pub(crate) forces_classic_proposals: Arc<AtomicBool>,
     pub(crate) identity: Arc<ClientIdentity>,
     pub(crate) lease_slot: LeaseSlot,
+    pub(crate) uses_read_leases: bool,
     pub(crate) cache: Arc<ReadCache>,
 }
 
@@ -84,7 +86,8 @@ impl Client {
     /// Connections open when they are first needed.
     pub fn from_config_file(path: Option<&Path>) -> Result<Self, ConfigError> {
         let config = ClientConfig::load(&ClientConfig::find_path(path)?)?;
-        Ok(Self::new(config.connect_pool()?, Entropy::from_system(), ClientOptions::default()))
+        Ok(Self::new(config.connect_pool()?, Entropy::from_system(), ClientOptions::default())
+            .with_read_leases(config.read_leases))
     }
 
     /// Builds a client on `pool`. Outside tests, `entropy` must be [`Entropy::from_system`].
@@ -106,12 +109,24 @@ impl Client {
             entropy,
             options,
             host_name: host_name.into(),
+            uses_read_leases: AtomicBool::new(false),
             observer,
             files,
             cache,
             reported_quarantines: Mutex::default(),
             server_statuses,
         }))
+    }
+
+    /// Sets whether reads of bytes use cache leases, as on a handle from [`File::to_cached`]. Call it
+    /// before opening any file.
+    ///
+    /// A cached range then needs no message, and another one k requests. It is off by default because
+    /// freshness then depends on a clock that a hypervisor can stop. Turn it on for clients that are never
+    /// paused in that way, and that read the same files repeatedly. See `journal/cache-leases.md`.
+    pub fn with_read_leases(self, is_enabled: bool) -> Self {
+        self.0.uses_read_leases.store(is_enabled, Ordering::Relaxed);
+        self
     }
 
     /// Returns the client's connections, with their roster and traffic counters.
@@ -158,6 +173,10 @@ impl Client {
         self.0.files.lock().entries.values().for_each(|shared| shared.remote.publish_root());
     }
 
+    pub(crate) fn release_cache_leases(&self) {
+        self.0.files.lock().entries.values().for_each(|shared| shared.remote.release_cache_lease());
+    }
+
     pub(crate) fn register_file(&self, remote: RemoteFile) -> Arc<SharedFile> {
         let mut cache = self.0.files.lock();
         if cache.entries.len() >= cache.eviction_threshold {
@@ -180,6 +199,7 @@ impl Client {
                         self.0.host_name.clone(),
                     )),
                     lease_slot: LeaseSlot::default(),
+                    uses_read_leases: self.0.uses_read_leases.load(Ordering::Relaxed),
                     cache: self.0.cache.clone(),
                 })
             })

@@ -9,6 +9,7 @@ use truckee_format::{
 };
 
 use crate::client::SharedFile;
+use crate::lease::CacheScope;
 use crate::write::{Lineage, Writer};
 use crate::{Edit, Error, Operation, Result, WriteReceipt};
 
@@ -20,6 +21,7 @@ use crate::{Edit, Error, Operation, Result, WriteReceipt};
 pub struct File {
     pub(crate) shared: Arc<SharedFile>,
     capability: Arc<Capability>,
+    pub(crate) cache_scope: CacheScope,
     pub(crate) lineage: Option<Lineage>,
 }
 
@@ -97,7 +99,9 @@ impl File {
     }
 
     pub(crate) fn new(shared: Arc<SharedFile>, capability: Capability) -> Self {
-        Self { shared, capability: Arc::new(capability), lineage: None }
+        let cache_scope =
+            if shared.uses_read_leases { CacheScope::Bytes } else { CacheScope::Nothing };
+        Self { shared, cache_scope, capability: Arc::new(capability), lineage: None }
     }
 
     /// Returns the capability with which the file was opened.
@@ -126,9 +130,10 @@ impl File {
         placement.encoding.list_share_indexes().map(locate_share).collect()
     }
 
-    /// Returns the attributes of the latest version. It asks a quorum on every call.
+    /// Returns the attributes of the latest version. It asks a quorum, unless the handle is from
+    /// [`File::to_cached`].
     pub async fn get_status(&self) -> Result<FileStatus> {
-        self.build_status(&*self.fetch_latest_root().await?)
+        self.build_status(&*self.fetch_root_in_scope(CacheScope::Attributes).await?)
     }
 
     /// Returns the metadata of the version that deleted the file, or `None` if it is not deleted.

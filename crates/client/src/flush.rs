@@ -31,6 +31,7 @@ impl Client {
     /// recover it, which delays the file's next read by up to about a second.
     pub async fn flush_requests(&self) {
         self.publish_roots();
+        self.release_cache_leases();
         let (pool, roster) = (self.get_pool(), self.get_pool().get_roster());
         // The estimate is zero for a server that was never contacted, and `None` for one that is down.
         let mut latencies: Vec<_> = (roster.servers.iter())

@@ -65,5 +65,5 @@ pub use stream::StreamPosition;
 pub use truckee_format::{
     Capability, Encoding, FileId, MAX_FILE_BYTES, MAX_METADATA_BYTES, ShareIndex, Version,
 };
-pub use truckee_protocol::{LEASE_LIFETIME, LeaseMode, LockedRanges};
+pub use truckee_protocol::{CACHE_LEASE_TERM, LEASE_LIFETIME, LeaseMode, LockedRanges};
 pub use truckee_quorum::Unavailable;

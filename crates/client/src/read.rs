@@ -13,6 +13,7 @@ use truckee_quorum::{TreeSource, TreeWalk, VersionPin};
 use truckee_transport::Lane;
 
 use crate::file::require_version;
+use crate::lease::CacheScope;
 use crate::range_reader::RangeReader;
 use crate::write::find_root;
 use crate::{Error, File, FileStatus, Operation, Result};
@@ -110,10 +111,13 @@ impl File {
             self.shared.cache.build_query(known_root.as_ref().map(|root| &root.content), chunk)
         };
         let (query, cached) = first_chunk.map(build_query).unzip();
-        let latest = match goal == ReadGoal::Bytes && first_chunk == Some(segments) {
-            true => Box::pin(remote.read_latest_bytes(query, self.get_deadline())).await,
-            false => remote.read_latest(query, self.get_deadline()).await,
+        let read = || async move {
+            match goal == ReadGoal::Bytes && first_chunk == Some(segments) {
+                true => Box::pin(remote.read_latest_bytes(query, self.get_deadline())).await,
+                false => remote.read_latest(query, self.get_deadline()).await,
+            }
         };
+        let latest = self.read_in_scope(CacheScope::Bytes, read).await;
         let latest = latest.map_err(|error| (error.into(), None))?;
         let root = require_version(latest.root).map_err(|error| (error, None))?;
         let read_data = async {
@@ -154,9 +158,9 @@ impl File {
         Ok((self.build_view(root)?, data))
     }
 
-    /// Returns a reader of the latest version. It asks a quorum on every call.
+    /// Returns a reader of the latest version.
     pub async fn fetch_latest_view(&self) -> Result<VersionView> {
-        self.build_view(self.fetch_latest_root().await?)
+        self.build_view(self.fetch_root_in_scope(CacheScope::Bytes).await?)
     }
 
     /// Returns the attributes of `version`, which is decided and within the servers' history.
@@ -165,7 +169,7 @@ impl File {
         self.build_status(&root)
     }
 
-    fn build_view(&self, root: Arc<SignedRoot>) -> Result<VersionView> {
+    pub(crate) fn build_view(&self, root: Arc<SignedRoot>) -> Result<VersionView> {
         Ok(VersionView { file: self.clone(), status: self.build_status(&root)?, root })
     }
 

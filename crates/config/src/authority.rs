@@ -70,6 +70,12 @@ impl Authority {
     ) -> ClientConfig {
         let private_key = Arc::new(SigningKey::generate(entropy));
         let credential = self.issue_credential(private_key.get_public_key(), role, name);
-        ClientConfig { authority: self.get_public_key(), private_key, credential, roster_path }
+        ClientConfig {
+            authority: self.get_public_key(),
+            private_key,
+            credential,
+            roster_path,
+            read_leases: false,
+        }
     }
 }

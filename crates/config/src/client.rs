@@ -23,6 +23,8 @@ struct ClientFile {
     authority: Text<PublicKey>,
     private_key: PrivateKey,
     roster: PathBuf,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    read_leases: bool,
     credential: CredentialTable,
 }
 
@@ -60,6 +62,8 @@ pub struct ClientConfig {
     pub credential: SignedCredential,
     /// The roster file. `load` resolves a relative path against the configuration's directory.
     pub roster_path: PathBuf,
+    /// Whether reads of bytes use cache leases.
+    pub read_leases: bool,
 }
 
 impl ClientConfig {
@@ -90,6 +94,7 @@ impl ClientConfig {
             private_key: file.private_key.0,
             credential: Signed::from_parts(Credential { key: key.0, role, name }, signature.0),
             roster_path: resolve_path(path, &file.roster)?,
+            read_leases: file.read_leases,
         };
         config.check_credential(path).map(|()| config)
     }
@@ -103,6 +108,7 @@ impl ClientConfig {
             authority: Text(self.authority),
             private_key: PrivateKey(self.private_key.clone()),
             roster: relativize_path(path, &self.roster_path)?,
+            read_leases: self.read_leases,
             credential: CredentialTable { name, role, key: Text(key), signature },
         };
         write_toml(path, "Truckee client. Keep this file secret.", &file, FileKind::Secret)

@@ -198,6 +198,7 @@ impl<'a> Sender<'a> {
         };
         let proposal = Arc::new(self.key.get_signing_key().sign_record(Proposal { ballot, body }));
         self.send_to_members(|index| FileRequest::Propose {
+            cache_lease: None,
             epoch,
             parent: parent.clone(),
             proposal: proposal.clone(),
@@ -304,6 +305,7 @@ impl<'a> Sender<'a> {
         let nodes = vec![NodeId::from_segment(start), NodeId { level: 7, index: 0 }, NodeId::ROOT];
         let request = match step {
             0 => FileRequest::ReadHead(HeadRequest {
+                cache_lease: None,
                 epoch,
                 known_version: version,
                 range: Some(range),

@@ -105,6 +105,7 @@ impl History {
                 report.promised = None;
                 let version = get_root_version(report.latest_root.as_ref());
                 Reply::Head(Box::new(HeadReply {
+                    grants_cache_lease: false,
                     version,
                     is_root_durable: true,
                     report,

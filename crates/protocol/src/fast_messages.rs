@@ -24,6 +24,8 @@ pub struct HeadRequest {
     /// [`crate::machine::Timer::RootWait`] expires. The share recovers that version if its writer
     /// stays silent.
     pub awaited_version: Option<Version>,
+    /// The cache lease to grant with the answer.
+    pub cache_lease: Option<crate::CacheLeaseRequest>,
 }
 
 /// A share's answer to a read. It waits for no sync.
@@ -33,6 +35,8 @@ pub struct HeadReply {
     pub version: Version,
     /// Whether that root is durable, so that the share counts toward its write-back.
     pub is_root_durable: bool,
+    /// Whether the share grants the request's cache lease.
+    pub grants_cache_lease: bool,
     /// The share's votes. It omits `promised`, a root that is not above the request's `known_version`,
     /// and `fast_votes.acceptance` while any vote is not durable.
     pub report: AcceptorReport,

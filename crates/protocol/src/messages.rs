@@ -70,6 +70,8 @@ pub enum Request {
     TrustDisk,
     /// Asks for [`Reply::Health`]. Only a manager may.
     GetHealth,
+    /// Ends a cache lease that was granted on this connection. It gets no reply.
+    ReleaseCacheLease(FileId, crate::CacheLeaseId),
     /// Asks for [`Reply::Quarantines`].
     GetQuarantines,
 }
@@ -77,7 +79,10 @@ pub enum Request {
 impl Request {
     /// Returns whether the server sends a response.
     pub fn expects_response(&self) -> bool {
-        !matches!(self, Self::File(_, FileRequest::PublishRoot { .. }))
+        !matches!(
+            self,
+            Self::File(_, FileRequest::PublishRoot { .. }) | Self::ReleaseCacheLease(..)
+        )
     }
 }
 
@@ -116,6 +121,8 @@ pub enum FileRequest {
         payload: Payload,
         /// Whether the reply proves the changed nodes in the parent's tree.
         include_proof: bool,
+        /// The writer's own cache lease, which does not delay the proposal.
+        cache_lease: Option<crate::CacheLeaseId>,
     },
     /// Records a root, and applies the accepted proposal if it matches.
     Commit {

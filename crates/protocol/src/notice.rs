@@ -2,6 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::CacheLeaseId;
+
 /// Names one incoming connection of a server process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
@@ -11,4 +13,6 @@ pub struct ConnectionId(pub u64);
 pub enum Notice {
     /// The lease for which the client waits is available.
     LeaseAvailable,
+    /// A writer waits for this lease. The client drops it, and then releases it.
+    CacheLeaseRecalled(CacheLeaseId),
 }

@@ -80,6 +80,9 @@ pub enum Refusal {
     /// The lease was broken, or another client has used the file since it expired.
     #[error("has revoked the lease")]
     LeaseRevoked,
+    /// Another client's cache lease has not ended yet.
+    #[error("is recalling the file's cache leases")]
+    CacheLeased,
     /// The file has two histories, so the share no longer votes.
     #[error("has two roots for version {}", .0.get_version())]
     Forked(Fork),
@@ -100,6 +103,9 @@ pub(crate) fn escape_text(text: &str) -> String {
 impl Refusal {
     /// Returns whether the same request is likely to succeed after a short delay.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Syncing | Self::ReadOnly | Self::Behind | Self::Overloaded)
+        matches!(
+            self,
+            Self::CacheLeased | Self::Syncing | Self::ReadOnly | Self::Behind | Self::Overloaded
+        )
     }
 }

@@ -36,6 +36,7 @@ impl Request {
             | Self::KeepPosition { .. }
             | Self::GetSyncStatus(_)
             | Self::TrustDisk
+            | Self::ReleaseCacheLease(..)
             | Self::GetHealth => 0,
         }
     }

@@ -3,6 +3,7 @@
 //! Nothing here needs a file's keys, so clients, servers that catch up, and managers all use it.
 //! Every value that leaves this crate has been checked against a signature or a hash.
 
+mod cache_lease;
 mod collector;
 mod congestion;
 mod corroboration;

@@ -10,7 +10,8 @@ use truckee_protocol::machine::reader::{
     HeadAnswer, ReadGoal, ReadPlan, Reader, ReaderAction, ReaderEvent,
 };
 use truckee_protocol::{
-    FileRequest, HeadReply, HeadRequest, Omissions, Reply, ShareSet, get_root_version,
+    CacheLeaseRequest, FileRequest, HeadReply, HeadRequest, Omissions, Reply, ShareSet,
+    get_root_version,
 };
 use truckee_transport::Lane;
 
@@ -31,6 +32,7 @@ pub(crate) struct QuorumRead<'a> {
     /// Shares omit a root that is not above this version.
     known_version: Version,
     compares_roots: bool,
+    cache_lease: Option<CacheLeaseRequest>,
     own_proposal: Option<Arc<SignedProposal>>,
     is_active_writer: bool,
     hedge_delay: Duration,
@@ -79,6 +81,7 @@ impl<'a> QuorumRead<'a> {
             data_shares: ShareSet::default(),
             known_version,
             compares_roots,
+            cache_lease: file.get_cache_lease_request(),
             own_proposal,
             is_active_writer,
             hedge_delay,
@@ -160,6 +163,7 @@ impl<'a> QuorumRead<'a> {
                         range: self.range.filter(|_| needs_data),
                         omissions: if needs_data { omissions } else { Omissions::default() },
                         awaited_version,
+                        cache_lease: self.cache_lease,
                     };
                     omissions.omits_proof |= needs_data;
                     self.send_request(index, request, delay);
@@ -199,12 +203,17 @@ impl<'a> QuorumRead<'a> {
     /// Returns the machine's event if `reply` is authentic, and adds its records to the answers.
     fn authenticate_reply(&mut self, index: ShareIndex, reply: Reply) -> Option<ReaderEvent> {
         let Reply::Head(reply) = reply else { return None };
-        let HeadReply { version, is_root_durable, report, data } = *reply;
+        let HeadReply { version, is_root_durable, grants_cache_lease, report, data } = *reply;
         let root = report.latest_root.as_ref();
         if !root.map_or(version <= self.known_version, |root| root.version == version)
             || !self.file.authenticate_report(&report, None)
         {
             return None;
+        }
+        if let Some(lease) = self.cache_lease {
+            let (placement, granted_version) =
+                (self.round.get_placement(), grants_cache_lease.then_some(version));
+            self.file.record_cache_answer(lease.id, (&placement, index), granted_version);
         }
         let has_data = data.is_some();
         // A root may still be on its way to a share that holds its proposal.

@@ -14,6 +14,7 @@ use truckee_protocol::{
 };
 use truckee_transport::{Lane, Pool};
 
+use crate::cache_lease::CacheLeaseSlot;
 use crate::congestion::CongestionGate;
 use crate::holder_audit::HolderAudits;
 use crate::own_writes::OwnWrites;
@@ -36,6 +37,7 @@ pub(crate) struct Shared {
     /// Signals that `readable_root` or `confirmed_version` has risen.
     pub(crate) confirmation: Notify,
     pub(crate) rounds: SharedRounds,
+    pub(crate) cache_lease: OnceLock<CacheLeaseSlot>,
     pub(crate) congestion_gate: CongestionGate,
     pub(crate) fork: OnceLock<Fork>,
 }
@@ -85,6 +87,7 @@ impl RemoteFile {
             }),
             confirmation: Notify::new(),
             rounds: SharedRounds::default(),
+            cache_lease: OnceLock::new(),
             congestion_gate: CongestionGate::default(),
             fork: OnceLock::new(),
         }))

@@ -348,7 +348,8 @@ impl Round {
         if self.retries_enabled && failure.is_transient() {
             call.state = CallState::Scheduled(Instant::now() + call.retry_delay);
             // A handover ends within a few round trips, and a doubled delay would overshoot it.
-            let is_syncing = matches!(failure, Failure::Refused(Refusal::Syncing));
+            let is_syncing =
+                matches!(failure, Failure::Refused(Refusal::Syncing | Refusal::CacheLeased));
             let increase = if is_syncing { call.retry_delay / 4 } else { call.retry_delay };
             call.retry_delay = MAX_RETRY_DELAY.min(call.retry_delay + increase);
             self.calls.push(call);

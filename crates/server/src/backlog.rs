@@ -56,6 +56,10 @@ impl Backlog {
         self.0.insert(proposal.body.version, Entry { proposal, payload, root, _memory: memory });
     }
 
+    pub(crate) fn find_proposal(&self, version: Version) -> Option<&Arc<SignedProposal>> {
+        self.0.get(&version).map(|entry| &entry.proposal)
+    }
+
     pub(crate) fn add_root(&mut self, root: &Arc<SignedRoot>) {
         if let Some(entry) = self.0.get_mut(&root.version) {
             entry.root = Some(root.clone());

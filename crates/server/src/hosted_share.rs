@@ -5,9 +5,11 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::Instant;
-use truckee_format::{FileId, NodeId, SignedRoot};
+use truckee_format::{FileId, NodeId, SignedProposal, SignedRoot, Version};
 use truckee_protocol::machine::share::{Control, ReadGrant, ShareHost};
-use truckee_protocol::{Refusal, RootCertificate, ShareSet, SignedPlacement, SignedTombstone};
+use truckee_protocol::{
+    ClientId, Refusal, RootCertificate, ShareSet, SignedPlacement, SignedTombstone,
+};
 use truckee_store::{Share, ShareGuard, StoreError};
 
 use crate::Server;
@@ -34,6 +36,8 @@ pub(crate) struct State {
     /// Always equal to the record in the store.
     pub(crate) control: Control,
     pub(crate) read_grant: Option<ReadGrant>,
+    /// The client that last proposed or prepared to, and when.
+    pub(crate) last_writer: Option<(ClientId, Instant)>,
     pub(crate) backlog: Backlog,
     pub(crate) recovery: RecoveryState,
     /// The subtrees to fetch again although their hashes match.
@@ -72,6 +76,7 @@ impl HostedShare {
         let state = State {
             control,
             read_grant: None,
+            last_writer: None,
             backlog: Backlog::default(),
             recovery: RecoveryState::default(),
             damaged_nodes: Vec::new(),
@@ -97,6 +102,10 @@ impl HostedShare {
 
     pub(crate) fn get_tombstone(&self) -> Option<Arc<SignedTombstone>> {
         self.state.lock().control.tombstone.clone()
+    }
+
+    pub(crate) fn find_deferred_proposal(&self, version: Version) -> Option<Arc<SignedProposal>> {
+        self.state.lock().backlog.find_proposal(version).cloned()
     }
 
     pub(crate) fn get_last_request(&self) -> Option<Instant> {

@@ -10,7 +10,8 @@ use truckee_format::{Hash, RecordRun, SignedProposal, SignedRoot, StagingId, Ver
 use truckee_protocol::{
     FileRequest, MAX_NODE_COUNT, MAX_ROOT_COUNT, StagingStep, get_root_version,
 };
-use truckee_store::Share;
+
+use crate::hosted_share::HostedShare;
 
 /// The parts of a request that decide what it reads.
 #[derive(Default)]
@@ -71,7 +72,16 @@ impl Prefetch {
     }
 
     /// It is ready at its first poll if everything is cached.
-    pub(crate) async fn fill_caches(self, share: &Share) {
+    pub(crate) async fn fill_caches(self, hosted: &HostedShare) {
+        let share = &hosted.store_share;
+        // The root will apply this proposal, which the share was not allowed to accept.
+        if let Some(deferred) =
+            self.root.as_ref().and_then(|it| hosted.find_deferred_proposal(it.version))
+        {
+            let nodes = deferred.body.changes.iter().take(MAX_NODE_COUNT).map(|change| change.node);
+            let prefetch = Box::pin(share.lock().prefetch_nodes(None, nodes.collect()));
+            prefetch.await;
+        }
         let (mut accepted, mut history, mut applied, mut staged) = (None, None, None, None);
         {
             let mut guard = share.lock();

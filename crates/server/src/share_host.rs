@@ -6,7 +6,7 @@ use truckee_format::{
     Ballot, Payload, ShareIndex, SignedProposal, SignedRoot, Version, encode_to_vec,
 };
 use truckee_protocol::machine::share::{Control, ReadGrant, ShareHost};
-use truckee_protocol::{Acceptor, Refusal, ServerId, SyncState};
+use truckee_protocol::{Acceptor, BootTime, CacheGrants, Refusal, ServerId, SyncState};
 use truckee_store::{Share, StoreError};
 
 use crate::hosted_share::LockedShare;
@@ -81,6 +81,13 @@ impl ShareHost for LockedShare<'_> {
 
     fn set_read_grant(&mut self, grant: ReadGrant) {
         self.state.read_grant = Some(grant);
+    }
+
+    fn update_cache_grants<T>(
+        &mut self,
+        update: impl FnOnce(&mut CacheGrants, BootTime) -> T,
+    ) -> T {
+        self.server.leases.cache.update_grants(self.hosted.get_file_id(), update)
     }
 
     fn log_control(&mut self, control: Control) -> Result<(), StoreError> {

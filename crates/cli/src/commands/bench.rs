@@ -258,7 +258,7 @@ fn start_workers(
         let pool = Pool::new(network, credential, roster.clone(), PoolOptions::default());
         let client = Client::new(pool, Entropy::from_system(), client_options.clone());
         client.set_cache_capacity(cache_bytes as usize);
-        client
+        client.with_read_leases(config.read_leases)
     };
     let thread_count = thread_count.map_or_else(available_parallelism, Ok)?;
     Workers::start_threads(thread_count, create_client).context("cannot start the threads")

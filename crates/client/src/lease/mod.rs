@@ -2,8 +2,9 @@
 //!
 //! `holder` names the clients that servers report, `session` renews and releases one client's lease,
 //! `waiting` queues for one, and `requests` runs the rounds. An exclusive lease is acquired by the
-//! writer's promise round.
+//! writer's promise round. `cached` is the interface to cache leases.
 
+mod cached;
 mod holder;
 mod requests;
 mod session;
@@ -16,6 +17,7 @@ use truckee_format::{SignedRoot, SigningKey};
 use truckee_protocol::machine::lease::LeaseEvent;
 use truckee_protocol::{LeaseClaim, LeaseMode, LeaseRefusals, LeaseRequest, LockedRanges};
 
+pub(crate) use self::cached::CacheScope;
 pub(crate) use self::holder::ClientIdentity;
 pub use self::holder::LeaseHolder;
 use self::requests::{run_round, send_once};

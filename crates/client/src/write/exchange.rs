@@ -65,6 +65,7 @@ impl Exchange {
     ) -> ShareSet {
         let placement = self.round.get_placement();
         let needs_proof = !sent.proposal.body.changes.is_empty();
+        let cache_lease = self.remote.suspend_cache_lease(sent.proposal.body.version);
         // The client's link may be the limit, so the fastest servers get their records first.
         let ranked_shares = self.remote.list_ranked_shares(&placement);
         for (position, index) in ranked_shares.iter().enumerate() {
@@ -76,6 +77,7 @@ impl Exchange {
                     proposal,
                     payload: records.build_payload(*index),
                     include_proof: needs_proof && position < PROVER_COUNT,
+                    cache_lease,
                 },
                 None => FileRequest::ProposeHashes { epoch, proposal },
             };

@@ -132,6 +132,7 @@ impl Model {
                 let is_root_durable = access == ReadAccess::Full
                     && (storage.is_root_durable || self.has_mutation(Mutation::UnsyncedRootCounts));
                 Ok(Reply::Head(Box::new(HeadReply {
+                    grants_cache_lease: false,
                     version,
                     is_root_durable,
                     report,

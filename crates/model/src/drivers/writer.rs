@@ -255,7 +255,14 @@ impl WriterDriver {
         let (epoch, payload) = (placement.epoch, Payload { staging, runs: Vec::new() });
         let request = match records {
             RecordSource::HashesOnly => FileRequest::ProposeHashes { epoch, proposal },
-            _ => FileRequest::Propose { epoch, parent, proposal, payload, include_proof: false },
+            _ => FileRequest::Propose {
+                epoch,
+                parent,
+                proposal,
+                payload,
+                include_proof: false,
+                cache_lease: None,
+            },
         };
         context.send_request(Channel::Main, placement.get_all_shares(), request);
     }

@@ -1,8 +1,9 @@
 //! The records and requests with which clients lease a file.
 //!
-//! A lease decides only which client waits. The version condition of each commit remains the fence,
-//! so no safety property depends on the lifetimes here.
+//! A shared or exclusive lease decides only which client waits. The version condition of each commit
+//! remains the fence, so no safety property depends on the lifetimes here.
 
+mod cache;
 mod queue;
 mod ranges;
 mod refusals;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::Ballot;
 
+pub use self::cache::{CACHE_LEASE_TERM, CacheGrants, CacheLeaseId, CacheLeaseRequest};
 pub use self::ranges::{LockedRanges, MAX_LOCKED_RANGES};
 pub use self::refusals::LeaseRefusals;
 pub use self::table::{LeaseCaller, LeaseTable, MAX_FILE_LEASES, MIN_READER_EXCLUSION};
@@ -165,6 +167,9 @@ pub enum LeaseRequest {
     /// Revokes all leases. Needs the file's key. For a while, clients without that key are refused
     /// with this claim.
     Break(Arc<LeaseClaim>),
+    /// Recalls the cache leases of all other clients, and succeeds once they have ended. Needs the
+    /// file's key.
+    RecallCached(ClientId),
     /// Asks for [`crate::Reply::Leases`].
     List,
 }
@@ -174,7 +179,7 @@ impl LeaseRequest {
     pub fn needs_writer_key(&self) -> bool {
         match self {
             Self::Acquire(claim) | Self::Renew(claim) => claim.mode == LeaseMode::Exclusive,
-            Self::Break(_) => true,
+            Self::Break(_) | Self::RecallCached(_) => true,
             Self::Release { .. } | Self::Wait { .. } | Self::EndWait(_) | Self::List => false,
         }
     }

@@ -241,6 +241,12 @@ impl LeaseTable {
         grants.iter().map(|grant| grant.claim.clone()).take_while(fits_list).collect()
     }
 
+    /// Returns whether a client other than `client_id` holds the exclusive lease.
+    pub fn has_exclusive_rival(&self, file_id: FileId, client_id: ClientId, now: Duration) -> bool {
+        let mut grants = self.files.get(&file_id).into_iter().flatten();
+        grants.any(|it| it.is_active(now) && it.claim.excludes_client(client_id, LeaseMode::Shared))
+    }
+
     /// Checks a promise or proposal by `client_id`. It renews nothing, since the client may have
     /// given up a lease whose release was lost.
     pub fn admit_writer(

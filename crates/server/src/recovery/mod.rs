@@ -192,7 +192,7 @@ async fn run_attempt(server: &Server, hosted: Arc<HostedShare>) {
     };
     let outcome = Box::pin(coordinator.run_machine(is_forced)).await;
     if let RecoveryOutcome::Root(root) = &outcome {
-        Box::pin(Prefetch::from_root(root).fill_caches(&hosted.store_share)).await;
+        Box::pin(Prefetch::from_root(root).fill_caches(&hosted)).await;
     }
     let mut share = hosted.lock(server);
     let has_failed = match &outcome {

@@ -101,7 +101,7 @@ impl Repair<'_> {
         if let Event::Reply(_, Reply::PeerShare { report, .. }) = &event
             && let Some(root) = &report.acceptor.latest_root
         {
-            Box::pin(Prefetch::from_root(root).fill_caches(&self.hosted.store_share)).await;
+            Box::pin(Prefetch::from_root(root).fill_caches(self.hosted)).await;
         }
         Ok(match event {
             Event::Reply(index, Reply::PeerShare { report, sync_state, caller_position }) => {

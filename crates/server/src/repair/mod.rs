@@ -141,7 +141,7 @@ async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, give_up_time: 
             }
         };
         if let Some(root) = repair.remote.get_highest_root() {
-            Box::pin(Prefetch::from_root(&root).fill_caches(&hosted.store_share)).await;
+            Box::pin(Prefetch::from_root(&root).fill_caches(hosted)).await;
         }
         let result = result.and(repair.adopt_findings());
         let Err(error) = result else {

@@ -25,8 +25,9 @@ pub(super) struct Answer {
     pub(super) delayed: Option<Box<(Arc<HostedShare>, DelayedRequest)>>,
 }
 
-/// An authenticated request whose reply waits for other servers.
+/// An authenticated request whose reply waits for other processes.
 pub(super) enum DelayedRequest {
+    Blocked(super::cache_leases::BlockedRequest),
     Head(HeadRequest),
     Recovery(RecoveryRequest),
 }
@@ -120,6 +121,9 @@ impl Server {
         request: DelayedRequest,
     ) -> Response {
         let response = match request {
+            DelayedRequest::Blocked(request) => {
+                Box::pin(self.answer_blocked_request(&hosted, request)).await
+            }
             DelayedRequest::Head(request) => self.read_awaited_head(&hosted, request).await,
             DelayedRequest::Recovery(request) => {
                 Box::pin(self.vote_in_recovery(&hosted, request)).await

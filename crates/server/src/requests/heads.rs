@@ -8,15 +8,21 @@ use truckee_format::RangeData;
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::share::{ReadAccess, ShareHost};
 use truckee_protocol::{HeadReply, HeadRequest, Reply, Response, get_root_version};
+use truckee_transport::Caller;
 
 use super::{Answer, Answered, DelayedRequest};
 use crate::Server;
 use crate::hosted_share::{HostedShare, LockedShare};
 
 impl LockedShare<'_> {
-    pub(super) fn answer_head_request(&mut self, request: HeadRequest) -> Answered {
+    pub(super) fn answer_head_request(
+        &mut self,
+        caller: &Caller,
+        request: HeadRequest,
+    ) -> Answered {
         if request.awaited_version <= Some(get_root_version(self.store.get_latest_root())) {
-            return self.read_head(&request);
+            let grants_cache_lease = self.grant_cache_lease(caller, &request);
+            return self.read_head(&request, grants_cache_lease);
         }
         self.get_machine().check_vote(request.epoch)?;
         self.request_recovery();
@@ -24,7 +30,7 @@ impl LockedShare<'_> {
     }
 
     /// Needs no sync: a root or a proposal that a crash takes back is still authentic evidence.
-    fn read_head(&mut self, request: &HeadRequest) -> Answered {
+    fn read_head(&mut self, request: &HeadRequest, grants_cache_lease: bool) -> Answered {
         let access = self.get_machine().check_read(request.epoch)?;
         if self.is_behind() {
             self.start_repair();
@@ -43,6 +49,7 @@ impl LockedShare<'_> {
         let head = HeadReply {
             version,
             is_root_durable,
+            grants_cache_lease,
             report,
             data: is_cached.then(RangeData::default),
         };
@@ -71,7 +78,7 @@ impl Server {
             }
         };
         let _ = timeout(Timer::RootWait.get_duration(Duration::ZERO, 0), wait).await;
-        let answer = hosted.lock(self).read_head(&request)?;
+        let answer = hosted.lock(self).read_head(&request, false)?;
         self.wait_for_durable_reply(answer).await
     }
 }

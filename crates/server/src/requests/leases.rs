@@ -13,6 +13,7 @@ use truckee_protocol::{
 use truckee_transport::{Caller, NoticeSender, Pool};
 
 use super::Answered;
+use super::cache_leases::CacheLeases;
 use crate::hosted_share::LockedShare;
 
 /// The longest credential name in a claim. The hello frame that admitted the caller is no longer.
@@ -21,6 +22,7 @@ const MAX_CREDENTIAL_NAME_BYTES: usize = 4096;
 /// A server's lease table and its clock.
 pub(crate) struct Leases {
     table: Mutex<LeaseTable>,
+    pub(crate) cache: CacheLeases,
     pub(super) notices: NoticeSender,
     pool: Pool,
     start_time: BootTime,
@@ -28,9 +30,11 @@ pub(crate) struct Leases {
 
 impl Leases {
     pub(crate) fn new(pool: Pool, is_restart: bool) -> Self {
+        let notices = NoticeSender::default();
         Self {
             table: Mutex::new(LeaseTable::new(is_restart)),
-            notices: NoticeSender::default(),
+            cache: CacheLeases::new(pool.clone(), notices.clone(), is_restart),
+            notices,
             start_time: pool.get_boot_time(),
             pool,
         }
@@ -38,6 +42,10 @@ impl Leases {
 
     fn get_uptime(&self) -> Duration {
         self.pool.get_boot_time().get_duration_since(self.start_time)
+    }
+
+    pub(super) fn has_exclusive_rival(&self, file_id: FileId, client_id: ClientId) -> bool {
+        self.table.lock().has_exclusive_rival(file_id, client_id, self.get_uptime())
     }
 
     /// Fails if another client's lease excludes the writer of `ballot`.
@@ -131,6 +139,9 @@ impl LockedShare<'_> {
             LeaseRequest::Renew(claim) => {
                 check_claim(caller, claim)?;
                 vote.and(table.renew_lease(file_id, holder, claim, now))?;
+            }
+            LeaseRequest::RecallCached(client_id) => {
+                return vote.and_then(|()| self.answer_recall_request(*client_id));
             }
             LeaseRequest::List => {
                 return vote.map(|()| Reply::Leases(table.list_leases(file_id, now)).into());

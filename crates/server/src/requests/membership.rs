@@ -74,6 +74,7 @@ impl Server {
         let mut control =
             Control::new(placement, Incarnation::CREATED, self.rollback_detector.get_boot_id());
         control.voted_epoch = Some(Epoch(0));
+        self.leases.cache.record_creation(file_id);
         Ok(self
             .add_share(None, index, &control, uses_reserve)?
             .lock(self)

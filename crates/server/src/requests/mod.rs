@@ -2,6 +2,7 @@
 
 mod announcements;
 mod answer;
+mod cache_leases;
 mod certified_roots;
 mod heads;
 mod leases;
@@ -94,6 +95,10 @@ impl Handler for RequestHandler {
                 server.keep_position(caller, position, checked)
             }
             Request::GetSyncStatus(shown) => server.report_sync_status(caller, shown),
+            Request::ReleaseCacheLease(file_id, id) => {
+                server.leases.cache.release_lease(caller, file_id, id);
+                Ok(Reply::Done.into())
+            }
             Request::TrustDisk => server.trust_disk(caller),
             Request::ExchangeAnnouncements(announcement) => {
                 server.exchange_announcements(caller, announcement)
@@ -114,6 +119,7 @@ impl Handler for RequestHandler {
         let needs_log_space = match request {
             Request::GetStatus
             | Request::GetQuarantines
+            | Request::ReleaseCacheLease(..)
             | Request::GetHealth
             | Request::ListShares { .. } => return None,
             Request::File(_, request) if is_read_only(request) => false,
@@ -217,9 +223,16 @@ impl Server {
             FileRequest::Lease { epoch, request } => {
                 share.answer_lease_request(caller, epoch, request)
             }
-            FileRequest::Propose { epoch, parent, proposal, payload, include_proof } => {
+            FileRequest::Propose {
+                epoch,
+                parent,
+                proposal,
+                payload,
+                include_proof,
+                cache_lease,
+            } => {
                 share.receive_root(caller, parent.as_ref())?;
-                share.accept_proposal(epoch, proposal, payload, include_proof)
+                share.accept_after_recalls((epoch, cache_lease), proposal, payload, include_proof)
             }
             FileRequest::ProposeHashes { epoch, proposal } => share.accept_hashes(epoch, &proposal),
             FileRequest::Commit { epoch, root } => {
@@ -232,7 +245,7 @@ impl Server {
                 share.receive_root(caller, Some(&root)).map(|()| Reply::Done.into())
             }
             FileRequest::Confirm(subject) => share.confirm_proposal(subject),
-            FileRequest::ReadHead(request) => share.answer_head_request(request),
+            FileRequest::ReadHead(request) => share.answer_head_request(caller, request),
             FileRequest::Recover(request) => {
                 share.authenticate_recovery(caller, &request)?;
                 Ok(share.delay_request(DelayedRequest::Recovery(request)))

@@ -142,7 +142,7 @@ impl Server {
         prefetch: Prefetch,
     ) -> Option<Arc<HostedShare>> {
         let hosted = self.load_share(file_id).await.ok()??;
-        prefetch.fill_caches(&hosted.store_share).await;
+        prefetch.fill_caches(&hosted).await;
         Some(hosted)
     }
 

@@ -8,7 +8,8 @@ use truckee_format::{
 };
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    Confirmation, Epoch, MAX_INLINE_BYTES, MAX_NODE_COUNT, Refusal, Reply, StagingStep, VoteSubject,
+    CacheLeaseId, ClientId, Confirmation, Epoch, MAX_INLINE_BYTES, MAX_NODE_COUNT, Refusal, Reply,
+    StagingStep, VoteSubject,
 };
 use truckee_store::{StagingBase, StoreError};
 
@@ -21,14 +22,16 @@ impl LockedShare<'_> {
     pub(super) fn promise_ballot(&mut self, epoch: Epoch, ballot: &SignedBallot) -> Answered {
         let report = self.get_machine().promise_ballot(epoch, ballot)?;
         self.state.recovery.last_promise_time = Some(Instant::now());
+        // The releases then arrive together with the proposal.
+        _ = self.recall_cache_leases(ClientId::from_ballot(ballot));
         Ok(self.answer_durably(Reply::Promised { report, has_space: self.server.has_space() }))
     }
 
     pub(super) fn accept_proposal(
         &mut self,
-        epoch: Epoch,
-        proposal: Arc<SignedProposal>,
-        payload: Payload,
+        (epoch, cache_lease): (Epoch, Option<CacheLeaseId>),
+        proposal: &Arc<SignedProposal>,
+        payload: &Payload,
         include_proof: bool,
     ) -> Answered {
         proposal.body.validate().map_err(|error| Refusal::Invalid(error.to_string()))?;
@@ -37,17 +40,22 @@ impl LockedShare<'_> {
                 "the inline records are over {MAX_INLINE_BYTES} bytes"
             )));
         }
-        if let Err(refusal) = self.get_machine().accept_proposal(epoch, &proposal, &payload) {
+        if let Err(refusal) = self
+            .get_machine()
+            .with_cache_lease(cache_lease)
+            .accept_proposal(epoch, proposal, payload)
+        {
             if refusal == Refusal::StagingUnavailable
                 && payload.staging == self.state.space_refusals.staging_id
             {
                 return Err(Refusal::DiskFull);
             }
-            self.defer_proposal(proposal, payload, &refusal);
+            self.defer_proposal(proposal.clone(), payload.clone(), &refusal);
             return Err(refusal);
         }
         self.record_writer_activity();
-        let read = if include_proof { self.start_proof_read(&proposal) } else { None };
+        self.state.last_writer = Some((ClientId::from_ballot(&proposal.ballot), Instant::now()));
+        let read = if include_proof { self.start_proof_read(proposal) } else { None };
         let reply = Reply::Accepted { proof: None, has_space: self.server.has_space() };
         Ok(Answer { read, ..self.answer_durably(reply) })
     }
@@ -76,8 +84,10 @@ impl LockedShare<'_> {
         payload: Payload,
         refusal: &Refusal,
     ) {
-        let may_be_needed =
-            matches!(refusal, Refusal::Behind | Refusal::Syncing | Refusal::Superseded(_));
+        let may_be_needed = matches!(
+            refusal,
+            Refusal::Behind | Refusal::Syncing | Refusal::CacheLeased | Refusal::Superseded(_)
+        );
         if may_be_needed && proposal.body.version > self.store.get_applied_version() {
             self.state.backlog.add_proposal(proposal, payload, &self.server.backlog_budget);
             if let Some(root) = self.store.get_latest_root() {

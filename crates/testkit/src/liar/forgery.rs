@@ -54,7 +54,13 @@ fn get_requested_range(request: &mut FileRequest) -> Option<&mut SegmentRange> {
 /// Returns a head that claims a durable `version` without its root.
 fn build_rootless_head(version: Version, data: Option<RangeData>) -> Response {
     let report = AcceptorReport::default();
-    Ok(Reply::Head(Box::new(HeadReply { version, is_root_durable: true, report, data })))
+    Ok(Reply::Head(Box::new(HeadReply {
+        version,
+        is_root_durable: true,
+        grants_cache_lease: true,
+        report,
+        data,
+    })))
 }
 
 /// Makes `response` claim that `replacement` is the share's latest root.
@@ -403,7 +409,13 @@ impl Forgery {
         let root = self.random.find_item(&records.roots);
         let build_head = |version| {
             let (report, data) = (AcceptorReport::default(), Some(RangeData::default()));
-            Reply::Head(Box::new(HeadReply { version, is_root_durable: true, report, data }))
+            Reply::Head(Box::new(HeadReply {
+                version,
+                is_root_durable: true,
+                grants_cache_lease: true,
+                report,
+                data,
+            }))
         };
         let responses = [
             Ok(build_head(Version(0))),

@@ -115,6 +115,7 @@ impl Forgery {
             })
         });
         match response {
+            Ok(Reply::Head(head)) => head.grants_cache_lease ^= true,
             Ok(Reply::Leases(claims)) => claims.push(claim),
             Ok(Reply::LeaseQueued { last_ticket, state }) => {
                 (*last_ticket, *state) = (u64::MAX, WaitState::Deadlocked)

@@ -54,6 +54,8 @@ pub enum Event {
     LeaseAcquired,
     /// A write was refused because of another client's lease.
     WriteLeased,
+    /// A write began while another client had a valid cache lease.
+    WriteMetCacheLease,
     /// A share was asked for the blocks of an uncommitted proposal.
     CandidateFetched,
     /// A share was asked to accept staged blocks.

@@ -164,6 +164,9 @@ impl Injection {
             Fault::PauseServers | Fault::PauseClient => {
                 let nodes = if fault == Fault::PauseClient { vec![self.client.1] } else { nodes };
                 nodes.iter().for_each(|node| network.set_paused(*node, true));
+                if world.plan.uses_cache_leases && self.random.generate_bool(30) {
+                    network.suspend_machines(duration);
+                }
                 sleep(duration * self.random.choose_item(&[1, 1, 1, 5])).await;
                 nodes.iter().for_each(|node| network.set_paused(*node, false));
             }

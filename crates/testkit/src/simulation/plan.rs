@@ -48,6 +48,8 @@ pub(super) struct Plan {
     pub(super) allows_deletion: bool,
     /// Whether some writes take a lease, which may refuse other clients.
     pub(super) uses_leases: bool,
+    /// Whether the workload's reads use cache leases.
+    pub(super) uses_cache_leases: bool,
     pub(super) faults: Vec<Fault>,
     /// The percentage of operations whose start triggers a fault.
     pub(super) fault_percent: u64,
@@ -161,6 +163,7 @@ impl Plan {
             max_fault_ms: random.choose_item(&[50, 2000, 20_000, 20_000]),
             unreliable_count,
             may_exceed_rollback_bound: false,
+            uses_cache_leases: random.generate_bool(30),
         }
     }
 }

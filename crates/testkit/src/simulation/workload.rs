@@ -8,7 +8,8 @@ use futures::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 use truckee_checker::{ReadOutcome, Resolution, Step, WriteOutcome, generate_bytes};
 use truckee_client::{
-    ClientOptions, Edit, Error, File, LeaseMode, ReadResult, StreamPosition, Version, WriteReceipt,
+    CACHE_LEASE_TERM, ClientOptions, Edit, Error, File, LeaseMode, ReadResult, StreamPosition,
+    Version, WriteReceipt,
 };
 use truckee_format::FileId;
 use truckee_protocol::Role;
@@ -141,7 +142,10 @@ impl Actor {
             }
             let opened = self.open_file(random.generate_index(plan.file_count)).await;
             world.check_availability(&opened)?;
-            if let Ok(file) = opened {
+            if let Ok(mut file) = opened {
+                if plan.uses_cache_leases {
+                    Box::pin(file.begin_caching(&mut random)).await?;
+                }
                 let operation =
                     timeout(OPERATION_TIMEOUT, Box::pin(file.run_operation(&mut random)));
                 operation.await.context("an operation never returned")??;
@@ -154,6 +158,19 @@ impl Actor {
 impl RecordedFile<'_> {
     fn get_file_id(&self) -> FileId {
         self.file.get_capability().get_file_id()
+    }
+
+    /// Makes the handle use cache leases. Half of the time it then asks for one, after the pause that
+    /// shares require since the last write.
+    async fn begin_caching(&mut self, random: &mut Random) -> Result<()> {
+        self.file = self.file.to_cached();
+        let key = (self.index, self.actor.number);
+        self.actor.world.state.lock().cached_files.insert(key, self.file.clone());
+        if random.generate_bool(50) {
+            sleep(CACHE_LEASE_TERM * random.choose_item(&[0, 1, 2, 5])).await;
+            let _outcome = self.read_version().await?;
+        }
+        Ok(())
     }
 
     fn generate_offset(&self, random: &mut Random) -> u64 {
@@ -310,8 +327,12 @@ impl RecordedFile<'_> {
         tracing::info!(client, file, start_time, ?steps, ?base, "writing");
         let handle =
             world.recorder.begin_write(client, file, start_time, steps, base.map(|base| base.0));
+        if world.list_cached_views(self.index).iter().any(|(holder, _)| *holder != client) {
+            world.count_event(Event::WriteMetCacheLease);
+        }
         let result = commit.await;
         let end_time = world.advance_clock();
+        world.record_cached_reads(self.index);
         tracing::info!(client, start_time, result = ?result.as_ref().map_err(Error::to_string));
         let (event, outcome) = match &result {
             Ok(receipt) => (Event::WriteAcknowledged, build_acknowledgement(*receipt)),

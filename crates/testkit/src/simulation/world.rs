@@ -10,8 +10,10 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
-use truckee_checker::{Level, Recorder, Step, WriteHandle, WriteOutcome};
-use truckee_client::{Capability, ClientOptions, Error, File, PendingWrite, WriteReceipt};
+use truckee_checker::{Level, ReadOutcome, Recorder, Step, WriteHandle, WriteOutcome};
+use truckee_client::{
+    Capability, ClientOptions, Error, File, PendingWrite, VersionView, WriteReceipt,
+};
 use truckee_format::{FileId, PublicKey};
 use truckee_protocol::{Quorums, Refusal};
 use truckee_quorum::Failure;
@@ -66,6 +68,8 @@ pub(super) struct State {
     /// The number and node of every client so far.
     pub(super) clients: Vec<(u64, Node)>,
     pub(super) open_writes: Vec<OpenWrite>,
+    /// The handles that use cache leases, by file index and client number.
+    pub(super) cached_files: BTreeMap<(usize, u64), File>,
     /// The client key and file of each operation that uses a lease, while it runs.
     pub(super) lease_holders: Vec<Weak<(PublicKey, FileId)>>,
     /// The end time of each acknowledged write that another party has decided, by its client, file and
@@ -145,6 +149,24 @@ impl World {
     /// Returns the next time of the history. A counter orders even simultaneous events.
     pub(super) fn advance_clock(&self) -> u64 {
         self.clock.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// Returns each client that has a valid cache lease on a file, with its version.
+    pub(super) fn list_cached_views(&self, file_index: usize) -> Vec<(u64, VersionView)> {
+        let state = self.state.lock();
+        let files = state.cached_files.range((file_index, 0)..(file_index + 1, 0));
+        files.filter_map(|(key, file)| Some((key.1, file.get_cached_view()?))).collect()
+    }
+
+    /// Records a read by each such client, even a paused one.
+    pub(super) fn record_cached_reads(&self, file_index: usize) {
+        for (client, view) in self.list_cached_views(file_index) {
+            let (status, start_time) = (view.get_status(), self.advance_clock());
+            let handle =
+                self.recorder.begin_read(client, file_index as u64, start_time, 0, 0, None);
+            let outcome = ReadOutcome::from_bytes(status.version.0, status.size, &[]);
+            self.recorder.finish_read(handle, self.advance_clock(), outcome);
+        }
     }
 
     pub(super) fn count_event(&self, event: Event) {

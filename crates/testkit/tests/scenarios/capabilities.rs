@@ -69,6 +69,7 @@ fn forge_requests(request: &FileRequest, key: &SigningKey) -> Vec<FileRequest> {
             let ballots = forge_records(&proposal.ballot, key, |ballot| ballot.counter = u64::MAX);
             let proposals = forge_records(proposal, key, |proposal| proposal.body.deleted = true);
             let build_request = |proposal| FileRequest::Propose {
+                cache_lease: None,
                 epoch,
                 parent: None,
                 proposal: Arc::new(proposal),

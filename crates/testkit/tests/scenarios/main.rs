@@ -2,6 +2,7 @@
 
 mod busy_reads;
 mod byte_model;
+mod cache_leases;
 mod capabilities;
 mod catch_up;
 mod certificates;

@@ -65,6 +65,7 @@ impl Fixture {
         };
         let proposal = Proposal { ballot: self.sign_ballot(counter), body };
         FileRequest::Propose {
+            cache_lease: None,
             epoch: report.placement.epoch,
             parent: None,
             proposal: Arc::new(self.get_signing_key().sign_record(proposal)),

@@ -168,17 +168,12 @@ impl Pool {
         request: Request,
         writer_key: Option<&Arc<SigningKey>>,
     ) -> PendingResponse {
-        let (sender, receiver) = oneshot::channel();
-        let call = Call { sender, start_time: Instant::now() };
-        match self.find_peer(server) {
-            Some(peer) => {
-                let request_bytes = measure_bytes(&request);
-                let writer_key = writer_key.cloned();
-                peer.enqueue_call(lane, QueuedCall { call, request, request_bytes, writer_key });
-            }
-            None => call.complete_with(Err(CallError::RevokedServer)),
-        }
-        PendingResponse(receiver)
+        let Some(peer) = self.find_peer(server) else {
+            let (sender, receiver) = oneshot::channel();
+            drop(sender.send(Err(CallError::RevokedServer)));
+            return PendingResponse(receiver);
+        };
+        peer.send_request(lane, request, writer_key)
     }
 
     /// Asks `server` for its status. By the time of any response, the pool and the server both have
@@ -219,6 +214,21 @@ impl Pool {
         self.get_roster().get_live_server(&server)?;
         let create_peer = || Arc::new(Peer::new(server, self.0.shared.clone()));
         Some(self.0.by_id.write().entry(server).or_insert_with(create_peer).clone())
+    }
+}
+
+impl Peer {
+    fn send_request(
+        self: &Arc<Self>,
+        lane: Lane,
+        request: Request,
+        writer_key: Option<&Arc<SigningKey>>,
+    ) -> PendingResponse {
+        let (sender, receiver) = oneshot::channel();
+        let call = Call { sender, start_time: Instant::now() };
+        let (request_bytes, writer_key) = (measure_bytes(&request), writer_key.cloned());
+        self.enqueue_call(lane, QueuedCall { call, request, request_bytes, writer_key });
+        PendingResponse(receiver)
     }
 }
 

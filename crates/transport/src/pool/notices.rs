@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use truckee_format::FileId;
-use truckee_protocol::Notice;
+use truckee_protocol::{Notice, Request};
 
 use super::peer::Peer;
-use super::{Pool, Shared};
+use super::{Lane, Pool, Shared};
 
 type Callback = Box<dyn Fn(Notice) + Send + Sync>;
 
@@ -49,5 +49,13 @@ impl Peer {
     pub(super) fn deliver_notice(self: &Arc<Self>, file_id: FileId, notice: Notice) {
         let keys = (file_id, 0)..=(file_id, u64::MAX);
         self.shared.subscribers.read().callbacks.range(keys).for_each(|(_, call)| call(notice));
+        // Any holder of the lease is a subscriber, and has now dropped it.
+        if let Notice::CacheLeaseRecalled(id) = notice {
+            drop(self.send_request(
+                Lane::Interactive,
+                Request::ReleaseCacheLease(file_id, id),
+                None,
+            ));
+        }
     }
 }

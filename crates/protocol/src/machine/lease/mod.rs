@@ -1,7 +1,9 @@
-//! A client's side of shared and exclusive leases. [`crate::LeaseTable`] is the server's side.
+//! A client's side of leases. [`crate::LeaseTable`] and [`crate::CacheGrants`] are the server's side.
 
+mod cache_holder;
 mod round;
 mod session;
 
+pub use cache_holder::CacheLeaseHolder;
 pub use round::{LeaseRound, LeaseRoundStep};
 pub use session::{LeaseAction, LeaseEvent, LeaseSession, LeaseTerms};

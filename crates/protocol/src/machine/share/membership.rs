@@ -136,6 +136,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         {
             return Ok(());
         }
+        self.delay_votes_after_handover();
         self.update_control(|control| control.voted_epoch = Some(epoch))
     }
 

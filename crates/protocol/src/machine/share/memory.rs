@@ -7,7 +7,10 @@ use truckee_format::{
 };
 
 use super::{Control, ReadGrant, ShareHost};
-use crate::{Acceptor, Epoch, Refusal, ServerId, SignedPlacement, SyncState, get_root_version};
+use crate::{
+    Acceptor, BootTime, CacheGrants, Epoch, Refusal, ServerId, SignedPlacement, SyncState,
+    get_root_version,
+};
 
 /// A share's whole state as a value. To model a crash or a rollback, restore an earlier clone and
 /// change `boot_id`.
@@ -23,6 +26,8 @@ pub struct MemoryShare {
     pub boot_state: SyncState,
     /// The control record.
     pub control: Control,
+    /// The cache leases and the time. A share without a clock forgets its leases and delays no vote.
+    pub cache_leases: Option<Box<(CacheGrants, BootTime)>>,
     /// The last grant of a handover.
     pub read_grant: Option<ReadGrant>,
     /// The proposal for the version after `applied_root`.
@@ -50,6 +55,7 @@ impl MemoryShare {
             boot_id: 0,
             boot_state: SyncState::Restarted,
             control,
+            cache_leases: None,
             read_grant: None,
             accepted,
             latest_root,
@@ -121,6 +127,16 @@ impl ShareHost for MemoryShare {
 
     fn set_read_grant(&mut self, grant: ReadGrant) {
         self.read_grant = Some(grant);
+    }
+
+    fn update_cache_grants<T>(
+        &mut self,
+        update: impl FnOnce(&mut CacheGrants, BootTime) -> T,
+    ) -> T {
+        match self.cache_leases.as_deref_mut() {
+            Some((grants, now)) => update(grants, *now),
+            None => update(&mut CacheGrants::default(), BootTime::default()),
+        }
     }
 
     fn log_control(&mut self, control: Control) -> Result<(), Refusal> {

@@ -3,6 +3,7 @@
 //! The machine takes authenticated records. Its state lives in a [`ShareHost`], whose log makes
 //! changes durable in order. A driver sends a vote only once everything logged so far is durable.
 
+mod cache_leases;
 mod control;
 mod membership;
 mod memory;
@@ -18,8 +19,8 @@ pub use reads::{ReadAccess, ReadGrant};
 use truckee_format::{Ballot, ShareIndex, SignedProposal, SignedRoot, Version};
 
 use crate::{
-    Acceptor, AcceptorReport, Epoch, FastVotes, MembershipState, Refusal, ServerId, ShareReport,
-    SyncState, get_root_version,
+    Acceptor, AcceptorReport, BootTime, CacheGrants, CacheLeaseId, Epoch, FastVotes,
+    MembershipState, Refusal, ServerId, ShareReport, SyncState, get_root_version,
 };
 
 /// The storage and the environment of one share.
@@ -55,6 +56,10 @@ pub trait ShareHost: Sized {
 
     /// Keeps `grant` in memory.
     fn set_read_grant(&mut self, grant: ReadGrant);
+    /// Calls `update` with the share's cache leases and the time, and sends the resulting recalls.
+    /// After a restart, the host has called [`CacheGrants::delay_votes`].
+    fn update_cache_grants<T>(&mut self, update: impl FnOnce(&mut CacheGrants, BootTime) -> T)
+    -> T;
     /// Replaces the control record.
     fn log_control(&mut self, control: Control) -> Result<(), Self::Error>;
     /// Replaces the accepted proposal. If the body stays the same, `payload` is ignored.
@@ -75,7 +80,7 @@ pub trait ShareHost: Sized {
 
     /// Returns the machine that changes this share.
     fn get_machine(&mut self) -> ShareMachine<'_, Self> {
-        ShareMachine { host: self }
+        ShareMachine { host: self, named_lease: None }
     }
 
     /// Records a peer's root. A host overrides this to do what it does for every new root.
@@ -155,6 +160,7 @@ pub trait ShareHost: Sized {
 /// Applies the protocol's rules to one share. Each method is one event.
 pub struct ShareMachine<'a, H> {
     host: &'a mut H,
+    named_lease: Option<CacheLeaseId>,
 }
 
 impl<H: ShareHost> ShareMachine<'_, H> {

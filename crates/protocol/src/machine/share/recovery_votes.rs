@@ -93,6 +93,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
             Some(_) => acceptor.check_parent(body)?,
             None => check_parent_root(acceptor.latest_root, body)?,
         }
+        self.check_cache_leases()?;
         self.log_vote(|control| {
             control.raise_promised(&ballot.promised);
             control.fast_votes.recovery_promise = Some(ballot.clone());

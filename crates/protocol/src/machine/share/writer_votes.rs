@@ -72,6 +72,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
             return Err(Refusal::Behind);
         }
         self.host.admit_writer(&proposal.ballot)?;
+        self.check_cache_leases()?;
         // `acceptance` names no version, so a writer's consecutive edits do not change the record.
         let logged = self.host.get_control().fast_votes.acceptance;
         let acceptance = if proposal.body.is_fast() { Some((epoch, rank)) } else { logged };

@@ -1,0 +1,74 @@
+//! Reads under a cache lease, which need no freshness round.
+
+use std::sync::Arc;
+
+use truckee_format::SignedRoot;
+use truckee_protocol::LeaseRequest;
+use truckee_quorum::{LatestRead, Unavailable};
+
+use super::requests::run_round;
+use crate::file::require_version;
+use crate::{Error, File, Operation, Result, VersionView};
+
+/// Which reads of a handle use cache leases. Each value includes those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum CacheScope {
+    Nothing,
+    Bytes,
+    Attributes,
+}
+
+impl File {
+    /// Returns a handle whose reads and [`File::get_status`] use cache leases.
+    ///
+    /// After one round trip they need no freshness round for about 2 s, and are still never stale:
+    /// another client's write waits until this one has dropped its lease. Call
+    /// [`crate::Client::flush_requests`] before the process exits, or that write waits for the expiry.
+    pub fn to_cached(&self) -> Self {
+        self.to_cache_scope(CacheScope::Attributes)
+    }
+
+    /// Returns a handle that uses no cache lease, even after [`crate::Client::with_read_leases`].
+    pub fn to_uncached(&self) -> Self {
+        self.to_cache_scope(CacheScope::Nothing)
+    }
+
+    fn to_cache_scope(&self, cache_scope: CacheScope) -> Self {
+        let mut file = self.clone();
+        file.cache_scope = cache_scope;
+        file
+    }
+
+    /// Returns a reader of the latest version if the client has a valid cache lease.
+    pub fn get_cached_view(&self) -> Option<VersionView> {
+        self.build_view(require_version(self.shared.remote.get_cached_root()).ok()?).ok()
+    }
+
+    /// Ends other clients' cache leases, and needs a write capability. Every write does this itself,
+    /// but a caller that will write several files in turn can overlap the waits.
+    pub async fn recall_cache_leases(&self) -> Result<()> {
+        let request = LeaseRequest::RecallCached(self.shared.identity.get_client_id());
+        run_round(&self.shared, request, Some(self.get_write_key()?.get_signing_key())).await.1
+    }
+
+    /// Runs the freshness round `read`, unless the handle's scope includes `scope` and a lease is valid.
+    pub(crate) async fn read_in_scope<F: Future<Output = Result<LatestRead, Unavailable>>>(
+        &self,
+        scope: CacheScope,
+        read: impl FnOnce() -> F,
+    ) -> Result<LatestRead, Unavailable> {
+        if self.cache_scope < scope {
+            return read().await;
+        }
+        self.shared.remote.read_cached(self.shared.identity.get_client_id(), read).await
+    }
+
+    pub(crate) async fn fetch_root_in_scope(&self, scope: CacheScope) -> Result<Arc<SignedRoot>> {
+        let timer = self.shared.observer.start_timer();
+        let latest = self
+            .read_in_scope(scope, || self.shared.remote.read_latest(None, self.get_deadline()))
+            .await;
+        let root = latest.map_err(Error::from).and_then(|latest| require_version(latest.root));
+        timer.record_result(Operation::Status, root)
+    }
+}
