@@ -238,3 +238,27 @@ fn metrics_count_operations_and_nothing_reveals_a_key() {
         assert!(!windows.any(|window| output.contains(window)), "the output has part of a secret");
     }
 }
+
+#[test]
+fn metrics_name_only_the_ten_busiest_credentials() {
+    let grid = Grid::start_with_options(&["--servers", "10", "--no-manager"]);
+    let servers = grid.list_servers();
+    grid.kill_servers(&servers[..1]);
+    let server = Daemon::start_server(&grid, &servers[0], "");
+    for index in 0..12 {
+        let name = format!("machine-{index}");
+        let config =
+            grid.run(&["admin", "--grid", ".", "credential", "issue", &name]).expect_text();
+        let data = generate_data(if index == 0 { 4 << 20 } else { 100 });
+        grid.run_with_input(&["--config", config.trim(), "put", "-"], &data).expect_text();
+    }
+    let prefix = "truckee_server_credential_written_bytes_total{credential=\"machine-";
+    wait_until("ten credentials are listed", || {
+        server.fetch_metrics().matches(prefix).count() >= 10
+    });
+    let metrics = server.fetch_metrics();
+    let series: Vec<_> = metrics.lines().filter_map(|line| line.strip_prefix(prefix)).collect();
+    assert_eq!(series.len(), 10);
+    let heaviest = series.iter().find(|line| line.starts_with("0\"")).unwrap();
+    assert!(heaviest.rsplit(' ').next().unwrap().parse::<f64>().unwrap() > 1e6, "{heaviest}");
+}

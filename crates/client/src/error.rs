@@ -157,7 +157,9 @@ pub enum Error {
         limit: u64,
     },
     /// Too many writes to this file are queued. Wait for some, and try again.
-    #[error("overloaded: the file's write queue is full; nothing was written")]
+    #[error(
+        "overloaded: the file's write queue is at its limit of 16,384 edits or 256 MiB; nothing was written"
+    )]
     Overloaded,
     /// The function given to [`crate::Edit::update_metadata`] refused the edit.
     #[error("{reason}; nothing was written")]

@@ -91,7 +91,7 @@ impl Handler for SyntheticServer {
                 accepts_new_shares: true,
             })),
             Request::ListShares { after } => Ok(Reply::Shares(self.list_shares(after))),
-            _ => Err(Refusal::Overloaded),
+            _ => Err(Refusal::Overloaded("requests".into())),
         })
     }
 }

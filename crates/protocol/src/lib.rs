@@ -64,6 +64,7 @@ pub use register::{
     ManagerBallot, PlacementProposal, PlacementRegister, SignedManagerBallot,
     SignedPlacementProposal,
 };
+pub use request_cost::DiskAccess;
 pub use roster::{
     MAX_ROSTER_SERVERS, Roster, RosterError, ServerEntry, ServerId, ServerState, SignedRoster,
     VerifiedRoster,

@@ -59,9 +59,9 @@ pub enum Refusal {
     /// The server has no room.
     #[error("has a full disk")]
     DiskFull,
-    /// A queue or quota is at its limit.
-    #[error("is overloaded")]
-    Overloaded,
+    /// A queue or quota is full. The text names its limit.
+    #[error("is overloaded, at its limit of {}", escape_text(.0))]
+    Overloaded(String),
     /// The request needs the file's key or another role.
     #[error("denies permission")]
     Forbidden,
@@ -105,7 +105,7 @@ impl Refusal {
     pub fn is_transient(&self) -> bool {
         matches!(
             self,
-            Self::CacheLeased | Self::Syncing | Self::ReadOnly | Self::Behind | Self::Overloaded
+            Self::CacheLeased | Self::Syncing | Self::ReadOnly | Self::Behind | Self::Overloaded(_)
         )
     }
 }

@@ -6,7 +6,10 @@
 
 use truckee_format::{Hash, SegmentRange};
 
-use crate::{FileRequest, MAX_LISTED_SHARES, MAX_NODE_COUNT, MAX_ROOT_COUNT, Request};
+use crate::{
+    FileRequest, MAX_LISTED_SHARES, MAX_MESSAGE_BYTES, MAX_NODE_COUNT, MAX_ROOT_COUNT, Request,
+    StagingStep,
+};
 
 /// A record of the default encoding with its share of the proof, rounded up.
 const SEGMENT_ESTIMATE_BYTES: usize = 2 << 10;
@@ -16,7 +19,9 @@ const SUMMARY_ESTIMATE_BYTES: usize = 1 << 10;
 const PROOF_ESTIMATE_HASH_COUNT: usize = 25;
 
 fn estimate_range_bytes(range: &SegmentRange) -> usize {
-    (range.end.saturating_sub(range.start) as usize).saturating_mul(SEGMENT_ESTIMATE_BYTES)
+    (range.end.saturating_sub(range.start) as usize)
+        .saturating_mul(SEGMENT_ESTIMATE_BYTES)
+        .min(MAX_MESSAGE_BYTES)
 }
 
 fn estimate_hash_bytes(hash_count: usize) -> usize {
@@ -42,7 +47,70 @@ impl Request {
     }
 }
 
+/// How a request uses a server's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskAccess {
+    /// It needs at most the share's state.
+    None,
+    /// It logs a vote or a root. That finishes work or frees space, so it waits only for a full log.
+    Vote,
+    /// It reads about this many bytes.
+    Read(usize),
+    /// It starts a change that has this many record bytes.
+    Write(usize),
+}
+
+impl DiskAccess {
+    /// Returns whether the request must wait while the log is full.
+    pub fn needs_log_space(self) -> bool {
+        matches!(self, Self::Vote | Self::Write(_))
+    }
+}
+
 impl FileRequest {
+    /// Classifies the request for a server's scheduler.
+    pub fn get_disk_access(&self) -> DiskAccess {
+        match self {
+            Self::Locate | Self::Inspect | Self::GetTime | Self::Lease { .. } => DiskAccess::None,
+            // A request that waits for a root must not hold a turn at the disk meanwhile.
+            Self::ReadHead(request)
+                if request.range.is_none() || request.awaited_version.is_some() =>
+            {
+                DiskAccess::None
+            }
+            Self::ReadHead(_)
+            | Self::ReadRange { .. }
+            | Self::GetNodes { .. }
+            | Self::GetRoots { .. } => DiskAccess::Read(self.estimate_reply_bytes()),
+            Self::Scrub(range) => DiskAccess::Read(estimate_range_bytes(range)),
+            Self::Propose { payload, .. } => {
+                DiskAccess::Write(payload.runs.iter().map(|run| run.records.len()).sum())
+            }
+            Self::Stage { step: StagingStep::Append(run), .. } => {
+                DiskAccess::Write(run.records.len())
+            }
+            Self::Create(_) | Self::CreateInReserve(_) => DiskAccess::Write(0),
+            Self::Stage {
+                step: StagingStep::Begin | StagingStep::Seal | StagingStep::Discard,
+                ..
+            }
+            | Self::Promise { .. }
+            | Self::PromiseWithLease { .. }
+            | Self::Confirm(_)
+            | Self::Commit { .. }
+            | Self::PublishRoot { .. }
+            | Self::Recover(_)
+            | Self::Pin { .. }
+            | Self::Unpin { .. }
+            | Self::PrepareTarget { .. }
+            | Self::PromisePlacement(_)
+            | Self::ProposePlacement(_)
+            | Self::InstallPlacement { .. }
+            | Self::ProposeHashes { .. }
+            | Self::InstallTombstone(_) => DiskAccess::Vote,
+        }
+    }
+
     fn estimate_reply_bytes(&self) -> usize {
         match self {
             Self::ReadRange { range, .. } => estimate_range_bytes(range),

@@ -1,59 +1,157 @@
-//! Holds reads back in the client while the file's servers are overloaded.
+//! Holds a file's reads back in the client while they would only queue at its servers.
 //!
 //! Callers that do not slow down would otherwise fill the connections with requests that time out
 //! before they are answered, and writes would wait behind all of them.
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
-use truckee_protocol::Member;
-use truckee_transport::CallError;
+use truckee_protocol::{Member, Refusal};
 
+use crate::busy::MAX_BUSY_WAIT;
 use crate::{Failure, RemoteFile, Unavailable};
 
-/// The servers count as overloaded while their median round trip is above this.
-const CONGESTED_LATENCY: Duration = Duration::from_millis(400);
-/// The reads that one handle keeps in flight then.
-const MAX_CONGESTED_READS: usize = 4;
+const MIN_WINDOW_READS: usize = 4;
+/// The window of a file whose reads do not queue.
+const MAX_WINDOW_READS: usize = 1 << 20;
+/// A read has queued if it takes this much longer than twice the fastest one.
+const QUEUEING_ALLOWANCE: Duration = Duration::from_millis(50);
+/// So has any that takes this long, since a handle may never have seen idle servers.
+const MAX_UNQUEUED_DURATION: Duration = Duration::from_secs(1);
+/// The window opens fully after this time without a queued read.
+const RECOVERY_TIME: Duration = Duration::from_secs(2);
+/// This many reads may wait however slow the servers are, which covers the kernel's readahead.
+const MIN_WAITING_READS: usize = 16;
 
-pub(crate) struct CongestionGate(Semaphore);
+struct WindowState {
+    size: usize,
+    waiting_count: usize,
+    success_count: u64,
+    min_duration: Duration,
+    smoothed_duration: Duration,
+    last_queueing_time: Option<Instant>,
+}
 
-impl Default for CongestionGate {
+/// Limits the reads in flight. It halves in a round trip of queued reads, and doubles in any other.
+pub(crate) struct ReadWindow {
+    permits: Semaphore,
+    state: Mutex<WindowState>,
+}
+
+/// Counts a read as waiting until it is dropped.
+struct WaitingRead<'a>(&'a ReadWindow);
+
+impl Drop for WaitingRead<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().waiting_count -= 1;
+    }
+}
+
+impl Default for ReadWindow {
     fn default() -> Self {
-        Self(Semaphore::new(MAX_CONGESTED_READS))
+        let state = WindowState {
+            size: MAX_WINDOW_READS,
+            waiting_count: 0,
+            success_count: 0,
+            min_duration: MAX_UNQUEUED_DURATION,
+            smoothed_duration: Duration::ZERO,
+            last_queueing_time: None,
+        };
+        Self { permits: Semaphore::new(state.size), state: Mutex::new(state) }
+    }
+}
+
+impl ReadWindow {
+    fn record_success(&self, permit: SemaphorePermit<'_>, start_time: Instant) {
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        let duration = now - start_time;
+        state.success_count += 1;
+        state.min_duration = state.min_duration.min(duration);
+        state.smoothed_duration = (3 * state.smoothed_duration + duration) / 4;
+        if duration > MAX_UNQUEUED_DURATION.min(2 * state.min_duration + QUEUEING_ALLOWANCE) {
+            state.last_queueing_time = Some(now);
+            state.size -= self.permits.forget_permits(state.size - MIN_WINDOW_READS);
+            if state.size > MIN_WINDOW_READS && state.success_count.is_multiple_of(2) {
+                state.size -= 1;
+                permit.forget();
+            }
+        } else if state.size < MAX_WINDOW_READS {
+            let has_recovered =
+                state.last_queueing_time.is_none_or(|time| now > time + RECOVERY_TIME);
+            let increase = if has_recovered { MAX_WINDOW_READS - state.size } else { 1 };
+            state.size += increase;
+            self.permits.add_permits(increase);
+        }
+    }
+
+    /// Fails with the length of the queue if a further read would wait for over `max_wait`.
+    fn join_queue(&self, max_wait: Duration) -> Result<WaitingRead<'_>, usize> {
+        let mut state = self.state.lock();
+        let expected_wait = state.smoothed_duration * (state.waiting_count / state.size) as u32;
+        if state.waiting_count >= MIN_WAITING_READS && expected_wait > max_wait {
+            return Err(state.waiting_count);
+        }
+        state.waiting_count += 1;
+        Ok(WaitingRead(self))
     }
 }
 
 impl RemoteFile {
-    /// Waits until a read may send its requests. It holds the result until they are answered.
-    ///
-    /// It fails halfway to `deadline`, so that an admitted read has time to succeed.
-    pub(crate) async fn admit_read(
+    /// Runs `read` once the window admits it. The wait does not count against the deadline that it gets.
+    pub(crate) async fn run_in_window<T, F: Future<Output = Result<T, Unavailable>>>(
         &self,
         deadline: Instant,
-    ) -> Result<Option<SemaphorePermit<'_>>, Unavailable> {
-        let permits = &self.0.congestion_gate.0;
-        if let Ok(permit) = permits.try_acquire() {
-            return Ok(Some(permit));
-        }
-        let placement = self.get_placement();
-        let latency = self.rank_shares(&placement, placement.get_all_shares()).median_latency;
-        if latency <= Some(CONGESTED_LATENCY) {
-            return Ok(None);
-        }
-        let permit = timeout((deadline - Instant::now()) / 2, permits.acquire()).await;
-        permit.map(Result::ok).map_err(|_| {
-            let roster = self.0.pool.get_roster();
-            let describe_member = |member: &Member| {
-                (roster.get_server_name(&member.server), Failure::Call(CallError::QueueFull))
-            };
-            Unavailable {
-                operation: "reading from overloaded servers",
-                needed_count: placement.quorums.read.into(),
-                usable_count: 0,
-                failures: placement.members.iter().map(describe_member).collect(),
+        read: impl FnOnce(Instant) -> F,
+    ) -> Result<T, Unavailable> {
+        let (window, arrival_time) = (&self.0.read_window, Instant::now());
+        let (permit, start_time) = match window.permits.try_acquire() {
+            Ok(permit) => (permit, arrival_time),
+            Err(_) => {
+                (Box::pin(self.wait_for_window(deadline - arrival_time)).await?, Instant::now())
             }
-        })
+        };
+        let output = read(deadline + (start_time - arrival_time)).await?;
+        window.record_success(permit, start_time);
+        Ok(output)
+    }
+
+    /// Fails at once if the queue is too long, and after half of `read_timeout` in an outage.
+    async fn wait_for_window(
+        &self,
+        read_timeout: Duration,
+    ) -> Result<SemaphorePermit<'_>, Unavailable> {
+        let (window, start_time) = (&self.0.read_window, Instant::now());
+        let _waiting_read = window.join_queue(read_timeout / 2).map_err(|waiting_count| {
+            let limit = format!("{waiting_count} reads of one file waiting in this client");
+            self.build_window_error(Failure::Refused(Refusal::Overloaded(limit)))
+        })?;
+        let mut acquisition = std::pin::pin!(window.permits.acquire());
+        loop {
+            let success_count = window.state.lock().success_count;
+            if let Ok(permit) = timeout(read_timeout / 2, &mut acquisition).await {
+                return Ok(permit.expect("the semaphore is never closed"));
+            }
+            let has_progress = window.state.lock().success_count > success_count;
+            if !(has_progress || self.are_servers_busy())
+                || read_timeout.is_zero()
+                || start_time.elapsed() > MAX_BUSY_WAIT
+            {
+                return Err(self.build_window_error(Failure::Silent));
+            }
+        }
+    }
+
+    fn build_window_error(&self, failure: Failure) -> Unavailable {
+        let (placement, roster) = (self.get_placement(), self.0.pool.get_roster());
+        let describe_member =
+            |member: &Member| (roster.get_server_name(&member.server), failure.clone());
+        Unavailable {
+            operation: "waiting behind earlier reads",
+            needed_count: placement.quorums.read.into(),
+            usable_count: 0,
+            failures: placement.members.iter().map(describe_member).collect(),
+        }
     }
 }

@@ -148,6 +148,10 @@ impl RemoteFile {
         let deadline = Instant::now() + source.timeout;
         'placement: loop {
             let mut round = Round::new(self, lane, deadline);
+            // A false holder of a proposal must not delay the takeover that follows a failed fetch.
+            if matches!(source.view, View::Version(_)) {
+                round.wait_for_busy_servers(fetch.count_missing_replies());
+            }
             let placement = round.get_placement();
             let ranking = self
                 .rank_shares(&placement, placement.get_all_shares().difference(source.excluded));

@@ -34,7 +34,14 @@ impl RemoteFile {
         query: Option<RangeQuery>,
         deadline: Instant,
     ) -> Result<LatestRead, Unavailable> {
-        let _permit = self.admit_read(deadline).await?;
+        self.run_in_window(deadline, |deadline| self.share_freshness_round(query, deadline)).await
+    }
+
+    async fn share_freshness_round(
+        &self,
+        query: Option<RangeQuery>,
+        deadline: Instant,
+    ) -> Result<LatestRead, Unavailable> {
         let _active_read = self.0.rounds.begin_read();
         let leader = match self.0.rounds.join_round() {
             RoundRole::Leader(round) => Some(round.admit_followers().await),
@@ -66,8 +73,8 @@ impl RemoteFile {
         if proposal_time.is_none_or(|time| time.elapsed() > ACTIVE_WRITER_DURATION) {
             return self.read_latest(query, deadline).await;
         }
-        let _permit = self.admit_read(deadline).await?;
-        Box::pin(self.run_freshness_round(query, ReadGoal::Bytes, deadline)).await
+        let read = |deadline| self.run_freshness_round(query, ReadGoal::Bytes, deadline);
+        Box::pin(self.run_in_window(deadline, read)).await
     }
 
     /// Learns the placement and the roots of a read quorum. It writes nothing back and waits for no

@@ -3,6 +3,7 @@
 //! Nothing here needs a file's keys, so clients, servers that catch up, and managers all use it.
 //! Every value that leaves this crate has been checked against a signature or a hash.
 
+mod busy;
 mod cache_lease;
 mod collector;
 mod congestion;
@@ -27,6 +28,7 @@ mod unavailable;
 mod walk;
 mod write_back;
 
+pub use busy::MAX_BUSY_WAIT;
 pub use collector::{RangeCollector, VerifiedRange, VerifiedRun};
 pub use corroboration::{corroborate_fork, corroborate_root};
 pub use fetch::{FetchError, TreeSource, apply_changes};

@@ -38,6 +38,7 @@ impl VersionPin {
         let mut placement = round.get_placement();
         round.send_to_shares(placement.get_all_shares(), &pin.build_request());
         let needed_count = placement.encoding.needed_shares();
+        round.wait_for_busy_servers(needed_count);
         let settle_time = Instant::now() + file.estimate_hedge_delay(&placement);
         let mut holders = ShareSet::default();
         loop {

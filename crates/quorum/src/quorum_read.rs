@@ -52,8 +52,9 @@ impl<'a> QuorumRead<'a> {
             let is_active_writer = own.is_active_writer(get_root_version(root.as_ref()));
             (root, own.proposal.clone(), is_active_writer)
         };
-        let round = Round::new(file, Lane::Interactive, deadline);
+        let mut round = Round::new(file, Lane::Interactive, deadline);
         let placement = round.get_placement();
+        round.wait_for_busy_servers(placement.quorums.read.into());
         let ranking = file.rank_shares(&placement, placement.get_all_shares());
         let hedge_delay = file.begin_hedged_round(&ranking);
         // A share omits a root that the reader has, which would hide another root of that version.

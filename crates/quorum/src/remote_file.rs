@@ -15,7 +15,7 @@ use truckee_protocol::{
 use truckee_transport::{Lane, Pool};
 
 use crate::cache_lease::CacheLeaseSlot;
-use crate::congestion::CongestionGate;
+use crate::congestion::ReadWindow;
 use crate::holder_audit::HolderAudits;
 use crate::own_writes::OwnWrites;
 use crate::ranking::SharePenalties;
@@ -38,7 +38,7 @@ pub(crate) struct Shared {
     pub(crate) confirmation: Notify,
     pub(crate) rounds: SharedRounds,
     pub(crate) cache_lease: OnceLock<CacheLeaseSlot>,
-    pub(crate) congestion_gate: CongestionGate,
+    pub(crate) read_window: ReadWindow,
     pub(crate) fork: OnceLock<Fork>,
 }
 
@@ -88,7 +88,7 @@ impl RemoteFile {
             confirmation: Notify::new(),
             rounds: SharedRounds::default(),
             cache_lease: OnceLock::new(),
-            congestion_gate: CongestionGate::default(),
+            read_window: ReadWindow::default(),
             fork: OnceLock::new(),
         }))
     }

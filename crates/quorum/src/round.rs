@@ -17,12 +17,15 @@ use truckee_protocol::{
 use truckee_transport::{Lane, PendingResponse};
 
 use crate::ranking::{INVALID_REPLY_PENALTY, LATE_REPLY_PENALTY};
-use crate::{Failure, RemoteFile, Unavailable, corroborate_root};
+use crate::{Failure, MAX_BUSY_WAIT, RemoteFile, Unavailable, corroborate_root};
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(4);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// How long a round runs before it looks for a newer placement on other servers.
 const RELOCATION_DELAY: Duration = Duration::from_secs(1);
+
+/// The step by which a busy server extends a deadline.
+const BUSY_EXTENSION: Duration = Duration::from_secs(4);
 
 /// What happened next in a [`Round`].
 #[derive(Debug)]
@@ -66,6 +69,8 @@ pub struct Round {
     writer_key: Option<Arc<SigningKey>>,
     retries_enabled: bool,
     deadline: Instant,
+    /// The shares that the round needs, and the time until which busy servers may extend its deadline.
+    busy_wait: Option<(usize, Instant)>,
     calls: Vec<Call>,
     failures: BTreeMap<ShareIndex, Failure>,
     timer: Pin<Box<Sleep>>,
@@ -87,6 +92,7 @@ impl Round {
             writer_key: None,
             retries_enabled: true,
             deadline,
+            busy_wait: None,
             calls: Vec::with_capacity(file.get_encoding().total_shares()),
             failures: BTreeMap::new(),
             timer: Box::pin(sleep_until(deadline)),
@@ -121,9 +127,32 @@ impl Round {
         self.placement.clone()
     }
 
-    /// Moves the round's deadline.
+    /// Moves the round's deadline, and cancels [`Self::wait_for_busy_servers`].
     pub fn set_deadline(&mut self, deadline: Instant) {
-        self.deadline = deadline;
+        (self.deadline, self.busy_wait) = (deadline, None);
+    }
+
+    /// Returns the deadline, which busy servers may have extended.
+    pub fn get_deadline(&self) -> Instant {
+        self.deadline
+    }
+
+    /// Extends the deadline by up to [`MAX_BUSY_WAIT`] while the round waits for a busy server and
+    /// `needed_count` shares can still answer. Use it only where the deadline means failure.
+    pub fn wait_for_busy_servers(&mut self, needed_count: usize) {
+        self.busy_wait = Some((needed_count, self.deadline + MAX_BUSY_WAIT));
+    }
+
+    fn extend_deadline(&mut self, now: Instant) {
+        let Some((needed_count, max_deadline)) = self.busy_wait else { return };
+        let outstanding = self.get_outstanding_shares();
+        let failed = self.failures.keys().copied().collect::<ShareSet>().difference(outstanding);
+        let candidates = self.file.get_reachable_shares(&self.placement).difference(failed);
+        if candidates.count_shares() >= needed_count
+            && !self.file.get_busy_shares(&self.placement).intersection(outstanding).is_empty()
+        {
+            self.deadline = max_deadline.min(now + BUSY_EXTENSION);
+        }
     }
 
     /// Queues `request` for the share `index`.
@@ -210,6 +239,9 @@ impl Round {
         }
         loop {
             let now = Instant::now();
+            if now >= self.deadline {
+                self.extend_deadline(now);
+            }
             let mut wake_time = timer.unwrap_or(self.deadline).min(self.deadline);
             for position in 0..self.calls.len() {
                 let call = &self.calls[position];
@@ -335,7 +367,7 @@ impl Round {
             }
             // No other reply can change the outcome.
             Failure::Refused(Refusal::Forked(_) | Refusal::Tombstoned(_)) => {
-                self.deadline = Instant::now()
+                self.set_deadline(Instant::now())
             }
             _ => {}
         }

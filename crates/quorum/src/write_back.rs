@@ -108,6 +108,7 @@ impl RemoteFile {
             let mut round = self.start_root_round(deadline);
             let placement = round.get_placement();
             let (epoch, quorums) = (placement.epoch, placement.quorums);
+            round.wait_for_busy_servers(quorums.write.into());
             let known_holders = reader_holders.filter(|holders| holders.0 == epoch);
             let holders = known_holders.map_or(ShareSet::default(), |holders| holders.1);
             let mut machine = WriteBack::new(placement, holders, reader_holders.is_some());

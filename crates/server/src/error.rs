@@ -49,7 +49,7 @@ pub(crate) fn convert_store_error(error: StoreError) -> Refusal {
         StoreError::Damaged { .. } => Refusal::Damaged,
         StoreError::StateLost { .. } | StoreError::ShareRemoved => Refusal::NoSuchShare,
         StoreError::StagingNotFound => Refusal::StagingUnavailable,
-        StoreError::Busy(_) => Refusal::Overloaded,
+        StoreError::Busy(limit) => Refusal::Overloaded(limit.into()),
         StoreError::PayloadMismatch { .. }
         | StoreError::ShareExists
         | StoreError::InvalidArgument(_)

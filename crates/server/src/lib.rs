@@ -18,6 +18,7 @@ mod recovery;
 mod repair;
 mod requests;
 mod rollback;
+mod scheduler;
 mod server;
 mod share_host;
 mod space_refusals;

@@ -1,6 +1,6 @@
-//! The server's Prometheus metrics. Every label is a constant, so none can carry a caller's data.
+//! The server's Prometheus metrics. Every label here is a constant, so none can carry a caller's data.
 //!
-//! All series exist from the start, and a request only does relaxed additions to them.
+//! These series exist from the start, and a request only does relaxed additions to them.
 
 use std::sync::Arc;
 
@@ -115,6 +115,7 @@ impl Server {
             "The time for which a reply waited for the disk",
             metrics.durable_latency.clone(),
         );
+        registry.register_collector(Box::new(self.scheduler.clone()));
         let server = self.clone();
         register_samples(&mut registry, move || server.read_samples());
         registry

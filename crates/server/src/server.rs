@@ -21,8 +21,9 @@ use crate::hosted_share::HostedShare;
 use crate::metrics::{RepairMetrics, RequestMetrics};
 use crate::recovery::{WatchList, run_recoveries};
 use crate::repair::{self, RepairLimits};
-use crate::requests::{Announcements, Leases, RequestHandler, RequestQueues};
+use crate::requests::{Announcements, Leases, RequestHandler, RequestQueues, Uploads};
 use crate::rollback::{BlockedFiles, RollbackDetector, WitnessTable, run_rollback_detection};
+use crate::scheduler::Scheduler;
 use crate::share_host::read_control;
 use crate::{ServerError, ServerOptions};
 
@@ -55,6 +56,8 @@ pub struct Server {
     pub(crate) announcements: Announcements,
     pub(crate) leases: Leases,
     pub(crate) request_queues: RequestQueues,
+    pub(crate) scheduler: Scheduler,
+    pub(crate) uploads: Uploads,
     repair_receiver: Mutex<Option<mpsc::Receiver<Arc<HostedShare>>>>,
     shares: Mutex<ShareTable>,
 }
@@ -95,6 +98,7 @@ impl Server {
         let store = Store::open(disk.clone(), options.store.clone())?;
         Ok(Arc::new(Self {
             id: ServerId(key.get_public_key()),
+            scheduler: Scheduler::new(store.clone(), key.get_public_key()),
             key: key.clone(),
             watch_list: WatchList::default(),
             disk_watchdog: DiskWatchdog::new(disk.clone()),
@@ -114,6 +118,7 @@ impl Server {
             repair_metrics: RepairMetrics::default(),
             catch_up_failures: CatchUpFailures::default(),
             request_queues: RequestQueues::new(),
+            uploads: Uploads::default(),
             repair_queue,
             repair_receiver: Mutex::new(Some(repair_receiver)),
             shares: Mutex::default(),
@@ -134,9 +139,12 @@ impl Server {
             std::future::pending().await
         };
         let requests = self.request_queues.run_tasks().then(|()| std::future::pending());
+        let polls = self.scheduler.run_polls().then(|()| std::future::pending());
         // Each part is polled only when it is woken, since group commit wakes the store very often.
         let mut parts: FuturesUnordered<_> =
-            [self.store.run().boxed(), requests.boxed(), background.boxed()].into_iter().collect();
+            [self.store.run().boxed(), requests.boxed(), polls.boxed(), background.boxed()]
+                .into_iter()
+                .collect();
         parts.next().await.expect("there are three futures").into()
     }
 

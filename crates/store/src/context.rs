@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::checkpoint::{Catalog, Leaks};
 use crate::counter::Counter;
 use crate::disk::{Disk, DiskSpace};
-use crate::fill::{CheckpointProgress, URGENT_FILL};
+use crate::fill::CheckpointProgress;
 use crate::log::Log;
 use crate::reader::ReadEpoch;
 use crate::space::{ReserveFile, Volume};
@@ -22,9 +22,6 @@ use crate::{Result, StoreError, StoreOptions};
 pub(crate) const RECORD_VOLUME_NAME: &str = "records";
 pub(crate) const METADATA_VOLUME_NAME: &str = "metadata";
 
-/// A writer's delay halfway between [`URGENT_FILL`] and a full log.
-const WRITE_DELAY_SCALE: Duration = Duration::from_millis(30);
-const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
 /// The most disk space that one write may take from the headroom.
 const MAX_OVERDRAFT_WRITE_BYTES: u64 = 1 << 20;
 
@@ -226,29 +223,5 @@ impl Context {
     pub fn get_overlay_bytes(&self) -> u64 {
         let counters = [&self.dirty_bytes, &self.retained_bytes, &self.unwritten_bytes];
         counters.into_iter().map(Counter::get_total).sum()
-    }
-
-    /// Returns how long to hold back a writer, so that the free space lasts for the checkpoint.
-    pub fn get_write_delay(&self) -> Duration {
-        compute_write_delay(self.get_fill())
-    }
-}
-
-/// The delay grows without bound toward a full log, up to [`MAX_WRITE_DELAY`].
-fn compute_write_delay(fill: f64) -> Duration {
-    let ratio = (fill - URGENT_FILL).max(0.0) / (1.0 - fill).max(0.01);
-    WRITE_DELAY_SCALE.mul_f64(ratio.min(100.0)).min(MAX_WRITE_DELAY)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn write_delay_starts_at_throttle_fill_and_is_bounded() {
-        let delays = [0.0, 0.8, 0.85, 0.9, 0.95, 1.0, 1.5].map(compute_write_delay);
-        assert_eq!(delays[..2], [Duration::ZERO; 2]);
-        assert!(delays[1..6].is_sorted_by(|first, second| first < second), "{delays:?}");
-        assert_eq!(delays[5..], [MAX_WRITE_DELAY; 2]);
     }
 }

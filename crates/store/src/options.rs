@@ -78,7 +78,7 @@ impl Default for StoreOptions {
             free_extent_count: 4096,
             data_file_bytes: MAX_DATA_FILE_BYTES,
             direct_write_bytes: 128 << 10,
-            staging_count: 128,
+            staging_count: 1024,
             capacity_bytes: None,
             headroom_bytes: 64 * MIB,
             pin_quota_bytes: 128 << 30,

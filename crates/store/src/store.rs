@@ -169,15 +169,6 @@ impl Store {
         }
     }
 
-    /// Waits briefly while checkpoints are not keeping up. Delaying each writer's reply by this
-    /// spreads the wait for a checkpoint over many writes, instead of stopping all at a full log.
-    pub async fn throttle_writer(&self) {
-        let delay = self.get_context().get_write_delay();
-        if !delay.is_zero() {
-            let _ = tokio::time::timeout(delay, self.0.checkpoint_finished.notified()).await;
-        }
-    }
-
     /// Checkpoints everything, ignoring retention, and waits until no background work is left.
     ///
     /// Durability never requires this. It does not return while mutations keep arriving.

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use truckee_protocol::Request;
-use truckee_transport::{Caller, Handler, Link, NoticeSender, Outcome};
+use truckee_transport::{Admission, Caller, Handler, Link, NoticeSender, Outcome, RequestPermit};
 
 /// Stands between a server's connections and its production handler.
 pub trait Interceptor: Send + Sync + 'static {
@@ -53,7 +53,7 @@ impl InterceptorSlot {
 
     /// Returns a handler that passes each request through the interceptor to `inner`.
     pub fn wrap_handler(&self, inner: Arc<dyn Handler>) -> Arc<dyn Handler> {
-        Arc::new(InterceptedHandler { slot: self.clone(), inner })
+        Arc::new(InterceptedHandler { slot: self.clone(), inner, permit: Arc::default() })
     }
 
     /// Passes `link` through the interceptor.
@@ -68,13 +68,35 @@ impl InterceptorSlot {
 struct InterceptedHandler {
     slot: InterceptorSlot,
     inner: Arc<dyn Handler>,
+    /// The permit of the request that is about to be dispatched.
+    permit: Arc<Mutex<Option<RequestPermit>>>,
+}
+
+/// Ties a permit to the production handler's work, so that a withheld reply does not hold it for ever.
+struct PermitHolder(Arc<dyn Handler>, Mutex<Option<RequestPermit>>);
+
+impl Handler for PermitHolder {
+    fn handle_request(&self, caller: &Caller, request: Request) -> Outcome {
+        let permit = self.1.lock().take();
+        match self.0.handle_request(caller, request) {
+            Outcome::Pending(response) => {
+                Outcome::Pending(response.inspect(|_| drop(permit)).boxed())
+            }
+            ready => ready,
+        }
+    }
+
+    fn get_notice_sender(&self) -> NoticeSender {
+        self.0.get_notice_sender()
+    }
 }
 
 impl Handler for InterceptedHandler {
     fn handle_request(&self, caller: &Caller, request: Request) -> Outcome {
+        let inner = PermitHolder(self.inner.clone(), Mutex::new(self.permit.lock().take()));
         match self.slot.get_interceptor() {
-            Some(interceptor) => interceptor.intercept_request(&*self.inner, caller, request),
-            None => self.inner.handle_request(caller, request),
+            Some(interceptor) => interceptor.intercept_request(&inner, caller, request),
+            None => inner.handle_request(caller, request),
         }
     }
 
@@ -82,7 +104,27 @@ impl Handler for InterceptedHandler {
         self.inner.get_notice_sender()
     }
 
-    fn wait_for_capacity(&self, request: &Request) -> Option<BoxFuture<'static, ()>> {
-        self.inner.wait_for_capacity(request)
+    fn close_connection(&self, caller: &Caller) {
+        self.inner.close_connection(caller)
+    }
+
+    fn open_connection(&self, caller: &Caller, credential_name: &str) {
+        self.inner.open_connection(caller, credential_name)
+    }
+
+    fn admit_request(&self, caller: &Caller, request: &Request) -> Admission {
+        let slot = self.permit.clone();
+        let keep_permit = move |permit| {
+            *slot.lock() = permit;
+            None
+        };
+        match self.inner.admit_request(caller, request) {
+            Admission::Granted(permit) => Admission::Granted(keep_permit(permit)),
+            Admission::Queued(turn) => Admission::Queued(turn.map(keep_permit).boxed()),
+        }
+    }
+
+    fn is_busy(&self) -> bool {
+        self.inner.is_busy()
     }
 }

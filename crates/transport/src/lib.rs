@@ -21,6 +21,8 @@ pub use pool::{
     Traffic,
 };
 pub use roster_cell::RosterCell;
-pub use serve::{Caller, Handler, NoticeSender, Outcome, ServeBudget, serve_link};
+pub use serve::{
+    Admission, Caller, Handler, NoticeSender, Outcome, RequestPermit, ServeBudget, serve_link,
+};
 pub use tls::{TlsListener, TlsNetwork};
 pub use wire::Rejection;

@@ -51,6 +51,7 @@ impl Client {
         let mut round = Round::new(&remote, Lane::Interactive, round_deadline)
             .with_writer_key(signing_key)
             .with_single_attempt(&placement);
+        round.wait_for_busy_servers(quorums.write.into());
         round.send_to_shares(placement.get_all_shares(), &build_request(placement.clone()));
         let (mut created_shares, mut has_lost_connection) = (ShareSet::default(), false);
         loop {

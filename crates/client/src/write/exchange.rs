@@ -41,9 +41,11 @@ impl Exchange {
     ) -> Self {
         let remote = context.remote.clone();
         let hedge_delay = remote.estimate_hedge_delay(&placement);
-        let round = Round::new(&remote, Lane::Interactive, deadline)
+        let write_quorum = placement.quorums.write;
+        let mut round = Round::new(&remote, Lane::Interactive, deadline)
             .with_writer_key(context.key.get_signing_key())
             .with_placement(placement);
+        round.wait_for_busy_servers(write_quorum.into());
         Self { remote, round, hedge_delay, ballot: None, unproved: None }
     }
 

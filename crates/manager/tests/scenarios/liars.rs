@@ -319,7 +319,7 @@ fn target_that_stalls_or_only_claims_to_copy_is_passed_over() {
                         Outcome::Ready(Err(Refusal::Damaged))
                     }
                     Request::File(_, FileRequest::PrepareTarget { .. }) if !claims_success => {
-                        Outcome::Ready(Err(Refusal::Overloaded))
+                        Outcome::Ready(Err(Refusal::Overloaded("requests".into())))
                     }
                     request => handler.handle_request(caller, request),
                 };

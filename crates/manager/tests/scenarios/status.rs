@@ -236,7 +236,9 @@ fn share_that_missed_the_inspection_and_is_absent_fails_no_audit() {
         wipe_server(&grid, 0);
         let refuse_inspection =
             |handler: &dyn Handler, caller: &Caller, request: Request| match request {
-                Request::File(_, FileRequest::Inspect) => Outcome::Ready(Err(Refusal::Overloaded)),
+                Request::File(_, FileRequest::Inspect) => {
+                    Outcome::Ready(Err(Refusal::Overloaded("requests".into())))
+                }
                 _ => handler.handle_request(caller, request),
             };
         grid.set_interceptor(0, Some(Arc::new(refuse_inspection)));

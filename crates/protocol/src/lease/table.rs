@@ -130,9 +130,7 @@ impl LeaseTable {
         self.check_break(file_id, caller, now)?;
         self.admit_client(file_id, claim.client_id, claim.mode, now)?;
         if !is_recorded {
-            if self.is_full(file_id, caller) {
-                return Err(Refusal::Overloaded);
-            }
+            self.check_limits(file_id, caller)?;
             self.remove_grants(file_id, |grant| grant.is_held_by(&caller.key, claim.client_id));
         }
         let expiry = now + LEASE_LIFETIME;
@@ -342,12 +340,20 @@ impl LeaseTable {
         self.files.get_mut(&file_id)?.iter_mut().find(|grant| grant.is_held_by(key, client_id))
     }
 
-    fn is_full(&self, file_id: FileId, caller: LeaseCaller) -> bool {
+    fn check_limits(&self, file_id: FileId, caller: LeaseCaller) -> Result<(), Refusal> {
         let grants = self.files.get(&file_id).into_iter().flatten();
-        self.grant_counts[usize::from(caller.is_writer)] >= MAX_SERVER_LEASES
-            || grants.filter(|it| it.caller.is_writer == caller.is_writer).count()
-                >= MAX_FILE_LEASES
-            || self.caller_counts.get(&caller).is_some_and(|count| *count >= MAX_CREDENTIAL_LEASES)
+        let file_count = grants.filter(|it| it.caller.is_writer == caller.is_writer).count();
+        let credential_count = self.caller_counts.get(&caller).copied().unwrap_or(0);
+        for (count, limit, scope) in [
+            (file_count, MAX_FILE_LEASES, "file"),
+            (credential_count, MAX_CREDENTIAL_LEASES, "credential"),
+            (self.grant_counts[usize::from(caller.is_writer)], MAX_SERVER_LEASES, "server"),
+        ] {
+            if count >= limit {
+                return Err(Refusal::Overloaded(format!("{limit} leases for one {scope}")));
+            }
+        }
+        Ok(())
     }
 
     fn remove_grants(&mut self, file_id: FileId, predicate: impl Fn(&Grant) -> bool) {

@@ -46,6 +46,13 @@ impl<'a> Coordinator<'a> {
         }
     }
 
+    /// Returns whether the writer's silence may be a wait at a busy member.
+    fn may_writer_be_queued(&self) -> bool {
+        let writer_time = self.hosted.lock(self.server).state.recovery.last_writer_time;
+        writer_time.is_some_and(|time| time.elapsed() < super::BUSY_RECOVERY_DELAY)
+            && !self.remote.get_busy_shares(&self.placement).is_empty()
+    }
+
     fn compute_deadline(&self, timer: Timer) -> Instant {
         let hedge_delay = self.remote.estimate_hedge_delay(&self.placement);
         Instant::now() + timer.get_duration(hedge_delay, self.failure_count)
@@ -80,6 +87,11 @@ impl<'a> Coordinator<'a> {
                 match actions.remove(0) {
                     RecoveryAction::Inspect => {
                         current_round = self.start_round(FileRequest::Inspect)
+                    }
+                    RecoveryAction::RequestVotes(_)
+                        if !is_forced && self.may_writer_be_queued() =>
+                    {
+                        return RecoveryOutcome::Failed;
                     }
                     RecoveryAction::RequestVotes(request) => {
                         current_round = self.start_round(FileRequest::Recover(request))

@@ -27,6 +27,9 @@ use coordinator::Coordinator;
 const MAX_ACTIVE_RECOVERIES: usize = 64;
 /// How often the watched shares are checked. One scan costs less than a timer for each proposal.
 const SCAN_INTERVAL: Duration = Duration::from_millis(50);
+/// A busy server waits this long before a recovery that no reader needs. The writer is probably queued
+/// at other servers, and a recovery would preempt it and add to their load.
+const BUSY_RECOVERY_DELAY: Duration = Duration::from_secs(60);
 
 /// The shares that hold a fast proposal or a retained parent, or at which a reader awaits a root.
 #[derive(Default)]
@@ -123,7 +126,7 @@ impl LockedShare<'_> {
     }
 
     /// Returns whether an attempt starts now, and stops watching a share that needs none.
-    fn poll_recovery(&mut self) -> bool {
+    fn poll_recovery(&mut self, is_busy: bool) -> bool {
         if self.state.recovery.is_running {
             return false;
         }
@@ -143,7 +146,8 @@ impl LockedShare<'_> {
         let delay = if state.has_waiting_reader {
             Timer::RecoveryStart.get_duration(Duration::ZERO, 0)
         } else {
-            Timer::RecoveryStart.get_duration(Duration::ZERO, state.failure_count)
+            let min_delay = if is_busy { BUSY_RECOVERY_DELAY } else { Duration::ZERO };
+            Timer::RecoveryStart.get_duration(Duration::ZERO, state.failure_count).max(min_delay)
                 + Timer::RecoveryStagger.get_duration(Duration::ZERO, 0) * index.0.into()
         };
         state.is_running =
@@ -167,9 +171,11 @@ pub(crate) async fn run_recoveries(server: &Server) {
                 () = sleep_until(scan_time) => {}
             }
         }
+        let is_busy = server.scheduler.is_busy();
         let watched: Vec<_> = list.shares.lock().values().cloned().collect();
         for hosted in watched {
-            if attempts.len() < MAX_ACTIVE_RECOVERIES && hosted.lock(server).poll_recovery() {
+            if attempts.len() < MAX_ACTIVE_RECOVERIES && hosted.lock(server).poll_recovery(is_busy)
+            {
                 attempts.push(run_attempt(server, hosted));
             }
         }

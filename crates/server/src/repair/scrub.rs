@@ -13,6 +13,7 @@ use truckee_store::{IoPriority, Share, StoreError, TreeView};
 use super::sweep::list_file_ids;
 use crate::Server;
 use crate::hosted_share::HostedShare;
+use crate::scheduler::WorkClass;
 
 /// The levels that the search for data descends at once.
 const STEP_DEPTH: u8 = 6;
@@ -66,9 +67,14 @@ async fn scrub_node(
 async fn scrub_share(server: &Server, hosted: &Arc<HostedShare>) {
     let record_bytes = hosted.store_share.get_encoding().record_bytes();
     let bytes_per_second = server.options.scrub_bytes_per_second.max(1) as f64;
+    let chunk_bytes =
+        get_max_range_segments(&hosted.store_share.get_encoding()) as usize * record_bytes;
     let mut stack = vec![NodeId::ROOT];
     while let Some(node) = stack.pop() {
-        let (record_count, damage) = match scrub_node(&hosted.store_share, node, &mut stack).await {
+        let permit = server.scheduler.admit_background(WorkClass::Scrub, chunk_bytes).await;
+        let result = scrub_node(&hosted.store_share, node, &mut stack).await;
+        drop(permit);
+        let (record_count, damage) = match result {
             Ok(result) => result,
             Err(StoreError::Damaged { node }) => (0, vec![node]),
             // Other requests kept the disk busy until a checkpoint ended the view.

@@ -79,7 +79,8 @@ impl Announcements {
         if entries.len() >= MAX_MANAGER_COUNT && !entries.contains_key(&key) {
             let stopped = entries.values().map(Entry::build_relayed).filter(|it| !it.is_current());
             let evicted = stopped.max_by_key(|it| (!has_quarantines(it), it.age_seconds));
-            entries.remove(&evicted.ok_or(Refusal::Overloaded)?.announcement.manager.key);
+            let build_refusal = || Refusal::Overloaded(format!("{MAX_MANAGER_COUNT} managers"));
+            entries.remove(&evicted.ok_or_else(build_refusal)?.announcement.manager.key);
         }
         let relayed = RelayedAnnouncement { age_seconds: 0, announcement };
         let old_servers = entries.get(&key).map(|entry| list_servers(&entry.relayed));

@@ -80,9 +80,6 @@ impl Server {
                 let store = self.store.clone();
                 self.defer_response(async move {
                     let result = store.wait_until_durable(position).await;
-                    if matches!(reply, Reply::Accepted { .. }) {
-                        store.throttle_writer().await;
-                    }
                     result.map(|()| reply).map_err(convert_store_error)
                 })
             }

@@ -1,5 +1,6 @@
 //! Dispatches requests, and delays each reply until the state that it reports is durable.
 
+mod admission;
 mod announcements;
 mod answer;
 mod cache_leases;
@@ -11,6 +12,7 @@ mod positions;
 mod queue;
 mod reads;
 mod recovery_votes;
+mod uploads;
 mod votes;
 
 use std::sync::Arc;
@@ -19,25 +21,20 @@ use std::time::UNIX_EPOCH;
 pub(crate) use announcements::Announcements;
 use answer::{Answer, Answered, DelayedRequest};
 use futures::FutureExt;
-use futures::future::BoxFuture;
 pub(crate) use leases::Leases;
 pub(crate) use queue::RequestQueues;
 use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{FileRequest, MembershipState, Refusal, Reply, Request, Role};
-use truckee_transport::{Caller, Handler, NoticeSender, Outcome};
+use truckee_transport::{Admission, Caller, Handler, NoticeSender, Outcome};
+pub(crate) use uploads::Uploads;
 
 use crate::Server;
 use crate::error::convert_store_error;
 use crate::hosted_share::LockedShare;
 
 pub(crate) struct RequestHandler(pub(crate) Arc<Server>);
-
-/// Returns whether `request` logs nothing, so that it need not wait for a checkpoint.
-fn is_read_only(request: &FileRequest) -> bool {
-    matches!(request, FileRequest::ReadHead(_))
-}
 
 fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusal> {
     let is_permitted = match request {
@@ -115,27 +112,21 @@ impl Handler for RequestHandler {
         self.0.leases.notices.clone()
     }
 
-    fn wait_for_capacity(&self, request: &Request) -> Option<BoxFuture<'static, ()>> {
-        let needs_log_space = match request {
-            Request::GetStatus
-            | Request::GetQuarantines
-            | Request::ReleaseCacheLease(..)
-            | Request::GetHealth
-            | Request::ListShares { .. } => return None,
-            Request::File(_, request) if is_read_only(request) => false,
-            _ => !self.0.store.has_log_space(),
-        };
-        if !needs_log_space && self.0.request_queues.has_capacity() {
-            return None;
-        }
-        let server = self.0.clone();
-        Some(Box::pin(async move {
-            server.request_queues.wait_for_capacity().await;
-            if needs_log_space {
-                // If checkpoints are failing, the request itself reports the error.
-                drop(server.store.wait_for_log_space().await);
-            }
-        }))
+    fn open_connection(&self, caller: &Caller, credential_name: &str) {
+        self.0.scheduler.open_connection(caller.key, credential_name);
+    }
+
+    fn close_connection(&self, caller: &Caller) {
+        self.0.scheduler.close_connection(caller.key);
+        self.0.uploads.close_connection(caller.connection_id);
+    }
+
+    fn admit_request(&self, caller: &Caller, request: &Request) -> Admission {
+        self.0.admit_request(caller, request)
+    }
+
+    fn is_busy(&self) -> bool {
+        self.0.scheduler.is_busy()
     }
 }
 
@@ -198,6 +189,9 @@ impl Server {
             }
             (hosted, request) => (hosted.ok_or(Refusal::NoSuchShare)?, request),
         };
+        if let FileRequest::Stage { staging_id, step } = &request {
+            self.admit_staging_step(caller, &hosted, *staging_id, step)?;
+        }
         let mut share = hosted.lock(self);
         if !matches!(request, FileRequest::Inspect | FileRequest::Locate) {
             share.state.last_request = Some(Instant::now());

@@ -12,7 +12,6 @@ use truckee_protocol::{FileRequest, Refusal};
 use truckee_transport::{Caller, Outcome};
 
 use super::answer::wait_for_response;
-use super::is_read_only;
 use crate::Server;
 use crate::hosted_share::HostedShare;
 use crate::prefetch::Prefetch;
@@ -85,7 +84,12 @@ impl RequestQueues {
         let queued = QueuedRequest { caller, request, byte_count, sender };
         state.queues.entry(file_id).or_default().push_back(queued);
         Outcome::Pending(Box::pin(async {
-            wait_for_response(receiver.await.map_err(|_| Refusal::Overloaded)?).await
+            wait_for_response(
+                receiver
+                    .await
+                    .map_err(|_| Refusal::StorageFailed("the server is stopping".into()))?,
+            )
+            .await
         }))
     }
 
@@ -150,8 +154,10 @@ impl Server {
         let queues = &self.request_queues;
         loop {
             let _loaded_share = preparation.await;
-            if queues.peek_or_close(file_id, is_read_only) == Some(false) {
-                drop(self.store.wait_for_log_space().await);
+            if queues.peek_or_close(file_id, |it| it.get_disk_access().needs_log_space())
+                == Some(true)
+            {
+                self.scheduler.wait_for_log_space().await;
             }
             let QueuedRequest { caller, request, sender, .. } = queues.pop_request(file_id);
             drop(sender.send(self.dispatch_file_request(&caller, file_id, request)));

@@ -65,7 +65,8 @@ impl Server {
         // Votes queue behind a fetch, so that concurrent coordinators share it.
         let lock_timeout = Timer::RecoveryRound.get_duration(Duration::ZERO, 0);
         let vote_lock = timeout(lock_timeout, hosted.recovery_vote_lock.lock()).await;
-        let _vote_guard = vote_lock.map_err(|_| Refusal::Overloaded)?;
+        let _vote_guard = vote_lock
+            .map_err(|_| Refusal::Overloaded("one recovery vote for a share at a time".into()))?;
         let origin = &request.ballot.origin;
         let (needs_blocks, is_full) = {
             let mut share = hosted.lock(self);

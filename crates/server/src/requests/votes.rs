@@ -121,6 +121,11 @@ impl LockedShare<'_> {
             }
             _ if !self.server.has_space() => Err(StoreError::DiskFull),
             StagingStep::Begin => self.store.create_staging(staging_id, StagingBase::Empty),
+            StagingStep::Append(run) if self.server.scheduler.has_foreground() => {
+                // The request keeps its turn until then, so that no edit's commit carries many appends.
+                self.store.stage_records(staging_id, &run).map_err(convert_store_error)?;
+                return Ok(self.answer_durably(Reply::Done));
+            }
             StagingStep::Append(run) => self.store.stage_records(staging_id, &run),
         };
         if matches!(result, Err(StoreError::DiskFull)) {

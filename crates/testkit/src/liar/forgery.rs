@@ -428,7 +428,7 @@ impl Forgery {
             Err(Refusal::Behind),
             Err(Refusal::Damaged),
             Err(Refusal::DiskFull),
-            Err(Refusal::Overloaded),
+            Err(Refusal::Overloaded("requests".into())),
             Err(Refusal::Forbidden),
             Err(Refusal::StagingUnavailable),
             Err(Refusal::Invalid("\u{1b}[2J\n".repeat(64))),

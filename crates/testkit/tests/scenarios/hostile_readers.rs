@@ -73,7 +73,9 @@ fn reader_that_fills_the_table_leaves_room_for_writers() {
             let request = LeaseRequest::Renew(Arc::new(LeaseClaim { client_id, ..claim.clone() }));
             send_without_key(&grid, &reader, &file, request)
         });
-        assert!(join_all(renewals).await.contains(&Err(Refusal::Overloaded)));
+        assert!(
+            join_all(renewals).await.iter().any(|it| matches!(it, Err(Refusal::Overloaded(_))))
+        );
         file.break_leases().await.unwrap();
         file.acquire_lease(Exclusive).await.unwrap();
     });

@@ -1,6 +1,8 @@
 //! Deterministic scenarios on a simulated grid.
 
+mod abandoned_uploads;
 mod busy_reads;
+mod busy_servers;
 mod byte_model;
 mod cache_leases;
 mod capabilities;

@@ -3,14 +3,35 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::sleep;
-use truckee_client::{Encoding, Error};
-use truckee_testkit::{GridOptions, Latency, SimulatedGrid, run_simulation};
+use tokio::time::{Instant, sleep};
+use truckee_client::{Encoding, Error, File};
+use truckee_testkit::{GridOptions, Latency, SimulatedClient, SimulatedGrid, run_simulation};
 
 const READ_COUNT: usize = 200;
 
-/// Issues many reads at once. Returns how many succeeded, and how many requests they sent.
-async fn offer_reads(round_trip: Duration) -> (usize, u64) {
+/// Issues many reads at once. Returns how many succeeded, and the time that all took.
+async fn offer_reads(file: &File) -> (usize, Duration) {
+    let start_time = Instant::now();
+    let run_read = async |_| match file.read(0, 4096).await {
+        Ok(read) => {
+            assert!(read.data == vec![7; 4096]);
+            1
+        }
+        Err(Error::Unavailable(cause)) => {
+            assert!(
+                cause.may_be_transient() && cause.to_string().contains("reads of one file"),
+                "{cause}"
+            );
+            assert_eq!(start_time.elapsed(), Duration::ZERO);
+            0
+        }
+        Err(error) => panic!("expected a transient error, got: {error}"),
+    };
+    let success_count = join_all((0..READ_COUNT).map(run_read)).await.into_iter().sum();
+    (success_count, start_time.elapsed())
+}
+
+async fn create_file(round_trip: Duration) -> (SimulatedGrid, SimulatedClient, File) {
     let grid = SimulatedGrid::start(GridOptions {
         latency: Latency { base: round_trip / 2, jitter: Duration::ZERO },
         ..GridOptions::from_rack_count(10)
@@ -18,33 +39,40 @@ async fn offer_reads(round_trip: Duration) -> (usize, u64) {
     let client = grid.create_client();
     let file = client.allocate_file(Encoding::default()).await.unwrap();
     file.write(0, vec![7; 4096]).await.unwrap();
-    sleep(2 * round_trip).await;
-    let count_before = client.get_pool().get_traffic().request_count;
-    let mut success_count = 0;
-    for result in join_all((0..READ_COUNT).map(|_| file.read(0, 4096))).await {
-        match result {
-            Ok(read) => {
-                assert!(read.data == vec![7; 4096]);
-                success_count += 1;
-            }
-            Err(Error::Unavailable(cause)) => assert!(cause.may_be_transient(), "{cause}"),
-            Err(error) => panic!("expected a transient error, got: {error}"),
-        }
-    }
-    let request_count = client.get_pool().get_traffic().request_count - count_before;
-    assert!(file.read(0, 4096).await.unwrap().data == vec![7; 4096]);
-    (success_count, request_count)
+    file.read(0, 4096).await.unwrap();
+    (grid, client, file)
 }
 
 #[test]
-fn reads_of_overloaded_servers_are_refused_without_sending() {
-    let (success_count, request_count) = run_simulation(offer_reads(Duration::from_millis(500)));
-    // Four reads are admitted for each round trip, during half of the 7 s timeout.
-    assert!((28..=32).contains(&success_count), "{success_count} reads succeeded");
-    assert!(request_count <= 10 * success_count as u64, "{request_count} requests");
+fn excess_reads_of_overloaded_servers_are_refused_at_once_until_they_recover() {
+    run_simulation(async {
+        let (grid, client, file) = create_file(Duration::from_millis(2)).await;
+        let set_delay =
+            |delay| grid.get_network().set_extra_delay(client.process.get_node(), delay);
+        set_delay(Duration::from_millis(250));
+        assert_eq!(offer_reads(&file).await.0, READ_COUNT);
+        // Four are admitted for each round trip in half of the 7 s timeout.
+        let count_before = client.get_pool().get_traffic().request_count;
+        let (success_count, _) = offer_reads(&file).await;
+        assert!((20..=64).contains(&success_count), "{success_count} reads succeeded");
+        let request_count = client.get_pool().get_traffic().request_count - count_before;
+        assert!(request_count <= 10 * success_count as u64, "{request_count} requests");
+
+        set_delay(Duration::ZERO);
+        sleep(Duration::from_secs(3)).await;
+        file.read(0, 4096).await.unwrap();
+        assert_eq!(offer_reads(&file).await.0, READ_COUNT);
+    });
 }
 
 #[test]
 fn distant_servers_get_every_read_at_once() {
-    assert_eq!(run_simulation(offer_reads(Duration::from_millis(300))).0, READ_COUNT);
+    run_simulation(async {
+        let round_trip = Duration::from_millis(500);
+        let (_grid, _client, file) = create_file(round_trip).await;
+        for _ in 0..2 {
+            let (success_count, elapsed) = offer_reads(&file).await;
+            assert!(success_count == READ_COUNT && elapsed < 2 * round_trip, "{elapsed:?}");
+        }
+    });
 }

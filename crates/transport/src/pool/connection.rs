@@ -143,6 +143,7 @@ impl Connection {
                 Frame::RosterSerial(serial) => self.channel.receive_serial(serial),
                 Frame::Notice(file_id, notice) => self.guard.peer.deliver_notice(file_id, notice),
                 Frame::Heartbeat => {}
+                Frame::Busy => self.guard.peer.state.lock().busy_time = Some(Instant::now()),
                 Frame::Rejected(rejection) => return Err(CallError::Rejected(rejection)),
                 _ => return Err(CallError::MalformedReply),
             }
@@ -224,8 +225,8 @@ impl Connection {
     fn check_timeouts(&mut self) -> Result<(), CallError> {
         let (now, options) = (Instant::now(), &self.guard.peer.shared.options);
         let lifetime = match self.guard.lane {
-            Lane::Interactive => options.interactive_timeout,
-            Lane::Bulk => options.bulk_timeout,
+            Lane::Interactive if !self.guard.peer.is_busy() => options.interactive_timeout,
+            Lane::Interactive | Lane::Bulk => options.bulk_timeout,
         };
         let is_expired = |call: &Call| now - call.start_time >= lifetime;
         let mut state = self.guard.peer.state.lock();

@@ -45,7 +45,7 @@ pub struct PoolOptions {
     pub stall_timeout: Duration,
     /// The lifetime of a request on the interactive lane.
     pub interactive_timeout: Duration,
-    /// The lifetime of a request on the bulk lane.
+    /// The lifetime of a request on the bulk lane, or to a busy server.
     pub bulk_timeout: Duration,
     /// How long an unused connection stays open.
     pub idle_timeout: Duration,
@@ -194,6 +194,11 @@ impl Pool {
     /// Returns the record of the servers whose replies were useless.
     pub fn get_penalties(&self) -> &ServerPenalties {
         &self.0.penalties
+    }
+
+    /// Returns whether `server` has just said that requests are waiting for their turn. It may lie.
+    pub fn is_busy(&self, server: ServerId) -> bool {
+        self.find_peer(server).is_some_and(|peer| peer.is_busy())
     }
 
     /// Returns the totals over all connections.

@@ -24,6 +24,9 @@ const MAX_REQUESTS_AFTER_TIMEOUT: usize = 16;
 /// The smoothed round trip moves this fraction of the way to each sample, as TCP's does.
 const SMOOTHING_DIVISOR: u32 = 8;
 
+/// How long a server counts as busy after it has said so. It repeats that every second.
+const BUSY_LIFETIME: Duration = Duration::from_secs(3);
+
 /// A caller that waits for a response.
 pub(super) struct Call {
     pub(super) sender: oneshot::Sender<Result<Response, CallError>>,
@@ -99,6 +102,8 @@ pub(super) struct PeerState {
     /// The serial of the last roster in which the server was live.
     live_serial: Option<u64>,
     pub(super) is_pool_dropped: bool,
+    /// When the server last said that it is busy.
+    pub(super) busy_time: Option<Instant>,
 }
 
 impl PeerState {
@@ -116,6 +121,10 @@ pub(super) struct Peer {
 impl Peer {
     pub(super) fn new(id: ServerId, shared: Arc<Shared>) -> Self {
         Self { id, shared, state: Mutex::default() }
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        self.state.lock().busy_time.is_some_and(|time| time.elapsed() < BUSY_LIFETIME)
     }
 
     pub(super) fn check_roster(&self, state: &mut PeerState) -> Result<(), CallError> {

@@ -18,17 +18,17 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a rejected caller has to read the reason.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Reads the hello and returns the caller's role, with the welcome queued.
+/// Reads the hello and returns the caller's role and credential name, with the welcome queued.
 pub(super) async fn admit_caller(
     channel: &mut Channel,
     key: PublicKey,
     budget: &ServeBudget,
-) -> io::Result<Role> {
+) -> io::Result<(Role, String)> {
     match timeout(HELLO_TIMEOUT, read_hello(channel, key, budget)).await?? {
-        Ok(role) => {
+        Ok(admitted) => {
             let roster_serial = channel.roster.get_serial();
             channel.writer.push_frame(&Frame::Welcome { roster_serial });
-            Ok(role)
+            Ok(admitted)
         }
         Err(rejection) => Err(reject_caller(channel, rejection).await),
     }
@@ -38,7 +38,7 @@ async fn read_hello(
     channel: &mut Channel,
     key: PublicKey,
     budget: &ServeBudget,
-) -> io::Result<Result<Role, Rejection>> {
+) -> io::Result<Result<(Role, String), Rejection>> {
     let Frame::Hello { wire_version, roster_serial, credential } =
         channel.exchange_frames(MAX_HELLO_BYTES).await?
     else {
@@ -53,7 +53,11 @@ async fn read_hello(
         )));
     }
     channel.peer_serial = roster_serial;
-    let decide = |channel: &Channel| find_role(&channel.roster.get(), key, credential.as_ref());
+    let name = credential.as_ref().map_or("", |credential| &credential.name);
+    let decide = |channel: &Channel| {
+        find_role(&channel.roster.get(), key, credential.as_ref())
+            .map(|role| (role, name.to_owned()))
+    };
     let decision = decide(channel);
     if decision != Err(Rejection::UnknownServer) || roster_serial <= channel.roster.get_serial() {
         return Ok(decision);

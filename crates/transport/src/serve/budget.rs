@@ -16,11 +16,14 @@ use crate::wire::MAX_FRAME_BYTES;
 
 const SERVER_BYTES_PER_DIRECTION: usize = 32 << 20;
 const CALLER_BYTES_PER_DIRECTION: usize = 24 << 20;
+const MAX_SMALL_FRAME_BYTES: usize = 128 << 10;
 
 /// The bytes that a server, or one caller, holds in each direction.
 struct Quota {
     limit_bytes: usize,
     free_request_bytes: Arc<Semaphore>,
+    /// Small frames have their own memory, a quarter of the limit, so that they never wait behind bulk.
+    free_small_request_bytes: Arc<Semaphore>,
     /// Large reads reserve their estimated replies here before dispatch. It is half of the limit,
     /// so that they queue instead of filling `reply_bytes`.
     free_read_bytes: Arc<Semaphore>,
@@ -31,7 +34,22 @@ impl Quota {
     fn new(limit_bytes: usize) -> Self {
         let free_request_bytes = Arc::new(Semaphore::new(limit_bytes));
         let free_read_bytes = Arc::new(Semaphore::new(limit_bytes / 2));
-        Self { limit_bytes, free_request_bytes, free_read_bytes, reply_bytes: AtomicUsize::new(0) }
+        let free_small_request_bytes = Arc::new(Semaphore::new(limit_bytes / 4));
+        Self {
+            limit_bytes,
+            free_request_bytes,
+            free_small_request_bytes,
+            free_read_bytes,
+            reply_bytes: AtomicUsize::new(0),
+        }
+    }
+
+    fn get_frame_semaphore(&self, frame_bytes: usize) -> &Arc<Semaphore> {
+        if frame_bytes <= MAX_SMALL_FRAME_BYTES {
+            &self.free_small_request_bytes
+        } else {
+            &self.free_request_bytes
+        }
     }
 
     fn get_free_reply_bytes(&self) -> usize {
@@ -64,6 +82,7 @@ impl ServeBudget {
     pub fn get_used_bytes(&self) -> usize {
         let quota = &self.0.quota;
         quota.limit_bytes - quota.free_request_bytes.available_permits()
+            + (quota.limit_bytes / 4 - quota.free_small_request_bytes.available_permits())
             + quota.reply_bytes.load(Ordering::Relaxed)
     }
 
@@ -127,7 +146,8 @@ impl ConnectionBudget {
 
     /// Waits until an incoming frame of `frame_bytes` fits.
     pub(super) fn reserve_frame(&self, frame_bytes: usize) -> BoxFuture<'static, Reservation> {
-        let semaphores = self.get_quotas().map(|quota| quota.free_request_bytes.clone());
+        let semaphores =
+            self.get_quotas().map(|quota| quota.get_frame_semaphore(frame_bytes).clone());
         Box::pin(reserve_bytes(semaphores, frame_bytes))
     }
 
@@ -145,13 +165,26 @@ impl ConnectionBudget {
 
     /// Returns whether another connection may be waiting in [`Self::reserve_frame`].
     pub(super) fn is_request_memory_low(&self) -> bool {
-        let is_low = |quota: &Quota| quota.free_request_bytes.available_permits() < MAX_FRAME_BYTES;
+        let is_low = |quota: &Quota| {
+            [MAX_SMALL_FRAME_BYTES, MAX_FRAME_BYTES]
+                .into_iter()
+                .any(|size| quota.get_frame_semaphore(size).available_permits() < size)
+        };
         self.get_quotas().into_iter().any(is_low)
     }
 
     pub(super) fn get_free_reply_bytes(&self) -> usize {
         let [caller, server] = self.get_quotas().map(Quota::get_free_reply_bytes);
         caller.min(server)
+    }
+
+    /// Names the limit that determines [`Self::get_free_reply_bytes`].
+    pub(super) fn describe_reply_limit(&self) -> String {
+        let quotas = self.get_quotas().into_iter().zip(["credential", "server"]);
+        let (quota, scope) = quotas
+            .min_by_key(|(quota, _)| quota.get_free_reply_bytes())
+            .expect("there are two quotas");
+        format!("{} MiB of unsent replies for one {scope}", quota.limit_bytes >> 20)
     }
 
     /// Returns whether unsent replies take over half of the caller's limit or its equivalent.

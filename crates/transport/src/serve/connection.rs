@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use std::{io, mem};
 
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, Sleep, sleep, timeout};
@@ -18,19 +18,22 @@ use super::admission::{check_revocation, reject_caller};
 use super::budget::{ConnectionBudget, Reservation};
 use super::monitor::TransferMonitor;
 use super::notices::NoticeReceiver;
-use super::request::{PendingReply, ReceivedRequest, ReplySlot};
-use super::{Caller, Handler, Outcome};
+use super::request::{PendingReply, ReceivedRequest, ReplySlot, Wait};
+use super::{Admission, Caller, Handler, Outcome, RequestPermit};
 use crate::Rejection;
 use crate::roster_cell::RosterListener;
 use crate::wire::{
-    Channel, Frame, HEARTBEAT_INTERVAL, MAX_FRAMES_PER_POLL, ProofCache, READ_BUFFER_BYTES,
-    create_format_error, measure_bytes,
+    Channel, Frame, HEARTBEAT_INTERVAL, ProofCache, READ_BUFFER_BYTES, create_format_error,
+    measure_bytes,
 };
 
 /// Dispatch pauses while unsent replies and the estimates for pending ones reach this size.
 const MAX_REPLY_BACKLOG_BYTES: usize = 2 << 20;
 /// The unsent bytes that a connection may hold outside the budget, so that small replies always go.
 const UNCHARGED_REPLY_BYTES: usize = 16 << 10;
+/// A connection yields the event loop after requests and estimated replies of this size.
+const TIME_SLICE_BYTES: usize = 256 << 10;
+const MIN_FRAME_CHARGE_BYTES: usize = 2 << 10;
 /// Longer than a pool's idle timeout, so that it only removes callers that have disappeared.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long pending outcomes are polled after the connection has closed.
@@ -60,7 +63,7 @@ pub(super) struct Connection {
     /// Covers a large frame from its header until its dispatch.
     reservation: Option<Reservation>,
     /// A request that waits for the handler's capacity, or for the memory of its reply.
-    blocked_request: Option<(BoxFuture<'static, Option<Reservation>>, ReceivedRequest)>,
+    blocked_request: Option<(Wait, ReceivedRequest)>,
     /// The reservation of each unsent reply to a large read, with the stream offset of its end.
     read_reservations: VecDeque<(u64, Reservation)>,
     pending_replies: FuturesUnordered<PendingReply>,
@@ -68,6 +71,9 @@ pub(super) struct Connection {
     /// Fires after a heartbeat interval if `is_ticking`, and otherwise after the idle timeout.
     timer: Pin<Box<Sleep>>,
     is_ticking: bool,
+    /// Whether the caller has been told since the last tick that the server is busy.
+    has_sent_busy: bool,
+    time_slice_bytes: usize,
     input_monitor: TransferMonitor,
     output_monitor: TransferMonitor,
 }
@@ -98,18 +104,23 @@ impl Connection {
             pending_estimate_bytes: 0,
             timer: Box::pin(sleep(IDLE_TIMEOUT)),
             is_ticking: false,
+            has_sent_busy: false,
+            time_slice_bytes: 0,
             input_monitor: TransferMonitor::default(),
             output_monitor: TransferMonitor::default(),
         }
     }
 
     pub(super) async fn run_until_closed(mut self) {
-        let reason = poll_fn(|context| match self.make_progress(context) {
-            Ok(()) => Poll::Pending,
-            Err(reason) => Poll::Ready(reason),
-        })
-        .await;
+        let reason = loop {
+            match poll_fn(|context| self.poll_time_slice(context)).await {
+                // Unlike a plain wake, this lets the runtime look for other connections' input first.
+                Ok(()) => tokio::task::yield_now().await,
+                Err(reason) => break reason,
+            }
+        };
         tracing::debug!(caller = ?self.caller.key, %reason, "connection closed");
+        self.handler.close_connection(&self.caller);
         let pending_replies = mem::take(&mut self.pending_replies);
         let close = async move {
             if let CloseReason::Revoked(rejection) = reason {
@@ -122,16 +133,17 @@ impl Connection {
         let _ = Box::pin(futures::future::join(close, drain)).await;
     }
 
-    fn make_progress(&mut self, context: &mut Context<'_>) -> Result<(), CloseReason> {
+    /// Is ready if the connection has used up its time slice.
+    fn poll_time_slice(&mut self, context: &mut Context<'_>) -> Poll<Result<(), CloseReason>> {
         self.roster_listener.register_waker(context);
         self.check_roster()?;
         let mut is_paused = false;
-        for frame_count in 1..=MAX_FRAMES_PER_POLL {
-            is_paused = self.is_backlogged();
+        self.time_slice_bytes = 0;
+        while self.time_slice_bytes < TIME_SLICE_BYTES {
+            // A blocked request may have been given a turn, which others are waiting for.
+            is_paused = self.blocked_request.is_none() && self.is_backlogged();
             if is_paused || self.poll_next_frame(context)?.is_pending() {
                 break;
-            } else if frame_count == MAX_FRAMES_PER_POLL {
-                context.waker().wake_by_ref();
             }
         }
         while let Poll::Ready(Some((slot, response))) =
@@ -151,7 +163,7 @@ impl Connection {
         if is_paused && !self.is_backlogged() || is_output_full && !self.is_output_full() {
             context.waker().wake_by_ref();
         }
-        Ok(())
+        if self.time_slice_bytes < TIME_SLICE_BYTES { Poll::Pending } else { Poll::Ready(Ok(())) }
     }
 
     /// Checks for a revocation, and tells the caller of a newer roster.
@@ -176,22 +188,38 @@ impl Connection {
             || backlog_bytes > UNCHARGED_REPLY_BYTES && self.budget.is_reply_memory_low()
     }
 
+    /// Returns whether the next request waits for memory or for the handler's capacity.
+    fn is_waiting_for_turn(&self) -> bool {
+        self.blocked_request.is_some() || self.awaited_reservation.is_some()
+    }
+
     /// Receives and handles one frame.
     fn poll_next_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<(), CloseReason>> {
         if self.blocked_request.is_none() {
             match ready!(self.poll_reserved_frame(context))? {
                 Frame::Request { id, writer_proof, request } => {
-                    self.start_request(context, ReceivedRequest::new(id, writer_proof, request))?;
+                    let received = ReceivedRequest::new(id, writer_proof, request);
+                    if received.is_large_read() {
+                        let memory = self.budget.reserve_read(received.estimated_reply_bytes);
+                        self.blocked_request = Some((Wait::Memory(memory), received));
+                    } else {
+                        self.start_request(context, received)?;
+                    }
                 }
                 Frame::Roster(signed) => self.channel.receive_roster(signed)?,
                 Frame::RosterSerial(serial) => self.channel.receive_serial(serial),
                 _ => Err(create_format_error("expected a request or roster frame"))?,
             }
         }
-        if let Some((wait, _)) = &mut self.blocked_request {
-            let reservation = ready!(wait.poll_unpin(context));
+        if let Some((Wait::Memory(memory), received)) = &mut self.blocked_request {
+            received.reservation = Some(ready!(memory.poll_unpin(context)));
             let (_, received) = self.blocked_request.take().expect("the request was just polled");
-            self.dispatch_request(context, received, reservation)?;
+            self.start_request(context, received)?;
+        }
+        if let Some((Wait::Turn(turn), _)) = &mut self.blocked_request {
+            let permit = ready!(turn.poll_unpin(context));
+            let (_, received) = self.blocked_request.take().expect("the request was just polled");
+            self.dispatch_request(context, received, permit)?;
         }
         self.reservation = None;
         Poll::Ready(Ok(()))
@@ -205,34 +233,29 @@ impl Connection {
             self.reservation = Some(ready!(awaited.poll_unpin(context)));
             self.awaited_reservation = None;
         }
-        self.channel.poll_frame(context)
+        let frame = ready!(self.channel.poll_frame(context));
+        self.time_slice_bytes += frame_bytes.max(MIN_FRAME_CHARGE_BYTES);
+        Poll::Ready(frame)
     }
 
-    /// Dispatches `received`, or makes it the blocked request.
+    /// Asks the handler to admit `received`. Then dispatches it, or makes it the blocked request.
     fn start_request(
         &mut self,
         context: &mut Context<'_>,
         received: ReceivedRequest,
     ) -> Result<(), CloseReason> {
-        let reserve = || self.budget.reserve_read(received.estimated_reply_bytes);
-        let memory = received.is_large_read().then(reserve);
-        let capacity = self.handler.wait_for_capacity(&received.request);
-        if memory.is_none() && capacity.is_none() {
-            return self.dispatch_request(context, received, None);
+        match self.handler.admit_request(&self.caller, &received.request) {
+            Admission::Granted(permit) => return self.dispatch_request(context, received, permit),
+            Admission::Queued(turn) => self.blocked_request = Some((Wait::Turn(turn), received)),
         }
-        let wait = async {
-            OptionFuture::from(capacity).await;
-            OptionFuture::from(memory).await
-        };
-        self.blocked_request = Some((wait.boxed(), received));
         Ok(())
     }
 
     fn dispatch_request(
         &mut self,
         context: &mut Context<'_>,
-        ReceivedRequest { id, writer_proof, request, estimated_reply_bytes }: ReceivedRequest,
-        reservation: Option<Reservation>,
+        ReceivedRequest { id, writer_proof, request, estimated_reply_bytes, reservation }: ReceivedRequest,
+        permit: Option<RequestPermit>,
     ) -> Result<(), CloseReason> {
         self.check_roster()?;
         let is_writer = match (&request, writer_proof) {
@@ -240,13 +263,22 @@ impl Connection {
             _ => false,
         };
         let slot = ReplySlot { id, estimated_bytes: estimated_reply_bytes, reservation };
+        self.time_slice_bytes += estimated_reply_bytes;
+        if !self.has_sent_busy && self.handler.is_busy() {
+            self.has_sent_busy = true;
+            self.channel.writer.push_frame(&Frame::Busy);
+        }
         let expects_response = request.expects_response();
         match self.handler.handle_request(&Caller { is_writer, ..self.caller }, request) {
             _ if !expects_response => {}
             Outcome::Ready(response) => self.queue_response(context, slot, response)?,
             Outcome::Pending(future) => {
                 self.pending_estimate_bytes += slot.estimated_bytes;
-                self.pending_replies.push(PendingReply { slot: Some(slot), future });
+                self.pending_replies.push(PendingReply {
+                    slot: Some(slot),
+                    _permit: permit,
+                    future,
+                });
             }
         }
         Ok(())
@@ -267,7 +299,7 @@ impl Connection {
         } else if response_bytes > UNCHARGED_REPLY_BYTES
             && response_bytes > self.budget.get_free_reply_bytes()
         {
-            response = Err(Refusal::Overloaded);
+            response = Err(Refusal::Overloaded(self.budget.describe_reply_limit()));
         }
         let writer = &mut self.channel.writer;
         writer.push_frame(&Frame::Response { id: slot.id, response });
@@ -307,8 +339,14 @@ impl Connection {
                     return Err(CloseReason::Idle);
                 }
                 self.check_transfers(context)?;
+                self.has_sent_busy = false;
                 if has_unanswered_requests && self.channel.writer.is_flushed() {
-                    self.channel.writer.push_frame(&Frame::Heartbeat);
+                    let frame = if self.is_waiting_for_turn() || self.handler.is_busy() {
+                        Frame::Busy
+                    } else {
+                        Frame::Heartbeat
+                    };
+                    self.channel.writer.push_frame(&frame);
                 }
             }
             self.is_ticking = is_active;
@@ -318,9 +356,7 @@ impl Connection {
     }
 
     fn check_transfers(&mut self, context: &mut Context<'_>) -> io::Result<()> {
-        let is_reading = self.blocked_request.is_none()
-            && self.awaited_reservation.is_none()
-            && !self.is_backlogged();
+        let is_reading = !self.is_waiting_for_turn() && !self.is_backlogged();
         self.write_replies(context)?;
         let (reader, writer) = (&self.channel.reader, &self.channel.writer);
         self.input_monitor.check_progress(

@@ -42,6 +42,17 @@ pub enum Outcome {
     Pending(BoxFuture<'static, Response>),
 }
 
+/// A handler's token for an admitted request. It is dropped when the response is ready.
+pub type RequestPermit = Box<dyn Send>;
+
+/// A handler's decision on when a request may start.
+pub enum Admission {
+    /// At once.
+    Granted(Option<RequestPermit>),
+    /// When this future completes.
+    Queued(BoxFuture<'static, Option<RequestPermit>>),
+}
+
 /// Answers requests.
 pub trait Handler: Send + Sync + 'static {
     /// Starts `request`. The requests of one connection arrive in the order in which they were sent.
@@ -53,10 +64,20 @@ pub trait Handler: Send + Sync + 'static {
         NoticeSender::default()
     }
 
-    /// Returns a future that must complete before `request`, or any later request of its
-    /// connection, is dispatched.
-    fn wait_for_capacity(&self, _request: &Request) -> Option<BoxFuture<'static, ()>> {
-        None
+    /// Records that `caller` has connected. A server has an empty `credential_name`.
+    fn open_connection(&self, _caller: &Caller, _credential_name: &str) {}
+
+    /// Records that the connection of `caller` has closed.
+    fn close_connection(&self, _caller: &Caller) {}
+
+    /// Decides when `request`, and so any later request of its connection, is dispatched.
+    fn admit_request(&self, _caller: &Caller, _request: &Request) -> Admission {
+        Admission::Granted(None)
+    }
+
+    /// Returns whether requests are waiting for long. Every active caller is then told.
+    fn is_busy(&self) -> bool {
+        false
     }
 }
 
@@ -69,12 +90,14 @@ pub async fn serve_link(
 ) {
     let key = link.peer_key;
     let mut channel = Channel::new(link.stream, roster);
-    let role = match Box::pin(admission::admit_caller(&mut channel, key, &budget)).await {
-        Ok(role) => role,
-        Err(error) => return tracing::debug!(caller = ?key, %error, "caller not admitted"),
-    };
+    let (role, credential_name) =
+        match Box::pin(admission::admit_caller(&mut channel, key, &budget)).await {
+            Ok(admitted) => admitted,
+            Err(error) => return tracing::debug!(caller = ?key, %error, "caller not admitted"),
+        };
     let notices = handler.get_notice_sender().add_connection();
     let caller = Caller { role, key, connection_id: notices.connection_id, is_writer: false };
+    handler.open_connection(&caller, &credential_name);
     let proofs = ProofCache::new(link.channel_binding);
     Connection::new(channel, caller, proofs, handler, notices, budget.open_account(key))
         .run_until_closed()

@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use truckee_format::Signature;
 use truckee_protocol::{Request, Response};
 
+use super::RequestPermit;
 use super::budget::Reservation;
 
 /// The least estimate for a pending reply. It limits a connection to 4,096 of them.
@@ -21,6 +22,8 @@ pub(super) struct ReceivedRequest {
     pub(super) writer_proof: Option<Signature>,
     pub(super) request: Request,
     pub(super) estimated_reply_bytes: usize,
+    /// The memory for the reply to a large read.
+    pub(super) reservation: Option<Reservation>,
 }
 
 impl ReceivedRequest {
@@ -28,12 +31,19 @@ impl ReceivedRequest {
         let estimated_reply_bytes = request
             .estimate_reply_bytes()
             .clamp(MIN_REPLY_ESTIMATE_BYTES, MAX_REPLY_ESTIMATE_BYTES);
-        Self { id, writer_proof, request, estimated_reply_bytes }
+        Self { id, writer_proof, request, estimated_reply_bytes, reservation: None }
     }
 
     pub(super) fn is_large_read(&self) -> bool {
         self.estimated_reply_bytes > MAX_UNRESERVED_READ_BYTES
     }
+}
+
+/// What a received request waits for. Memory comes first, so that a caller which does not read its
+/// replies holds no turn at the disk.
+pub(super) enum Wait {
+    Memory(BoxFuture<'static, Reservation>),
+    Turn(BoxFuture<'static, Option<RequestPermit>>),
 }
 
 /// What a connection keeps of a dispatched request.
@@ -46,6 +56,7 @@ pub(super) struct ReplySlot {
 /// A pending outcome. Unlike an `async` block, its type has a name, so it needs no second box.
 pub(super) struct PendingReply {
     pub(super) slot: Option<ReplySlot>,
+    pub(super) _permit: Option<RequestPermit>,
     pub(super) future: BoxFuture<'static, Response>,
 }
 

@@ -71,6 +71,8 @@ pub(crate) enum Frame {
     RosterSerial(u64),
     /// A server's message that answers no request.
     Notice(FileId, Notice),
+    /// A heartbeat which adds that requests are waiting for their turn.
+    Busy,
 }
 
 /// Returns the largest frame, header included, with variant `tag`.

@@ -257,7 +257,10 @@ async fn unread_replies_are_bounded_and_do_not_starve_another_caller() {
     }
     sleep(SECOND).await;
     assert!((20 << 20..=24 << 20).contains(&server.budget.get_used_bytes()));
-    assert_eq!(read_response(&mut slow_streams[9]).await, Err(Refusal::Overloaded));
+    assert_eq!(
+        read_response(&mut slow_streams[9]).await,
+        Err(Refusal::Overloaded("24 MiB of unsent replies for one credential".into()))
+    );
 
     let mut stream = server.open_admitted_stream(CLIENT).await;
     stream.write_all(&encode_request(0, create_read(256)).repeat(20)).await.unwrap();
@@ -298,8 +301,8 @@ async fn each_dispatch_waits_for_capacity() {
             echo_request(&request)
         }
 
-        fn wait_for_capacity(&self, _request: &Request) -> Option<BoxFuture<'static, ()>> {
-            Some(sleep(40 * SECOND).boxed())
+        fn admit_request(&self, _caller: &Caller, _request: &Request) -> Admission {
+            Admission::Queued(sleep(40 * SECOND).map(|()| None).boxed())
         }
     }
 

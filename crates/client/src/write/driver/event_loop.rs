@@ -97,8 +97,11 @@ impl Driver {
         if matches!(event, RoundEvent::Ended) && self.extend_deadline_for_lease() {
             return;
         }
-        let OperationState { exchange, timers, job, deadline, .. } = &mut self.operation;
-        let (exchange, deadline) = (get_exchange(exchange), *deadline);
+        let OperationState { exchange, timers, job, deadline, max_busy_deadline, .. } =
+            &mut self.operation;
+        let exchange = get_exchange(exchange);
+        *deadline = exchange.round.get_deadline().min(*max_busy_deadline).max(*deadline);
+        let deadline = *deadline;
         let event = match event {
             RoundEvent::Reply(index, reply) => {
                 exchange.authenticate_reply(index, reply, &mut self.host)

@@ -13,7 +13,7 @@ use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::writer::{
     Action, Event, LeasePolicy, Outcome, Write, WriterMachine,
 };
-use truckee_quorum::Unavailable;
+use truckee_quorum::{MAX_BUSY_WAIT, Unavailable};
 
 use self::event_loop::JobOutput;
 use super::Lineage;
@@ -45,6 +45,8 @@ pub(super) struct Driver {
 /// The I/O of the running operation.
 struct OperationState {
     deadline: Instant,
+    /// The time until which busy servers may extend `deadline`.
+    max_busy_deadline: Instant,
     /// Whether `deadline` was extended so that a lease could expire.
     has_awaited_lease: bool,
     exchange: Option<Box<Exchange>>,
@@ -66,6 +68,7 @@ impl OperationState {
     fn new(deadline: Instant, own_records: Records) -> Self {
         Self {
             deadline,
+            max_busy_deadline: deadline + MAX_BUSY_WAIT,
             has_awaited_lease: false,
             exchange: None,
             timers: Vec::new(),

@@ -1,0 +1,68 @@
+//! Servers whose disks cannot keep up make their callers wait, and are not mistaken for absent ones.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use tokio::time::Instant;
+use truckee_client::{Encoding, File};
+use truckee_testkit::{GridOptions, SimulatedGrid, run_simulation};
+
+use crate::support::{KIB, MIB, assert_contents, create_filled_file};
+
+/// Creates files with one client each, and then lets every disk job take up to `max_disk_delay`.
+async fn create_files(
+    grid: &SimulatedGrid,
+    file_count: usize,
+    max_disk_delay: Duration,
+) -> Vec<File> {
+    let files = join_all((0..file_count).map(|_| create_filled_file(grid, 4 * KIB))).await;
+    grid.list_servers().into_iter().for_each(|it| grid.get_disk(it).set_max_delay(max_disk_delay));
+    files.into_iter().map(|(file, _)| file).collect()
+}
+
+/// Returns the longest time that any of `write_count` consecutive writes took.
+async fn write_repeatedly(file: &File, write_count: u8, write_bytes: u64) -> Duration {
+    let mut max_latency = Duration::ZERO;
+    for byte in 1..=write_count {
+        let start_time = Instant::now();
+        file.write(0, vec![byte; write_bytes as usize]).await.unwrap();
+        max_latency = max_latency.max(start_time.elapsed());
+    }
+    assert_contents(file, &vec![write_count; write_bytes as usize]).await;
+    max_latency
+}
+
+#[test]
+fn writes_wait_beyond_their_timeout_for_slow_disks() {
+    for (client_count, write_count, write_bytes) in [(60, 4, 128 * KIB), (40, 2, MIB)] {
+        run_simulation(async {
+            let options = GridOptions::default();
+            let (timeout, grid) = (options.client.timeout, SimulatedGrid::start(options));
+            let files = create_files(&grid, client_count, Duration::from_millis(500)).await;
+            let latencies =
+                join_all(files.iter().map(|it| write_repeatedly(it, write_count, write_bytes)))
+                    .await;
+            assert!(latencies.iter().any(|latency| *latency > timeout), "{latencies:?}");
+        });
+    }
+}
+
+#[test]
+fn greedy_credential_does_not_make_a_light_writer_wait_for_checkpoints() {
+    for write_bytes in [256 * KIB, MIB] {
+        run_simulation(async {
+            let (mut options, max_disk_delay) = (GridOptions::default(), Duration::from_millis(50));
+            options.server.store.overlay_bytes = 24 * MIB;
+            let grid = SimulatedGrid::start(options);
+            let light_file = &create_files(&grid, 1, max_disk_delay).await[0];
+            let greedy = grid.create_client();
+            let files = join_all((0..40).map(|_| greedy.create_file(Encoding::default(), 0))).await;
+            let idle_latency = write_repeatedly(light_file, 40, 4 * KIB).await;
+            let load =
+                files.iter().map(|it| write_repeatedly(it.as_ref().unwrap(), 3, write_bytes));
+            let (latency, _) =
+                join(write_repeatedly(light_file, 40, 4 * KIB), join_all(load)).await;
+            assert!(latency < 3 * idle_latency, "{latency:?}, and {idle_latency:?} when idle");
+        });
+    }
+}
