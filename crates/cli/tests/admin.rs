@@ -149,6 +149,7 @@ fn added_server_joins_and_changes_its_address() {
     let server = find_server(&grid, "new").unwrap();
     assert_eq!((&server["address"], &server["rack"]), (&address.into(), &"rack-14".into()));
     assert_eq!(server["reachable"], true);
+    assert_eq!(server["version"], env!("CARGO_PKG_VERSION"));
     run_admin(&grid, &["add", "new.csv"]).expect_failure(1, "the inventory differs");
 }
 

@@ -1,6 +1,6 @@
 //! The connection to a grid, and the state that it keeps for open files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -55,6 +55,8 @@ pub(crate) struct ClientState {
     cache: Arc<ReadCache>,
     /// The last answer of each server that a creation probed, and when it came.
     pub(crate) server_statuses: Mutex<BTreeMap<ServerId, (Instant, Option<ServerStatus>)>>,
+    /// The servers that the last creation left out for being slow.
+    pub(crate) bypassed_servers: Mutex<BTreeSet<ServerId>>,
     /// The quarantined servers that each server named at its last probe.
     pub(crate) reported_quarantines: Mutex<BTreeMap<ServerId, Vec<ServerId>>>,
 }
@@ -113,6 +115,7 @@ impl Client {
             observer,
             files,
             cache,
+            bypassed_servers: Mutex::default(),
             reported_quarantines: Mutex::default(),
             server_statuses,
         }))

@@ -36,7 +36,9 @@ impl Client {
         // The estimate is zero for a server that was never contacted, and `None` for one that is down.
         let mut latencies: Vec<_> = (roster.servers.iter())
             .filter_map(|entry| Some((pool.estimate_latency(entry.id)?, entry.id)))
-            .filter(|(latency, _)| !latency.is_zero())
+            .filter(|(latency, server)| {
+                !latency.is_zero() && !self.0.bypassed_servers.lock().contains(server)
+            })
             .collect();
         latencies.sort();
         let Some(&(median, _)) = latencies.get(latencies.len() / 2) else { return };

@@ -11,22 +11,19 @@ use futures::{Stream, StreamExt};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use truckee_format::{
-    Change, EncodedSegments, Hash, MAX_FILE_BYTES, NodeId, SegmentRange, compute_changes,
-    hash_children,
-};
+use truckee_format::{Change, EncodedSegments, MAX_FILE_BYTES, compute_changes};
 use truckee_protocol::get_max_range_segments;
 
 use crate::edit::Step;
-use crate::write::Stager;
+use crate::write::{ChangeList, Stager};
 use crate::{Edit, Error, File, Result, WriteReceipt};
 
 /// A stream that ends within this many bytes is committed as an ordinary edit.
 const MAX_UNSTAGED_BYTES: usize = 4 << 20;
 /// The chunks of about 1 MiB that are being encrypted and coded at once.
 const ENCODE_WINDOW: usize = 8;
-/// How often the staging's idle timeout is renewed while the source is slow.
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
+/// How often the staging is renewed while the source is slow.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Where a streamed write goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,20 +32,6 @@ pub enum StreamPosition {
     Offset(u64),
     /// Replaces the whole file.
     Replace,
-}
-
-/// Appends `change` to an ascending list, joining it with its left sibling so the list stays short.
-fn push_change(changes: &mut Vec<Change>, mut change: Change) {
-    let is_left_sibling = |left: &Change, right: &Change| {
-        left.node.level == right.node.level
-            && left.node.index.is_multiple_of(2)
-            && left.node.index + 1 == right.node.index
-    };
-    while let Some(left) = changes.pop_if(|left| is_left_sibling(left, &change)) {
-        let node = NodeId { level: left.node.level + 1, index: left.node.index / 2 };
-        change = Change { node, hash: hash_children(&left.hash, &change.hash) };
-    }
-    changes.push(change);
 }
 
 /// Reads until `buffer` has `length` bytes or the source ends. Cancelling it loses nothing.
@@ -194,10 +177,8 @@ struct SegmentUploader<'a> {
     stager: Stager,
     /// The byte at which the next segment begins.
     offset: u64,
-    /// The segments before this one are in `changes`.
-    covered_end: u64,
-    changes: Vec<Change>,
-    encoders: VecDeque<JoinHandle<(u64, Vec<Change>, EncodedSegments)>>,
+    changes: ChangeList,
+    encoders: VecDeque<JoinHandle<(Vec<Change>, EncodedSegments)>>,
 }
 
 impl<'a> SegmentUploader<'a> {
@@ -208,8 +189,7 @@ impl<'a> SegmentUploader<'a> {
             segment_bytes,
             stager: Stager::begin(&file.shared.remote, key, file.shared.timeout).await?,
             offset,
-            covered_end: offset / segment_bytes as u64,
-            changes: Vec::new(),
+            changes: ChangeList::new(offset / segment_bytes as u64),
             encoders: VecDeque::new(),
         })
     }
@@ -262,7 +242,7 @@ impl<'a> SegmentUploader<'a> {
         self.encoders.push_back(tokio::spawn(async move {
             let (codec, entropy) = (remote.get_codec(), remote.get_entropy());
             let encoded = codec.encode_segments(&key, entropy, first_segment, &plaintext);
-            (first_segment, compute_changes(first_segment, &encoded.leaves), encoded)
+            (compute_changes(first_segment, &encoded.leaves), encoded)
         }));
         self.drain_encoders(ENCODE_WINDOW).await
     }
@@ -271,29 +251,19 @@ impl<'a> SegmentUploader<'a> {
         while self.encoders.len() > max_count
             && let Some(encoder) = self.encoders.pop_front()
         {
-            let (first_segment, changes, encoded) =
-                encoder.await.expect("the encoder does not panic");
-            self.push_holes(first_segment);
-            changes.into_iter().for_each(|change| push_change(&mut self.changes, change));
-            self.covered_end = first_segment + encoded.leaves.len() as u64;
-            self.stager.append_segments(first_segment, &encoded).await?;
+            let (changes, encoded) = encoder.await.expect("the encoder does not panic");
+            self.changes.append_changes(&changes);
+            self.stager.append_segments(&changes, &encoded).await?;
         }
         Ok(())
-    }
-
-    /// Covers the segments before `end` with holes, which lets the changes around them join.
-    fn push_holes(&mut self, end: u64) {
-        for node in SegmentRange::new(self.covered_end, end).list_covering_nodes() {
-            push_change(&mut self.changes, Change { node, hash: Hash::HOLE });
-        }
     }
 
     /// Seals the staging, and adds it to `edit`, followed by `tail`, which is less than a segment.
     async fn finish_edit(mut self, mut edit: Edit, tail: Bytes) -> Result<Edit> {
         self.drain_encoders(0).await?;
-        self.push_holes(self.offset / self.segment_bytes as u64);
+        self.changes.append_holes(self.offset / self.segment_bytes as u64);
         edit.staged = Some(Arc::new(self.stager.seal_staging().await?));
-        edit.steps.push(Step::Staged { changes: self.changes, end: self.offset });
+        edit.steps.push(Step::Staged { changes: self.changes.changes, end: self.offset });
         Ok(edit.write(self.offset, tail))
     }
 }

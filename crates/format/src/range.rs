@@ -45,6 +45,8 @@ pub enum View {
     Version(Version),
     /// The applied version plus the accepted proposal with this digest.
     Accepted(Hash),
+    /// The records that an upload has sent so far, and holes elsewhere.
+    Staged(StagingId),
 }
 
 /// One share's answer for a range of segments.

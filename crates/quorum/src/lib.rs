@@ -35,7 +35,7 @@ pub use fetch::{FetchError, TreeSource, apply_changes};
 pub use latest::LatestRead;
 pub use pin::VersionPin;
 pub use range_query::{KnownProof, RangeQuery};
-pub use rebuild::Rebuilt;
+pub use rebuild::{Rebuilt, RebuiltRecords};
 pub use remote_file::RemoteFile;
 pub use round::{Event, Round};
 pub use unavailable::{Failure, Unavailable};

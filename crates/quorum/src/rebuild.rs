@@ -1,7 +1,9 @@
 //! Rebuilds every share's records from those of k shares, with no key.
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use truckee_format::{Change, EncodedSegments, NodeId, SegmentRange};
+use truckee_format::{
+    Blob, Change, EncodedSegments, NodeId, RecordRun, SegmentRange, ShareIndex, compute_changes,
+};
 use truckee_protocol::get_max_range_segments;
 
 use crate::{FetchError, RemoteFile, TreeSource, group_leaves};
@@ -26,6 +28,15 @@ pub enum Rebuilt {
     },
 }
 
+/// Part of one share, rebuilt from others.
+#[derive(Debug)]
+pub struct RebuiltRecords {
+    /// The subtrees.
+    pub changes: Vec<Change>,
+    /// The share's records of those that are not holes.
+    pub runs: Vec<RecordRun>,
+}
+
 impl RemoteFile {
     /// Fetches and rebuilds one batch of a [`crate::TreeWalk`], in ascending order.
     pub fn rebuild_batch<'a>(
@@ -48,6 +59,26 @@ impl RemoteFile {
             .map_ok(|pieces| stream::iter(pieces.into_iter().map(Ok)))
             .try_flatten()
             .boxed()
+    }
+
+    /// Fetches `segments`, which must fit one request, and rebuilds the records of the share `index`.
+    pub async fn rebuild_records(
+        &self,
+        source: &TreeSource,
+        segments: SegmentRange,
+        index: ShareIndex,
+    ) -> Result<RebuiltRecords, FetchError> {
+        let (mut changes, mut runs) = (Vec::new(), Vec::new());
+        for piece in self.rebuild_group(source, segments, None).await? {
+            if let Rebuilt::Segments { first_segment, mut encoded } = piece {
+                changes.extend(compute_changes(first_segment, &encoded.leaves));
+                runs.push(RecordRun {
+                    first_segment,
+                    records: Blob(encoded.shares.swap_remove(index.as_usize())),
+                });
+            }
+        }
+        Ok(RebuiltRecords { changes, runs })
     }
 
     async fn rebuild_group(

@@ -11,6 +11,7 @@ use truckee_protocol::{
 use truckee_quorum::{Event, Failure, RemoteFile, Round, Unavailable};
 use truckee_transport::{CallError, Lane};
 
+use super::stragglers::compute_straggler_deadline;
 use crate::Client;
 use crate::server_status::PROBE_TIMEOUT;
 
@@ -54,12 +55,19 @@ impl Client {
         round.wait_for_busy_servers(quorums.write.into());
         round.send_to_shares(placement.get_all_shares(), &build_request(placement.clone()));
         let (mut created_shares, mut has_lost_connection) = (ShareSet::default(), false);
-        loop {
-            match round.receive_event(None).await {
+        let (start_time, mut straggler_deadline) = (Instant::now(), None);
+        while !round.get_outstanding_shares().is_empty() {
+            match round.receive_event(straggler_deadline).await {
                 Event::Reply(index, _) => {
                     created_shares.insert(index);
                     if created_shares.count_shares() == usize::from(quorums.write) {
                         round.set_deadline(Instant::now() + PROBE_TIMEOUT);
+                    }
+                    if !has_lost_connection
+                        && quorums.is_write_quorum(created_shares)
+                        && quorums.is_decisive_quorum(&placement.encoding, created_shares)
+                    {
+                        straggler_deadline.get_or_insert(compute_straggler_deadline(start_time));
                     }
                 }
                 Event::Failed(index, failure) => {
@@ -77,13 +85,21 @@ impl Client {
                         round.set_deadline(deadline.min(Instant::now() + PROBE_TIMEOUT));
                     }
                 }
-                Event::Ended => break,
-                Event::Moved | Event::Timer => {}
+                Event::Ended | Event::Timer => break,
+                Event::Moved => {}
             }
         }
         let mut may_improve = has_lost_connection;
         for index in placement.get_all_shares().difference(created_shares).iter() {
             let server = placement.get_member(index).server;
+            if straggler_deadline.is_some() && round.get_outstanding_shares().contains(index) {
+                // It gets the request before the file's first write. The next creation probes it again.
+                self.0
+                    .server_statuses
+                    .lock()
+                    .retain(|other, (_, status)| *other != server || status.is_none());
+                continue;
+            }
             may_improve |= self.has_room(&server);
             if !self.is_full(&server) {
                 self.remember_status(server, None);

@@ -4,6 +4,7 @@
 mod attempt;
 mod placement;
 mod policy;
+mod stragglers;
 
 use std::collections::BTreeSet;
 

@@ -2,18 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::join_all;
 use tokio::time::Instant;
 use truckee_format::{Encoding, FileId};
 use truckee_protocol::{
-    Epoch, Incarnation, Member, Placement, PlacementError, RackLayout, ServerEntry, ServerState,
-    VerifiedRoster, rank_servers, select_servers,
+    Epoch, Incarnation, Member, Placement, PlacementError, RackLayout, ServerEntry, ServerId,
+    ServerState, VerifiedRoster, rank_servers, select_servers,
 };
 
 use crate::{Client, Result};
 
 /// The servers that are asked for a newer roster before a creation fails for lack of servers.
 const ROSTER_PROBE_COUNT: usize = 10;
+/// A creation that has passed over this many servers waits for the next ones.
+const MAX_SLOW_SERVERS: usize = 4;
 
 fn build_placement(
     roster: &VerifiedRoster,
@@ -70,10 +71,12 @@ impl Client {
         requested: Encoding,
         deadline: Instant,
     ) -> Result<Placement> {
-        let mut skipped = BTreeSet::new();
+        let (mut skipped, mut slow) = (BTreeSet::new(), BTreeSet::new());
         loop {
             let roster = self.0.pool.get_roster();
-            let ranked = rank_servers(&roster, &file_id);
+            let mut ranked = rank_servers(&roster, &file_id);
+            // A slow server is then chosen only if the file needs its rack.
+            ranked.sort_by_key(|entry| slow.contains(&entry.id));
             let active = ranked.iter().filter(|entry| entry.state == ServerState::Active);
             let (unusable, usable): (Vec<_>, Vec<_>) =
                 active.partition(|entry| skipped.contains(&entry.id));
@@ -84,14 +87,31 @@ impl Client {
                 Err(_) => ranked.iter().take(ROSTER_PROBE_COUNT).map(|entry| entry.id).collect(),
             };
             probed.retain(|server| !skipped.contains(server));
-            join_all(probed.iter().map(|server| self.probe_server(*server, deadline))).await;
+            let may_skip = |server: &ServerId| {
+                result.is_ok() && slow.len() < MAX_SLOW_SERVERS && !slow.contains(server)
+            };
+            let list_spares = |count| {
+                let (chosen, others): (Vec<&ServerEntry>, Vec<_>) =
+                    usable.iter().partition(|entry| probed.contains(&entry.id));
+                let racks: Vec<_> = chosen.iter().map(|entry| entry.rack.as_str()).collect();
+                select_servers(&others, &racks, count).iter().map(|entry| entry.id).collect()
+            };
+            let late_servers =
+                self.probe_candidates(&probed, may_skip, list_spares, deadline).await;
+            if !late_servers.is_empty() {
+                slow.extend(late_servers);
+                continue;
+            }
             let skipped_count = skipped.len();
             skipped.extend(probed.into_iter().filter(|server| {
                 !self.has_room(server)
                     || result.as_ref().is_ok_and(|placement| self.is_quarantined(server, placement))
             }));
             if skipped.len() == skipped_count && roster.serial == self.0.pool.get_roster().serial {
-                return Ok(result?);
+                let placement = result?;
+                slow.retain(|server| placement.find_share_index(server).is_none());
+                *self.0.bypassed_servers.lock() = slow;
+                return Ok(placement);
             }
         }
     }

@@ -6,6 +6,7 @@
 //! and `contention` spaces the attempts of rival writers.
 
 mod batch;
+mod change_list;
 mod contention;
 mod driver;
 mod encoder;
@@ -14,12 +15,17 @@ mod host;
 mod lineage;
 mod plan;
 mod queue;
+mod staged_blocks;
 mod stager;
+mod staging_window;
+mod straggler_budget;
 mod takeover;
 mod upload;
 
+pub(crate) use change_list::ChangeList;
 pub(crate) use contention::generate_delay;
 pub(crate) use lineage::Lineage;
 pub(crate) use queue::Writer;
-pub(crate) use stager::{StagedBlocks, Stager};
+pub(crate) use staged_blocks::StagedBlocks;
+pub(crate) use stager::Stager;
 pub(crate) use takeover::find_root;

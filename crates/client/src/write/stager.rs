@@ -1,82 +1,44 @@
-//! Streams records to the staging of every share that keeps up.
+//! Streams records to the staging of every share, and brings back the shares that drop out.
 
-use std::collections::VecDeque;
-use std::fmt;
-use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, sleep_until};
 use truckee_format::{
-    Blob, EncodedSegments, RecordRun, ShareIndex, SigningKey, StagingId, WriteKey,
+    Blob, Change, EncodedSegments, NodeId, RecordRun, ShareIndex, StagingId, WriteKey,
 };
-use truckee_protocol::{FileRequest, Refusal, Request, ShareSet, SignedPlacement, StagingStep};
-use truckee_quorum::{Event, Failure, RemoteFile, Round};
-use truckee_transport::{CallError, Lane};
+use truckee_protocol::{Member, Refusal, Reply, ShareSet, StagingStep};
+use truckee_quorum::{Event, Failure, RemoteFile};
+use truckee_transport::CallError;
 
+use super::change_list::ChangeList;
+use super::staged_blocks::{INCOMPLETE_STAGING, Refill, StagedBlocks};
+use super::staging_window::StagingWindow;
 use crate::{Error, Result};
 
-/// The most record bytes in flight to one share.
-const WINDOW_BYTES: usize = 4 << 20;
-const MAX_WINDOW_REQUESTS: usize = 256;
 /// How long a server may take to sync a staging.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(60);
 /// What each separate run of segments adds to that sync: a seek of a hard disk.
 const SEAL_TIME_PER_RUN: Duration = Duration::from_millis(15);
-/// The time that each slow share may add to an upload, plus as much as the upload has taken otherwise.
-/// A share that is dropped must rebuild the whole write from k others, so it is worth a wait.
-const BASE_STRAGGLER_ALLOWANCE: Duration = Duration::from_secs(1);
-/// The longest wait for a slow share in one step.
-const MAX_STRAGGLER_WAIT: Duration = Duration::from_secs(3);
-
 /// How long a failed upload may take to learn whether the file was deleted meanwhile.
 const DELETION_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
-/// The pause before a step is sent again on a new connection.
-const RESEND_DELAY: Duration = Duration::from_millis(10);
-
-/// A staging on a file's servers. Dropping it frees whatever no proposal uses.
-pub(crate) struct StagedBlocks {
-    remote: RemoteFile,
-    placement: Arc<SignedPlacement>,
-    key: Arc<SigningKey>,
-    pub(super) staging_id: StagingId,
-}
-
-impl fmt::Debug for StagedBlocks {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.staging_id.fmt(formatter)
-    }
-}
-
-impl StagedBlocks {
-    fn build_request(&self, step: StagingStep) -> FileRequest {
-        FileRequest::Stage { staging_id: self.staging_id, step }
-    }
-}
-
-impl Drop for StagedBlocks {
-    fn drop(&mut self) {
-        // The lane of proposals, so that a slow share sees the proposal first.
-        for member in &self.placement.members {
-            let request =
-                Request::File(self.placement.file_id, self.build_request(StagingStep::Discard));
-            drop(self.remote.get_pool().send(
-                member.server,
-                Lane::Interactive,
-                request,
-                Some(&self.key),
-            ));
-        }
-    }
-}
-
-/// One step that is on its way to every live share.
-struct PendingStep {
-    round: Round,
-    /// The request for each share index.
-    requests: Vec<FileRequest>,
-    /// The size for one share.
-    byte_count: usize,
-}
+/// The pause between two attempts to reach a quorum.
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// How often an upload compares the stagings. A server can restart unnoticed between two steps.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(4);
+/// How often an upload asks the shares that it has dropped. A shorter upload never does.
+const REJOIN_INTERVAL: Duration = Duration::from_secs(1);
+/// How long it waits for them, besides a hedge delay.
+const REJOIN_PROBE_TIMEOUT: Duration = Duration::from_millis(50);
+/// After this many failed refills and drops for slowness, a share is refilled only if the quorum needs it.
+const MAX_SHARE_FAILURES: u32 = 2;
+/// The same applies once its refills have sent this many times the upload's bytes.
+const MAX_REFILL_FACTOR: u64 = 2;
+/// A refill fails if it is this many times slower than the upload so far.
+const MAX_REFILL_SLOWDOWN: f64 = 8.0;
+/// Besides that it may take a quarter of the time of the upload so far, up to this.
+const MAX_BASE_REFILL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A refill that the quorum needs fails only below this rate.
+const MIN_REFILL_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
 
 /// The shares that count toward the W that each step needs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,23 +49,25 @@ pub(super) enum StagingQuorum {
     IncludingFullDisks,
 }
 
+#[derive(Clone, Default)]
+struct RefillHistory {
+    failure_count: u32,
+    sent_bytes: u64,
+}
+
 pub(crate) struct Stager {
-    quorum: StagingQuorum,
-    staged: StagedBlocks,
-    timeout: Duration,
-    /// The shares that have taken every step so far.
-    live_shares: ShareSet,
-    window: VecDeque<PendingStep>,
-    dropped_shares: Vec<(ShareIndex, Failure)>,
-    start_time: Instant,
-    /// The time spent waiting for shares after a write quorum had answered.
-    straggler_time: Duration,
-    /// The part of it for which each share was late. One slow share must not use up another's wait.
-    late_times: Vec<Duration>,
-    max_straggler_wait: Duration,
-    /// The segment after the last one sent, and the gaps before it.
-    next_segment: u64,
+    window: StagingWindow,
+    /// Everything that was appended.
+    tree: ChangeList,
+    /// Its size for one share.
+    sent_bytes: u64,
+    /// The gaps between its segments.
     gap_count: u32,
+    start_time: Instant,
+    next_rejoin_time: Instant,
+    next_comparison_time: Instant,
+    /// One for each share index.
+    refill_histories: Vec<RefillHistory>,
 }
 
 impl Stager {
@@ -130,168 +94,243 @@ impl Stager {
             {
                 return Err(Error::Deleted);
             }
-            let placement = remote.get_placement();
-            let (key, staging_id) =
-                (key.get_signing_key().clone(), StagingId(remote.get_entropy().generate_u128()));
+            let staged = StagedBlocks {
+                remote: remote.clone(),
+                placement: remote.get_placement(),
+                key: key.get_signing_key().clone(),
+                staging_id: StagingId(remote.get_entropy().generate_u128()),
+            };
+            let start_time = Instant::now();
             let mut stager = Self {
-                quorum,
-                live_shares: placement.get_all_shares(),
-                staged: StagedBlocks { remote: remote.clone(), placement, key, staging_id },
-                timeout: deadline.saturating_duration_since(Instant::now()),
-                window: VecDeque::new(),
-                dropped_shares: Vec::new(),
-                start_time: Instant::now(),
-                straggler_time: Duration::ZERO,
-                late_times: vec![Duration::ZERO; remote.get_encoding().total_shares()],
-                max_straggler_wait: MAX_STRAGGLER_WAIT,
-                next_segment: 0,
+                window: StagingWindow::new(staged, quorum, deadline - start_time),
+                tree: ChangeList::new(0),
+                sent_bytes: 0,
                 gap_count: 0,
+                start_time,
+                next_comparison_time: start_time + COMPARISON_INTERVAL,
+                next_rejoin_time: start_time + REJOIN_INTERVAL,
+                refill_histories: vec![
+                    RefillHistory::default();
+                    remote.get_encoding().total_shares()
+                ],
             };
             stager.send_step(0, |_| StagingStep::Begin);
-            let retry_time = Instant::now() + BASE_STRAGGLER_ALLOWANCE / 4;
-            match stager.wait_for_oldest_step().await {
+            stager.window.wait_for_quorum().await;
+            stager.window.timeout = timeout;
+            match stager.check_quorum().await {
                 Err(Error::Unavailable(cause))
-                    if cause.may_be_transient()
-                        && retry_time + BASE_STRAGGLER_ALLOWANCE < deadline =>
+                    if cause.may_be_transient() && start_time + 5 * RETRY_DELAY < deadline =>
                 {
-                    tokio::time::sleep_until(retry_time).await;
+                    sleep_until(start_time + RETRY_DELAY).await;
                 }
-                result => return result.map(|()| Self { timeout, ..stager }),
+                result => return result.map(|()| stager),
             }
         }
     }
 
-    /// Sends segments that follow all earlier ones and fit one request.
+    /// Sends segments that follow all earlier ones and fit one request. `changes` covers them.
     pub(crate) async fn append_segments(
         &mut self,
-        first_segment: u64,
+        changes: &[Change],
         encoded: &EncodedSegments,
     ) -> Result<()> {
-        self.gap_count += u32::from(first_segment > self.next_segment);
-        let record_bytes = self.staged.placement.encoding.record_bytes();
-        self.next_segment = first_segment + (encoded.shares[0].len() / record_bytes) as u64;
+        let Some(first_change) = changes.first() else { return Ok(()) };
+        let first_segment = first_change.node.get_segments().start;
+        self.gap_count += u32::from(first_segment > self.tree.end_segment);
+        self.tree.append_changes(changes);
+        self.sent_bytes += encoded.shares[0].len() as u64;
         self.send_step(encoded.shares[0].len(), |index| {
-            StagingStep::Append(RecordRun {
-                first_segment,
-                records: Blob(encoded.shares[index.as_usize()].clone()),
-            })
+            let records = Blob(encoded.shares[index.as_usize()].clone());
+            StagingStep::Append(RecordRun { first_segment, records })
         });
-        while self.window.len() > MAX_WINDOW_REQUESTS
-            || self.window.iter().map(|step| step.byte_count).sum::<usize>() > WINDOW_BYTES
-        {
-            self.wait_for_oldest_step().await?;
-        }
-        Ok(())
+        self.window.wait_for_room().await;
+        self.restore_shares(self.next_rejoin_time).await
     }
 
-    /// Restarts the staging's idle timeout.
+    /// Restarts the staging's idle timeout, and completes every step. Call it while the source is
+    /// slow, so that restarts of servers are not all discovered at once.
     pub(crate) async fn renew_staging(&mut self) -> Result<()> {
         self.send_step(0, |_| {
             StagingStep::Append(RecordRun { first_segment: 0, records: Blob::default() })
         });
-        self.wait_for_all_steps().await
+        self.window.wait_for_all_steps().await;
+        self.restore_shares(self.next_rejoin_time).await
     }
 
-    /// Waits until a write quorum has all records durably.
+    /// Waits until a write quorum, and every other share that keeps up, has all records durably.
     pub(crate) async fn seal_staging(mut self) -> Result<StagedBlocks> {
-        self.wait_for_all_steps().await?;
+        self.window.wait_for_all_steps().await;
+        let first_rejoin_time = self.start_time + REJOIN_INTERVAL;
+        if Instant::now() >= first_rejoin_time {
+            self.drop_incomplete_shares().await;
+        }
+        self.restore_shares(first_rejoin_time).await?;
         let sync_time = self.start_time.elapsed() + self.gap_count * SEAL_TIME_PER_RUN;
-        self.timeout = self.timeout.max(SEAL_TIMEOUT.min(sync_time));
-        // A share that has every record is worth the whole allowance, however slow its sync.
-        self.max_straggler_wait = self.timeout;
+        self.window.timeout = self.window.timeout.max(SEAL_TIMEOUT.min(sync_time));
+        // A share that has every record is worth its whole credit, however slow its sync.
+        self.window.stall_timeout = self.window.timeout;
         self.send_step(0, |_| StagingStep::Seal);
-        self.wait_for_all_steps().await?;
-        Ok(self.staged)
+        self.window.wait_for_all_steps().await;
+        self.check_quorum().await?;
+        Ok(self.window.staged)
     }
 
     fn send_step(&mut self, byte_count: usize, build_step: impl Fn(ShareIndex) -> StagingStep) {
-        let round = Round::new(&self.staged.remote, Lane::Bulk, Instant::now() + self.timeout);
-        let mut round =
-            round.with_writer_key(&self.staged.key).with_single_attempt(&self.staged.placement);
-        let indexes = self.staged.placement.encoding.list_share_indexes();
-        let requests: Vec<_> =
-            indexes.map(|index| self.staged.build_request(build_step(index))).collect();
-        for index in self.live_shares.iter() {
-            round.send_request(index, requests[index.as_usize()].clone());
-        }
-        self.window.push_back(PendingStep { round, requests, byte_count });
+        let build_request = |staged: &StagedBlocks, index| staged.build_request(build_step(index));
+        self.window.send_step(byte_count, Reply::Done, build_request);
     }
 
-    fn has_quorum(&self, done: ShareSet) -> bool {
-        let full_shares = self.dropped_shares.iter().filter(|(_, failure)| {
-            self.quorum == StagingQuorum::IncludingFullDisks
-                && matches!(failure, Failure::Refused(Refusal::DiskFull))
-        });
-        let shares = done.union(full_shares.map(|(index, _)| *index).collect());
-        self.staged.placement.quorums.is_write_quorum(shares)
+    /// Drops the shares that have lost appends in a restart. An append is answered before its sync.
+    async fn drop_incomplete_shares(&mut self) {
+        self.window.wait_for_all_steps().await;
+        let expected_reply = Reply::Nodes(vec![self.tree.compute_tree_root()]);
+        let build_request =
+            |staged: &StagedBlocks, _| staged.build_nodes_request(vec![NodeId::ROOT]);
+        self.window.send_step(0, expected_reply, build_request);
+        self.window.wait_for_all_steps().await;
+        self.window.has_resent_step = false;
+        self.next_comparison_time = Instant::now() + COMPARISON_INTERVAL;
     }
 
-    async fn wait_for_all_steps(&mut self) -> Result<()> {
-        while !self.window.is_empty() {
-            self.wait_for_oldest_step().await?;
-        }
-        Ok(())
+    fn has_quorum(&self) -> bool {
+        self.window.is_quorum(self.window.get_live_shares())
     }
 
-    async fn wait_for_oldest_step(&mut self) -> Result<()> {
-        let PendingStep { mut round, requests, .. } =
-            self.window.pop_front().expect("a step is in flight");
-        let quorums = self.staged.placement.quorums;
-        round.set_deadline(Instant::now() + self.timeout);
-        let (mut done, mut quorum_time) = (ShareSet::default(), None::<Instant>);
-        while !self.live_shares.difference(done).is_empty() {
-            match round.receive_event(None).await {
-                Event::Reply(index, _) if self.live_shares.contains(index) => {
-                    done.insert(index);
-                    self.late_times[index.as_usize()] +=
-                        quorum_time.map_or(Duration::ZERO, |time| time.elapsed());
-                }
-                // A staging outlives a connection, and takes its appends twice and in any order.
-                Event::Failed(index, Failure::Call(CallError::ConnectionLost))
-                    if self.live_shares.contains(index) =>
-                {
-                    round.schedule_request(index, requests[index.as_usize()].clone(), RESEND_DELAY);
-                }
-                Event::Failed(index, failure) if self.live_shares.contains(index) => {
-                    self.live_shares.remove(index);
-                    self.dropped_shares.push((index, failure));
-                }
-                Event::Ended => break,
-                _ => {}
-            }
-            if self.has_quorum(done) {
-                let quorum_time = *quorum_time.get_or_insert_with(Instant::now);
-                let late_times = self
-                    .live_shares
-                    .difference(done)
-                    .iter()
-                    .map(|index| self.late_times[index.as_usize()]);
-                let allowance = (BASE_STRAGGLER_ALLOWANCE + (quorum_time - self.start_time))
-                    .saturating_sub(self.straggler_time + late_times.min().unwrap_or_default());
-                round.set_deadline(quorum_time + allowance.min(self.max_straggler_wait));
-            }
+    /// From `rejoin_time` on, refills the dropped shares that answer. Without a quorum, it does so
+    /// at once, and waits up to the timeout for them.
+    async fn restore_shares(&mut self, rejoin_time: Instant) -> Result<()> {
+        if self.window.has_resent_step || Instant::now() >= self.next_comparison_time {
+            self.drop_incomplete_shares().await;
         }
-        self.straggler_time += quorum_time.map_or(Duration::ZERO, |time| time.elapsed());
-        self.dropped_shares
-            .extend(self.live_shares.difference(done).iter().map(|index| (index, Failure::Silent)));
-        self.live_shares = done;
-        if self.has_quorum(done) {
+        if self.has_quorum() && (self.window.failures.is_empty() || Instant::now() < rejoin_time) {
             return Ok(());
         }
-        for (index, failure) in self.dropped_shares.drain(..) {
-            round.record_failure(index, failure);
+        let deadline = Instant::now() + self.window.timeout;
+        while Box::pin(self.refill_shares()).await
+            && !self.has_quorum()
+            && Instant::now() < deadline
+        {
+            sleep(RETRY_DELAY).await;
         }
-        let cause = round.build_error("uploading the blocks", quorums.write.into(), done);
+        self.next_rejoin_time = Instant::now() + REJOIN_INTERVAL;
+        self.check_quorum().await
+    }
+
+    /// Makes one attempt for each dropped share. Returns whether another attempt may reach a quorum.
+    async fn refill_shares(&mut self) -> bool {
+        let staged = &self.window.staged;
+        let probe_timeout =
+            REJOIN_PROBE_TIMEOUT + staged.remote.estimate_hedge_delay(&staged.placement);
+        self.follow_placement(probe_timeout).await;
+        let placement = self.window.staged.placement.clone();
+        let usable_shares = placement.get_all_shares().difference(self.window.get_full_shares());
+        if !self.window.is_quorum(usable_shares) {
+            return false;
+        }
+        for index in self.probe_dropped_shares(probe_timeout).await.iter() {
+            self.window.wait_for_all_steps().await;
+            let elapsed = self.start_time.elapsed();
+            let (base_timeout, min_rate) = match self.has_quorum() {
+                true => (
+                    probe_timeout + MAX_BASE_REFILL_TIMEOUT.min(elapsed / 4),
+                    self.sent_bytes as f64 / elapsed.as_secs_f64() / MAX_REFILL_SLOWDOWN,
+                ),
+                false => (self.window.timeout, 0.0),
+            };
+            let mut refill = Refill {
+                index,
+                sources: self.window.get_live_shares(),
+                tree_root: self.tree.compute_tree_root(),
+                base_timeout,
+                min_bytes_per_second: min_rate.max(MIN_REFILL_BYTES_PER_SECOND),
+                sent_bytes: 0,
+            };
+            let result = self.window.staged.refill_share(&mut refill).await;
+            let history = &mut self.refill_histories[index.as_usize()];
+            history.sent_bytes += refill.sent_bytes;
+            history.failure_count += u32::from(result.is_err());
+            match result {
+                Ok(()) => self.window.failures.remove(&index),
+                Err(failure) => self.window.failures.insert(index, failure),
+            };
+        }
+        self.window.get_live_shares().count_shares() >= placement.encoding.needed_shares()
+    }
+
+    /// Switches to the file's current placement, whose new members count as dropped.
+    async fn follow_placement(&mut self, timeout: Duration) {
+        let remote = self.window.staged.remote.clone();
+        // A failure leaves the known placement, and the next attempt asks again.
+        drop(remote.refresh_highest_root(Instant::now() + timeout).await);
+        let placement = remote.get_placement();
+        if placement.epoch == self.window.staged.placement.epoch {
+            return;
+        }
+        self.window.wait_for_all_steps().await;
+        let previous = std::mem::replace(&mut self.window.staged.placement, placement.clone());
+        let get_identity = |member: &Member| (member.server, member.incarnation);
+        for index in placement.get_all_shares().iter() {
+            if get_identity(placement.get_member(index)) != get_identity(previous.get_member(index))
+            {
+                self.window.failures.insert(index, INCOMPLETE_STAGING);
+                self.refill_histories[index.as_usize()] = RefillHistory::default();
+                self.window.slow_drop_counts[index.as_usize()] = 0;
+            }
+        }
+    }
+
+    /// Returns the dropped shares that are worth a refill, and have worked off their earlier steps.
+    async fn probe_dropped_shares(&mut self, timeout: Duration) -> ShareSet {
+        let is_worthwhile = |index: &ShareIndex| {
+            let history = &self.refill_histories[index.as_usize()];
+            !self.has_quorum()
+                || (history.failure_count + self.window.slow_drop_counts[index.as_usize()]
+                    < MAX_SHARE_FAILURES
+                    && history.sent_bytes <= MAX_REFILL_FACTOR * self.sent_bytes)
+        };
+        let staged = &self.window.staged;
+        // A server that refuses connections answers at once, but a silent one would cost `timeout`.
+        let silent_shares = self.window.select_dropped_shares(|failure| {
+            matches!(failure, Failure::Silent | Failure::Call(CallError::TimedOut))
+        });
+        let reachable_shares = staged.remote.get_reachable_shares(&staged.placement);
+        let shares = (self.window.select_dropped_shares(|_| true))
+            .difference(self.window.get_full_shares())
+            .difference(silent_shares.difference(reachable_shares));
+        let mut round = self.window.start_round(Instant::now() + timeout);
+        let request = staged.build_nodes_request(vec![NodeId::ROOT]);
+        round.send_to_shares(shares.iter().filter(is_worthwhile).collect(), &request);
+        let mut answered_shares = ShareSet::default();
+        loop {
+            match round.receive_event(None).await {
+                Event::Reply(index, _)
+                | Event::Failed(index, Failure::Refused(Refusal::StagingUnavailable)) => {
+                    answered_shares.insert(index)
+                }
+                Event::Ended => return answered_shares,
+                _ => {}
+            }
+        }
+    }
+
+    async fn check_quorum(&mut self) -> Result<()> {
+        if self.has_quorum() {
+            return Ok(());
+        }
+        let mut round = self.window.start_round(Instant::now());
+        for (index, failure) in &self.window.failures {
+            round.record_failure(*index, failure.clone());
+        }
+        let needed_count = self.window.staged.placement.quorums.write.into();
+        let cause =
+            round.build_error("uploading the blocks", needed_count, self.window.get_live_shares());
         // A share that has applied a deletion refuses stagings as if it were gone.
-        let may_be_deleted = cause
-            .failures
-            .iter()
+        let may_be_deleted = (cause.failures.iter())
             .any(|(_, failure)| matches!(failure, Failure::Refused(Refusal::NoSuchShare)));
+        let (remote, deadline) =
+            (&self.window.staged.remote, Instant::now() + DELETION_CHECK_TIMEOUT);
         if may_be_deleted
-            && let Ok(latest) = Box::pin(
-                self.staged.remote.read_latest(None, Instant::now() + DELETION_CHECK_TIMEOUT),
-            )
-            .await
+            && let Ok(latest) = Box::pin(remote.read_latest(None, deadline)).await
             && latest.root.is_some_and(|root| root.deleted)
         {
             return Err(Error::Deleted);

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use truckee_format::{Blob, EncodedSegments, Payload, RecordRun, ShareIndex, WriteKey};
+use truckee_format::{
+    Blob, EncodedSegments, Payload, RecordRun, ShareIndex, WriteKey, compute_changes,
+};
 use truckee_protocol::MAX_INLINE_BYTES;
 use truckee_quorum::RemoteFile;
 
@@ -87,7 +89,9 @@ impl<'a> Upload<'a> {
                 }
             };
             for (first_segment, encoded) in std::mem::take(&mut self.records.inline_runs) {
-                stager.append_segments(first_segment, &encoded).await?;
+                stager
+                    .append_segments(&compute_changes(first_segment, &encoded.leaves), &encoded)
+                    .await?;
             }
         }
         Ok(())

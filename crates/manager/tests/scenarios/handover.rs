@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
+use truckee_client::{Edit, StreamPosition};
 use truckee_protocol::{FileRequest, Request, ServerState};
 use truckee_testkit::{PowerLoss, SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler};
@@ -104,4 +106,28 @@ fn busy_file_with_silent_holders_moves_without_a_stall_or_a_lookup() {
             assert_eq!(lookup_count.load(Ordering::Relaxed), 0, "seed {seed}");
         });
     }
+}
+
+#[test]
+fn upload_follows_its_file_to_new_servers() {
+    run_simulation(async {
+        let grid = start_grid(16, 16, 0);
+        let mut modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        let (manager, holders) = (SimulatedManager::start(&grid), grid.list_holders(&modeled.file));
+        modeled.contents = grid.fork_generator().generate_bytes(48 << 20);
+        let (mut sender, receiver) = tokio::io::duplex(1 << 20);
+        let send_contents = async {
+            for (index, chunk) in modeled.contents.chunks(16 << 20).enumerate() {
+                sender.write_all(chunk).await.unwrap();
+                set_server_states(&grid, &holders[2 * index..][..2], ServerState::Draining).await;
+                sleep(Duration::from_secs(20)).await;
+            }
+            assert_eq!(manager.count_all_moves(), 6);
+            drop(sender);
+        };
+        let upload = modeled.file.write_stream(StreamPosition::Replace, receiver, Edit::new());
+        tokio::join!(upload, send_contents).0.unwrap();
+        sleep(Duration::from_millis(20)).await;
+        modeled.assert_intact(&grid).await;
+    });
 }

@@ -102,7 +102,7 @@ impl LockedShare<'_> {
             {
                 Err(Refusal::DiskFull)
             }
-            View::Accepted(_) | View::Version(_) => Ok(()),
+            View::Accepted(_) | View::Staged(_) | View::Version(_) => Ok(()),
         }
     }
 
@@ -146,7 +146,7 @@ impl LockedShare<'_> {
     ) -> Answered {
         let subject = match view {
             View::Version(version) => ReadSubject::Range(range, version, omissions),
-            View::Accepted(_) => ReadSubject::PendingRange(range),
+            View::Accepted(_) | View::Staged(_) => ReadSubject::PendingRange(range),
         };
         self.answer_with_read(view, subject)
     }

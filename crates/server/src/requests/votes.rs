@@ -8,8 +8,8 @@ use truckee_format::{
 };
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    CacheLeaseId, ClientId, Confirmation, Epoch, MAX_INLINE_BYTES, MAX_NODE_COUNT, Refusal, Reply,
-    StagingStep, VoteSubject,
+    CacheLeaseId, ClientId, Confirmation, Epoch, MAX_INLINE_BYTES, MAX_NODE_COUNT, MembershipState,
+    Refusal, Reply, StagingStep, VoteSubject,
 };
 use truckee_store::{StagingBase, StoreError};
 
@@ -114,6 +114,10 @@ impl LockedShare<'_> {
             StagingStep::Discard => {
                 self.store.discard_staging(staging_id);
                 Ok(())
+            }
+            // The writer must bring the successor in while enough members have the staging.
+            _ if self.get_membership_state() == MembershipState::Retired => {
+                return Err(Refusal::Moved(self.get_control().placement.clone()));
             }
             StagingStep::Seal => {
                 self.store.close_staging(staging_id).map_err(convert_store_error)?;

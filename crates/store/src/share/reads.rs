@@ -27,6 +27,7 @@ impl ShareGuard<'_> {
             View::Accepted(digest) if self.get_accepted_digest() == Some(digest) => self
                 .begin_live_transition(GroupHashes::Computed(Vec::new()))
                 .build_accepted_tree()?,
+            View::Staged(staging_id) => self.core.state.get_staging(staging_id)?.tree.clone(),
             View::Accepted(_) => return Err(StoreError::ProposalUnavailable),
         };
         Ok(self.build_view(tree, mode))

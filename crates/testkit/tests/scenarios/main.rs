@@ -40,4 +40,5 @@ mod shared_rounds;
 mod sparse_replacement;
 mod streaming_reader;
 mod support;
+mod uploads;
 mod voting_rules;

@@ -1,0 +1,204 @@
+//! The steps of an upload that are in flight, and the shares that have taken all earlier ones.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use truckee_format::ShareIndex;
+use truckee_protocol::{FileRequest, Refusal, Reply, ShareSet};
+use truckee_quorum::{Event, Failure, Round};
+use truckee_transport::{CallError, Lane};
+
+use super::staged_blocks::{INCOMPLETE_STAGING, StagedBlocks};
+use super::stager::StagingQuorum;
+use super::straggler_budget::StragglerBudget;
+
+/// The most record bytes in flight to one share.
+const WINDOW_BYTES: usize = 4 << 20;
+const MAX_WINDOW_REQUESTS: usize = 256;
+/// A share that keeps an idle quorum waiting this long for one step has stalled.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The pause before a step is sent again on a new connection.
+const RESEND_DELAY: Duration = Duration::from_millis(10);
+
+/// One step that is on its way to every live share.
+struct PendingStep {
+    round: Round,
+    /// The request for each share index.
+    requests: Vec<FileRequest>,
+    expected_reply: Reply,
+    /// The size for one share.
+    byte_count: usize,
+    done_shares: ShareSet,
+}
+
+pub(super) struct StagingWindow {
+    pub(super) staged: StagedBlocks,
+    quorum: StagingQuorum,
+    /// How long a step may take to reach a quorum.
+    pub(super) timeout: Duration,
+    pub(super) stall_timeout: Duration,
+    /// Why each of the shares that get no steps was dropped.
+    pub(super) failures: BTreeMap<ShareIndex, Failure>,
+    /// Whether a step was sent again, so that its server may have restarted.
+    pub(super) has_resent_step: bool,
+    /// For each share index, how often it was dropped with no credit left.
+    pub(super) slow_drop_counts: Vec<u32>,
+    answered_shares: ShareSet,
+    steps: VecDeque<PendingStep>,
+    budget: StragglerBudget,
+}
+
+impl StagingWindow {
+    pub(super) fn new(staged: StagedBlocks, quorum: StagingQuorum, timeout: Duration) -> Self {
+        Self {
+            slow_drop_counts: vec![0; staged.placement.members.len()],
+            budget: StragglerBudget::new(staged.placement.members.len()),
+            staged,
+            quorum,
+            timeout,
+            stall_timeout: STALL_TIMEOUT,
+            failures: BTreeMap::new(),
+            has_resent_step: false,
+            answered_shares: ShareSet::default(),
+            steps: VecDeque::new(),
+        }
+    }
+
+    pub(super) fn get_live_shares(&self) -> ShareSet {
+        self.staged.placement.get_all_shares().difference(self.failures.keys().copied().collect())
+    }
+
+    pub(super) fn get_full_shares(&self) -> ShareSet {
+        self.select_dropped_shares(|failure| matches!(failure, Failure::Refused(Refusal::DiskFull)))
+    }
+
+    pub(super) fn select_dropped_shares(&self, predicate: fn(&Failure) -> bool) -> ShareSet {
+        let selected = self.failures.iter().filter(|(_, failure)| predicate(failure));
+        selected.map(|(index, _)| *index).collect()
+    }
+
+    pub(super) fn is_quorum(&self, shares: ShareSet) -> bool {
+        self.staged.placement.quorums.is_write_quorum(match self.quorum {
+            StagingQuorum::Stored => shares,
+            StagingQuorum::IncludingFullDisks => shares.union(self.get_full_shares()),
+        })
+    }
+
+    pub(super) fn start_round(&self, deadline: Instant) -> Round {
+        let round = Round::new(&self.staged.remote, Lane::Bulk, deadline);
+        round.with_writer_key(&self.staged.key).with_single_attempt(&self.staged.placement)
+    }
+
+    pub(super) fn send_step(
+        &mut self,
+        byte_count: usize,
+        expected_reply: Reply,
+        build_request: impl Fn(&StagedBlocks, ShareIndex) -> FileRequest,
+    ) {
+        let mut round = self.start_round(Instant::now() + self.timeout);
+        let indexes = self.staged.placement.encoding.list_share_indexes();
+        let requests: Vec<_> = indexes.map(|index| build_request(&self.staged, index)).collect();
+        for index in self.get_live_shares().iter() {
+            round.send_request(index, requests[index.as_usize()].clone());
+        }
+        let done_shares = ShareSet::default();
+        self.steps.push_back(PendingStep {
+            round,
+            requests,
+            expected_reply,
+            byte_count,
+            done_shares,
+        });
+    }
+
+    /// Waits until another step fits.
+    pub(super) async fn wait_for_room(&mut self) {
+        self.wait_until(|window| {
+            window.steps.len() <= MAX_WINDOW_REQUESTS
+                && window.steps.iter().map(|step| step.byte_count).sum::<usize>() <= WINDOW_BYTES
+        })
+        .await;
+    }
+
+    /// Waits until a quorum has taken the newest step, or every live share has.
+    pub(super) async fn wait_for_quorum(&mut self) {
+        self.wait_until(Self::is_quorum_idle).await;
+    }
+
+    pub(super) async fn wait_for_all_steps(&mut self) {
+        self.wait_until(|_| false).await;
+    }
+
+    fn is_quorum_idle(&self) -> bool {
+        let ends = self.steps.front().into_iter().chain(self.steps.back());
+        let done_shares = ends.map(|step| step.done_shares);
+        self.is_quorum(done_shares.fold(self.get_live_shares(), ShareSet::intersection))
+    }
+
+    /// Completes steps, oldest first, until `is_done` holds or none is left.
+    async fn wait_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        let (mut deadline, mut stall_time) = (Instant::now() + self.timeout, None);
+        while let Some(oldest) = self.steps.front().filter(|_| !is_done(self)) {
+            let late_shares = self.get_live_shares().difference(oldest.done_shares);
+            let now = Instant::now();
+            if late_shares.is_empty() {
+                self.steps.pop_front();
+                (deadline, stall_time) = (now + self.timeout, None);
+                continue;
+            }
+            let stragglers = if self.is_quorum_idle() { late_shares } else { ShareSet::default() };
+            self.budget.set_stragglers(stragglers);
+            let mut drop_times: Vec<_> =
+                late_shares.iter().map(|index| (deadline, index)).collect();
+            for (time, index) in drop_times.iter_mut().filter(|_| !stragglers.is_empty()) {
+                let stall_time = *stall_time.get_or_insert(now + self.stall_timeout);
+                *time = stall_time.min(now + self.budget.get_credit(*index));
+            }
+            let (drop_time, index) = drop_times.into_iter().min().expect("a share is late");
+            if !self.receive_response(drop_time).await {
+                self.failures.insert(index, Failure::Silent);
+                let is_slow = !stragglers.is_empty() && Some(drop_time) < stall_time;
+                self.slow_drop_counts[index.as_usize()] += u32::from(is_slow);
+            }
+        }
+        self.budget.set_stragglers(ShareSet::default());
+    }
+
+    /// Handles one response to the oldest or the newest step. Returns `false` if none comes in time.
+    async fn receive_response(&mut self, deadline: Instant) -> bool {
+        let mut steps = self.steps.iter_mut();
+        let ends = [steps.next(), steps.next_back()].map(|step| async move {
+            let Some(step) = step else { return std::future::pending().await };
+            step.round.set_deadline(deadline);
+            (step.round.receive_event(Some(deadline)).await, step)
+        });
+        let [oldest, newest] = ends;
+        let (event, step) = tokio::select! {
+            biased;
+            result = oldest => result,
+            result = newest => result,
+        };
+        match event {
+            Event::Reply(index, reply) if reply == step.expected_reply => {
+                step.done_shares.insert(index);
+                self.answered_shares.insert(index);
+            }
+            Event::Reply(index, _) | Event::Failed(index, _)
+                if self.failures.contains_key(&index) => {}
+            Event::Reply(index, _) => _ = self.failures.insert(index, INCOMPLETE_STAGING),
+            // A staging outlives a connection, and takes its appends twice and in any order.
+            Event::Failed(index, Failure::Call(error))
+                if error == CallError::ConnectionLost
+                    || (error == CallError::TimedOut && self.answered_shares.contains(index)) =>
+            {
+                let request = step.requests[index.as_usize()].clone();
+                step.round.schedule_request(index, request, RESEND_DELAY);
+                self.has_resent_step = true;
+            }
+            Event::Failed(index, failure) => _ = self.failures.insert(index, failure),
+            Event::Moved | Event::Timer | Event::Ended => return false,
+        }
+        true
+    }
+}

@@ -1,0 +1,168 @@
+//! A long upload ends with every share that can keep up, and no other share delays it much.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join;
+use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, sleep, sleep_until};
+use truckee_client::{Edit, Encoding, File, StreamPosition};
+use truckee_protocol::{FileRequest, Request, StagingStep};
+use truckee_testkit::{PowerLoss, SimulatedGrid, run_simulation};
+use truckee_transport::{Caller, Handler, Outcome};
+
+use crate::support::{MIB, assert_contents, assert_shares_sound, start_grid};
+
+/// Makes `server` take `duration` for each append.
+fn set_append_duration(grid: &SimulatedGrid, server: usize, duration: Duration) {
+    let idle_time = Mutex::new(Instant::now());
+    let delay_append = move |handler: &dyn Handler, caller: &Caller, request: Request| {
+        let is_append = matches!(
+            request,
+            Request::File(_, FileRequest::Stage { step: StagingStep::Append(_), .. })
+        );
+        let outcome = handler.handle_request(caller, request);
+        if !is_append {
+            return outcome;
+        }
+        let mut idle_time = idle_time.lock();
+        *idle_time = Instant::now().max(*idle_time) + duration;
+        let response = sleep_until(*idle_time).then(async |()| match outcome {
+            Outcome::Ready(response) => response,
+            Outcome::Pending(response) => response.await,
+        });
+        Outcome::Pending(response.boxed())
+    };
+    grid.set_interceptor(server, Some(Arc::new(delay_append)));
+}
+
+async fn upload_file(grid: &SimulatedGrid, source: impl tokio::io::AsyncRead + Unpin) -> File {
+    let file = grid.create_client().allocate_file(Encoding::THREE_OF_TEN).await.unwrap();
+    file.write_stream(StreamPosition::Replace, source, Edit::new()).await.unwrap();
+    file
+}
+
+/// Waits until all shares of `file` are sound, and returns the servers that had to catch up.
+async fn list_rebuilding_servers(grid: &SimulatedGrid, file: &File) -> Vec<usize> {
+    assert_shares_sound(file).await;
+    let has_fetched =
+        |server: &usize| grid.get_server_pool(*server).unwrap().get_traffic().bytes_received > MIB;
+    grid.list_servers().into_iter().filter(has_fetched).collect()
+}
+
+/// Returns the time that an upload of `size` bytes takes, and the servers that had to catch up.
+fn measure_upload(size: u64, append_durations_ms: [u64; 10]) -> (Duration, Vec<usize>) {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        for (server, duration_ms) in append_durations_ms.into_iter().enumerate() {
+            set_append_duration(&grid, server, Duration::from_millis(duration_ms));
+        }
+        let start_time = Instant::now();
+        let file = upload_file(&grid, &vec![1; size as usize][..]).await;
+        let result = (start_time.elapsed(), list_rebuilding_servers(&grid, &file).await);
+        println!("{size} bytes, {append_durations_ms:?} ms: {result:?}");
+        result
+    })
+}
+
+#[test]
+fn upload_is_paced_by_servers_that_are_somewhat_slower() {
+    let (_, rebuilding_servers) =
+        measure_upload(96 * MIB, [20, 20, 20, 20, 20, 20, 20, 24, 30, 50]);
+    assert!(rebuilding_servers.is_empty(), "{rebuilding_servers:?}");
+}
+
+#[test]
+fn much_slower_server_at_most_doubles_an_upload() {
+    for size in [5 * MIB, 96 * MIB] {
+        let (base_duration, _) = measure_upload(size, [20; 10]);
+        let (duration, rebuilding_servers) =
+            measure_upload(size, [20, 20, 20, 20, 20, 20, 20, 20, 20, 500]);
+        assert!(duration <= 2 * base_duration, "{duration:?} against {base_duration:?}");
+        assert!(rebuilding_servers.iter().all(|server| *server == 9), "{rebuilding_servers:?}");
+    }
+}
+
+/// Calls `inject_fault` with each server's index during an upload, which must end with every share.
+fn assert_upload_survives(inject_fault: impl AsyncFn(&SimulatedGrid, usize)) {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let contents = grid.fork_generator().generate_bytes(64 << 20);
+        let (mut sender, receiver) = tokio::io::duplex(MIB as usize);
+        let send_contents = async {
+            for chunk in contents.chunks(MIB as usize) {
+                sender.write_all(chunk).await.unwrap();
+                sleep(Duration::from_secs(2)).await;
+            }
+            drop(sender);
+        };
+        let inject_faults = async {
+            let start_time = Instant::now() + Duration::from_millis(20_003);
+            for server in 0..10 {
+                sleep_until(start_time + Duration::from_secs(10) * server as u32).await;
+                inject_fault(&grid, server).await;
+            }
+        };
+        let (file, _) =
+            join(upload_file(&grid, receiver), join(send_contents, inject_faults)).await;
+        assert_eq!(list_rebuilding_servers(&grid, &file).await, [0; 0]);
+        assert_contents(&file, &contents).await;
+    });
+}
+
+#[test]
+fn upload_survives_a_rolling_restart() {
+    assert_upload_survives(async |grid, server| {
+        grid.kill_server(server);
+        sleep(Duration::from_secs(5)).await;
+        grid.start_server(server);
+    });
+}
+
+#[test]
+fn upload_survives_power_losses_that_take_back_answered_appends() {
+    assert_upload_survives(async |grid, server| {
+        grid.get_disk(server).set_max_delay(Duration::from_secs(60));
+        sleep(Duration::from_secs(3)).await;
+        grid.cut_power(server, PowerLoss::DropUnsynced);
+        grid.get_disk(server).set_max_delay(Duration::from_millis(1));
+        grid.start_server(server);
+    });
+}
+
+#[test]
+fn upload_survives_servers_that_fall_silent_in_turn() {
+    assert_upload_survives(async |grid, server| {
+        grid.get_network().isolate_nodes(&[grid.get_node(server)]);
+        sleep(Duration::from_secs(8)).await;
+        grid.get_network().heal_partitions();
+    });
+}
+
+#[test]
+fn one_slow_server_of_twelve_at_most_doubles_small_uploads() {
+    let measure_uploads = |delay: Duration, is_disk: bool| {
+        run_simulation(async {
+            let grid = start_grid(12, 0);
+            match is_disk {
+                true => grid.get_disk(0).set_max_delay(delay + Duration::from_millis(1)),
+                false => grid.get_network().set_extra_delay(grid.get_node(0), delay),
+            }
+            let mut max_duration = Duration::ZERO;
+            for _ in 0..20 {
+                let start_time = Instant::now();
+                upload_file(&grid, &[1; 4096][..]).await;
+                max_duration = max_duration.max(start_time.elapsed());
+            }
+            max_duration
+        })
+    };
+    let base_duration = measure_uploads(Duration::ZERO, false);
+    for is_disk in [false, true] {
+        let duration = measure_uploads(Duration::from_millis(400), is_disk);
+        println!("is_disk {is_disk}: {duration:?} against {base_duration:?}");
+        assert!(duration <= 2 * base_duration, "{duration:?} against {base_duration:?}");
+    }
+}
