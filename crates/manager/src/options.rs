@@ -14,9 +14,9 @@ pub struct ManagerOptions {
     /// The time over which the moves of a backlog start, so that few servers rebuild at once. At
     /// least two start in a second. Zero starts them as fast as the other limits allow.
     pub repair_window: Duration,
-    /// The most files that are repaired at once.
+    /// The most files that are repaired at once. Files without a spare voter may double it.
     pub max_concurrent_moves: usize,
-    /// The most repairs that start in a second. Each target limits its own byte rate.
+    /// The most repairs that start in a second. Each target paces its own copies.
     pub max_moves_per_second: u32,
     /// The pause between audits for each 40 servers. An audit checks one segment on all holders of
     /// one file.
@@ -28,7 +28,7 @@ impl Default for ManagerOptions {
         Self {
             repair_delay: Duration::from_secs(600),
             repair_window: Duration::from_secs(120),
-            max_concurrent_moves: 512,
+            max_concurrent_moves: 2048,
             max_moves_per_second: 200,
             audit_interval: Duration::from_secs(1),
         }

@@ -18,6 +18,11 @@ const MAX_PACING_DELAY: Duration = Duration::from_secs(5);
 /// A lower value is more urgent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Urgency {
+    /// One more failure stops the file's writes. It waits for neither pacing nor other moves.
+    Critical {
+        /// How many more shares the file can lose.
+        spare_count: i32,
+    },
     Required {
         /// How many more shares the file can lose.
         spare_count: i32,
@@ -48,6 +53,13 @@ impl RepairQueue {
 
     pub(crate) fn count_active_files(&self) -> usize {
         self.active_files.len()
+    }
+
+    pub(crate) fn has_critical_file(&self) -> bool {
+        self.files
+            .keys()
+            .next()
+            .is_some_and(|(urgency, _)| matches!(urgency, Urgency::Critical { .. }))
     }
 
     /// Adds `file` or updates its entry, unless it is being repaired.

@@ -28,6 +28,8 @@ const MAX_LAGGING_FILES: usize = 16384;
 /// Rebalancing starts only while fewer than this fraction of the slots are in use, so that an
 /// endangered file never waits for it.
 const OPTIONAL_SLOT_DIVISOR: usize = 4;
+/// A critical file starts while fewer than this many times the slots are in use.
+const CRITICAL_SLOT_FACTOR: usize = 2;
 /// The slots for each server that is up. A target works on about this many copies at once.
 const SLOTS_PER_SERVER: usize = 2;
 
@@ -49,9 +51,9 @@ impl Manager {
         let (mut repairs, mut next_start_time) = (FuturesUnordered::new(), Instant::now());
         let mut has_moved = false;
         loop {
-            let next_move_time = self.state.lock().queue.next_move_time;
-            next_start_time = next_start_time.max(next_move_time.unwrap_or(next_start_time));
-            let may_start = Instant::now() >= next_start_time;
+            let start_time =
+                next_start_time.max(self.get_next_move_time().unwrap_or(next_start_time));
+            let may_start = Instant::now() >= start_time;
             if may_start && let Some((urgency, file)) = self.start_next_file() {
                 repairs.push(self.run_queued_repair(urgency, file));
                 next_start_time = Instant::now() + start_interval;
@@ -64,10 +66,15 @@ impl Manager {
             tokio::select! {
                 biased;
                 Some(is_moved) = repairs.next() => has_moved |= is_moved,
-                () = sleep_until(next_start_time), if !may_start => {}
+                () = sleep_until(start_time), if !may_start => {}
                 () = self.queue_change.notified() => {}
             }
         }
+    }
+
+    fn get_next_move_time(&self) -> Option<Instant> {
+        let queue = &self.state.lock().queue;
+        queue.next_move_time.filter(|_| !queue.has_critical_file())
     }
 
     pub(crate) fn count_repair_slots(&self) -> usize {
@@ -79,6 +86,8 @@ impl Manager {
         let (slot_count, queue) = (self.count_repair_slots(), &mut self.state.lock().queue);
         let active_count = queue.count_active_files();
         let allows_optional = active_count * OPTIONAL_SLOT_DIVISOR < slot_count;
+        let slot_count =
+            slot_count * if queue.has_critical_file() { CRITICAL_SLOT_FACTOR } else { 1 };
         (active_count < slot_count).then(|| queue.start_next_file(allows_optional)).flatten()
     }
 

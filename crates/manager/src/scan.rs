@@ -108,12 +108,17 @@ impl Manager {
     }
 
     pub(crate) fn queue_repair(&self, state: &mut State, file: FileState) {
-        // A deleted file keeps its quorum, so that clients and returning holders learn its final root.
-        let spare_count = match file.kind {
-            FileKind::Deleted => i32::MAX,
-            _ => file.count_spare_shares(&state.servers),
+        let (trusted, spare_count) =
+            (file.select_trusted(&state.servers), file.count_spare_shares(&state.servers));
+        let urgency = match file.kind {
+            // It keeps its quorum, so that clients and returning holders learn its final root.
+            FileKind::Deleted => Urgency::Required { spare_count: i32::MAX },
+            _ if trusted.count_shares() <= file.placement.quorums.write.into() => {
+                Urgency::Critical { spare_count }
+            }
+            _ => Urgency::Required { spare_count },
         };
-        state.queue.push_file(Urgency::Required { spare_count }, file, &self.entropy);
+        state.queue.push_file(urgency, file, &self.entropy);
         self.queue_change.notify_one();
     }
 

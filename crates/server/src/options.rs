@@ -34,8 +34,8 @@ pub struct ServerOptions {
     pub scrub_interval: Duration,
     /// The most record bytes that scrubbing reads in a second.
     pub scrub_bytes_per_second: u64,
-    /// The most record bytes that the server rebuilds in a second as the target of moves, while
-    /// clients do not keep it busy.
+    /// The most record bytes that the server rebuilds in a second as the target of moves whose files
+    /// have a spare voter. `u64::MAX` is no limit.
     pub move_bytes_per_second: u64,
     /// How long an idle share is kept whose creation or move was never finished.
     pub abandonment_timeout: Duration,
@@ -77,7 +77,7 @@ impl Default for ServerOptions {
             sweep_interval: Duration::from_secs(300),
             scrub_interval: Duration::from_secs(3600),
             scrub_bytes_per_second: 8 << 20,
-            move_bytes_per_second: 8 << 20,
+            move_bytes_per_second: u64::MAX,
             abandonment_timeout: Duration::from_secs(3600),
             wall_clock: Arc::new(SystemClock),
         }

@@ -9,6 +9,7 @@ mod load;
 mod rebalancing;
 mod reclamation;
 mod rollbacks;
+mod scheduling;
 mod status;
 mod support;
 mod unfinished_writes;

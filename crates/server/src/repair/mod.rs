@@ -6,6 +6,7 @@ mod driver;
 mod pacer;
 mod proposal_fetch;
 mod redundancy;
+mod schedule;
 mod scrub;
 mod sink;
 mod space;
@@ -17,10 +18,11 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt};
 
 pub(crate) use proposal_fetch::fetch_proposal_blocks;
+pub(crate) use schedule::RepairLimits;
 pub(crate) use scrub::run_scrubber;
 pub(crate) use space::SpaceShortage;
 pub(crate) use sweep::run_sweeps;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use truckee_format::ShareIndex;
 use truckee_protocol::machine::repair::{
@@ -35,36 +37,14 @@ use crate::Server;
 use crate::backlog::Backlog;
 use crate::hosted_share::HostedShare;
 use crate::prefetch::Prefetch;
-use pacer::MovePacer;
 
 const MAX_REPAIR_TASKS: usize = 512;
-/// The copies that may hold fetched records in memory at once, about 12 MiB each at most.
-const MAX_SMALL_COPIES: usize = 4;
-/// The same for copies that have outgrown memory and write to a staging, which take much longer.
-const MAX_LARGE_COPIES: usize = 3;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How long a task goes on failing. The next request or sweep starts another.
 const GIVE_UP_TIME: Duration = Duration::from_secs(30);
 /// How long one fetch from peers may take.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The limits that all repairs of one server share.
-pub(crate) struct RepairLimits {
-    small_copies: Semaphore,
-    large_copies: Semaphore,
-    pub(crate) move_pacer: MovePacer,
-}
-
-impl RepairLimits {
-    pub(crate) fn new(move_bytes_per_second: u64) -> Self {
-        Self {
-            small_copies: Semaphore::new(MAX_SMALL_COPIES),
-            large_copies: Semaphore::new(MAX_LARGE_COPIES),
-            move_pacer: MovePacer::new(move_bytes_per_second),
-        }
-    }
-}
 
 /// Why one step of a repair did not finish.
 #[derive(Debug, thiserror::Error)]

@@ -1,4 +1,4 @@
-//! Limits the rate at which a server copies shares as the target of moves.
+//! Spaces the fetches of a server's copies, so that they take the network and CPU that clients leave.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -7,15 +7,21 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// A server that gets at least this many reads and proposals a second is busy.
-const BUSY_REQUESTS_PER_SECOND: f64 = 100.0;
-/// A busy server divides its move rate by this. See journal/separate-machines.md.
-const BUSY_RATE_DIVISOR: u64 = 4;
-/// It does not slow down below this, since managers give up on a copy at half of it.
-const MIN_BUSY_BYTES_PER_SECOND: u64 = 2 << 20;
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const BUSY_REQUESTS_PER_SECOND: f64 = 5.0;
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+/// A busy server starts a fetch once in this many durations of a fetch. Load on its sources, its
+/// network or itself makes fetches longer, and so rarer.
+const BUSY_INTERVAL_FACTOR: u32 = 4;
+/// It does not slow down below this rate, which rebuilds 2 of 40 racks with 9.4 TB on each server in
+/// under a day. See journal/repair-scheduling.md.
+const MIN_BUSY_BYTES_PER_SECOND: u64 = 7 << 20;
+/// A short fetch is charged at least this fraction of a full one, for its requests and disk reads.
+const MIN_CHARGE_DIVISOR: usize = 16;
+const SMOOTHING_DIVISOR: u32 = 8;
 
-pub(crate) struct MovePacer {
-    bytes_per_second: u64,
+pub(crate) struct FetchPacer {
+    /// The administrator's limit for moves.
+    max_move_bytes_per_second: u64,
     /// The clients' requests since `sample_time`.
     request_count: AtomicU64,
     state: Mutex<State>,
@@ -24,36 +30,86 @@ pub(crate) struct MovePacer {
 struct State {
     sample_time: Instant,
     is_busy: bool,
-    /// The time until which moves have used up their rate.
+    smoothed_fetch_duration: Duration,
     next_start_time: Instant,
+    /// The time until which moves have used up their limit.
+    next_move_time: Instant,
 }
 
-impl MovePacer {
-    pub(crate) fn new(bytes_per_second: u64) -> Self {
+fn compute_transfer_time(byte_count: usize, bytes_per_second: u64) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / bytes_per_second.max(1) as f64)
+}
+
+/// Returns the start of the next free `interval` after `next_time`, and occupies it.
+fn reserve_interval(next_time: &mut Instant, interval: Duration, now: Instant) -> Instant {
+    let start_time = now.max(*next_time);
+    *next_time = start_time + interval;
+    start_time
+}
+
+impl FetchPacer {
+    pub(crate) fn new(max_move_bytes_per_second: u64) -> Self {
         let now = Instant::now();
-        let state = State { sample_time: now, is_busy: false, next_start_time: now };
-        Self { bytes_per_second, request_count: AtomicU64::new(0), state: Mutex::new(state) }
+        let state = Mutex::new(State {
+            sample_time: now,
+            is_busy: false,
+            smoothed_fetch_duration: Duration::from_millis(10),
+            next_start_time: now,
+            next_move_time: now,
+        });
+        Self { max_move_bytes_per_second, request_count: AtomicU64::new(0), state }
     }
 
     pub(crate) fn count_client_request(&self) {
         self.request_count.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// Charges `byte_count` to the rate, and returns when the copy may go on.
-    pub(super) fn reserve_bytes(&self, byte_count: usize, now: Instant) -> Instant {
+    pub(super) fn is_busy(&self, now: Instant) -> bool {
         let mut state = self.state.lock();
         let elapsed = now - state.sample_time;
         if elapsed >= SAMPLE_INTERVAL {
-            let request_count = self.request_count.swap(0, Ordering::Relaxed);
-            state.is_busy =
-                request_count as f64 >= BUSY_REQUESTS_PER_SECOND * elapsed.as_secs_f64();
-            state.sample_time = now;
+            let request_count = self.request_count.swap(0, Ordering::Relaxed) as f64;
+            // After a long time without a copy, any of the requests may be recent.
+            let seconds = elapsed.min(2 * SAMPLE_INTERVAL).as_secs_f64();
+            (state.is_busy, state.sample_time) =
+                (request_count >= BUSY_REQUESTS_PER_SECOND * seconds, now);
         }
-        let busy_rate = MIN_BUSY_BYTES_PER_SECOND.max(self.bytes_per_second / BUSY_RATE_DIVISOR);
-        let rate = self.bytes_per_second.min(if state.is_busy { busy_rate } else { u64::MAX });
-        let start_time = state.next_start_time.max(now);
-        state.next_start_time =
-            start_time + Duration::from_secs_f64(byte_count as f64 / rate.max(1) as f64);
+        state.is_busy
+            || self.request_count.load(Ordering::Relaxed) as f64 >= BUSY_REQUESTS_PER_SECOND
+    }
+
+    /// Returns whether [`Self::reserve_fetch`] can delay a fetch now.
+    pub(super) fn is_limiting(&self, is_move: bool, now: Instant) -> bool {
+        self.is_busy(now) || (is_move && self.max_move_bytes_per_second < u64::MAX)
+    }
+
+    pub(super) fn record_fetch(&self, duration: Duration) {
+        let smoothed = &mut self.state.lock().smoothed_fetch_duration;
+        *smoothed = (*smoothed * (SMOOTHING_DIVISOR - 1) + duration) / SMOOTHING_DIVISOR;
+    }
+
+    /// Returns when a fetch that rebuilds `byte_count` bytes may start. A full one rebuilds `full_bytes`.
+    pub(super) fn reserve_fetch(
+        &self,
+        byte_count: usize,
+        full_bytes: usize,
+        is_move: bool,
+        now: Instant,
+    ) -> Instant {
+        let (is_busy, mut start_time) = (self.is_busy(now), now);
+        let state = &mut *self.state.lock();
+        if is_busy {
+            let full_interval = (BUSY_INTERVAL_FACTOR * state.smoothed_fetch_duration)
+                .min(compute_transfer_time(full_bytes, MIN_BUSY_BYTES_PER_SECOND));
+            let fraction =
+                byte_count.max(full_bytes / MIN_CHARGE_DIVISOR) as f64 / full_bytes as f64;
+            start_time =
+                reserve_interval(&mut state.next_start_time, full_interval.mul_f64(fraction), now);
+        }
+        if is_move {
+            let interval = compute_transfer_time(byte_count, self.max_move_bytes_per_second);
+            start_time = start_time.max(reserve_interval(&mut state.next_move_time, interval, now));
+        }
         start_time
     }
 }
@@ -63,13 +119,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn rate_is_a_quarter_while_clients_keep_the_server_busy() {
-        let (pacer, mut now) = (MovePacer::new(16 << 20), Instant::now());
-        for (request_count, expected_ms) in [(0, 250), (1000, 1000), (500, 250)] {
-            now += Duration::from_secs(9);
+    fn interval_follows_the_load_the_fetch_duration_and_the_limit_for_moves() {
+        const FULL_BYTES: usize = MIN_BUSY_BYTES_PER_SECOND as usize / 8;
+        for (request_count, fetch_ms, is_move, expected_ms) in
+            [(0, 5, false, 0), (100, 5, false, 20), (100, 500, false, 125), (0, 5, true, 1000)]
+        {
+            let pacer = FetchPacer::new(FULL_BYTES as u64);
+            let now = Instant::now() + SAMPLE_INTERVAL;
             (0..request_count).for_each(|_| pacer.count_client_request());
-            assert_eq!(pacer.reserve_bytes(4 << 20, now), now);
-            assert_eq!((pacer.reserve_bytes(0, now) - now).as_millis(), expected_ms);
+            (0..200).for_each(|_| pacer.record_fetch(Duration::from_millis(fetch_ms)));
+            let reserve_fetch = || pacer.reserve_fetch(FULL_BYTES, FULL_BYTES, is_move, now) - now;
+            assert_eq!(
+                [reserve_fetch(), reserve_fetch()].map(|it| it.as_millis()),
+                [0, expected_ms]
+            );
         }
     }
 }

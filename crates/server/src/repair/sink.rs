@@ -1,22 +1,24 @@
 //! Collects a share's rebuilt records: in memory while they are few, then in a staging.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::SemaphorePermit;
-use tokio::time::{Instant, sleep_until, timeout};
-use truckee_format::{
-    Blob, Change, Hash, NodeId, RecordRun, SegmentRange, StagingId, Version, compute_changes,
-};
-use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{MAX_INLINE_BYTES, MAX_NODE_COUNT, MembershipState, ServerStatus};
-use truckee_quorum::{Rebuilt, RemoteFile, TreeSource, TreeWalk};
+use tokio::time::{Instant, timeout};
+use truckee_format::{Change, Hash, NodeId, RecordRun, SegmentRange, StagingId, Version};
+use truckee_protocol::{MAX_INLINE_BYTES, MAX_NODE_COUNT, ServerStatus};
+use truckee_quorum::{FetchError, RebuiltRecords, RemoteFile, TreeSource, TreeWalk, group_leaves};
 use truckee_store::{Share, StagingBase, StoreError};
 
 use super::difference::Difference;
+use super::schedule::CopySchedule;
 use super::space::SupersededRanges;
 use super::{Repair, RepairError, RepairResult};
 
+/// The fetches in flight when each has the full length.
+const MIN_CONCURRENT_FETCHES: u64 = 4;
+const MAX_CONCURRENT_FETCHES: u64 = 64;
 /// Rebuilt pieces are joined into runs of about this size, which the store writes without logging them.
 const MIN_FLUSH_BYTES: usize = 740 << 10;
 /// How long a copy waits for the checkpoint that frees the ranges it has released.
@@ -27,6 +29,7 @@ const RELEASE_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) struct Sink<'a> {
     repair: &'a Repair<'a>,
     base: StagingBase,
+    schedule: Arc<CopySchedule<'a>>,
     /// The subtrees that are not in the staging.
     pub(super) changes: Vec<Change>,
     /// Their records.
@@ -43,8 +46,10 @@ pub(super) struct Sink<'a> {
 
 impl<'a> Sink<'a> {
     pub(super) async fn new(repair: &'a Repair<'a>, base: StagingBase) -> Self {
-        let permit = repair.server.repair_limits.small_copies.acquire().await.ok();
+        let schedule = Arc::new(CopySchedule::new(repair, base));
+        let permit = schedule.admit_small_copy().await;
         Self {
+            schedule,
             repair,
             base,
             changes: Vec::new(),
@@ -86,10 +91,7 @@ impl<'a> Sink<'a> {
             if batch.len() * remote.get_encoding().record_bytes() > MAX_INLINE_BYTES {
                 self.start_staging().await?;
             }
-            let mut pieces = remote.rebuild_batch(source, &batch);
-            while let Some(piece) = pieces.try_next().await? {
-                self.add_piece(piece).await?;
-            }
+            self.copy_batch(remote, source, &batch).await?;
         }
         self.flush_to_staging().await?;
         match self.staging_id {
@@ -98,22 +100,56 @@ impl<'a> Sink<'a> {
         }
     }
 
-    async fn add_piece(&mut self, piece: Rebuilt) -> RepairResult {
-        match piece {
-            Rebuilt::Hole(node) => self.changes.push(Change { node, hash: Hash::HOLE }),
-            Rebuilt::Segments { first_segment, encoded } => {
-                // A copy, so that the other shares' records are freed.
-                let records = Blob::from(
-                    encoded.shares[self.repair.hosted.store_share.get_share_index().as_usize()]
-                        .to_vec(),
-                );
-                self.repair.server.repair_metrics.rebuilt_bytes.inc_by(records.len() as u64);
-                self.inline_bytes += records.len();
-                self.changes.extend(compute_changes(first_segment, &encoded.leaves));
-                self.limit_move_rate(records.len()).await;
-                self.runs.push(RecordRun { first_segment, records });
+    /// Fetches and rebuilds the holes and leaves in `batch`, in ascending order.
+    async fn copy_batch(
+        &mut self,
+        remote: &RemoteFile,
+        source: &TreeSource,
+        batch: &[Change],
+    ) -> RepairResult {
+        let (schedule, index) = (&*self.schedule.clone(), self.get_share().get_share_index());
+        let (pacer, max_length) =
+            (&self.repair.server.repair_limits.fetch_pacer, schedule.get_fetch_length());
+        let groups = group_leaves(batch, max_length);
+        let lengths =
+            groups.iter().filter(|(_, hole)| hole.is_none()).map(|(run, _)| run.count_segments());
+        let concurrency = MAX_CONCURRENT_FETCHES
+            .min(MIN_CONCURRENT_FETCHES * max_length / lengths.max().unwrap_or(1));
+        let fetch_group = move |segments, hole: Option<NodeId>| async move {
+            if let Some(node) = hole {
+                return Ok(RebuiltRecords {
+                    changes: vec![Change { node, hash: Hash::HOLE }],
+                    runs: Vec::new(),
+                });
             }
+            let start_time = Instant::now();
+            let result = remote.rebuild_records(source, segments, index).await;
+            pacer.record_fetch(start_time.elapsed());
+            result
+        };
+        let start_fetch = move |(segments, hole): (SegmentRange, Option<NodeId>)| async move {
+            if hole.is_none() {
+                schedule.wait_for_turn(segments).await;
+            }
+            Ok::<_, FetchError>(fetch_group(segments, hole))
+        };
+        let mut pieces =
+            stream::iter(groups).then(start_fetch).try_buffered(concurrency as usize).boxed();
+        while let Some(piece) = pieces.try_next().await? {
+            self.add_piece(piece).await?;
         }
+        Ok(())
+    }
+
+    async fn add_piece(
+        &mut self,
+        RebuiltRecords { changes, runs }: RebuiltRecords,
+    ) -> RepairResult {
+        let byte_count: usize = runs.iter().map(|run| run.records.len()).sum();
+        self.repair.server.repair_metrics.rebuilt_bytes.inc_by(byte_count as u64);
+        self.inline_bytes += byte_count;
+        self.changes.extend(changes);
+        self.runs.extend(runs);
         if self.inline_bytes > MAX_INLINE_BYTES || self.changes.len() > MAX_NODE_COUNT / 2 {
             self.start_staging().await?;
         } else if self.inline_bytes >= MIN_FLUSH_BYTES {
@@ -122,23 +158,11 @@ impl<'a> Sink<'a> {
         Ok(())
     }
 
-    /// Paces the copy of a move's target. A member catches up at full speed, since quorums need it.
-    async fn limit_move_rate(&self, byte_count: usize) {
-        let server = self.repair.server;
-        if self.repair.hosted.lock(server).get_membership_state() != MembershipState::Target {
-            return;
-        }
-        let start_time = server.repair_limits.move_pacer.reserve_bytes(byte_count, Instant::now());
-        if start_time > Instant::now() {
-            sleep_until(start_time).await;
-        }
-    }
-
     async fn start_staging(&mut self) -> RepairResult {
         if self.staging_id.is_none() {
             // Waiting for a long copy to end must not hold up the small ones.
             self.permit = None;
-            self.permit = self.repair.server.repair_limits.large_copies.acquire().await.ok();
+            self.permit = self.schedule.admit_large_copy().await;
             let staging_id = StagingId(self.repair.server.entropy.generate_u128());
             self.repair.hosted.store_share.lock().create_staging(staging_id, self.base)?;
             self.staging_id = Some(staging_id);

@@ -1,0 +1,83 @@
+//! The order and the speed of copies, with and without clients.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use truckee_manager::ManagerOptions;
+use truckee_protocol::{FileRequest, HeadRequest, Request, ServerState};
+use truckee_testkit::{Latency, SimulatedGrid, run_simulation};
+use truckee_transport::Lane;
+
+use crate::support::*;
+
+const FILE_BYTES: u64 = 48 << 20;
+
+/// Returns the MiB a second at which one of ten shares catches up while `down_count` others are down.
+fn measure_catch_up_rate(is_busy: bool, down_count: usize) -> f64 {
+    run_simulation(async {
+        let mut options = build_grid_options(10, 10, 0);
+        options.latency = Latency { base: Duration::from_millis(2), ..Latency::default() };
+        options.server.store.log_bytes = 8 << 20;
+        let grid = SimulatedGrid::start(options);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        sleep(Duration::from_secs(1)).await;
+        grid.kill_server(0);
+        modeled.file.write(0, vec![1; FILE_BYTES as usize]).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        (1..=down_count).for_each(|server| grid.kill_server(server));
+        grid.start_server(0);
+        let (client, file_id) = (grid.create_client(), modeled.file.get_capability().get_file_id());
+        let request = Request::File(file_id, FileRequest::ReadHead(HeadRequest::default()));
+        let wait_for_bytes = async |byte_count: u64| {
+            while grid.get_server_pool(0).unwrap().get_traffic().bytes_received < byte_count {
+                if is_busy {
+                    drop(client.get_pool().send(
+                        grid.get_server_id(0),
+                        Lane::Interactive,
+                        request.clone(),
+                        None,
+                    ));
+                }
+                sleep(Duration::from_millis(5)).await;
+            }
+            Instant::now()
+        };
+        let start_time = wait_for_bytes(FILE_BYTES / 4).await;
+        let duration = wait_for_bytes(FILE_BYTES).await - start_time;
+        (FILE_BYTES >> 20) as f64 * 0.75 / 3.0 / duration.as_secs_f64()
+    })
+}
+
+#[test]
+fn catch_up_yields_to_clients_unless_its_file_has_no_spare_voter() {
+    let [idle_rate, busy_rate, urgent_rate] = [(false, 1), (true, 1), (true, 2)]
+        .map(|(is_busy, down_count)| measure_catch_up_rate(is_busy, down_count));
+    println!("MiB/s: idle {idle_rate:.1}, busy {busy_rate:.1}, urgent {urgent_rate:.1}");
+    assert!((6.0..8.0).contains(&busy_rate), "{busy_rate}");
+    assert!(idle_rate.min(urgent_rate) > 3.0 * busy_rate, "{idle_rate}, {urgent_rate}");
+}
+
+#[test]
+fn file_without_a_spare_voter_overtakes_the_moves_in_progress() {
+    run_simulation(async {
+        let mut options = build_grid_options(24, 24, 0);
+        options.server.move_bytes_per_second = 16 << 10;
+        let grid = SimulatedGrid::start(options);
+        let mut files = Vec::new();
+        for servers in [0..10, 10..20] {
+            set_server_states(&grid, &grid.list_servers(), ServerState::Draining).await;
+            set_server_states(&grid, &Vec::from_iter(servers), ServerState::Active).await;
+            files.push(ModeledFile::create(&grid, 8 << 20).await);
+        }
+        set_server_states(&grid, &grid.list_servers(), ServerState::Active).await;
+        let options = ManagerOptions { max_concurrent_moves: 1, ..build_manager_options() };
+        let manager = SimulatedManager::start_with_options(&grid, options);
+        grid.kill_server(0);
+        wait_until("the first move runs", async || manager.get_progress().active_files == 1).await;
+
+        (10..13).for_each(|server| grid.kill_server(server));
+        sleep(2 * REPAIR_DELAY).await;
+        assert_eq!((manager.count_all_moves(), manager.get_progress().active_files), (3, 1));
+        files[1].assert_intact(&grid).await;
+    });
+}

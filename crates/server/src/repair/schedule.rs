@@ -1,0 +1,191 @@
+//! Decides when one copy gets memory, and when it may fetch.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep_until, timeout};
+use truckee_format::{SegmentRange, Version};
+use truckee_protocol::machine::share::ShareHost;
+use truckee_protocol::{
+    FileRequest, MembershipState, Reply, get_max_range_segments, get_root_version,
+};
+use truckee_quorum::{Event, Round};
+use truckee_store::StagingBase;
+use truckee_transport::Lane;
+
+use super::Repair;
+use super::pacer::FetchPacer;
+
+/// The copies of one kind that may hold fetched records in memory at once, up to 8 MiB each.
+const MAX_SMALL_COPIES: usize = 3;
+/// The same for copies that have outgrown memory and write to a staging, which take much longer.
+const MAX_LARGE_COPIES: usize = 3;
+/// While clients use the server, a fetch covers this fraction of the largest request, so that it
+/// delays their replies less.
+const BUSY_REQUEST_DIVISOR: u64 = 4;
+/// How often a copy that is delayed checks that its file still has a spare voter.
+const URGENCY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Each kind has its own memory, so that a move of hours delays no copy that a quorum needs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CopyKind {
+    /// A proposal's blocks, or a share of a file without a spare voter. It is never paced.
+    Urgent,
+    /// A member's missed versions or damage. It is paced once it is large.
+    CatchUp,
+    Move,
+}
+
+/// The limits that all copies of one server share.
+pub(crate) struct RepairLimits {
+    /// One for each [`CopyKind`].
+    small_copies: [Semaphore; 3],
+    large_copies: [Semaphore; 3],
+    pub(crate) fetch_pacer: FetchPacer,
+}
+
+impl RepairLimits {
+    pub(crate) fn new(max_move_bytes_per_second: u64) -> Self {
+        Self {
+            small_copies: [MAX_SMALL_COPIES; 3].map(Semaphore::new),
+            large_copies: [MAX_LARGE_COPIES; 3].map(Semaphore::new),
+            fetch_pacer: FetchPacer::new(max_move_bytes_per_second),
+        }
+    }
+}
+
+pub(super) struct CopySchedule<'a> {
+    repair: &'a Repair<'a>,
+    /// The share's latest version when the copy began.
+    version: Version,
+    state: Mutex<State>,
+}
+
+#[derive(Clone, Copy)]
+struct State {
+    kind: CopyKind,
+    is_large: bool,
+    next_check_time: Instant,
+}
+
+impl<'a> CopySchedule<'a> {
+    pub(super) fn new(repair: &'a Repair<'a>, base: StagingBase) -> Self {
+        let share = repair.hosted.lock(repair.server);
+        let kind = match (base, share.get_membership_state()) {
+            (StagingBase::Empty, _) => CopyKind::Urgent,
+            (StagingBase::Applied, MembershipState::Target) => CopyKind::Move,
+            (StagingBase::Applied, _) => CopyKind::CatchUp,
+        };
+        let state = Mutex::new(State { kind, is_large: false, next_check_time: Instant::now() });
+        Self { repair, version: get_root_version(share.store.get_latest_root()), state }
+    }
+
+    fn get_kind(&self) -> CopyKind {
+        self.state.lock().kind
+    }
+
+    pub(super) fn is_urgent(&self) -> bool {
+        self.get_kind() == CopyKind::Urgent
+    }
+
+    pub(super) async fn admit_small_copy(&self) -> Option<SemaphorePermit<'a>> {
+        self.acquire_permit(&self.repair.server.repair_limits.small_copies).await
+    }
+
+    pub(super) async fn admit_large_copy(&self) -> Option<SemaphorePermit<'a>> {
+        self.state.lock().is_large = true;
+        self.acquire_permit(&self.repair.server.repair_limits.large_copies).await
+    }
+
+    async fn acquire_permit(&self, semaphores: &'a [Semaphore; 3]) -> Option<SemaphorePermit<'a>> {
+        if !self.is_urgent() {
+            let mut permit = pin!(semaphores[self.get_kind() as usize].acquire());
+            let mut wait_time = Duration::ZERO;
+            while !self.is_urgent() {
+                if let Ok(permit) = timeout(wait_time, &mut permit).await {
+                    return permit.ok();
+                }
+                self.update_urgency().await;
+                wait_time = URGENCY_CHECK_INTERVAL;
+            }
+        }
+        semaphores[CopyKind::Urgent as usize].acquire().await.ok()
+    }
+
+    /// Returns the most segments that one fetch should cover now.
+    pub(super) fn get_fetch_length(&self) -> u64 {
+        let max_length = get_max_range_segments(&self.repair.remote.get_encoding());
+        let is_busy = self.repair.server.repair_limits.fetch_pacer.is_busy(Instant::now());
+        if is_busy { max_length.div_ceil(BUSY_REQUEST_DIVISOR) } else { max_length }
+    }
+
+    /// Waits until the copy may fetch `segments`.
+    pub(super) async fn wait_for_turn(&self, segments: SegmentRange) {
+        let (pacer, State { kind, is_large, .. }) =
+            (&self.repair.server.repair_limits.fetch_pacer, *self.state.lock());
+        let is_move = kind == CopyKind::Move;
+        if !(is_move || is_large) || !pacer.is_limiting(is_move, Instant::now()) {
+            return;
+        }
+        self.update_urgency().await;
+        if self.is_urgent() {
+            return;
+        }
+        let [byte_count, full_bytes] = [segments.count_segments(), self.get_fetch_length()]
+            .map(|length| length as usize * self.repair.remote.get_encoding().record_bytes());
+        let start_time = pacer.reserve_fetch(byte_count, full_bytes, is_move, Instant::now());
+        if start_time > Instant::now() {
+            sleep_until(start_time).await;
+        }
+    }
+
+    /// Makes the copy urgent for good, if a check is due and finds no spare voter.
+    async fn update_urgency(&self) {
+        if self.is_urgent() || Instant::now() < self.state.lock().next_check_time {
+            return;
+        }
+        let has_spare_voter = Box::pin(self.has_spare_voter()).await;
+        let mut state = self.state.lock();
+        state.next_check_time = Instant::now() + URGENCY_CHECK_INTERVAL;
+        if !has_spare_voter {
+            state.kind = CopyKind::Urgent;
+        }
+    }
+
+    /// Returns whether over W other members vote, have the data, and are not quarantined.
+    async fn has_spare_voter(&self) -> bool {
+        let Repair { server, remote, .. } = self.repair;
+        let (placement, mut ignored_servers) =
+            (remote.get_placement(), server.list_quarantined_servers());
+        ignored_servers.push(server.id);
+        let ignored =
+            ignored_servers.iter().filter_map(|server| placement.find_share_index(server));
+        let peers = remote.get_reachable_shares(&placement).difference(ignored.collect());
+        let mut round = Round::new(remote, Lane::Interactive, Instant::now() + INSPECTION_TIMEOUT)
+            .with_single_attempt(&placement);
+        round.send_to_shares(peers, &FileRequest::Inspect);
+        let mut missing_count = usize::from(placement.quorums.write) + 1;
+        while (1..=round.get_outstanding_shares().count_shares()).contains(&missing_count) {
+            match round.receive_event(None).await {
+                // A busy writer's latest root may not have reached every peer.
+                Event::Reply(index, Reply::PeerShare { report, .. })
+                    if report.has_voted_in(&placement, index)
+                        && (report.acceptor.applied_version >= self.version
+                            || report
+                                .acceptor
+                                .accepted
+                                .iter()
+                                .any(|it| it.body.version == self.version)) =>
+                {
+                    missing_count -= 1
+                }
+                Event::Ended => break,
+                _ => {}
+            }
+        }
+        missing_count == 0
+    }
+}
