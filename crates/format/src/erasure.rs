@@ -13,7 +13,7 @@ pub(crate) const VECTOR_BYTES: usize = 64;
 
 /// The coefficients that give the blocks of the first shares from those of k source shares.
 pub(crate) struct Interpolator {
-    source_count: usize,
+    pub(crate) sources: Vec<ShareIndex>,
     /// One row of k Lagrange coefficients for each target share.
     coefficients: Vec<u8>,
 }
@@ -39,7 +39,7 @@ impl Interpolator {
                 };
             }
         }
-        Self { source_count: sources.len(), coefficients }
+        Self { sources: sources.to_vec(), coefficients }
     }
 
     /// Fills `output` with the bytes of share `target`. Each of `inputs` is at least as long.
@@ -51,7 +51,7 @@ impl Interpolator {
         inputs: impl Iterator<Item = &'a [u8]>,
         output: &mut [u8],
     ) {
-        let row = &self.coefficients[target * self.source_count..][..self.source_count];
+        let row = &self.coefficients[target * self.sources.len()..][..self.sources.len()];
         let terms = row.iter().zip(inputs).filter(|(coefficient, _)| **coefficient != 0);
         for (term_index, (&coefficient, input)) in terms.enumerate() {
             let input = &input[..output.len()];

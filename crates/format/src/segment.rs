@@ -63,7 +63,9 @@ impl SegmentCodec {
         let segment_bytes = self.encoding.segment_bytes();
         let mut salts = vec![[0; SALT_BYTES]; plaintext.len().div_ceil(segment_bytes)];
         entropy.fill_salts(salts.as_flattened_mut(), plaintext);
-        self.build_shares(first_segment, salts.len(), |offset, sealed| {
+        let (mut sealed, block_bytes) =
+            (allocate_sealed_buffer(&self.encoding), self.encoding.block_bytes());
+        self.build_shares(first_segment, salts.len(), &self.generator, |offset, shares| {
             let remainder = &plaintext[offset * segment_bytes..];
             let segment = &remainder[..segment_bytes.min(remainder.len())];
             sealed[..SALT_BYTES].copy_from_slice(&salts[offset]);
@@ -71,6 +73,11 @@ impl SegmentCodec {
             sealed[SALT_BYTES + segment.len()..].fill(0);
             let position = first_segment.wrapping_add(offset as u64);
             key.seal_in_place(position, &mut sealed[..segment_bytes + SEAL_OVERHEAD_BYTES]);
+            let blocks = sealed.chunks(block_bytes).take(self.encoding.needed_shares());
+            for (share, block) in shares.iter_mut().zip(blocks) {
+                share.extend_from_slice(block);
+                share.resize((offset + 1) * self.encoding.record_bytes(), 0);
+            }
         })
     }
 
@@ -105,37 +112,48 @@ impl SegmentCodec {
         first_segment: u64,
         sources: &[(ShareIndex, &[u8])],
     ) -> Result<EncodedSegments, DecodeError> {
-        let decoder = Decoder::new(&self.encoding, sources)?;
-        Ok(self.build_shares(first_segment, decoder.segment_count, |offset, sealed| {
-            decoder.recover_segment(offset, sealed)
+        let Decoder { sources, segment_count, .. } = Decoder::new(&self.encoding, sources)?;
+        let indexes: Vec<_> = sources.iter().map(|(index, _)| *index).collect();
+        let interpolator = Interpolator::new(&indexes, self.encoding.total_shares());
+        let record_bytes = self.encoding.record_bytes();
+        Ok(self.build_shares(first_segment, segment_count, &interpolator, |offset, shares| {
+            for (index, records) in &sources {
+                shares[index.as_usize()]
+                    .extend_from_slice(&records[offset * record_bytes..][..record_bytes]);
+            }
         }))
     }
 
-    /// Builds all records. `fill_sealed(offset, buffer)` writes the k data blocks of one segment.
+    /// Builds all records. `append_sources(offset, shares)` appends one segment's record to each of the
+    /// k source shares of `interpolator`.
     fn build_shares(
         &self,
         first_segment: u64,
         segment_count: usize,
-        mut fill_sealed: impl FnMut(usize, &mut [u8]),
+        interpolator: &Interpolator,
+        mut append_sources: impl FnMut(usize, &mut [Vec<u8>]),
     ) -> EncodedSegments {
         let encoding = &self.encoding;
-        let (block_bytes, record_bytes) = (encoding.block_bytes(), encoding.record_bytes());
-        let coded_bytes = compute_coded_bytes(encoding);
+        let (record_bytes, coded_bytes) = (encoding.record_bytes(), compute_coded_bytes(encoding));
         // Separate allocations, so that a slow server's queue does not retain the other shares.
         let mut shares: Vec<Vec<u8>> = (0..encoding.total_shares())
             .map(|_| Vec::with_capacity(segment_count * record_bytes))
             .collect();
         let mut leaves = Vec::with_capacity(segment_count);
-        let mut sealed = allocate_sealed_buffer(encoding);
         let batch_length = BATCH_BYTES.div_ceil(encoding.segment_bytes());
         for batch_start in (0..segment_count).step_by(batch_length) {
-            for offset in batch_start..segment_count.min(batch_start + batch_length) {
-                fill_sealed(offset, &mut sealed);
-                for (index, share) in shares.iter_mut().enumerate() {
-                    share.resize((offset + 1) * record_bytes, 0);
-                    let inputs = (0..).map(|source| &sealed[source * block_bytes..]);
-                    let output = &mut share[offset * record_bytes..][..coded_bytes];
-                    self.generator.compute_block(index, inputs, output);
+            let batch_end = segment_count.min(batch_start + batch_length);
+            (batch_start..batch_end).for_each(|offset| append_sources(offset, &mut shares));
+            // One call codes the whole batch, paths included, since each call has a high fixed cost.
+            let span = batch_start * record_bytes..(batch_end - 1) * record_bytes + coded_bytes;
+            for index in 0..shares.len() {
+                if shares[index].len() == span.start {
+                    let mut share = std::mem::take(&mut shares[index]);
+                    share.resize(batch_end * record_bytes, 0);
+                    let inputs =
+                        interpolator.sources.iter().map(|it| &shares[it.as_usize()][span.clone()]);
+                    interpolator.compute_block(index, inputs, &mut share[span.clone()]);
+                    shares[index] = share;
                 }
             }
             leaves.extend(write_block_paths(encoding, first_segment, batch_start, &mut shares));
