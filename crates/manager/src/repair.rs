@@ -31,7 +31,7 @@ const OPTIONAL_SLOT_DIVISOR: usize = 4;
 /// A critical file starts while fewer than this many times the slots are in use.
 const CRITICAL_SLOT_FACTOR: usize = 2;
 /// The slots for each server that is up. A target works on about this many copies at once.
-const SLOTS_PER_SERVER: usize = 2;
+pub(crate) const SLOTS_PER_SERVER: usize = 2;
 
 /// What a repair is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,6 +4,9 @@
 //! `encoder` codes them, and `upload` and `stager` deliver their records. `driver` runs the machine:
 //! `host` signs for it, `exchange` sends its requests, `takeover` fetches what earlier writers left,
 //! and `contention` spaces the attempts of rival writers.
+//!
+//! `stager` sends through a `staging_window`, which its `straggler_budget` paces. `staged_blocks`
+//! refills a share that rejoins.
 
 mod batch;
 mod change_list;

@@ -17,8 +17,8 @@ const MAX_BACKOFF_DOUBLINGS: u32 = 10;
 const MAX_TRACKED_COPIES: usize = 32;
 /// The number of separate losses that a replaced disk no longer explains.
 const MAX_EXCUSED_LOSSES: u32 = 2;
-/// The moves that a target works on at once. A server with more is a later choice.
-const MAX_INBOUND_MOVES: usize = 3;
+/// A target with this many moves is a later choice, so a full set of slots keeps every server busy.
+const MAX_INBOUND_MOVES: usize = crate::repair::SLOTS_PER_SERVER;
 const RATE_SMOOTHING_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Default)]

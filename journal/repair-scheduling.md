@@ -1,0 +1,31 @@
+# Scheduling repair
+
+## Why 277 s finished one move of 70
+
+With two racks silent on 40 machines, every target was busy, and so copied at a quarter of 8 MiB/s. A share of a 1 GiB file
+is about 375 MiB, or 190 s at that rate, and a target divided the rate among its two or so moves. That arithmetic explains the
+result without any stall. One file had no spare voter, and it ran at the same rate as the rest. Catch-up had the opposite fault: no limit at all.
+
+Healing 282 TB on 570 servers in a day needs 5.5 MiB/s on every one. The 512 slots of a manager kept only half of them busy.
+
+## The pacer
+
+| Option | Verdict |
+|---|---|
+| A fixed rate | Too slow on an idle grid, and arbitrary on a busy one |
+| A share of the disk's time alone | A copy receives three times what it writes, and hashes ten times. The disk is not its main cost |
+| Fetches in flight for a quarter of the time | Chosen. A fetch's duration includes the sources' queues, the network and the decoding |
+
+At a 5 ms round trip that rule alone gives under 5 MiB/s, so the pauses shrink to keep 7 MiB/s. Below that floor, healing
+within a day wins over the clients' latency.
+
+One catch-up in simulated time, with a round trip of 4 to 6 ms and no cost for CPU:
+
+| Server | MiB/s |
+|---|---|
+| Idle | 83 |
+| Busy | 7.2 |
+| Busy, and the file has no spare voter | 53 |
+
+The copying server counts the spare voters itself. A flag from the manager would not cover catch-up, nor a move that becomes
+urgent after it has started. Moves, catch-ups and urgent copies have separate slots, because a move can hold one for hours.
