@@ -128,7 +128,16 @@ impl ShareHost for LockedShare<'_> {
     }
 
     fn adopt_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), StoreError> {
-        self.record_root(root)
+        match self.record_root(root) {
+            // The store has recorded the root, so the share is only behind, and heals once it has synced.
+            Err(StoreError::Damaged { node })
+                if !root.supersedes_root(self.store.get_latest_root().map(Arc::as_ref)) =>
+            {
+                self.report_damage([node]);
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     fn request_repair(&mut self, needs_resync: bool) {

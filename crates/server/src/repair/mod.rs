@@ -185,7 +185,11 @@ impl Repair<'_> {
         let attempt = self.run_machine(|share, actions| {
             SyncMachine::start(share, share.get_live_shares(), actions)
         });
-        let (_, outcome) = attempt.await?;
+        let (_, outcome) = attempt.await.inspect_err(|_| {
+            let is_waiting =
+                !self.hosted.store_share.is_removed() && !self.hosted.lock(self.server).is_synced();
+            self.server.blocked_files.set_waiting(self.hosted.get_file_id(), is_waiting);
+        })?;
         if outcome == RepairOutcome::Moved {
             self.hosted.lock(self.server).state.needs_resync = true;
         } else {

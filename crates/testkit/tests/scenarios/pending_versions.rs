@@ -271,3 +271,22 @@ fn check_never_reports_the_version_before_an_acknowledged_one() {
         });
     }
 }
+
+/// The damage failed every sync, and only a synced share replaced damage.
+#[test]
+fn restarted_share_syncs_although_damage_keeps_it_from_applying_its_proposal() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let (grid, server, edit) = (&writer.grid, writer.holders[9], writer.build_edit(1));
+        sleep(Duration::from_secs(60)).await;
+        writer.propose_edit(0..10, &edit, 10).await;
+        grid.kill_server(server);
+        let (disk, offsets) = (grid.get_disk(server), (0..1 << 20).step_by(1000));
+        assert!(offsets.filter(|offset| disk.corrupt_byte("records.0", *offset)).count() > 0);
+        sleep(Duration::from_secs(3)).await;
+        grid.start_server(server);
+        sleep(Duration::from_secs(10)).await;
+        writer.holders[..3].iter().for_each(|server| grid.kill_server(*server));
+        writer.assert_readable_and_writable(&edit.contents).await;
+    });
+}

@@ -53,7 +53,7 @@ impl Operator {
             for server in self.list_damaged_servers() {
                 let entry = self.world.grid.get_roster().servers[server].clone();
                 if entry.state != ServerState::Lost && absent_servers.contains(&entry.name) {
-                    self.replace_server(server);
+                    self.replace_server(server, ServerState::Lost);
                 }
             }
         }
@@ -77,6 +77,9 @@ impl Operator {
                 && !self.world.can_spare_servers(Some(file_id), self.list_damaged_servers())
             {
                 self.recover_files().await;
+            }
+            if elapsed >= RECOVERY_DELAY {
+                self.replace_quarantined_servers();
             }
             sleep(Duration::from_secs(4)).await;
             // A service manager does both.
@@ -103,8 +106,6 @@ impl Operator {
             self.wait_for_file(index, start_time, check_writable).await?;
         }
         remove_liars(&world);
-        // A restart clears the quarantines of the former liars. With five spare servers, some files
-        // need them to reach N shares.
         self.check_quarantines()?;
         self.list_live_managers().iter().for_each(|client| client.process.kill_process());
         self.manager_count = 1;
@@ -129,6 +130,21 @@ impl Operator {
             check_progress(&world, index, &file).await?;
         }
         self.check_quarantines()
+    }
+
+    /// A quarantine outlasts the run, and some files need a server in that rack to reach N shares.
+    fn replace_quarantined_servers(&mut self) {
+        let Some((_, manager)) = self.managers.last() else { return };
+        for (server, summary) in manager.get_status().servers.into_iter().enumerate() {
+            let is_active =
+                self.world.grid.get_roster().servers[server].state == ServerState::Active;
+            if is_active
+                && summary.evidence.is_some()
+                && self.world.unreliable_servers.contains(&server)
+            {
+                self.replace_server(server, ServerState::Draining);
+            }
+        }
     }
 
     fn check_quarantines(&self) -> Result<()> {

@@ -90,12 +90,13 @@ impl Operator {
     }
 
     /// Marks `server` lost, and adds an empty server to its rack.
-    fn replace_server(&mut self, server: usize) {
+    /// Adds a server to the rack of `server`, and gives `server` the `state`.
+    fn replace_server(&mut self, server: usize, state: ServerState) {
         let rack = self.world.grid.get_rack(server);
         let added = self.world.grid.add_server(0);
         self.world.observer.observe_server(&self.world.grid, added, None);
         self.update_roster(|roster| {
-            (roster.servers[server].state, roster.servers[added].rack) = (ServerState::Lost, rack)
+            (roster.servers[server].state, roster.servers[added].rack) = (state, rack)
         });
     }
 
@@ -168,7 +169,7 @@ impl Operator {
                 // The server keeps running, as one does that was only cut off.
                 (Action::LoseServer, _) if is_active && self.may_destroy_server() => {
                     self.destroyed_servers.insert(server);
-                    self.replace_server(server);
+                    self.replace_server(server, ServerState::Lost);
                 }
                 _ => {}
             }
