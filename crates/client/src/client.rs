@@ -137,7 +137,7 @@ impl Client {
         &self.0.pool
     }
 
-    /// Limits the memory of the client's cache of verified segments and tree nodes, which is
+    /// Empties the client's cache of verified segments and tree nodes, and sets its memory, which is
     /// [`crate::DEFAULT_CACHE_BYTES`] at first. 0 turns it off.
     pub fn set_cache_capacity(&self, capacity_bytes: usize) {
         self.0.cache.set_capacity(capacity_bytes);

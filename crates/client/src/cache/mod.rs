@@ -39,22 +39,24 @@ fn list_leaves(first_segment: u64, hashes: &[Hash]) -> Vec<Change> {
     nodes.zip(hashes).map(|(node, hash)| Change { node, hash: *hash }).collect()
 }
 
+impl State {
+    fn new(capacity_bytes: usize) -> Self {
+        let (tree, segments) =
+            (TreeCache::new(capacity_bytes / 4), SegmentCache::new(capacity_bytes / 4 * 3));
+        Self { is_enabled: capacity_bytes > 0, tree, segments }
+    }
+}
+
 impl Default for ReadCache {
     fn default() -> Self {
-        let state =
-            State { is_enabled: true, tree: TreeCache::new(), segments: SegmentCache::new() };
-        let cache = Self(Mutex::new(state));
-        cache.set_capacity(DEFAULT_CACHE_BYTES);
-        cache
+        Self(Mutex::new(State::new(DEFAULT_CACHE_BYTES)))
     }
 }
 
 impl ReadCache {
+    /// Also empties the cache.
     pub(crate) fn set_capacity(&self, capacity_bytes: usize) {
-        let mut state = self.0.lock();
-        state.is_enabled = capacity_bytes > 0;
-        state.tree.set_capacity(capacity_bytes / 4);
-        state.segments.set_capacity(capacity_bytes / 4 * 3);
+        *self.0.lock() = State::new(capacity_bytes);
     }
 
     fn lock_if_enabled(&self) -> Option<MutexGuard<'_, State>> {

@@ -43,13 +43,8 @@ pub(super) struct SegmentCache {
 }
 
 impl SegmentCache {
-    pub(super) fn new() -> Self {
-        Self { segments: LruCache::unbounded(), total_bytes: 0, capacity_bytes: 0 }
-    }
-
-    pub(super) fn set_capacity(&mut self, capacity_bytes: usize) {
-        self.capacity_bytes = capacity_bytes;
-        self.evict_segments();
+    pub(super) fn new(capacity_bytes: usize) -> Self {
+        Self { segments: LruCache::unbounded(), total_bytes: 0, capacity_bytes }
     }
 
     /// Evicts down to the capacity, and returns the last evicted buffer.
