@@ -35,16 +35,23 @@ pub(crate) struct RangeReader<'a> {
 }
 
 impl RangeReader<'_> {
+    fn build_collector(
+        &self,
+        source: &TreeSource,
+        range: SegmentRange,
+    ) -> (RangeCollector, CachedSegments) {
+        let (query, cached) =
+            self.cache.build_query(source.root.as_ref().map(|root| &root.content), range);
+        (RangeCollector::new(self.remote.get_encoding(), query, source.tree_root), cached)
+    }
+
     /// Returns the whole segments of `range` in the version of `source`. A hit sends nothing.
     pub(crate) async fn fetch_plaintext(
         &self,
         source: &TreeSource,
         range: SegmentRange,
     ) -> Result<Bytes> {
-        let (query, cached) =
-            self.cache.build_query(source.root.as_ref().map(|root| &root.content), range);
-        let mut collector =
-            RangeCollector::new(self.remote.get_encoding(), query, source.tree_root);
+        let (mut collector, cached) = self.build_collector(source, range);
         if !collector.is_cached() {
             // The shares that are read then need not check the root's signature.
             self.remote.publish_root();
@@ -57,8 +64,12 @@ impl RangeReader<'_> {
         &self,
         source: &TreeSource,
         collector: &mut RangeCollector,
-        cached: CachedSegments,
+        mut cached: CachedSegments,
     ) -> Result<Bytes> {
+        if collector.has_outdated_query() {
+            // The version has changed since the query. If this client changed it, the cache has followed.
+            (*collector, cached) = self.build_collector(source, collector.get_range());
+        }
         self.remote.complete_range(source, collector).await?;
         let (codec, range) = (self.remote.get_codec(), collector.get_range());
         let plaintext = if collector.is_cached() {

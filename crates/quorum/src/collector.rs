@@ -93,6 +93,12 @@ impl RangeCollector {
         self.is_cached
     }
 
+    /// Returns whether the query is for another tree, and no answer has supplied anything.
+    pub fn has_outdated_query(&self) -> bool {
+        let is_empty = !self.is_cached && self.leaves.is_none() && self.unchecked.is_empty();
+        is_empty && self.query.proof.iter().any(|proof| proof.tree_root != self.tree_root)
+    }
+
     /// Returns the range's segment hashes and their siblings, once some answer has proved them.
     pub fn get_proof(&self) -> Option<(&[Hash], &[Hash])> {
         Some((self.leaves.as_ref()?, &self.siblings))

@@ -104,7 +104,13 @@ impl RemoteFile {
         }
     }
 
-    /// Asks k shares for `query`, and takes the freshness of its root from the leader's round.
+    fn has_foreign_writer(&self) -> bool {
+        let root_time = self.0.state.lock().last_foreign_root_time;
+        root_time.is_some_and(|time| time.elapsed() < ACTIVE_WRITER_DURATION)
+    }
+
+    /// Asks k shares for `query` unless it is likely to stay cached, and takes
+    /// the freshness of its root from the leader's round.
     /// Returns `None` if the caller must run a round of its own.
     async fn follow_round(
         &self,
@@ -114,10 +120,13 @@ impl RemoteFile {
     ) -> Option<ReadAnswers> {
         let now = Instant::now();
         let deadline = now + MAX_FOLLOW_DURATION.min((deadline - now) / 2);
-        let mut answers = QuorumRead::new(self, query, ReadGoal::Blocks, deadline)
-            .collect_answers(deadline)
-            .await
-            .ok()??;
+        let mut answers =
+            if query.is_none_or(|query| query.is_fully_cached() && !self.has_foreign_writer()) {
+                ReadAnswers::new(self.get_placement().epoch, None)
+            } else {
+                let mut read = QuorumRead::new(self, query, ReadGoal::Blocks, deadline);
+                read.collect_answers(deadline).await.ok()??
+            };
         let root = timeout_at(deadline, follower.wait_for_root()).await.ok()??;
         if root.version > get_root_version(answers.head.as_ref()) {
             (answers.head, answers.head_holders) = (Some(root), ShareSet::default());

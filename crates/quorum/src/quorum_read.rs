@@ -262,6 +262,11 @@ impl<'a> QuorumRead<'a> {
         if !self.is_active_writer && self.answers.proposals.iter().any(is_foreign) {
             self.file.0.state.lock().last_foreign_proposal_time = Some(Instant::now());
         }
+        let (known_version, head_version) =
+            (self.machine.get_known_version(), get_root_version(head.as_ref()));
+        if !self.is_active_writer && (Version(1)..head_version).contains(&known_version) {
+            self.file.0.state.lock().last_foreign_root_time = Some(Instant::now());
+        }
         if self.compares_roots {
             self.file.0.state.lock().last_root_comparison = Some(Instant::now());
         }

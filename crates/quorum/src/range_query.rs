@@ -39,6 +39,11 @@ impl RangeQuery {
         self.proof.iter().any(|proof| proof.summary.has_records && proof.tree_root == *tree_root)
     }
 
+    /// Returns whether the cached segments are those of the newest version that the reader knew.
+    pub(crate) fn is_fully_cached(&self) -> bool {
+        self.proof.iter().any(|proof| proof.summary.has_records)
+    }
+
     pub(crate) fn build_omissions(&self) -> Omissions {
         Omissions {
             omits_proof: false,

@@ -56,6 +56,8 @@ pub(crate) struct State {
     verified_proposal: Option<Arc<SignedProposal>>,
     /// When a read last saw another client's fast proposal.
     pub(crate) last_foreign_proposal_time: Option<Instant>,
+    /// When a read last found another client's new version.
+    pub(crate) last_foreign_root_time: Option<Instant>,
     pub(crate) last_lookup: Option<Instant>,
     /// When a read quorum last returned its roots in full.
     pub(crate) last_root_comparison: Option<Instant>,
@@ -82,6 +84,7 @@ impl RemoteFile {
                 holder_audits: None,
                 verified_proposal: None,
                 last_foreign_proposal_time: None,
+                last_foreign_root_time: None,
                 last_lookup: None,
                 last_root_comparison: None,
             }),

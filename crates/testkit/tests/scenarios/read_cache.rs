@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use truckee_client::{Error, File};
 use truckee_format::{Capability, ReadKey};
@@ -178,5 +179,21 @@ fn cache_evicts_the_least_recently_used_segments_at_its_capacity() {
         fixture.read_segments(&file, 0..100).await;
         assert_eq!(fixture.read_segments(&file, 60..100).await.record_count, 0);
         assert_eq!(fixture.read_segments(&file, 0..50).await.record_count, 150);
+    });
+}
+
+#[test]
+fn concurrent_hits_share_one_round_and_still_see_a_foreign_edit() {
+    run_simulation(async {
+        let mut fixture = Fixture::start().await;
+        let client = fixture.grid.create_client();
+        let file = client.open_file(fixture.writer.get_capability()).await.unwrap();
+        fixture.read_segments(&file, 0..50).await;
+        let request_count = client.get_pool().get_traffic().request_count;
+        join_all((0..50).map(|segment| fixture.read_segments(&file, [segment]))).await;
+        // The first read is alone when it starts, and the other 49 share the second round.
+        assert_eq!(client.get_pool().get_traffic().request_count - request_count, 12);
+        fixture.write_segment(30).await;
+        join_all((0..50).map(|segment| fixture.read_segments(&file, [segment]))).await;
     });
 }
