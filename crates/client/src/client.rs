@@ -53,6 +53,7 @@ pub(crate) struct ClientState {
     pub(crate) observer: ObserverCell,
     files: Mutex<FileCache>,
     cache: Arc<ReadCache>,
+    asks_spare_share: Arc<AtomicBool>,
     /// The last answer of each server that a creation probed, and when it came.
     pub(crate) server_statuses: Mutex<BTreeMap<ServerId, (Instant, Option<ServerStatus>)>>,
     /// The servers that the last creation left out for being slow.
@@ -79,6 +80,7 @@ pub(crate) struct SharedFile {
     pub(crate) lease_slot: LeaseSlot,
     pub(crate) uses_read_leases: bool,
     pub(crate) cache: Arc<ReadCache>,
+    pub(crate) asks_spare_share: Arc<AtomicBool>,
 }
 
 impl Client {
@@ -116,6 +118,7 @@ impl Client {
             files,
             cache,
             bypassed_servers: Mutex::default(),
+            asks_spare_share: Arc::default(),
             reported_quarantines: Mutex::default(),
             server_statuses,
         }))
@@ -141,6 +144,15 @@ impl Client {
     /// [`crate::DEFAULT_CACHE_BYTES`] at first. 0 turns it off.
     pub fn set_cache_capacity(&self, capacity_bytes: usize) {
         self.0.cache.set_capacity(capacity_bytes);
+    }
+
+    /// Makes a lone read of up to 64 KiB ask one server more than it needs, unless the servers are busy.
+    ///
+    /// One slow server then delays no such read. It is off by default because it costs a sixth more
+    /// requests and twice the proofs. Turn it on where the tail latency of reads matters more than the
+    /// servers' CPU time and device reads. See `journal/spare-share.md`.
+    pub fn set_spare_share(&self, is_enabled: bool) {
+        self.0.asks_spare_share.store(is_enabled, Ordering::Relaxed);
     }
 
     /// Returns the client's source of randomness.
@@ -204,6 +216,7 @@ impl Client {
                     lease_slot: LeaseSlot::default(),
                     uses_read_leases: self.0.uses_read_leases.load(Ordering::Relaxed),
                     cache: self.0.cache.clone(),
+                    asks_spare_share: self.0.asks_spare_share.clone(),
                 })
             })
             .clone()

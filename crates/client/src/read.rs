@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
@@ -24,6 +25,9 @@ pub const MAX_READ_BYTES: u64 = 64 << 20;
 const READ_WINDOW: usize = 16;
 /// The longest read that relies on the servers' short retention of old versions instead of a pin.
 const MAX_UNPINNED_BYTES: u64 = 4 << 20;
+
+/// The longest read that may ask a spare share.
+const MAX_SPARE_SHARE_BYTES: u64 = 64 << 10;
 
 /// The bytes of a range, and the version that they come from.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -110,7 +114,10 @@ impl File {
         let build_query = |chunk| {
             self.shared.cache.build_query(known_root.as_ref().map(|root| &root.content), chunk)
         };
-        let (query, cached) = first_chunk.map(build_query).unzip();
+        let (mut query, cached) = first_chunk.map(build_query).unzip();
+        if let Some(query) = query.as_mut().filter(|_| length <= MAX_SPARE_SHARE_BYTES) {
+            query.asks_spare_share = self.shared.asks_spare_share.load(Ordering::Relaxed);
+        }
         let read = || async move {
             match goal == ReadGoal::Bytes && first_chunk == Some(segments) {
                 true => Box::pin(remote.read_latest_bytes(query, self.get_deadline())).await,

@@ -29,6 +29,8 @@ pub(crate) struct QuorumRead<'a> {
     omissions: Omissions,
     /// The shares whose last request asked for the range.
     data_shares: ShareSet,
+    /// The spare shares among the next requests.
+    spare_count: usize,
     /// Shares omit a root that is not above this version.
     known_version: Version,
     compares_roots: bool,
@@ -63,6 +65,11 @@ impl<'a> QuorumRead<'a> {
             Version(get_root_version(known_root.as_ref()).0.saturating_sub(compares_roots.into()));
         let range = query.map(|query| query.range);
         let answers = ReadAnswers::new(placement.epoch, known_root.clone());
+        let has_spare = goal != ReadGoal::Blocks
+            && query.is_some_and(|query| query.asks_spare_share)
+            && file.0.rounds.count_active_reads() <= 1
+            && !file.are_servers_busy();
+        let spare_count = usize::from(has_spare);
         let machine = Reader::new(ReadPlan {
             placement,
             share_order: ranking.shares,
@@ -70,6 +77,7 @@ impl<'a> QuorumRead<'a> {
             own_proposal: own_proposal.clone(),
             is_active_writer,
             range,
+            spare_count,
             goal,
         });
         Self {
@@ -80,6 +88,7 @@ impl<'a> QuorumRead<'a> {
             range,
             omissions: query.map(RangeQuery::build_omissions).unwrap_or_default(),
             data_shares: ShareSet::default(),
+            spare_count,
             known_version,
             compares_roots,
             cache_lease: file.get_cache_lease_request(),
@@ -153,8 +162,9 @@ impl<'a> QuorumRead<'a> {
 
     /// Returns the answers if one of `actions` ends the round.
     fn run_actions(&mut self, actions: &mut Vec<ReaderAction>) -> Option<ReadAnswers> {
-        // Of the shares that are asked for blocks together, the first supplies the proof.
-        let mut omissions = self.omissions;
+        // Of the shares that are asked for blocks together, any k include one that sends the proof.
+        let (mut omissions, mut prover_count) =
+            (self.omissions, 1 + std::mem::take(&mut self.spare_count));
         for action in actions.drain(..) {
             match action {
                 ReaderAction::Ask { index, needs_data, awaited_version, delay } => {
@@ -166,7 +176,8 @@ impl<'a> QuorumRead<'a> {
                         awaited_version,
                         cache_lease: self.cache_lease,
                     };
-                    omissions.omits_proof |= needs_data;
+                    prover_count = prover_count.saturating_sub(needs_data.into());
+                    omissions.omits_proof = prover_count == 0;
                     self.send_request(index, request, delay);
                 }
                 ReaderAction::AuditHolders(proposal, holders) => {

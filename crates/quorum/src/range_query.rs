@@ -25,11 +25,14 @@ pub struct RangeQuery {
     pub proof: Option<KnownProof>,
     /// The hashes of the segments whose contents the reader has, if it has all, of any version.
     pub cached_leaves: Option<Vec<Hash>>,
+    /// Whether a freshness round asks one share more than it needs, unless the client or the
+    /// servers are busy.
+    pub asks_spare_share: bool,
 }
 
 impl From<SegmentRange> for RangeQuery {
     fn from(range: SegmentRange) -> Self {
-        Self { range, proof: None, cached_leaves: None }
+        Self { range, proof: None, cached_leaves: None, asks_spare_share: false }
     }
 }
 

@@ -33,14 +33,22 @@ struct Workload {
     depth: usize,
     /// The other clients, which only read.
     reader_count: usize,
+    asks_spare_share: bool,
 }
 
-const STUDIO: Workload =
-    Workload { name: "studio-1", read_percent: 80, offset_skew: 1.1, depth: 1, reader_count: 0 };
-const WORKLOADS: [Workload; 5] = [
+const STUDIO: Workload = Workload {
+    name: "studio-1",
+    read_percent: 80,
+    offset_skew: 1.1,
+    depth: 1,
+    reader_count: 0,
+    asks_spare_share: false,
+};
+const WORKLOADS: [Workload; 6] = [
     STUDIO,
     Workload { name: "studio-16", depth: 16, ..STUDIO },
     Workload { name: "uniform-1", offset_skew: 0.0, ..STUDIO },
+    Workload { name: "spare-1", offset_skew: 0.0, asks_spare_share: true, ..STUDIO },
     Workload { name: "half-writes-1", read_percent: 50, ..STUDIO },
     Workload { name: "four-readers-1", reader_count: 4, ..STUDIO },
 ];
@@ -125,6 +133,7 @@ async fn measure_workload(workload: &Workload) {
     let options = GridOptions { server: ServerOptions::default(), ..GridOptions::default() };
     let grid = SimulatedGrid::start(options);
     let clients: Vec<_> = (0..=workload.reader_count).map(|_| grid.create_client()).collect();
+    clients.iter().for_each(|client| client.set_spare_share(workload.asks_spare_share));
     let mut files = vec![clients[0].allocate_file(Encoding::default()).await.unwrap()];
     let contents = generate_segments(&mut grid.fork_generator(), 0, SEGMENT_COUNT);
     files[0].write(0, contents).await.unwrap();

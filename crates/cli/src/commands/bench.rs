@@ -52,6 +52,9 @@ pub struct Arguments {
     #[arg(long, global = true, value_name = "SIZE", value_parser = parse_size, help_heading = None)]
     #[arg(default_value_t = truckee_client::DEFAULT_CACHE_BYTES as u64)]
     cache_size: u64,
+    /// Makes short reads ask one server more than they need
+    #[arg(long, global = true, help_heading = None)]
+    spare_share: bool,
 }
 
 #[derive(Subcommand)]
@@ -248,6 +251,7 @@ fn start_workers(
     options: &GlobalOptions,
     thread_count: Option<NonZeroUsize>,
     cache_bytes: u64,
+    asks_spare_share: bool,
 ) -> Result<Workers> {
     let config = ClientConfig::load(&ClientConfig::find_path(options.config.as_deref())?)?;
     let roster = open_roster(&config.roster_path, config.authority)?;
@@ -258,6 +262,7 @@ fn start_workers(
         let pool = Pool::new(network, credential, roster.clone(), PoolOptions::default());
         let client = Client::new(pool, Entropy::from_system(), client_options.clone());
         client.set_cache_capacity(cache_bytes as usize);
+        client.set_spare_share(asks_spare_share);
         client.with_read_leases(config.read_leases)
     };
     let thread_count = thread_count.map_or_else(available_parallelism, Ok)?;
@@ -311,7 +316,8 @@ async fn run_on_temporary_files(
 
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
-        let start_workers = || start_workers(options, self.threads, self.cache_size);
+        let start_workers =
+            || start_workers(options, self.threads, self.cache_size, self.spare_share);
         run_future(Threading::Single, async {
             match self.step.map(|step| *step) {
                 None => {

@@ -88,7 +88,10 @@ impl ReadCache {
                 .siblings
                 .partition_point(|(node, _)| node.get_segments().end <= range.start),
         };
-        (RangeQuery { range, proof: Some(proof), cached_leaves }, segments.unwrap_or_default())
+        (
+            RangeQuery { range, proof: Some(proof), cached_leaves, asks_spare_share: false },
+            segments.unwrap_or_default(),
+        )
     }
 
     /// Records the tree that has the ascending `subtrees`, and `siblings` around them.

@@ -147,6 +147,7 @@ impl ReaderDriver {
             known_root: knowledge.known_root.clone(),
             own_proposal: knowledge.own_proposal.clone(),
             is_active_writer: false,
+            spare_count: 0,
             range,
             goal,
         });

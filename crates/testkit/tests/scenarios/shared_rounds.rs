@@ -33,6 +33,7 @@ async fn create_outdated_reader(grid: &SimulatedGrid) -> File {
 async fn count_read_requests(idle_duration: Duration, is_classic: bool) -> u64 {
     let grid = start_grid(10, 0);
     let client = grid.create_client();
+    client.set_cache_capacity(0);
     let file = client.allocate_file(Encoding::default()).await.unwrap();
     file.force_classic_proposals(is_classic);
     let contents = grid.fork_generator().generate_bytes(64 << 10);

@@ -45,6 +45,8 @@ pub struct ReadPlan {
     pub is_active_writer: bool,
     /// The segments to fetch from k shares.
     pub range: Option<SegmentRange>,
+    /// The shares to ask at the start beyond those that the round needs. They are asked for the range.
+    pub spare_count: usize,
     /// What the caller needs.
     pub goal: ReadGoal,
 }
@@ -346,10 +348,11 @@ impl Reader {
     fn advance_round(&mut self, actions: &mut Vec<ReaderAction>) {
         let (answered, quorums) = (self.get_answered_shares(), self.plan.placement.quorums);
         let previously_asked = self.asked;
+        let spare_count = if previously_asked.is_empty() { self.plan.spare_count } else { 0 };
         while self.pending_version.is_none() {
-            let needs_data = self.count_expected_data() < self.count_needed_data();
-            let needs_root =
-                answered.union(self.awaited).count_shares() < self.count_needed_roots();
+            let needs_data = self.count_expected_data() < self.count_needed_data() + spare_count;
+            let needs_root = answered.union(self.awaited).count_shares()
+                < self.count_needed_roots() + spare_count;
             let unasked = self.plan.placement.get_all_shares().difference(self.asked);
             if !(needs_data || needs_root) || !self.ask_share(unasked, needs_data, actions) {
                 break;
