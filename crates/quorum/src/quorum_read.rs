@@ -29,6 +29,9 @@ pub(crate) struct QuorumRead<'a> {
     omissions: Omissions,
     /// The shares whose last request asked for the range.
     data_shares: ShareSet,
+    /// The shares whose last response was a refusal, or lacked current blocks. They are penalized only if
+    /// the round succeeds, since the cause of a failure may be the file.
+    useless_shares: ShareSet,
     /// The spare shares among the next requests.
     spare_count: usize,
     /// Shares omit a root that is not above this version.
@@ -88,6 +91,7 @@ impl<'a> QuorumRead<'a> {
             range,
             omissions: query.map(RangeQuery::build_omissions).unwrap_or_default(),
             data_shares: ShareSet::default(),
+            useless_shares: ShareSet::default(),
             spare_count,
             known_version,
             compares_roots,
@@ -143,11 +147,7 @@ impl<'a> QuorumRead<'a> {
                 }
                 Event::Failed(index, failure) => {
                     if matches!(failure, Failure::Refused(_) | Failure::Uncorroborated) {
-                        file.penalize_server(
-                            &self.round.get_placement(),
-                            index,
-                            LATE_REPLY_PENALTY,
-                        );
+                        self.useless_shares.insert(index);
                     }
                     ReaderEvent::Failure(index)
                 }
@@ -232,9 +232,8 @@ impl<'a> QuorumRead<'a> {
         let held_version =
             report.accepted.as_ref().map_or(report.applied_version, |held| held.body.version);
         let is_behind = held_version < self.machine.get_known_version();
-        if self.data_shares.contains(index) && (is_behind || !has_data) {
-            self.file.penalize_server(&self.round.get_placement(), index, LATE_REPLY_PENALTY);
-        }
+        self.useless_shares
+            .set_membership(index, self.data_shares.contains(index) && (is_behind || !has_data));
         self.answers.add_answer(index, version, &report, data);
         Some(ReaderEvent::Answer(
             index,
@@ -266,6 +265,9 @@ impl<'a> QuorumRead<'a> {
     ) -> ReadAnswers {
         for index in self.machine.get_late_shares().iter() {
             self.file.penalize_share(index, LATE_REPLY_PENALTY);
+        }
+        for index in self.useless_shares.iter() {
+            self.file.penalize_server(&self.round.get_placement(), index, LATE_REPLY_PENALTY);
         }
         let is_foreign = |proposal: &Arc<SignedProposal>| {
             proposal.body.is_fast() && Some(proposal) != self.own_proposal.as_ref()
