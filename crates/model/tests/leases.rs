@@ -4,9 +4,9 @@ use std::fmt::Debug;
 
 use clap::ValueEnum;
 use rayon::prelude::*;
-use truckee_model::{LeaseRunResult, check_lock_leases};
+use truckee_model::{LeaseRunResult, check_cache_leases, check_lock_leases};
 
-const SEED_COUNT: u64 = 20_000;
+const SEED_COUNT: u64 = 50_000;
 
 fn check_machines_and_mutations<M: ValueEnum + Copy + Debug + Sync>(
     run_seed: fn(u64, Option<M>) -> LeaseRunResult,
@@ -28,4 +28,9 @@ fn check_machines_and_mutations<M: ValueEnum + Copy + Debug + Sync>(
 #[test]
 fn shared_and_exclusive_leases_exclude_each_other() {
     check_machines_and_mutations(check_lock_leases);
+}
+
+#[test]
+fn cache_leases_are_never_stale() {
+    check_machines_and_mutations(check_cache_leases);
 }

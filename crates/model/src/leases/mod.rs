@@ -3,6 +3,7 @@
 //! Each run draws its own weights for the kinds of steps, so some runs have no faults and others
 //! have several kinds at once. Messages are lost, duplicated, delayed and reordered.
 
+mod caches;
 mod locks;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use rand::{RngExt, SeedableRng};
 use truckee_format::Encoding;
 use truckee_protocol::{Epoch, Incarnation, Member, Placement, Quorums, SignedPlacement};
 
+pub use self::caches::{CacheMutation, check_cache_leases};
 pub use self::locks::{LockMutation, check_lock_leases};
 use crate::records::{FILE_ID, build_server_id, replace_quorums};
 
@@ -22,6 +24,8 @@ pub type LeaseRunResult = Result<u64, &'static str>;
 struct Scheduler<S> {
     random: ChaCha8Rng,
     weights: Vec<(S, u32)>,
+    /// Whether new messages usually overtake old ones, which then arrive very late.
+    prefers_new_messages: bool,
 }
 
 impl<S: Copy> Scheduler<S> {
@@ -31,7 +35,11 @@ impl<S: Copy> Scheduler<S> {
         let scale_weight = |&(step, weight): &(S, u32)| {
             (step, weight * [0, 1, 2, 4][random.random_range(usize::from(weight > 1)..4)])
         };
-        Self { weights: weights.iter().map(scale_weight).collect(), random }
+        Self {
+            weights: weights.iter().map(scale_weight).collect(),
+            prefers_new_messages: seed.is_multiple_of(2),
+            random,
+        }
     }
 
     fn choose_step(&mut self) -> S {
@@ -44,7 +52,9 @@ impl<S: Copy> Scheduler<S> {
 
     /// Returns any message. One in 16 stays in `network`, to arrive again.
     fn take_message<M: Clone>(&mut self, network: &mut Vec<M>) -> Option<M> {
-        let index = self.choose_index(network.len().max(1));
+        let is_recent = self.prefers_new_messages && self.choose_index(8) > 0;
+        let first_index = if is_recent { network.len().saturating_sub(4) } else { 0 };
+        let index = first_index + self.choose_index(network.len().max(1) - first_index);
         let message = network.get(index)?;
         Some(if self.choose_index(16) == 0 { message.clone() } else { network.swap_remove(index) })
     }

@@ -1,0 +1,462 @@
+//! Checks that no holder of a cache lease takes an old version for the latest.
+//!
+//! Two holders and a third client propose successive versions, amid restarts and one move. Liars grant
+//! every lease and vote for everything. W votes in one epoch count as a visible decision, under any
+//! ballots, which includes every fast, classic and recovered one. The holders' clocks run slow.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use truckee_format::{
+    Ballot, Hash, Proposal, ProposalBody, ShareIndex, SignedProposal, SignedRoot, Version, WriteId,
+};
+use truckee_protocol::machine::lease::CacheLeaseHolder;
+use truckee_protocol::machine::share::{MemoryShare, ShareHost};
+use truckee_protocol::{
+    BootTime, CACHE_LEASE_TERM, CacheGrants, CacheLeaseId, CacheLeaseRequest, ClientId,
+    ConnectionId, Epoch, RecoveryBallot, RecoveryRequest, RecoveryStep, SignedPlacement,
+    VoteCertificate, get_root_version,
+};
+
+use super::{LeaseRunResult, Scheduler, build_placement};
+use crate::records::{FILE_ID, replace_quorums, sign_record};
+
+const STEP_COUNT: usize = 600;
+const VERSION_COUNT: u64 = 8;
+const HOLDER_COUNT: usize = 2;
+/// N, f, and W before and after the move.
+const LAYOUTS: [(usize, u8, [u8; 2]); 5] =
+    [(4, 1, [3, 3]), (4, 1, [3, 3]), (8, 1, [7, 5]), (6, 1, [4, 5]), (10, 2, [7, 7])];
+
+/// An unsafe variant of cache leases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum CacheMutation {
+    /// A lease takes R - 1 grants.
+    SmallerQuorum,
+    /// A lease counts the grants of two epochs.
+    MixedEpochs,
+    /// The holder's clock stops while it is suspended.
+    MonotonicClock,
+    /// The holder's clock is slower than the margin allows.
+    ExcessiveDrift,
+    /// A share grants while it holds a proposal.
+    GrantWithProposal,
+    /// A share grants before it votes in the epoch.
+    GrantBeforeHandover,
+    /// A recall leaves an open round running.
+    RecallIgnoresOpenRound,
+    /// A release ends the holder's later leases too.
+    ReleaseWithoutSerial,
+    /// A holder's proposal passes its later leases too.
+    ProposalWithoutSerial,
+    /// A holder uses its lease while its own proposal is in flight.
+    NoSuspension,
+    /// A restarted share votes at once.
+    NoDelayAfterRestart,
+    /// A new member votes at once.
+    NoDelayAfterJoin,
+    /// A continuing member votes at once although W has decreased.
+    NoDelayAfterSmallerQuorum,
+    /// A share forgets its grants when it installs a placement.
+    MoveDiscardsGrants,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    Deliver,
+    Ask,
+    Propose,
+    Publish,
+    Learn,
+    Handover,
+    Sync,
+    Tick,
+    Lose,
+    Suspend,
+    Restart,
+    Install,
+    /// A whole move, so that it often fits within one lease.
+    Move,
+}
+
+#[derive(Clone, Copy)]
+enum Message {
+    Ask { id: CacheLeaseId, epoch: usize },
+    Answer { id: CacheLeaseId, epoch: usize, granted_version: Option<Version> },
+    Propose { version: usize, epoch: usize, lease: Option<CacheLeaseId> },
+    Recall(CacheLeaseId),
+    Release(CacheLeaseId),
+}
+
+struct Holder {
+    machine: CacheLeaseHolder,
+    known_version: Version,
+    now: BootTime,
+}
+
+struct Run {
+    scheduler: Scheduler<Step>,
+    mutation: Option<CacheMutation>,
+    placements: [Arc<SignedPlacement>; 2],
+    /// The proposal and root of version 1, 2 and so on.
+    versions: Vec<(Arc<SignedProposal>, Arc<SignedRoot>)>,
+    /// Each server's share, or `None` for a liar. The last server replaces server 0.
+    shares: Vec<Option<MemoryShare>>,
+    holders: Vec<Holder>,
+    /// Each message with the server that sends or receives it.
+    network: Vec<(usize, Message)>,
+    /// The honest voters for each version and epoch.
+    voters: BTreeMap<(usize, usize), BTreeSet<usize>>,
+    decided_version: usize,
+}
+
+fn build_versions(placement: &SignedPlacement) -> Vec<(Arc<SignedProposal>, Arc<SignedRoot>)> {
+    let mut parent = Hash::HOLE;
+    let build_version = |version| {
+        let body = ProposalBody {
+            file_id: FILE_ID,
+            version: Version(version),
+            parent,
+            write_id: WriteId::new(version.into(), version % 3 != 0),
+            size: 0,
+            deleted: false,
+            metadata: Default::default(),
+            changes: Vec::new(),
+        };
+        let root = Arc::new(SignedRoot::from(sign_record(
+            body.build_root(placement.encoding, Hash::HOLE),
+        )));
+        parent = root.compute_digest();
+        let ballot = sign_record(Ballot { counter: 1, writer_id: 0 });
+        (Arc::new(sign_record(Proposal { ballot, body })), root)
+    };
+    (1..=VERSION_COUNT).map(build_version).collect()
+}
+
+impl Run {
+    fn has_mutation(&self, mutation: CacheMutation) -> bool {
+        self.mutation == Some(mutation)
+    }
+
+    fn count_liars(&self) -> usize {
+        self.placements[0].encoding.tolerated_liars()
+    }
+
+    /// Sends a message to all or some members of an epoch that some share has installed.
+    fn send_to_members(&mut self, build_message: impl Fn(usize) -> Message) {
+        let epoch = self.scheduler.choose_index(1 + self.list_moved_servers().len().min(1));
+        let (percent, liars) =
+            ([35, 70, 100][self.scheduler.choose_index(3)], 1..=self.count_liars());
+        let servers = (epoch..self.shares.len() - 1 + epoch)
+            .filter(|server| liars.contains(server) || self.scheduler.choose_index(100) < percent);
+        self.network.extend(servers.map(|server| (server, build_message(epoch))));
+    }
+
+    /// Returns the honest members of epoch 0 that have installed epoch 1.
+    fn list_moved_servers(&self) -> BTreeSet<usize> {
+        let has_moved = |server: &usize| {
+            self.shares[*server].as_ref().is_some_and(|it| it.control.placement.epoch.0 == 1)
+        };
+        (0..self.shares.len() - 1).filter(has_moved).collect()
+    }
+
+    /// Gives the honest `server` the root and the data of `version`.
+    fn catch_up(&mut self, server: usize, version: usize) {
+        if let (Some(share), Some((_, root))) =
+            (&mut self.shares[server], self.versions[..version].last())
+        {
+            share.get_machine().record_root(root).expect("memory does not fail");
+            if share.is_behind() {
+                (share.applied_root, share.accepted) = (share.latest_root.clone(), None);
+            }
+        }
+    }
+
+    fn grant_lease(&mut self, server: usize, id: CacheLeaseId, epoch: Epoch) -> Option<Version> {
+        let Some(share) = &mut self.shares[server] else { return Some(Version(0)) };
+        let (connection_id, request) =
+            (ConnectionId(id.holder), CacheLeaseRequest { id, client_id: ClientId(1) });
+        let skips_checks = match self.mutation {
+            Some(CacheMutation::GrantWithProposal) => share.get_machine().check_vote(epoch).is_ok(),
+            Some(CacheMutation::GrantBeforeHandover) => share.get_acceptor().accepted.is_none(),
+            _ => false,
+        };
+        let is_granted = match skips_checks {
+            true => share
+                .update_cache_grants(|grants, now| grants.add_grant(connection_id, request, now)),
+            false => share.get_machine().grant_cache_lease(epoch, connection_id, request),
+        };
+        is_granted.then(|| get_root_version(share.latest_root.as_ref()))
+    }
+
+    /// Offers `version` to `server` as a proposal, as its hashes or in a recovery.
+    fn request_vote(
+        &mut self,
+        server: usize,
+        (version, epoch): (usize, usize),
+        lease: Option<CacheLeaseId>,
+    ) {
+        self.catch_up(server, version - 1);
+        let Some(share) = &mut self.shares[server] else { return };
+        let (proposal, placement) = (&self.versions[version - 1].0, &self.placements[epoch]);
+        let result = match self.scheduler.choose_index(8) {
+            0 => share.get_machine().accept_hashes(placement.epoch, proposal),
+            1 => {
+                let ballot =
+                    RecoveryBallot { promised: proposal.ballot.clone(), origin: proposal.clone() };
+                let subject = ballot.build_subject(placement.epoch);
+                let promises = VoteCertificate {
+                    subject,
+                    placement: placement.clone(),
+                    signatures: Vec::new(),
+                };
+                let (ballot, step) = (Arc::new(ballot), RecoveryStep::Accept(Arc::new(promises)));
+                let request =
+                    RecoveryRequest { epoch: placement.epoch, parent: None, ballot, step };
+                share.get_machine().vote_in_recovery(&request, Some(&())).map(drop)
+            }
+            _ => share.get_machine().with_cache_lease(lease).accept_proposal(
+                placement.epoch,
+                proposal,
+                &(),
+            ),
+        };
+        let recalls = share.update_cache_grants(|grants, _| grants.take_recalls());
+        self.network.extend(recalls.into_iter().map(|(_, id)| (server, Message::Recall(id))));
+        if result.is_ok() {
+            let needed_count = usize::from(placement.quorums.write) - self.count_liars();
+            let voters = self.voters.entry((version, epoch)).or_default();
+            voters.insert(server);
+            if voters.len() >= needed_count {
+                self.decided_version = self.decided_version.max(version);
+            }
+        }
+    }
+
+    fn deliver_message(&mut self, (server, message): (usize, Message)) {
+        match message {
+            Message::Ask { id, epoch } => {
+                let granted_version = self.grant_lease(server, id, self.placements[epoch].epoch);
+                self.network.push((server, Message::Answer { id, epoch, granted_version }));
+            }
+            Message::Answer { id, epoch, granted_version } => {
+                let epoch = if self.has_mutation(CacheMutation::MixedEpochs) { 0 } else { epoch };
+                let mut placement = self.placements[epoch].clone();
+                if self.has_mutation(CacheMutation::SmallerQuorum) {
+                    placement = replace_quorums(&placement, |quorums| quorums.read -= 1);
+                }
+                let index = ShareIndex((server % placement.members.len()) as u8);
+                let holder = &mut self.holders[id.holder as usize];
+                holder.known_version =
+                    holder.known_version.max(granted_version.unwrap_or_default());
+                holder.machine.record_answer(id, (&placement, index), granted_version);
+            }
+            Message::Propose { version, epoch, lease } => {
+                self.request_vote(server, (version, epoch), lease)
+            }
+            Message::Recall(id) => {
+                let ignores_round = self.has_mutation(CacheMutation::RecallIgnoresOpenRound);
+                let machine = &mut self.holders[id.holder as usize].machine;
+                if !(ignores_round && machine.get_open_round().is_some()) {
+                    machine.handle_recall(id);
+                }
+                let id = self.erase_serial(id, CacheMutation::ReleaseWithoutSerial);
+                self.network.push((server, Message::Release(id)));
+            }
+            Message::Release(id) => {
+                let share = self.shares[server].as_mut().expect("only an honest share recalls");
+                share.update_cache_grants(|grants, _| {
+                    grants.release_grant(ConnectionId(id.holder), id)
+                });
+            }
+        }
+    }
+
+    fn erase_serial(&self, id: CacheLeaseId, mutation: CacheMutation) -> CacheLeaseId {
+        if self.has_mutation(mutation) { CacheLeaseId { serial: u64::MAX, ..id } } else { id }
+    }
+
+    fn request_lease(&mut self, holder: usize) {
+        let Holder { machine, now, .. } = &mut self.holders[holder];
+        if machine.get_open_round().is_none() || self.scheduler.choose_index(2) == 0 {
+            machine.begin_round(*now);
+        }
+        if let Some(id) = machine.get_open_round() {
+            self.send_to_members(|epoch| Message::Ask { id, epoch });
+        }
+    }
+
+    fn propose_version(&mut self) {
+        let version = self.versions.len().min(self.decided_version + 1);
+        let awaited_version =
+            if self.has_mutation(CacheMutation::NoSuspension) { 0 } else { version };
+        let holder = self.holders.get_mut(self.scheduler.choose_index(HOLDER_COUNT + 1));
+        let lease =
+            holder.map(|holder| holder.machine.suspend_lease(Version(awaited_version as u64)));
+        let lease = lease.map(|id| self.erase_serial(id, CacheMutation::ProposalWithoutSerial));
+        self.send_to_members(|epoch| Message::Propose { version, epoch, lease });
+    }
+
+    fn install_placement(&mut self, server: usize) {
+        let Some(share) = &mut self.shares[server] else { return };
+        let [previous, placement] = &self.placements;
+        share
+            .get_machine()
+            .install_placement(placement, Some(previous))
+            .expect("memory does not fail");
+        if self.mutation == Some(CacheMutation::MoveDiscardsGrants)
+            && share.control.voted_epoch != Some(Epoch(1))
+        {
+            share.update_cache_grants(|grants, _| *grants = CacheGrants::default());
+        }
+    }
+
+    /// Lets `server` vote in epoch 1, with the least state that a handover can leave it.
+    fn finish_handover(&mut self, server: usize) {
+        let (moved_servers, write) =
+            (self.list_moved_servers(), self.placements[0].quorums.write.into());
+        if moved_servers.len() + self.count_liars() < write {
+            return;
+        }
+        self.install_placement(server);
+        let may_be_decided = |version: &usize| {
+            let voters = self.voters.get(&(*version, 0)).cloned().unwrap_or_default();
+            self.shares.len() - 1 - moved_servers.difference(&voters).count() >= write
+        };
+        let adopted_version = (1..=self.versions.len()).rfind(may_be_decided).unwrap_or(0);
+        self.catch_up(server, adopted_version.saturating_sub(1));
+        let skips_delay = self.has_mutation(match server == self.shares.len() - 1 {
+            true => CacheMutation::NoDelayAfterJoin,
+            false => CacheMutation::NoDelayAfterSmallerQuorum,
+        });
+        let Some(share) = &mut self.shares[server] else { return };
+        if adopted_version as u64 > get_root_version(share.latest_root.as_ref()).0 {
+            let proposal = &self.versions[adopted_version - 1].0;
+            let result =
+                share.get_machine().adopt_proposal(proposal, &Default::default(), Some(&()));
+            result.expect("the share has the parent");
+        }
+        let undelayed = share.cache_leases.clone();
+        share.get_machine().finish_handover(Epoch(1)).expect("memory does not fail");
+        if skips_delay {
+            share.cache_leases = undelayed;
+        }
+    }
+
+    fn restart_server(&mut self, server: usize) {
+        let skips_delay = self.has_mutation(CacheMutation::NoDelayAfterRestart);
+        let Some(share) = &mut self.shares[server] else { return };
+        share.boot_id += 1;
+        share.update_cache_grants(|grants, now| {
+            *grants = CacheGrants::default();
+            if !skips_delay {
+                grants.delay_votes(now);
+            }
+        });
+    }
+
+    fn advance_clocks(&mut self, duration: Duration, is_suspend: bool) {
+        for (_, now) in
+            self.shares.iter_mut().flatten().filter_map(|it| it.cache_leases.as_deref_mut())
+        {
+            *now = *now + duration;
+        }
+        let rate_percent = match self.mutation {
+            Some(CacheMutation::MonotonicClock) if is_suspend => 0,
+            Some(CacheMutation::ExcessiveDrift) => 89,
+            _ => 90,
+        };
+        self.holders.iter_mut().for_each(|it| it.now = it.now + duration * rate_percent / 100);
+    }
+
+    fn take_step(&mut self) {
+        let server = self.scheduler.choose_index(self.shares.len());
+        let holder = self.scheduler.choose_index(HOLDER_COUNT);
+        match self.scheduler.choose_step() {
+            Step::Deliver => self
+                .scheduler
+                .take_message(&mut self.network)
+                .into_iter()
+                .for_each(|it| self.deliver_message(it)),
+            Step::Ask => self.request_lease(holder),
+            Step::Propose => self.propose_version(),
+            Step::Publish => self.catch_up(server, self.decided_version),
+            Step::Learn => {
+                self.holders[holder].known_version = Version(self.decided_version as u64)
+            }
+            Step::Handover => self.finish_handover(server),
+            Step::Sync => self.shares[server].iter_mut().for_each(|share| {
+                let boot_id = share.boot_id;
+                share.get_machine().finish_sync(boot_id).expect("memory does not fail")
+            }),
+            Step::Tick => self.advance_clocks(CACHE_LEASE_TERM / 2, false),
+            Step::Lose => _ = self.scheduler.take_message(&mut self.network),
+            Step::Suspend => self.advance_clocks(CACHE_LEASE_TERM, true),
+            Step::Restart => self.restart_server(server),
+            Step::Move => {
+                (0..self.shares.len()).for_each(|server| self.install_placement(server));
+                (0..self.shares.len()).for_each(|server| self.finish_handover(server));
+            }
+            Step::Install => (0..=server).for_each(|server| self.install_placement(server)),
+        }
+    }
+}
+
+/// Runs the holders' and the shares' machines for cache leases of one file.
+pub fn check_cache_leases(seed: u64, mutation: Option<CacheMutation>) -> LeaseRunResult {
+    use Step::*;
+    let steps = [
+        (Deliver, 60),
+        (Ask, 3),
+        (Propose, 2),
+        (Publish, 10),
+        (Learn, 2),
+        (Handover, 10),
+        (Sync, 10),
+        (Tick, 2),
+    ];
+    let faults = [Lose, Suspend, Restart, Install, Move].map(|fault| (fault, 1));
+    let mut scheduler = Scheduler::new(seed, &[&steps[..], &faults].concat());
+    let (share_count, liar_count, write_quorums) = LAYOUTS[scheduler.choose_index(LAYOUTS.len())];
+    let placements = [0, 1].map(|epoch| {
+        let servers = Vec::from_iter([epoch * share_count].into_iter().chain(1..share_count));
+        build_placement(Epoch(epoch as u64), &servers, liar_count, write_quorums[epoch])
+    });
+    let create_share = |server| {
+        let share = MemoryShare::new(
+            &placements[server / share_count],
+            ShareIndex((server % share_count) as u8),
+        );
+        let is_liar = (1..=usize::from(liar_count)).contains(&server);
+        (!is_liar).then(|| MemoryShare { cache_leases: Some(Box::default()), ..share })
+    };
+    let create_holder = |holder| Holder {
+        machine: CacheLeaseHolder::new(holder),
+        known_version: Version(0),
+        now: BootTime::default(),
+    };
+    let mut run = Run {
+        scheduler,
+        mutation,
+        versions: build_versions(&placements[0]),
+        shares: (0..=share_count).map(create_share).collect(),
+        holders: (0..HOLDER_COUNT as u64).map(create_holder).collect(),
+        placements,
+        network: Vec::new(),
+        voters: BTreeMap::new(),
+        decided_version: 0,
+    };
+    let mut use_count = 0;
+    for _ in 0..STEP_COUNT {
+        run.take_step();
+        for holder in run.holders.iter().filter(|it| it.machine.is_latest(it.known_version, it.now))
+        {
+            if holder.known_version.0 < run.decided_version as u64 {
+                return Err("a cache lease is valid for a superseded version");
+            }
+            use_count += 1;
+        }
+    }
+    Ok(use_count)
+}
