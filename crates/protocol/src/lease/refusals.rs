@@ -23,6 +23,7 @@ impl LeaseRefusals {
             Refusal::LeaseRevoked => self.revoking_shares.insert(index),
             _ => return false,
         }
+        self.granting_shares.remove(index);
         true
     }
 

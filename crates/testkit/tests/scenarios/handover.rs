@@ -286,3 +286,25 @@ fn rack_update_waits_until_the_members_have_caught_up() {
         assert_contents(&reopen_file(grid, &fixture.file).await, &fixture.model).await;
     });
 }
+
+#[test]
+fn new_members_wait_for_the_cache_leases_of_former_members() {
+    run_simulation(async {
+        let fixture = Fixture::prepare_move(5).await;
+        let (grid, client) = (&fixture.grid, fixture.grid.create_client());
+        let cached = client.open_file(fixture.file.get_capability()).await.unwrap().to_cached();
+        drop_requests(grid, &fixture.holders[6..], |request| {
+            matches!(request, FileRequest::ReadHead(_))
+        });
+        cached.get_status().await.unwrap();
+        assert!(cached.get_cached_view().is_some());
+        grid.get_network().isolate_nodes(&[client.process.get_node()]);
+        let write_after_move = async {
+            sleep(Duration::from_millis(100)).await;
+            fixture.file.write(0, vec![1; 4096]).await.unwrap();
+            assert!(cached.get_cached_view().is_none());
+        };
+        let servers = [&fixture.holders[..], &fixture.targets].concat();
+        tokio::join!(fixture.install_placement(&servers), write_after_move);
+    });
+}

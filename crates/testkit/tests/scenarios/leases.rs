@@ -1,16 +1,19 @@
 //! Leases between clients that race, die, pause and meet failed or lying servers.
 
 use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use truckee_client::LeaseMode::{Exclusive, Shared};
 use truckee_client::{Edit, Encoding, Error, File, LEASE_LIFETIME, Result, Version};
-use truckee_protocol::FileRequest;
+use truckee_protocol::{AcceptorReport, FileRequest, Reply, Request};
 use truckee_testkit::{
     Coalition, Liar, Lie, SimulatedClient, SimulatedGrid, Strategy, run_simulation,
 };
+use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::support::{RACK_COUNTS, assert_contents, drop_requests, reopen_file, start_grid};
 
@@ -304,5 +307,32 @@ fn write_outlasts_a_dead_clients_lease_on_one_required_server() {
         drop_requests(&grid, &servers[8..], |_| true);
         other.write(0, "next").await.unwrap();
         assert_contents(&file, b"next").await;
+    });
+}
+
+#[test]
+fn lease_taken_while_promisers_catch_up_is_reported_as_a_lease() {
+    run_simulation(async {
+        let grid = start_grid(10, 10);
+        let (_, file, other) = create_shared_file(&grid).await;
+        let _lease = file.acquire_lease(Exclusive).await.unwrap();
+        other.get_status().await.unwrap();
+        for server in grid.list_holders(&file) {
+            // The first promise gets the answer of a share that has neither the version nor the lease.
+            let is_first = AtomicBool::new(true);
+            let answer_request =
+                move |handler: &dyn Handler, caller: &Caller, request: Request| match request {
+                    Request::File(_, FileRequest::Promise { ballot, .. })
+                        if is_first.swap(false, Ordering::Relaxed) =>
+                    {
+                        let report =
+                            AcceptorReport { promised: Some(ballot), ..Default::default() };
+                        Outcome::Ready(Ok(Reply::Promised { report, has_space: true }))
+                    }
+                    request => handler.handle_request(caller, request),
+                };
+            grid.set_interceptor(server, Some(Arc::new(answer_request)));
+        }
+        assert_leased(other.write(0, vec![1; 4096]).await);
     });
 }

@@ -201,7 +201,9 @@ impl<H: WriterHost> Transition<'_, H> {
     /// Takes the step that the reports so far allow.
     fn advance_takeover(&mut self, mut round: Box<PromiseRound>) -> Phase {
         let (quorums, reporters) = (round.placement.quorums, round.takeover.get_reporters());
-        if !quorums.is_write_quorum(reporters) {
+        // A lagging reporter is asked again, and another client may have leased the file by then.
+        let refusing_shares = self.machine.lease_refusals.get_refusing_shares();
+        if !quorums.is_write_quorum(reporters.difference(refusing_shares)) {
             return self.check_leases(round);
         }
         let head_version = get_root_version(round.session.head.as_ref());
