@@ -199,6 +199,7 @@ impl<'a> Sender<'a> {
         let proposal = Arc::new(self.key.get_signing_key().sign_record(Proposal { ballot, body }));
         self.send_to_members(|index| FileRequest::Propose {
             cache_lease: None,
+            parent_siblings: Arc::default(),
             epoch,
             parent: parent.clone(),
             proposal: proposal.clone(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::{RangeData, SegmentRange, SignedRoot, Version};
+use truckee_format::{Hash, RangeData, SegmentRange, SignedRoot, Version};
 
 use crate::{
     AcceptorReport, Epoch, Omissions, RecoveryBallot, ServerVote, VoteCertificate, VotePhase,
@@ -26,6 +26,8 @@ pub struct HeadRequest {
     pub awaited_version: Option<Version>,
     /// The cache lease to grant with the answer.
     pub cache_lease: Option<crate::CacheLeaseRequest>,
+    /// A root to record first, with its siblings as in [`crate::FileRequest::PublishRoot`].
+    pub carried_root: Option<(Arc<SignedRoot>, Arc<[Hash]>)>,
 }
 
 /// A share's answer to a read. It waits for no sync.

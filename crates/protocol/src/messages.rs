@@ -115,6 +115,8 @@ pub enum FileRequest {
         epoch: Epoch,
         /// The root that the proposal follows.
         parent: Option<Arc<SignedRoot>>,
+        /// Its `siblings`, as in [`FileRequest::PublishRoot`].
+        parent_siblings: Arc<[Hash]>,
         /// The proposal.
         proposal: Arc<SignedProposal>,
         /// This share's records. A share that holds the same candidate needs none.
@@ -228,7 +230,7 @@ pub enum FileRequest {
         root: Arc<SignedRoot>,
         /// Nothing, or the hashes of the changed nodes' siblings below tree level 4, in the order of
         /// `list_siblings`. They spare the share disk reads, and it checks them against the root.
-        siblings: Vec<Hash>,
+        siblings: Arc<[Hash]>,
     },
     /// Asks for [`Reply::Head`].
     ReadHead(HeadRequest),

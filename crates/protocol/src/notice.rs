@@ -15,4 +15,6 @@ pub enum Notice {
     LeaseAvailable,
     /// A writer waits for this lease. The client drops it, and then releases it.
     CacheLeaseRecalled(CacheLeaseId),
+    /// Another client uses the file whose last proposal this one sent, and needs each root at once.
+    RootsRequested,
 }

@@ -152,7 +152,7 @@ impl RemoteFile {
         let request = FileRequest::PublishRoot {
             epoch: answers.epoch,
             root: root.clone(),
-            siblings: Vec::new(),
+            siblings: Arc::default(),
         };
         self.notify_shares(&self.get_placement(), lagging, &request);
         let collector =

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use truckee_format::{Hash, SignedProposal, SignedRoot, SigningKey, Version};
-use truckee_protocol::{FileRequest, Request, ShareSet};
+use truckee_format::{Hash, ShareIndex, SignedProposal, SignedRoot, SigningKey, Version};
+use truckee_protocol::{FileRequest, HeadRequest, Request, ShareSet};
 use truckee_transport::Lane;
 
 use crate::{RemoteFile, Round};
@@ -22,7 +22,7 @@ pub(crate) struct OwnWrites {
 
 struct OwnRoot {
     root: Arc<SignedRoot>,
-    siblings: Vec<Hash>,
+    siblings: Arc<[Hash]>,
     signing_time: Instant,
     /// A request that proves the file's key spares each server the root's signature check.
     key: Arc<SigningKey>,
@@ -48,18 +48,17 @@ impl RemoteFile {
     /// Reads on this handle do not wait for it, so `is_new_body` must be false if any earlier ballot
     /// has proposed its body.
     pub fn remember_own_proposal(&self, proposal: &Arc<SignedProposal>, is_new_body: bool) {
-        self.publish_siblings();
         let own_writes = &mut self.0.state.lock().own_writes;
         own_writes.proposal = is_new_body.then(|| proposal.clone());
         own_writes.last_root.iter_mut().for_each(|own| own.unsent_shares = ShareSet::default());
     }
 
-    /// Remembers a root that this process has just signed. `siblings` are for its `PublishRoot`.
+    /// Remembers a root that this process has just signed. `siblings` travel with it.
     pub fn remember_own_root(
         &self,
         root: &Arc<SignedRoot>,
         key: &Arc<SigningKey>,
-        siblings: Vec<Hash>,
+        siblings: Arc<[Hash]>,
     ) {
         let mut unsent_shares = ShareSet::default();
         if !root.needs_write_back() {
@@ -74,30 +73,36 @@ impl RemoteFile {
 
     /// Sends this process's last root to the shares to which no other request has carried it.
     pub fn publish_root(&self) {
-        self.publish_root_to(self.get_placement().get_all_shares());
-    }
-
-    /// Queues the unsent root if it has siblings. A proposal carries its parent without them, and
-    /// each share would then read their hashes from its disk.
-    fn publish_siblings(&self) {
-        let has_siblings = |own: &OwnRoot| !own.siblings.is_empty();
-        if self.0.state.lock().own_writes.last_root.as_ref().is_some_and(has_siblings) {
-            self.publish_root();
-        }
-    }
-
-    /// Queues the unsent root for `shares`. A request that follows at once shares its packet.
-    pub(crate) fn publish_root_to(&self, shares: ShareSet) {
         let state = &mut *self.0.state.lock();
         let Some(own) = &mut state.own_writes.last_root else { return };
-        for index in own.unsent_shares.intersection(shares).iter() {
-            own.unsent_shares.remove(index);
+        for index in std::mem::take(&mut own.unsent_shares).iter() {
             let (root, siblings) = (own.root.clone(), own.siblings.clone());
             let request = FileRequest::PublishRoot { epoch: state.placement.epoch, root, siblings };
             let (server, request) =
                 (state.placement.get_member(index).server, Request::File(self.0.file_id, request));
             drop(self.0.pool.send(server, Lane::Interactive, request, Some(&own.key)));
         }
+    }
+
+    /// Adds this process's last root to `request`, unless an earlier one has carried it to the share
+    /// `index`. Returns the key to prove with the root.
+    pub(crate) fn attach_root(
+        &self,
+        index: ShareIndex,
+        request: &mut HeadRequest,
+    ) -> Option<Arc<SigningKey>> {
+        let own_writes = &mut self.0.state.lock().own_writes;
+        let own = own_writes.last_root.as_mut().filter(|own| own.unsent_shares.contains(index))?;
+        own.unsent_shares.remove(index);
+        request.carried_root = Some((own.root.clone(), own.siblings.clone()));
+        Some(own.key.clone())
+    }
+
+    /// Returns the siblings to send with `root`, if it is this process's last one.
+    pub fn get_own_siblings(&self, root: Option<&Arc<SignedRoot>>) -> Arc<[Hash]> {
+        let own_writes = &self.0.state.lock().own_writes;
+        let own = own_writes.last_root.as_ref().filter(|own| Some(&own.root) == root);
+        own.map(|own| own.siblings.clone()).unwrap_or_default()
     }
 
     /// Starts a round whose requests carry a root.

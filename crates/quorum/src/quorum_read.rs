@@ -175,6 +175,7 @@ impl<'a> QuorumRead<'a> {
                         omissions: if needs_data { omissions } else { Omissions::default() },
                         awaited_version,
                         cache_lease: self.cache_lease,
+                        carried_root: None,
                     };
                     prover_count = prover_count.saturating_sub(needs_data.into());
                     omissions.omits_proof = prover_count == 0;
@@ -204,7 +205,6 @@ impl<'a> QuorumRead<'a> {
         self.answers
             .provers
             .set_membership(index, request.range.is_some() && !request.omissions.omits_proof);
-        self.file.publish_root_to(ShareSet::from_iter([index]));
         let request = FileRequest::ReadHead(request);
         match delay.map(|delay| delay.get_duration(self.hedge_delay, 0)) {
             Some(delay) => self.round.schedule_request(index, request, delay),

@@ -175,13 +175,18 @@ impl Round {
     }
 
     fn transmit_request(&self, index: ShareIndex, request: &FileRequest) -> CallState {
-        let request = Request::File(self.placement.file_id, request.clone());
+        let mut request = request.clone();
+        let root_key = match &mut request {
+            FileRequest::ReadHead(request) => self.file.attach_root(index, request),
+            _ => None,
+        };
+        let request = Request::File(self.placement.file_id, request);
         let server = self.placement.get_member(index).server;
         CallState::Sent(self.file.get_pool().send(
             server,
             self.lane,
             request,
-            self.writer_key.as_ref(),
+            self.writer_key.as_ref().or(root_key.as_ref()),
         ))
     }
 

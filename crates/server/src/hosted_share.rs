@@ -17,6 +17,7 @@ use crate::backlog::Backlog;
 use crate::error::convert_store_error;
 use crate::recovery::RecoveryState;
 use crate::repair::SpaceShortage;
+use crate::requests::RootDemand;
 use crate::space_refusals::SpaceRefusals;
 
 /// The damaged nodes that one share remembers. Scrubbing finds the rest again.
@@ -40,6 +41,7 @@ pub(crate) struct State {
     pub(crate) last_writer: Option<(ClientId, Instant)>,
     pub(crate) backlog: Backlog,
     pub(crate) recovery: RecoveryState,
+    pub(crate) root_demand: RootDemand,
     /// The subtrees to fetch again although their hashes match.
     pub(crate) damaged_nodes: Vec<NodeId>,
     pub(crate) space_shortage: Option<SpaceShortage>,
@@ -79,6 +81,7 @@ impl HostedShare {
             last_writer: None,
             backlog: Backlog::default(),
             recovery: RecoveryState::default(),
+            root_demand: RootDemand::default(),
             damaged_nodes: Vec::new(),
             space_shortage: None,
             space_refusals: SpaceRefusals::default(),

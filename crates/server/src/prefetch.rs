@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::future::OptionFuture;
 use truckee_format::{Hash, RecordRun, SignedProposal, SignedRoot, StagingId, Version, View};
 use truckee_protocol::{
-    FileRequest, MAX_NODE_COUNT, MAX_ROOT_COUNT, StagingStep, get_root_version,
+    FileRequest, HeadRequest, MAX_NODE_COUNT, MAX_ROOT_COUNT, StagingStep, get_root_version,
 };
 
 use crate::hosted_share::HostedShare;
@@ -18,12 +18,12 @@ use crate::hosted_share::HostedShare;
 pub(crate) struct Prefetch {
     /// A root that will be recorded.
     root: Option<Arc<SignedRoot>>,
+    /// Hashes that spare the reads of records when the root is applied.
+    siblings: Option<Arc<[Hash]>>,
     detail: Option<Detail>,
 }
 
 enum Detail {
-    /// Hashes that spare the reads of records when the root is applied.
-    Siblings(Vec<Hash>),
     AcceptedView,
     Proposal(Arc<SignedProposal>, Option<StagingId>),
     StagedRun(StagingId, RecordRun),
@@ -35,6 +35,7 @@ impl Prefetch {
     pub(crate) fn from_root(root: &Arc<SignedRoot>) -> Self {
         Self {
             root: Some(root.clone()),
+            siblings: None,
             detail: Some(Detail::History(root.version..=root.version)),
         }
     }
@@ -45,9 +46,9 @@ impl Prefetch {
             FileRequest::Propose { parent, proposal, payload, .. } => {
                 (parent.as_ref(), Some(Detail::Proposal(proposal.clone(), payload.staging)))
             }
-            FileRequest::PublishRoot { root, siblings, .. } => {
-                let has_siblings = (1..=MAX_NODE_COUNT).contains(&siblings.len());
-                (Some(root), has_siblings.then(|| Detail::Siblings(siblings.clone())))
+            FileRequest::PublishRoot { root, .. }
+            | FileRequest::ReadHead(HeadRequest { carried_root: Some((root, _)), .. }) => {
+                (Some(root), None)
             }
             FileRequest::ReadRange { view, root, .. }
             | FileRequest::GetNodes { view, root, .. } => {
@@ -64,7 +65,15 @@ impl Prefetch {
             }
             _ => (None, None),
         };
-        Self { root: root.cloned(), detail }
+        let siblings = match request {
+            FileRequest::Propose { parent_siblings: siblings, .. }
+            | FileRequest::PublishRoot { siblings, .. }
+            | FileRequest::ReadHead(HeadRequest { carried_root: Some((_, siblings)), .. }) => {
+                (1..=MAX_NODE_COUNT).contains(&siblings.len()).then(|| siblings.clone())
+            }
+            _ => None,
+        };
+        Self { root: root.cloned(), siblings, detail }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -90,10 +99,10 @@ impl Prefetch {
             let reads_accepted =
                 digest.is_some() || matches!(self.detail, Some(Detail::AcceptedView));
             let applied_version = guard.get_applied_version();
+            if let Some((digest, siblings)) = digest.zip(self.siblings) {
+                guard.offer_siblings(digest, &siblings);
+            }
             match self.detail {
-                Some(Detail::Siblings(siblings)) if let Some(digest) = digest => {
-                    guard.offer_siblings(digest, &siblings);
-                }
                 Some(Detail::History(versions)) if *versions.start() < applied_version => {
                     history = Some(guard.prefetch_history(versions));
                 }

@@ -70,12 +70,14 @@ impl Exchange {
         let cache_lease = self.remote.suspend_cache_lease(sent.proposal.body.version);
         // The client's link may be the limit, so the fastest servers get their records first.
         let ranked_shares = self.remote.list_ranked_shares(&placement);
+        let parent_siblings = self.remote.get_own_siblings(sent.parent.as_ref());
         for (position, index) in ranked_shares.iter().enumerate() {
             let (epoch, proposal) = (placement.epoch, sent.proposal.clone());
             let request = match records {
                 Some(records) => FileRequest::Propose {
                     epoch,
                     parent: sent.parent.clone(),
+                    parent_siblings: parent_siblings.clone(),
                     proposal,
                     payload: records.build_payload(*index),
                     include_proof: needs_proof && position < PROVER_COUNT,

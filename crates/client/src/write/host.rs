@@ -136,7 +136,7 @@ impl WriterHost for Host {
             published_siblings = select_published_siblings(&changes, &siblings);
             self.context.cache.record_tree(&root.file_id, changes, &siblings);
         }
-        remote.remember_own_root(&root, key, published_siblings);
+        remote.remember_own_root(&root, key, published_siblings.into());
         root
     }
 }

@@ -18,6 +18,7 @@ mod host;
 mod lineage;
 mod plan;
 mod queue;
+mod root_delay;
 mod staged_blocks;
 mod stager;
 mod staging_window;

@@ -190,7 +190,7 @@ impl<'a> Context<'a> {
 
 /// A share records a published root in any epoch.
 pub(crate) fn build_root_request(root: &Arc<SignedRoot>) -> Message<FileRequest> {
-    let (epoch, root, siblings) = (Epoch(0), root.clone(), Vec::new());
+    let (epoch, root, siblings) = (Epoch(0), root.clone(), Arc::default());
     Message::from_content(FileRequest::PublishRoot { epoch, root, siblings })
 }
 

@@ -258,6 +258,7 @@ impl WriterDriver {
             _ => FileRequest::Propose {
                 epoch,
                 parent,
+                parent_siblings: Arc::default(),
                 proposal,
                 payload,
                 include_proof: false,

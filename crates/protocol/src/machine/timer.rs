@@ -14,6 +14,8 @@ pub enum Timer {
     Confirm,
     /// A writer's wait for a request that carries its root, before it sends the root alone.
     PublishRoot,
+    /// The same wait for a steady writer that no other client waits for. It is below `WriterSilence`.
+    DeferredRoot,
     /// A writer's wait for the next proposal to commit a classic root, before it writes the root back.
     Commit,
     /// A writer's wait for an acceptance with a tree proof, once its proposal is decided.
@@ -69,6 +71,7 @@ impl Timer {
 
             Self::Confirm => hedge_delay,
             Self::PublishRoot => Duration::from_millis(2),
+            Self::DeferredRoot => Duration::from_millis(400),
             Self::Commit => 2 * hedge_delay,
             Self::Proof => hedge_delay / 3,
             Self::PromisePoll => Duration::from_millis(20),

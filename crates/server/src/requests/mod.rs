@@ -12,6 +12,7 @@ mod positions;
 mod queue;
 mod reads;
 mod recovery_votes;
+mod root_demand;
 mod uploads;
 mod votes;
 
@@ -23,6 +24,7 @@ use answer::{Answer, Answered, DelayedRequest};
 use futures::FutureExt;
 pub(crate) use leases::Leases;
 pub(crate) use queue::RequestQueues;
+pub(crate) use root_demand::RootDemand;
 use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot};
 use truckee_protocol::machine::share::ShareHost;
@@ -196,6 +198,7 @@ impl Server {
         if !matches!(request, FileRequest::Inspect | FileRequest::Locate) {
             share.state.last_request = Some(Instant::now());
         }
+        share.track_root_demand(caller, &request);
         match request {
             FileRequest::Locate => {
                 Ok(Reply::Placement(share.get_control().placement.clone()).into())
@@ -224,6 +227,7 @@ impl Server {
                 payload,
                 include_proof,
                 cache_lease,
+                ..
             } => {
                 share.receive_root(caller, parent.as_ref())?;
                 share.accept_after_recalls((epoch, cache_lease), proposal, payload, include_proof)
@@ -239,7 +243,10 @@ impl Server {
                 share.receive_root(caller, Some(&root)).map(|()| Reply::Done.into())
             }
             FileRequest::Confirm(subject) => share.confirm_proposal(subject),
-            FileRequest::ReadHead(request) => share.answer_head_request(caller, request),
+            FileRequest::ReadHead(request) => {
+                share.receive_root(caller, request.carried_root.as_ref().map(|(root, _)| root))?;
+                share.answer_head_request(caller, request)
+            }
             FileRequest::Recover(request) => {
                 share.authenticate_recovery(caller, &request)?;
                 Ok(share.delay_request(DelayedRequest::Recovery(request)))

@@ -210,8 +210,12 @@ impl Observer {
                 return Some(ServerVote { phase: VotePhase::Confirm, subject: subject.content });
             }
             FileRequest::Recover(request) => return Some(request.build_vote()),
-            FileRequest::ReadHead(request) if request.awaited_version.is_some() => {
-                self.count_event(Event::RootAwaited)
+            FileRequest::ReadHead(request) => {
+                request.awaited_version.inspect(|_| self.count_event(Event::RootAwaited));
+                request
+                    .carried_root
+                    .iter()
+                    .for_each(|(root, _)| self.observe_root(server, caller, root));
             }
             FileRequest::Commit { root, .. } | FileRequest::PublishRoot { root, .. } => {
                 self.fire_triggers(caller, Phase::Commit);

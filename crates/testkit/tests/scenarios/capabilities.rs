@@ -58,7 +58,11 @@ fn forge_requests(request: &FileRequest, key: &SigningKey) -> Vec<FileRequest> {
                 let view = truckee_format::View::Version(root.version);
                 [
                     FileRequest::Commit { epoch, root: root.clone() },
-                    FileRequest::PublishRoot { epoch, root: root.clone(), siblings: Vec::new() },
+                    FileRequest::PublishRoot {
+                        epoch,
+                        root: root.clone(),
+                        siblings: Arc::default(),
+                    },
                     FileRequest::Pin { pin_id: 1, root: root.clone() },
                     FileRequest::GetNodes { view, root: Some(root), nodes: Vec::new() },
                 ]
@@ -70,6 +74,7 @@ fn forge_requests(request: &FileRequest, key: &SigningKey) -> Vec<FileRequest> {
             let proposals = forge_records(proposal, key, |proposal| proposal.body.deleted = true);
             let build_request = |proposal| FileRequest::Propose {
                 cache_lease: None,
+                parent_siblings: Arc::default(),
                 epoch,
                 parent: None,
                 proposal: Arc::new(proposal),

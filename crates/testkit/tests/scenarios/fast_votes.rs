@@ -67,7 +67,7 @@ fn published_root_answers_the_reads_that_wait_for_it() {
             let request = FileRequest::PublishRoot {
                 epoch: Epoch(0),
                 root: root.clone(),
-                siblings: Vec::new(),
+                siblings: Arc::default(),
             };
             writer.send_request(0, request).await.unwrap();
         };

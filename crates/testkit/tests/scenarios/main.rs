@@ -12,6 +12,7 @@ mod cold_data;
 mod creation;
 mod data_retention;
 mod dead_writer;
+mod deferred_roots;
 mod edit_cost;
 mod false_holders;
 mod fast_votes;

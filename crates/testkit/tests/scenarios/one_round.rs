@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use truckee_client::{Edit, File, Version};
+use truckee_protocol::machine::Timer;
 use truckee_protocol::{FileRequest, Request, Role};
 use truckee_testkit::{Interceptor, SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler, Outcome};
@@ -70,9 +71,9 @@ impl Fixture {
         fixture
     }
 
-    /// Returns the requests since the previous call, once those in flight have arrived.
+    /// Returns the requests since the previous call, once the last root has arrived.
     async fn take_counts(&self) -> Vec<(&'static str, u64)> {
-        sleep(2 * ROUND_TRIP).await;
+        sleep(Timer::DeferredRoot.get_duration(Duration::ZERO, 0) + 2 * ROUND_TRIP).await;
         std::mem::take(&mut *self.counter.counts.lock()).into_iter().collect()
     }
 
@@ -87,7 +88,7 @@ impl Fixture {
     }
 
     /// Asserts that each of some aligned edits takes `round_count` round trips, and as many syncs on
-    /// each server from `first_live_server` on. With `pause`, each root leaves by itself.
+    /// each server from `first_live_server` on. A `pause` follows each.
     async fn assert_edit_cost(
         &mut self,
         round_count: u64,
@@ -122,10 +123,15 @@ fn aligned_edit_takes_one_round_trip_and_one_sync_with_up_to_two_racks_down() {
             let live_count = 10 - down_count as u64;
             let proposals = ("propose", EDIT_COUNT * live_count);
 
-            // Each root is published with its siblings, even if the next proposal follows at once.
-            fixture.assert_edit_cost(1, down_count, Duration::ZERO).await;
-            assert_eq!(fixture.take_counts().await, [proposals, ("publish", proposals.1)]);
+            // Only the last root leaves by itself.
+            for pause in [Duration::ZERO, ROUND_TRIP] {
+                fixture.assert_edit_cost(1, down_count, pause).await;
+                assert_eq!(fixture.take_counts().await, [proposals, ("publish", live_count)]);
+            }
 
+            // After another client's read, each root does.
+            fixture.assert_readable().await;
+            fixture.take_counts().await;
             fixture.assert_edit_cost(1, down_count, ROUND_TRIP).await;
             assert_eq!(fixture.take_counts().await, [proposals, ("publish", proposals.1)]);
             fixture.assert_readable().await;
@@ -143,7 +149,7 @@ fn edit_takes_two_rounds_with_two_racks_down_and_a_silent_server() {
         assert!((5..=6).contains(&fixture.count_edit_round_trips(0, 4 * KIB).await));
         fixture.take_counts().await;
         fixture.assert_edit_cost(2, 3, Duration::ZERO).await;
-        let expected = ["confirm", "propose", "publish"].map(|kind| (kind, 7 * EDIT_COUNT));
+        let expected = [("confirm", 7 * EDIT_COUNT), ("propose", 7 * EDIT_COUNT), ("publish", 7)];
         assert_eq!(fixture.take_counts().await, expected);
         fixture.assert_readable().await;
     });

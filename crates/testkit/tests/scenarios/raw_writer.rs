@@ -168,6 +168,7 @@ impl RawWriter {
     pub async fn send_proposal(&self, index: usize, edit: &FastEdit, counter: u64) -> Response {
         let request = FileRequest::Propose {
             cache_lease: None,
+            parent_siblings: Arc::default(),
             epoch: self.placement.epoch,
             parent: (edit.body.version > Version(1)).then(|| self.parent.clone()),
             proposal: self.sign_proposal(edit, counter),

@@ -66,6 +66,7 @@ impl Fixture {
         let proposal = Proposal { ballot: self.sign_ballot(counter), body };
         FileRequest::Propose {
             cache_lease: None,
+            parent_siblings: Arc::default(),
             epoch: report.placement.epoch,
             parent: None,
             proposal: Arc::new(self.get_signing_key().sign_record(proposal)),

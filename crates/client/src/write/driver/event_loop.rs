@@ -59,6 +59,7 @@ impl Driver {
         let wake_time = timers.iter().map(|(time, _)| *time).chain(root_time).min();
         let round = exchange.as_mut().filter(|_| job.is_none()).map(|it| &mut it.round);
         let root_timer = root_time.filter(|_| round.is_none()).map(sleep_until);
+        let has_unpublished_root = matches!(self.root_timer, Some((_, Timer::PublishRoot)));
         tokio::select! {
             biased;
             (root, result) = wait_for_optional(self.write_back.as_mut()) => {
@@ -69,6 +70,9 @@ impl Driver {
             }
             result = wait_for_optional(job.as_mut()) => self.finish_job(result),
             () = wait_for_optional(root_timer) => self.expire_timer(self.root_timer),
+            () = self.root_delay.wait_for_demand(), if has_unpublished_root => {
+                self.expire_timer(self.root_timer)
+            }
         }
     }
 
@@ -207,8 +211,11 @@ impl Driver {
 
     fn set_timer(&mut self, timer: Timer, attempt: u32) {
         let hedge_delay = get_exchange(&mut self.operation.exchange).hedge_delay;
+        let chosen_timer =
+            if timer == Timer::PublishRoot { self.root_delay.choose_timer() } else { timer };
         // The step that follows the timer needs a part of the timeout too.
-        let duration = timer.get_duration(hedge_delay, attempt).min(self.host.context.timeout / 2);
+        let duration =
+            chosen_timer.get_duration(hedge_delay, attempt).min(self.host.context.timeout / 2);
         let entry = (Instant::now() + duration, timer);
         if matches!(timer, Timer::PublishRoot | Timer::Commit) {
             self.root_timer = Some(entry);

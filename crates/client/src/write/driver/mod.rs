@@ -21,6 +21,7 @@ use super::batch::DecidedBatch;
 use super::contention::Contention;
 use super::exchange::Exchange;
 use super::host::Host;
+use super::root_delay::RootDelay;
 use super::takeover::JobError;
 use super::upload::Records;
 use crate::{Error, Result};
@@ -37,6 +38,7 @@ pub(super) struct Driver {
     operation: OperationState,
     /// The timer that delivers the last signed root. It outlasts an operation.
     root_timer: Option<(Instant, Timer)>,
+    root_delay: RootDelay,
     write_back: Option<WriteBack>,
     /// The edits that have won a version which is not committed yet.
     decided_batch: Option<DecidedBatch>,
@@ -91,6 +93,7 @@ impl Driver {
     pub(super) fn new(machine: WriterMachine, host: Host) -> Self {
         Self {
             machine,
+            root_delay: RootDelay::new(&host.context.remote),
             host,
             contention: Contention::default(),
             actions: Vec::new(),

@@ -1,0 +1,110 @@
+//! A steady writer's root travels with its next request, unless another client needs it.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use truckee_client::File;
+use truckee_testkit::{GridOptions, Latency, SimulatedClient, SimulatedGrid, run_simulation};
+
+use crate::support::{MIB, RawManager, reopen_file};
+
+const FILE_BYTES: u64 = 4 * MIB;
+const ROUND_TRIP: Duration = Duration::from_millis(10);
+const LOAD_SECONDS: u64 = 100;
+
+async fn start_steady_writer() -> (SimulatedGrid, SimulatedClient, File) {
+    let latency = Latency { base: ROUND_TRIP / 2, jitter: Duration::ZERO };
+    let options =
+        GridOptions { latency, max_disk_delay: Duration::ZERO, ..GridOptions::from_rack_count(10) };
+    let grid = SimulatedGrid::start(options);
+    let client = grid.create_client();
+    let file = client.allocate_file(Default::default()).await.unwrap();
+    file.write(0, vec![1; FILE_BYTES as usize]).await.unwrap();
+    for _ in 0..4 {
+        file.write(0, vec![2; 4096]).await.unwrap();
+    }
+    (grid, client, file)
+}
+
+/// Starts `operation` at random times and offsets, and returns the longest latency.
+async fn run_load(grid: &SimulatedGrid, rate: u64, operation: impl AsyncFn(u64)) -> Duration {
+    let run_operation = async |_| {
+        let mut random = grid.fork_generator();
+        sleep(Duration::from_millis(random.generate_in(0..=1000 * LOAD_SECONDS))).await;
+        let start_time = Instant::now();
+        operation(random.generate_in(0..=FILE_BYTES / 4096 - 1) * 4096).await;
+        start_time.elapsed()
+    };
+    join_all((0..rate * LOAD_SECONDS).map(run_operation))
+        .await
+        .into_iter()
+        .max()
+        .unwrap_or_default()
+}
+
+async fn run_edits(grid: &SimulatedGrid, file: &File, rate: u64) -> Duration {
+    run_load(grid, rate, async |offset| _ = file.write(offset, vec![3; 4096]).await.unwrap()).await
+}
+
+async fn run_reads(grid: &SimulatedGrid, file: &File, rate: u64) -> Duration {
+    run_load(grid, rate, async |offset| _ = file.read(offset, 4096).await.unwrap()).await
+}
+
+#[test]
+fn edit_takes_under_twelve_requests_at_five_edits_a_second() {
+    for read_rate in [0, 20] {
+        run_simulation(async {
+            let (grid, client, file) = start_steady_writer().await;
+            let before = client.get_pool().get_traffic();
+            tokio::join!(run_edits(&grid, &file, 5), run_reads(&grid, &file, read_rate));
+            let after = client.get_pool().get_traffic();
+            run_reads(&grid, &file, read_rate).await;
+            let read_request_count =
+                client.get_pool().get_traffic().request_count - after.request_count;
+            let request_count = after.request_count - before.request_count - read_request_count;
+            let byte_count =
+                after.bytes_sent + after.bytes_received - before.bytes_sent - before.bytes_received;
+            let edit_count = 5 * LOAD_SECONDS;
+            println!(
+                "{edit_count} edits: {request_count} requests, {byte_count} bytes with the reads"
+            );
+            assert!((10 * edit_count..12 * edit_count).contains(&request_count), "{request_count}");
+        });
+    }
+}
+
+#[test]
+fn only_the_first_read_of_another_client_waits_for_a_deferred_root() {
+    run_simulation(async {
+        let (grid, _client, file) = start_steady_writer().await;
+        let reader = reopen_file(&grid, &file).await;
+        reader.check().await.unwrap();
+        run_edits(&grid, &file, 5).await;
+        let receipt = file.write(0, vec![4; 4096]).await.unwrap();
+        let start_time = Instant::now();
+        let result = reader.read(0, 4096).await.unwrap();
+        assert!(result.version == receipt.version && result.data == vec![4; 4096]);
+        assert_eq!(start_time.elapsed(), 2 * ROUND_TRIP);
+        for _ in 0..1000 {
+            file.write(0, vec![5; 4096]).await.unwrap();
+            sleep(Duration::from_millis(150)).await;
+            let start_time = Instant::now();
+            reader.read(0, 4096).await.unwrap();
+            assert_eq!(start_time.elapsed(), ROUND_TRIP);
+        }
+    });
+}
+
+#[test]
+fn last_deferred_root_leaves_before_any_recovery() {
+    run_simulation(async {
+        let (grid, _client, file) = start_steady_writer().await;
+        let manager = RawManager::create(&grid, &file);
+        for (delay_millis, expected_version) in [(0, 4), (2000, 5)] {
+            sleep(Duration::from_millis(delay_millis)).await;
+            let root = manager.inspect_share(&grid, 0).await.acceptor.latest_root.unwrap();
+            assert_eq!((root.version.0, root.is_certified()), (expected_version, false));
+        }
+    });
+}
