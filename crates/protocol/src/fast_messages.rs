@@ -26,6 +26,9 @@ pub struct HeadRequest {
     pub awaited_version: Option<Version>,
     /// The cache lease to grant with the answer.
     pub cache_lease: Option<crate::CacheLeaseRequest>,
+    /// Delays the reply like `awaited_version` for the version of the share's pending proposal, if it
+    /// has one. It starts no recovery.
+    pub awaits_pending_root: bool,
     /// A root to record first, with its siblings as in [`crate::FileRequest::PublishRoot`].
     pub carried_root: Option<(Arc<SignedRoot>, Arc<[Hash]>)>,
 }

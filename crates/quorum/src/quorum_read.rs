@@ -66,6 +66,20 @@ impl<'a> QuorumRead<'a> {
         let compares_roots = goal != ReadGoal::Blocks && file.is_root_comparison_due();
         let known_version =
             Version(get_root_version(known_root.as_ref()).0.saturating_sub(compares_roots.into()));
+        // Beside a busy writer the first answers show a proposal. A request that already waits for its
+        // root saves most of a second round trip. The share after the R-th is left for a hedge.
+        if goal == ReadGoal::Version
+            && file.0.state.lock().expects_foreign_proposal
+            && let Some(index) = ranking.shares.get(usize::from(placement.quorums.read) + 1)
+        {
+            let request = HeadRequest {
+                epoch: placement.epoch,
+                known_version,
+                awaits_pending_root: true,
+                ..HeadRequest::default()
+            };
+            round.send_request(*index, FileRequest::ReadHead(request));
+        }
         let range = query.map(|query| query.range);
         let answers = ReadAnswers::new(placement.epoch, known_root.clone());
         let has_spare = goal != ReadGoal::Blocks
@@ -175,7 +189,7 @@ impl<'a> QuorumRead<'a> {
                         omissions: if needs_data { omissions } else { Omissions::default() },
                         awaited_version,
                         cache_lease: self.cache_lease,
-                        carried_root: None,
+                        ..HeadRequest::default()
                     };
                     prover_count = prover_count.saturating_sub(needs_data.into());
                     omissions.omits_proof = prover_count == 0;
@@ -272,8 +286,11 @@ impl<'a> QuorumRead<'a> {
         let is_foreign = |proposal: &Arc<SignedProposal>| {
             proposal.body.is_fast() && Some(proposal) != self.own_proposal.as_ref()
         };
-        if !self.is_active_writer && self.answers.proposals.iter().any(is_foreign) {
-            self.file.0.state.lock().last_foreign_proposal_time = Some(Instant::now());
+        let mut state = self.file.0.state.lock();
+        state.expects_foreign_proposal =
+            !self.is_active_writer && self.answers.proposals.iter().any(is_foreign);
+        if state.expects_foreign_proposal {
+            state.last_foreign_proposal_time = Some(Instant::now());
         }
         let (known_version, head_version) =
             (self.machine.get_known_version(), get_root_version(head.as_ref()));
@@ -281,7 +298,7 @@ impl<'a> QuorumRead<'a> {
             self.file.0.state.lock().last_foreign_root_time = Some(Instant::now());
         }
         if self.compares_roots {
-            self.file.0.state.lock().last_root_comparison = Some(Instant::now());
+            state.last_root_comparison = Some(Instant::now());
         }
         (self.answers.head, self.answers.head_holders) = (head, head_holders);
         std::mem::take(&mut self.answers)

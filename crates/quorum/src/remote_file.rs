@@ -56,6 +56,8 @@ pub(crate) struct State {
     verified_proposal: Option<Arc<SignedProposal>>,
     /// When a read last saw another client's fast proposal.
     pub(crate) last_foreign_proposal_time: Option<Instant>,
+    /// Whether the last freshness round has seen one.
+    pub(crate) expects_foreign_proposal: bool,
     /// When a read last found another client's new version.
     pub(crate) last_foreign_root_time: Option<Instant>,
     pub(crate) last_lookup: Option<Instant>,
@@ -84,6 +86,7 @@ impl RemoteFile {
                 holder_audits: None,
                 verified_proposal: None,
                 last_foreign_proposal_time: None,
+                expects_foreign_proposal: false,
                 last_foreign_root_time: None,
                 last_lookup: None,
                 last_root_comparison: None,

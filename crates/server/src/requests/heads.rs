@@ -20,6 +20,11 @@ impl LockedShare<'_> {
         caller: &Caller,
         request: HeadRequest,
     ) -> Answered {
+        if let Some(pending) = self.get_pending_proposal().filter(|_| request.awaits_pending_root) {
+            let awaited_version = Some(pending.body.version);
+            return Ok(self
+                .delay_request(DelayedRequest::Head(HeadRequest { awaited_version, ..request })));
+        }
         if request.awaited_version <= Some(get_root_version(self.store.get_latest_root())) {
             let grants_cache_lease = self.grant_cache_lease(caller, &request);
             return self.read_head(&request, grants_cache_lease);

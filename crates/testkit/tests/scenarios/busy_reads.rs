@@ -87,7 +87,7 @@ fn reads_beside_a_thousand_edits_a_second_average_under_1_2_round_trips() {
         );
         let round_trip_count = latency.div_duration_f64(round_trip);
         println!("round trips for a version: {round_trip_count:.2}");
-        assert!(round_trip_count < 2.5, "{round_trip_count}");
+        assert!(round_trip_count < 1.6, "{round_trip_count}");
     });
 }
 
