@@ -128,15 +128,21 @@ fn aligned_edit_takes_one_round_trip_and_one_sync_with_up_to_two_racks_down() {
                 fixture.assert_edit_cost(1, down_count, pause).await;
                 assert_eq!(fixture.take_counts().await, [proposals, ("publish", live_count)]);
             }
-
-            // After another client's read, each root does.
-            fixture.assert_readable().await;
-            fixture.take_counts().await;
-            fixture.assert_edit_cost(1, down_count, ROUND_TRIP).await;
-            assert_eq!(fixture.take_counts().await, [proposals, ("publish", proposals.1)]);
             fixture.assert_readable().await;
         });
     }
+}
+
+#[test]
+fn each_root_leaves_at_once_after_another_clients_read() {
+    run_simulation(async {
+        let mut fixture = Fixture::start().await;
+        fixture.assert_readable().await;
+        fixture.take_counts().await;
+        fixture.assert_edit_cost(1, 0, ROUND_TRIP).await;
+        let expected = ["propose", "publish"].map(|kind| (kind, 10 * EDIT_COUNT));
+        assert_eq!(fixture.take_counts().await, expected);
+    });
 }
 
 #[test]
