@@ -244,7 +244,9 @@ impl Server {
             }
             FileRequest::Confirm(subject) => share.confirm_proposal(subject),
             FileRequest::ReadHead(request) => {
-                share.receive_root(caller, request.carried_root.as_ref().map(|(root, _)| root))?;
+                // A read never waits for the log. The next proposal repeats a root that is dropped.
+                let root = request.carried_root.as_ref().filter(|_| self.store.has_log_space());
+                share.receive_root(caller, root.map(|(root, _)| root))?;
                 share.answer_head_request(caller, request)
             }
             FileRequest::Recover(request) => {
