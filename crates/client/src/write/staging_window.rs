@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use truckee_format::ShareIndex;
 use truckee_protocol::{FileRequest, Refusal, Reply, ShareSet};
-use truckee_quorum::{Event, Failure, Round};
+use truckee_quorum::{Event, Failure, MAX_BUSY_WAIT, Round};
 use truckee_transport::{CallError, Lane};
 
 use super::staged_blocks::{INCOMPLETE_STAGING, StagedBlocks};
@@ -16,8 +16,10 @@ use super::straggler_budget::StragglerBudget;
 /// The most record bytes in flight to one share.
 const WINDOW_BYTES: usize = 4 << 20;
 const MAX_WINDOW_REQUESTS: usize = 256;
-/// A share that keeps an idle quorum waiting this long for one step has stalled.
+/// A share that keeps an idle quorum waiting this long for one step has stalled, unless it says that
+/// it is busy.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+const BUSY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause before a step is sent again on a new connection.
 const RESEND_DELAY: Duration = Duration::from_millis(10);
 
@@ -138,28 +140,42 @@ impl StagingWindow {
 
     /// Completes steps, oldest first, until `is_done` holds or none is left.
     async fn wait_until(&mut self, is_done: impl Fn(&Self) -> bool) {
-        let (mut deadline, mut stall_time) = (Instant::now() + self.timeout, None);
+        let (mut start_time, mut stall_time) = (Instant::now(), None);
         while let Some(oldest) = self.steps.front().filter(|_| !is_done(self)) {
             let late_shares = self.get_live_shares().difference(oldest.done_shares);
             let now = Instant::now();
             if late_shares.is_empty() {
                 self.steps.pop_front();
-                (deadline, stall_time) = (now + self.timeout, None);
+                (start_time, stall_time) = (now, None);
                 continue;
             }
             let stragglers = if self.is_quorum_idle() { late_shares } else { ShareSet::default() };
             self.budget.set_stragglers(stragglers);
-            let mut drop_times: Vec<_> =
-                late_shares.iter().map(|index| (deadline, index)).collect();
-            for (time, index) in drop_times.iter_mut().filter(|_| !stragglers.is_empty()) {
-                let stall_time = *stall_time.get_or_insert(now + self.stall_timeout);
-                *time = stall_time.min(now + self.budget.get_credit(*index));
+            if !stragglers.is_empty() {
+                stall_time.get_or_insert(now + self.stall_timeout);
             }
-            let (drop_time, index) = drop_times.into_iter().min().expect("a share is late");
-            if !self.receive_response(drop_time).await {
+            let busy_shares = self.staged.remote.get_busy_shares(&self.staged.placement);
+            let may_succeed = self.is_quorum(self.get_live_shares());
+            let get_drop_time =
+                |index| match (stragglers.contains(index), busy_shares.contains(index)) {
+                    (true, is_busy) => {
+                        let credit_time = now + self.budget.get_credit(index);
+                        stall_time
+                            .filter(|_| !is_busy)
+                            .map_or(credit_time, |time| credit_time.min(time))
+                    }
+                    (false, true) if may_succeed => start_time + self.timeout + MAX_BUSY_WAIT,
+                    (false, _) => start_time + self.timeout,
+                };
+            let drop_times = late_shares.iter().map(|index| (get_drop_time(index), index));
+            let (drop_time, index) = drop_times.min().expect("a share is late");
+            // A server may become busy or stop being so during the wait.
+            let deadline = drop_time.min(now + BUSY_CHECK_INTERVAL);
+            let has_response = self.receive_response(deadline).await;
+            if !has_response && (drop_time <= now || self.staged.remote.get_fork().is_some()) {
                 self.failures.insert(index, Failure::Silent);
-                let is_slow = !stragglers.is_empty() && Some(drop_time) < stall_time;
-                self.slow_drop_counts[index.as_usize()] += u32::from(is_slow);
+                self.slow_drop_counts[index.as_usize()] +=
+                    u32::from(self.budget.get_credit(index).is_zero());
             }
         }
         self.budget.set_stragglers(ShareSet::default());

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use truckee_format::SegmentRange;
 use truckee_manager::ManagerOptions;
 use truckee_protocol::{FileRequest, HeadRequest, Request, ServerState};
 use truckee_testkit::{Latency, SimulatedGrid, run_simulation};
@@ -27,7 +28,13 @@ fn measure_catch_up_rate(is_busy: bool, down_count: usize) -> f64 {
         (1..=down_count).for_each(|server| grid.kill_server(server));
         grid.start_server(0);
         let (client, file_id) = (grid.create_client(), modeled.file.get_capability().get_file_id());
-        let request = Request::File(file_id, FileRequest::ReadHead(HeadRequest::default()));
+        let request = Request::File(
+            file_id,
+            FileRequest::ReadHead(HeadRequest {
+                range: Some(SegmentRange::new(0, 1)),
+                ..HeadRequest::default()
+            }),
+        );
         let wait_for_bytes = async |byte_count: u64| {
             while grid.get_server_pool(0).unwrap().get_traffic().bytes_received < byte_count {
                 if is_busy {

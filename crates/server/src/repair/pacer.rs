@@ -1,14 +1,10 @@
 //! Spaces the fetches of a server's copies, so that they take the network and CPU that clients leave.
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A server that gets at least this many reads and proposals a second is busy.
-const BUSY_REQUESTS_PER_SECOND: f64 = 5.0;
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// A busy server starts a fetch once in this many durations of a fetch. Load on its sources, its
 /// network or itself makes fetches longer, and so rarer.
 const BUSY_INTERVAL_FACTOR: u32 = 4;
@@ -22,14 +18,10 @@ const SMOOTHING_DIVISOR: u32 = 8;
 pub(crate) struct FetchPacer {
     /// The administrator's limit for moves.
     max_move_bytes_per_second: u64,
-    /// The clients' requests since `sample_time`.
-    request_count: AtomicU64,
     state: Mutex<State>,
 }
 
 struct State {
-    sample_time: Instant,
-    is_busy: bool,
     smoothed_fetch_duration: Duration,
     next_start_time: Instant,
     /// The time until which moves have used up their limit.
@@ -51,36 +43,15 @@ impl FetchPacer {
     pub(crate) fn new(max_move_bytes_per_second: u64) -> Self {
         let now = Instant::now();
         let state = Mutex::new(State {
-            sample_time: now,
-            is_busy: false,
             smoothed_fetch_duration: Duration::from_millis(10),
             next_start_time: now,
             next_move_time: now,
         });
-        Self { max_move_bytes_per_second, request_count: AtomicU64::new(0), state }
+        Self { max_move_bytes_per_second, state }
     }
 
-    pub(crate) fn count_client_request(&self) {
-        self.request_count.fetch_add(1, Ordering::Relaxed);
-    }
-
-    pub(super) fn is_busy(&self, now: Instant) -> bool {
-        let mut state = self.state.lock();
-        let elapsed = now - state.sample_time;
-        if elapsed >= SAMPLE_INTERVAL {
-            let request_count = self.request_count.swap(0, Ordering::Relaxed) as f64;
-            // After a long time without a copy, any of the requests may be recent.
-            let seconds = elapsed.min(2 * SAMPLE_INTERVAL).as_secs_f64();
-            (state.is_busy, state.sample_time) =
-                (request_count >= BUSY_REQUESTS_PER_SECOND * seconds, now);
-        }
-        state.is_busy
-            || self.request_count.load(Ordering::Relaxed) as f64 >= BUSY_REQUESTS_PER_SECOND
-    }
-
-    /// Returns whether [`Self::reserve_fetch`] can delay a fetch now.
-    pub(super) fn is_limiting(&self, is_move: bool, now: Instant) -> bool {
-        self.is_busy(now) || (is_move && self.max_move_bytes_per_second < u64::MAX)
+    pub(super) fn has_move_limit(&self) -> bool {
+        self.max_move_bytes_per_second < u64::MAX
     }
 
     pub(super) fn record_fetch(&self, duration: Duration) {
@@ -94,9 +65,10 @@ impl FetchPacer {
         byte_count: usize,
         full_bytes: usize,
         is_move: bool,
+        is_busy: bool,
         now: Instant,
     ) -> Instant {
-        let (is_busy, mut start_time) = (self.is_busy(now), now);
+        let mut start_time = now;
         let state = &mut *self.state.lock();
         if is_busy {
             let full_interval = (BUSY_INTERVAL_FACTOR * state.smoothed_fetch_duration)
@@ -121,14 +93,17 @@ mod tests {
     #[test]
     fn interval_follows_the_load_the_fetch_duration_and_the_limit_for_moves() {
         const FULL_BYTES: usize = MIN_BUSY_BYTES_PER_SECOND as usize / 8;
-        for (request_count, fetch_ms, is_move, expected_ms) in
-            [(0, 5, false, 0), (100, 5, false, 20), (100, 500, false, 125), (0, 5, true, 1000)]
-        {
+        for (is_busy, fetch_ms, is_move, expected_ms) in [
+            (false, 5, false, 0),
+            (true, 5, false, 20),
+            (true, 500, false, 125),
+            (false, 5, true, 1000),
+        ] {
             let pacer = FetchPacer::new(FULL_BYTES as u64);
-            let now = Instant::now() + SAMPLE_INTERVAL;
-            (0..request_count).for_each(|_| pacer.count_client_request());
+            let now = Instant::now();
             (0..200).for_each(|_| pacer.record_fetch(Duration::from_millis(fetch_ms)));
-            let reserve_fetch = || pacer.reserve_fetch(FULL_BYTES, FULL_BYTES, is_move, now) - now;
+            let reserve_fetch =
+                || pacer.reserve_fetch(FULL_BYTES, FULL_BYTES, is_move, is_busy, now) - now;
             assert_eq!(
                 [reserve_fetch(), reserve_fetch()].map(|it| it.as_millis()),
                 [0, expected_ms]

@@ -1,4 +1,4 @@
-//! Decides when one copy gets memory, and when it may fetch.
+//! Decides when one copy gets memory, and when it may fetch and write.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -17,6 +17,7 @@ use truckee_transport::Lane;
 
 use super::Repair;
 use super::pacer::FetchPacer;
+use crate::scheduler::{Permit, WorkClass};
 
 /// The copies of one kind that may hold fetched records in memory at once, up to 8 MiB each.
 const MAX_SMALL_COPIES: usize = 3;
@@ -87,7 +88,7 @@ impl<'a> CopySchedule<'a> {
         self.state.lock().kind
     }
 
-    pub(super) fn is_urgent(&self) -> bool {
+    fn is_urgent(&self) -> bool {
         self.get_kind() == CopyKind::Urgent
     }
 
@@ -115,10 +116,16 @@ impl<'a> CopySchedule<'a> {
         semaphores[CopyKind::Urgent as usize].acquire().await.ok()
     }
 
+    /// Waits until the copy may write `byte_count` bytes.
+    pub(super) async fn admit_write(&self, byte_count: usize) -> Permit {
+        let class = if self.is_urgent() { WorkClass::UrgentRepair } else { WorkClass::Repair };
+        self.repair.server.scheduler.admit_background(class, byte_count).await
+    }
+
     /// Returns the most segments that one fetch should cover now.
     pub(super) fn get_fetch_length(&self) -> u64 {
         let max_length = get_max_range_segments(&self.repair.remote.get_encoding());
-        let is_busy = self.repair.server.repair_limits.fetch_pacer.is_busy(Instant::now());
+        let is_busy = self.repair.server.scheduler.has_foreground();
         if is_busy { max_length.div_ceil(BUSY_REQUEST_DIVISOR) } else { max_length }
     }
 
@@ -126,8 +133,11 @@ impl<'a> CopySchedule<'a> {
     pub(super) async fn wait_for_turn(&self, segments: SegmentRange) {
         let (pacer, State { kind, is_large, .. }) =
             (&self.repair.server.repair_limits.fetch_pacer, *self.state.lock());
-        let is_move = kind == CopyKind::Move;
-        if !(is_move || is_large) || !pacer.is_limiting(is_move, Instant::now()) {
+        let (is_move, is_busy) =
+            (kind == CopyKind::Move, self.repair.server.scheduler.has_foreground());
+        let is_paced =
+            if is_move { is_busy || pacer.has_move_limit() } else { is_busy && is_large };
+        if !is_paced {
             return;
         }
         self.update_urgency().await;
@@ -136,7 +146,8 @@ impl<'a> CopySchedule<'a> {
         }
         let [byte_count, full_bytes] = [segments.count_segments(), self.get_fetch_length()]
             .map(|length| length as usize * self.repair.remote.get_encoding().record_bytes());
-        let start_time = pacer.reserve_fetch(byte_count, full_bytes, is_move, Instant::now());
+        let start_time =
+            pacer.reserve_fetch(byte_count, full_bytes, is_move, is_busy, Instant::now());
         if start_time > Instant::now() {
             sleep_until(start_time).await;
         }

@@ -222,8 +222,10 @@ impl<'a> Sink<'a> {
         }
         loop {
             self.prepare_range(range).await?;
+            let permit = self.schedule.admit_write(run.records.len()).await;
             let result = share.lock().stage_records(staging_id, run);
             if matches!(result, Err(StoreError::DiskFull)) {
+                drop(permit);
                 self.release_superseded_ranges().await?;
                 if self.release_time.is_some_and(|time| time.elapsed() < RELEASE_TIMEOUT) {
                     let checkpoints = self.repair.server.store.wait_until_checkpointed();
@@ -234,6 +236,11 @@ impl<'a> Sink<'a> {
                 }
             }
             result?;
+            if self.repair.server.scheduler.has_foreground() {
+                // The scheduler's pause follows the time for which the permit is held.
+                let position = share.lock().get_log_position();
+                self.repair.server.store.wait_until_durable(position).await?;
+            }
             self.staged_bytes += run.records.len() as u64;
             self.superseded_ranges.add_range(share, range);
             return Ok(());

@@ -170,9 +170,6 @@ impl Server {
         file_id: FileId,
         request: FileRequest,
     ) -> Answered {
-        if matches!(request, FileRequest::ReadHead(_) | FileRequest::Propose { .. }) {
-            self.repair_limits.fetch_pacer.count_client_request();
-        }
         let hosted = self.find_share(file_id).map_err(convert_store_error)?;
         let installed = hosted.as_ref().and_then(|hosted| hosted.get_tombstone());
         let (hosted, request) = match (hosted, request) {
