@@ -188,6 +188,12 @@ impl Client {
         self.0.files.lock().entries.values().for_each(|shared| shared.remote.publish_root());
     }
 
+    /// Returns whether the client holds a valid cache lease on `file_id`. It sends nothing.
+    pub fn has_cache_lease(&self, file_id: FileId) -> bool {
+        let shared = self.0.files.lock().entries.get(&file_id).cloned();
+        shared.is_some_and(|shared| shared.remote.get_cached_root().is_some())
+    }
+
     pub(crate) fn release_cache_leases(&self) {
         self.0.files.lock().entries.values().for_each(|shared| shared.remote.release_cache_lease());
     }

@@ -232,7 +232,12 @@ impl Directories {
             _ => SharedDirectory::new(file, self.0.client.get_entropy()),
         };
         cache.entries.insert(key, shared.clone());
-        Directory { directories: self.clone(), root: root.unwrap_or(&shared).clone(), shared }
+        Directory {
+            directories: self.clone(),
+            root: root.unwrap_or(&shared).clone(),
+            shared,
+            uses_cache_leases: false,
+        }
     }
 }
 

@@ -64,12 +64,27 @@ pub struct Directory {
     pub(crate) shared: Arc<SharedDirectory>,
     /// The directory whose capability led to this one.
     pub(crate) root: Arc<SharedDirectory>,
+    pub(crate) uses_cache_leases: bool,
 }
 
 impl Directory {
     /// Returns the directory's file, for its status and attributes. Do not write its bytes.
     pub fn get_file(&self) -> &File {
         &self.shared.store.file
+    }
+
+    /// Returns a handle whose lookups and listings of this directory use its cache lease, as those of
+    /// [`File::to_cached`] do. They still ask the servers for the outcome of each intent. Make changes
+    /// through an ordinary handle.
+    pub fn to_cached(&self) -> Self {
+        Self { uses_cache_leases: true, ..self.clone() }
+    }
+
+    /// Returns the entry `name` of the version that this process last read, if its pages are cached
+    /// and no transaction involves it. It may be stale.
+    pub fn find_last_seen_entry(&self, name: &[u8]) -> Option<Entry> {
+        let stored = self.shared.store.read_cached_tree(|tree| tree.get_entry(name))?.1?;
+        Entry::new(name, stored, self.shared.sealer.clone()).ok()
     }
 
     /// Returns the capability with which the directory was opened.
@@ -98,7 +113,12 @@ impl Directory {
     }
 
     pub(crate) fn with_shared(&self, shared: Arc<SharedDirectory>) -> Self {
-        Self { directories: self.directories.clone(), shared, root: self.root.clone() }
+        Self {
+            directories: self.directories.clone(),
+            shared,
+            root: self.root.clone(),
+            uses_cache_leases: false,
+        }
     }
 
     pub(crate) fn get_entropy(&self) -> &Entropy {

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use truckee_client::{ContentId, FileId, FileStatus, Version};
+use truckee_client::{ContentId, File, FileId, FileStatus, Version};
 
 use crate::entry::{Sealer, StoredEntry};
 use crate::intent::check_plan;
@@ -57,6 +57,21 @@ impl Precondition {
             Self::Contents(_, content_id) => status.content_id == content_id,
             _ => true,
         }
+    }
+}
+
+/// Returns the status of `file` with which a transaction is planned. If `entry` owns the file, a
+/// conditional write repeats the check, so the newest known status suffices if it `is_expected`.
+pub(crate) async fn fetch_status_for_plan(
+    file: &File,
+    entry: &Entry,
+    is_expected: impl Fn(&FileStatus) -> bool,
+) -> Result<FileStatus> {
+    match file.get_newest_view() {
+        Some(view) if !entry.is_link() && is_expected(view.get_status()) => {
+            Ok(view.get_status().clone())
+        }
+        _ => Ok(file.get_status().await?),
     }
 }
 
@@ -171,7 +186,8 @@ impl Displacement {
         let (name, mut expected_version) = (self.name.clone(), None);
         let mut file = self.directory.open_file(target).await?;
         if self.precondition.needs_status() {
-            let status = file.get_status().await?;
+            let is_expected = |status: &FileStatus| self.precondition.accepts_status(status);
+            let status = fetch_status_for_plan(&file, target, is_expected).await?;
             if !self.precondition.accepts_status(&status) {
                 return Err(Error::EntryChanged(name));
             }

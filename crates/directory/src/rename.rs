@@ -1,10 +1,10 @@
 //! Renames an entry, within a directory or across two.
 
-use truckee_client::{ContentId, FileId};
+use truckee_client::{ContentId, FileId, FileStatus};
 
 use crate::ancestry::DirectoryMove;
 use crate::backoff::Backoff;
-use crate::displacement::{Displacement, Purpose};
+use crate::displacement::{Displacement, Purpose, fetch_status_for_plan};
 use crate::file_leases::LeaseWait;
 use crate::intent::check_plan;
 use crate::transaction::ContentCheck;
@@ -106,8 +106,9 @@ impl Directory {
     ) -> Result<Option<ContentCheck>> {
         let Some(contents) = contents else { return Ok(None) };
         let (file, name) = (self.open_file(source).await?, source.name.clone());
-        let status = file.get_status().await?;
-        if (source.file_id, status.content_id) != contents {
+        let is_expected = |status: &FileStatus| (source.file_id, status.content_id) == contents;
+        let status = fetch_status_for_plan(&file, source, is_expected).await?;
+        if !is_expected(&status) {
             return Err(Error::EntryChanged(name));
         }
         // The file of a link keeps its owner, so no write to it can be lost.

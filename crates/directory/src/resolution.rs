@@ -73,7 +73,9 @@ impl Directory {
         }
         let (mut restart_count, mut was_superseded) = (0, false);
         loop {
-            let snapshot = store.validate_snapshot().await?;
+            let snapshot = store
+                .validate_snapshot(self.uses_cache_leases && mode == ReadMode::Committed)
+                .await?;
             let version = snapshot.get_version();
             let mut context = IntentContext {
                 outcomes: final_outcomes.clone(),

@@ -140,7 +140,7 @@ pub(crate) struct PageStore {
 impl PageStore {
     pub(crate) fn new(file: File, entropy: Entropy) -> Arc<Self> {
         let (snapshot, was_cache_stale, queue) = Default::default();
-        Arc::new(Self { file, entropy, snapshot, was_cache_stale, queue })
+        Arc::new(Self { file: file.to_uncached(), entropy, snapshot, was_cache_stale, queue })
     }
 
     fn get_cached_version(&self) -> Option<Version> {
@@ -171,19 +171,22 @@ impl PageStore {
     }
 
     /// Like [`Self::fetch_latest_snapshot`], but moves no page while the cache stays current.
-    pub(crate) async fn validate_snapshot(&self) -> Result<Arc<Snapshot>> {
-        if self.get_cached_version().is_some() && !self.was_cache_stale.load(Ordering::Relaxed) {
-            let version = self.file.get_status().await?.version;
+    pub(crate) async fn validate_snapshot(&self, uses_cache_lease: bool) -> Result<Arc<Snapshot>> {
+        let file = if uses_cache_lease { &self.file.to_cached() } else { &self.file };
+        let is_probably_current =
+            !self.was_cache_stale.load(Ordering::Relaxed) || self.file.get_cached_view().is_some();
+        if self.get_cached_version().is_some() && is_probably_current {
+            let version = file.get_status().await?.version;
             let cached = self.snapshot.lock().clone();
             if let Some(snapshot) = cached.filter(|cached| cached.is_reusable(version)) {
                 return Ok(snapshot);
             }
         }
-        self.fetch_latest_snapshot().await
+        Box::pin(self.fetch_latest_snapshot(file)).await
     }
 
-    async fn fetch_latest_snapshot(&self) -> Result<Arc<Snapshot>> {
-        let (view, bytes) = self.file.read_with_view(0, PAGE_BYTES as u64).await?;
+    async fn fetch_latest_snapshot(&self, file: &File) -> Result<Arc<Snapshot>> {
+        let (view, bytes) = file.read_with_view(0, PAGE_BYTES as u64).await?;
         let is_stale =
             self.get_cached_version().is_some_and(|cached| cached < view.get_status().version);
         self.was_cache_stale.store(is_stale, Ordering::Relaxed);
@@ -279,7 +282,7 @@ impl PageStore {
             }
             let (snapshot, is_fresh) = match cached.take() {
                 Some(snapshot) => (snapshot, false),
-                None => (self.fetch_latest_snapshot().await?, true),
+                None => (self.fetch_latest_snapshot(&self.file).await?, true),
             };
             match snapshot.run_operation(|tree| plan_batch(tree, batch)).await {
                 Ok(plan) if plan.changed_pages.is_empty() && is_fresh => return Ok(plan.outputs),

@@ -107,6 +107,7 @@ impl Transaction {
     }
 
     async fn commit_with_intents(self) -> Result<Attempt> {
+        self.recall_cache_leases();
         let (decision, record) = match self.create_record().await.map_err(Error::into_definite)? {
             Some(created) => created,
             None => return Ok(Attempt::Aborted { file_version: None }),
@@ -127,6 +128,18 @@ impl Transaction {
                 }
                 Err(error)
             }
+        }
+    }
+
+    /// Starts to recall the participants' cache leases, so that the waits for their holders overlap
+    /// each other and the creation of the decision record. Without it, each write would recall its own.
+    fn recall_cache_leases(&self) {
+        let directories = self.steps.values().map(|(directory, _)| directory.get_file());
+        let files = (directories.chain(self.file_step.as_ref().map(|step| &step.file)))
+            .chain(self.content_check.as_ref().map(|check| &check.file));
+        for file in files {
+            let file = file.clone();
+            tokio::spawn(async move { file.recall_cache_leases().await });
         }
     }
 

@@ -124,12 +124,18 @@ impl Volume {
         caller: ThreadId,
     ) -> Result<FileAttr> {
         let node = self.get_node(number)?;
-        let recent_attributes =
-            node.take_directory_lookup(caller).or_else(|| node.find_recent_attributes());
+        let recent_attributes = match node.take_directory_lookup(caller) {
+            _ if node.has_cache_lease() => None,
+            attributes => attributes.or_else(|| node.find_recent_attributes()),
+        };
         let file_attr = match (recent_attributes, node.get_pin()) {
             (Some(file_attr), _) => file_attr,
             (None, Some(pin)) => self.build_file_attr(&node, pin.get_status().into()),
-            (None, None) => self.build_file_attr(&node, self.fetch_snapshot(&node.file).await?),
+            (None, None) => {
+                let file = node.file.to_cached();
+                let (snapshot, ()) = tokio::join!(biased; self.fetch_snapshot(&file), self.renew_path(caller, &node, None));
+                self.build_file_attr(&node, snapshot?)
+            }
         };
         if let Some(session) = self.write_back.find_session(node.get_file_id()) {
             if handle.is_some() && node.get_pin().is_none() && !session.has_pages(number) {

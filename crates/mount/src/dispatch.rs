@@ -201,7 +201,7 @@ impl Filesystem for Dispatcher {
         let caller = get_caller(request);
         let name = name.as_bytes().to_vec();
         self.run_request(async move |volume| {
-            let result = volume.look_up_entry(parent, &name).await;
+            let result = volume.look_up_entry(parent, &name, caller).await;
             if let Ok((file_attr, _)) = result {
                 volume.record_directory_lookup(file_attr, caller);
             }

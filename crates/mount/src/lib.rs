@@ -14,6 +14,7 @@ mod errno;
 mod file_data;
 mod kernel;
 mod kernel_cache;
+mod lease_renewal;
 mod linux;
 mod listing;
 mod lock_file;

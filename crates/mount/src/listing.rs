@@ -3,27 +3,18 @@
 use std::sync::Arc;
 
 use fuser::{FileHandle, FileType, INodeNo};
-use futures::stream::{self, StreamExt};
 use tokio::sync::Mutex;
 use truckee_directory::{FileKind, MAX_LIST_ENTRIES};
 
 use crate::attributes::to_file_type;
 use crate::directory_link::is_directory_link;
 use crate::errno::Result;
+use crate::lease_renewal::Scan;
 use crate::nodes::Node;
 use crate::volume::Volume;
 
 /// The number of entries before the first stored one: `.` and `..`.
 const DOT_ENTRY_COUNT: usize = 2;
-/// The lookups after a listing that show a program such as `ls -l`, `cp -r` or `rm -r`.
-const SCAN_LOOKUP_COUNT: usize = 3;
-const MAX_CONCURRENT_LOCATIONS: usize = 16;
-
-/// The last page that was listed, whose files are not located yet.
-pub(crate) struct ListedPage {
-    after: Vec<u8>,
-    lookup_count: usize,
-}
 
 /// One result of [`Volume::read_listing`].
 #[derive(Clone, Copy, Debug)]
@@ -51,30 +42,6 @@ pub(crate) struct Listing {
 }
 
 impl Volume {
-    /// Counts a lookup in `parent`. During a scan, it finds the servers of the listed files in the
-    /// background, which saves each of their lookups a round trip. One such task runs at a time.
-    pub(crate) fn locate_listed_files(&self, parent: &Node) {
-        let listed_page = &mut parent.state.lock().listed_page;
-        let (Some(page), Ok(directory)) = (listed_page.as_mut(), parent.get_directory()) else {
-            return;
-        };
-        page.lookup_count += 1;
-        if page.lookup_count < SCAN_LOOKUP_COUNT {
-            return;
-        }
-        let Ok(guard) = self.location_lock.clone().try_lock_owned() else { return };
-        let (after, directory) = (std::mem::take(&mut page.after), directory.clone());
-        *listed_page = None;
-        tokio::spawn(async move {
-            let (_guard, directory) = (guard, &directory);
-            // The lookups report any error.
-            let entries =
-                directory.list_entries(&after, MAX_LIST_ENTRIES).await.unwrap_or_default();
-            let locate_file = |entry| async move { drop(directory.open_file(&entry).await) };
-            stream::iter(entries).for_each_concurrent(MAX_CONCURRENT_LOCATIONS, locate_file).await;
-        });
-    }
-
     /// Opens the directory `number` for listing.
     pub fn open_listing(&self, number: INodeNo) -> Result<FileHandle> {
         let node = self.get_node(number)?;
@@ -104,10 +71,10 @@ impl Volume {
         }
         while !*is_complete && entries.len() <= offset.max(DOT_ENTRY_COUNT) {
             let after = entries[DOT_ENTRY_COUNT..].last().map_or(&[][..], |(_, _, name)| name);
-            let page = node.get_directory()?.list_entries(after, MAX_LIST_ENTRIES).await?;
-            node.get_directory()?.check_active().await?;
-            node.state.lock().listed_page =
-                Some(ListedPage { after: after.into(), lookup_count: 0 });
+            let directory = node.get_directory()?.to_cached();
+            let page = directory.list_entries(after, MAX_LIST_ENTRIES).await?;
+            directory.check_active().await?;
+            node.state.lock().scan = Some(Scan::new(entries.len() + page.len()));
             *is_complete = page.len() < MAX_LIST_ENTRIES;
             let nodes = self.nodes.lock();
             entries.extend(page.into_iter().map(|entry| {

@@ -9,7 +9,8 @@ use truckee_directory::{Directory, Entry, Error, FileKind, MAX_NAME_BYTES};
 
 use crate::attributes::Snapshot;
 use crate::directory_link::{build_target_name, is_directory_link, parse_target_name};
-use crate::errno::Result;
+use crate::errno::{Failure, Result};
+use crate::kernel::ThreadId;
 use crate::kernel_cache::{Ttls, add_entry_ttls};
 use crate::nodes::{Content, Location, Node, NodeKey};
 use crate::volume::Volume;
@@ -49,7 +50,8 @@ impl Volume {
         (node, file_attr)
     }
 
-    /// Reads the entry `name` and the status of its file, in one round trip if the entry is cached.
+    /// Reads the entry `name` and the status of its file, in at most one round trip if the entry is
+    /// cached.
     async fn fetch_entry(
         &self,
         directory: &Directory,
@@ -60,7 +62,7 @@ impl Volume {
                 FileKind::Directory => Content::Directory(directory.open_directory(&entry).await?),
                 kind => Content::File(kind, directory.open_file(&entry).await?),
             };
-            let snapshot = self.fetch_snapshot(content.get_file()).await?;
+            let snapshot = self.fetch_snapshot(&content.get_file().to_cached()).await?;
             Ok((entry, content, snapshot))
         };
         directory.follow_entry(name, fetch_content).await
@@ -69,10 +71,9 @@ impl Volume {
     /// Like [`Self::fetch_entry`], but also finds the unlisted target of a directory link.
     async fn fetch_child(
         &self,
-        parent: &Node,
+        (parent, directory): (&Node, &Directory),
         name: &[u8],
     ) -> Result<((NodeKey, bool), Content, Snapshot)> {
-        let directory = parent.get_directory()?;
         if let Some(link_name) = parse_target_name(name) {
             match self.fetch_entry(directory, link_name).await {
                 Ok((link, content, snapshot)) if is_directory_link(&link) => {
@@ -92,17 +93,70 @@ impl Volume {
     }
 
     /// Resolves `name` in `parent`. The kernel then holds one more reference to the inode.
-    pub async fn look_up_entry(&self, parent: INodeNo, name: &[u8]) -> Result<(FileAttr, Ttls)> {
+    pub async fn look_up_entry(
+        &self,
+        parent: INodeNo,
+        name: &[u8],
+        caller: ThreadId,
+    ) -> Result<(FileAttr, Ttls)> {
         let sequence_number = self.lookup_count.fetch_add(1, Ordering::SeqCst);
         let parent = self.get_node(parent)?;
-        self.locate_listed_files(&parent);
-        let (key, content, snapshot) = self.fetch_child(&parent, name).await?;
+        let directory = parent.get_directory()?;
+        let unleased_entry = (directory.find_last_seen_entry(name))
+            .filter(|entry| !self.directories.get_client().has_cache_lease(entry.file_id));
+        // A file without a lease needs a round anyway. Including its directory spares `open` one.
+        let is_cached = unleased_entry.as_ref().is_none_or(|entry| entry.kind != FileKind::File);
+        let needs_lease = is_cached || !parent.has_cache_lease();
+        let directory = if needs_lease { &directory.to_cached() } else { directory };
+        let (result, (), ()) = tokio::join!(
+            biased;
+            self.fetch_child((&parent, directory), name),
+            self.renew_path(caller, &parent, unleased_entry.as_ref().map(|entry| entry.file_id)),
+            self.lease_scanned_entries(&parent, unleased_entry),
+        );
+        if needs_lease {
+            parent.record_lease_outcome();
+        }
+        let (key, content, snapshot) = result?;
         // A working directory may be in a tree that went to the trash with all its entries.
-        parent.get_directory()?.check_active().await?;
+        directory.check_active().await?;
         let (node, file_attr) =
             self.register_node(key, content, parent.locate_child(name), snapshot);
+        node.record_lease_outcome();
+        node.state.lock().is_lookup_cached = is_cached;
+        self.recent_paths.lock().record_lookup(caller, parent.number, node.number);
         self.record_lookup(&node, sequence_number, file_attr)?;
         Ok(add_entry_ttls(file_attr))
+    }
+
+    /// Repeats a cached lookup of the regular file `node` without leases, in one round, for its `open`.
+    ///
+    /// If another client has taken the name from the file, it fails with `ESTALE`, and Linux walks the
+    /// path once more. That walk cannot fail likewise: a directory gets no lease just after a change.
+    pub(crate) async fn validate_lookup(&self, node: &Node) -> Result<()> {
+        if !node.state.lock().is_lookup_cached {
+            return Ok(());
+        }
+        let Location { entry: (_, name), parent, .. } = node.get_location();
+        let is_node =
+            |entry: Option<Entry>| entry.is_some_and(|entry| entry.file_id == node.get_file_id());
+        let check_entry = async {
+            let Ok(parent) = self.get_node(parent) else { return Ok(()) };
+            let directory = parent.get_directory()?;
+            let was_leased = !parent.state.lock().is_lease_declined;
+            // This mount's own changes keep the directory's lease.
+            if was_leased
+                && is_node(directory.find_last_seen_entry(&name))
+                && !is_node(directory.find_entry(&name).await?)
+                && !parent.has_cache_lease()
+            {
+                return Err(Errno::ESTALE.into());
+            }
+            Ok(())
+        };
+        let check_file =
+            async { Ok::<_, Failure>(self.fetch_snapshot(&node.file.to_uncached()).await?) };
+        tokio::try_join!(biased; check_entry, check_file).map(drop)
     }
 
     /// Drops `count` of the kernel's references to inode `number`.
@@ -116,7 +170,7 @@ impl Volume {
         if node.is_directory_link() {
             return Ok(build_target_name(&node.get_location().entry.1).into());
         }
-        let result = node.file.read(0, MAX_LINK_TARGET_BYTES).await?;
+        let result = node.file.to_cached().read(0, MAX_LINK_TARGET_BYTES).await?;
         if result.size > MAX_LINK_TARGET_BYTES {
             return Err(Errno::ENAMETOOLONG.into());
         }

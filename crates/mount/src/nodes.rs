@@ -14,7 +14,7 @@ use crate::base_versions::Contents;
 use crate::directory_link::{build_target_name, is_directory_link};
 use crate::errno::Result;
 use crate::kernel_cache::{DirectoryLookup, RecentLookup};
-use crate::listing::ListedPage;
+use crate::lease_renewal::Scan;
 
 /// A directory and a name in it.
 pub(crate) type EntryKey = (FileId, Vec<u8>);
@@ -79,7 +79,11 @@ pub(crate) struct NodeState {
     pub(crate) lookup_time: Instant,
     pub(crate) recent_lookup: Option<RecentLookup>,
     pub(crate) directory_lookups: Vec<DirectoryLookup>,
-    pub(crate) listed_page: Option<ListedPage>,
+    pub(crate) scan: Option<Scan>,
+    /// Whether the last request for a cache lease failed, as it does while another client edits the file.
+    pub(crate) is_lease_declined: bool,
+    /// Whether the last lookup may have relied on a cache lease.
+    pub(crate) is_lookup_cached: bool,
     pub(crate) is_unlinked: bool,
     /// The open descriptors of a regular file.
     pub(crate) open_count: usize,
@@ -277,7 +281,9 @@ impl NodeTable {
             lookup_time: Instant::now(),
             recent_lookup: None,
             directory_lookups: Vec::new(),
-            listed_page: None,
+            scan: None,
+            is_lease_declined: false,
+            is_lookup_cached: false,
             is_unlinked: false,
             open_count: 0,
             pin: Weak::new(),

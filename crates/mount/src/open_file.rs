@@ -68,7 +68,7 @@ impl Volume {
         if can_write && !node.is_writable() {
             return Err(Errno::EACCES.into());
         }
-        // The lookup or the permission check of this call has run a freshness round.
+        // The lookup of this call, or its validation, has found the latest version.
         let view = match node.file.get_newest_view() {
             Some(view) => view,
             None => node.file.fetch_latest_view().await?,
@@ -133,8 +133,9 @@ impl Volume {
         flags: OpenFlags,
         caller: ThreadId,
     ) -> Result<FileHandle> {
-        let (handle, open_file) =
-            self.register_open_file(self.get_node(number)?, flags, caller).await?;
+        let node = self.get_node(number)?;
+        Box::pin(self.validate_lookup(&node)).await?;
+        let (handle, open_file) = self.register_open_file(node, flags, caller).await?;
         let result = self.finish_open(handle, &open_file, flags, caller).await;
         if result.is_err() {
             self.release_file(handle).await;

@@ -8,7 +8,7 @@ use fuser::{Errno, INodeNo, RenameFlags};
 use hashlink::LruCache;
 use parking_lot::Mutex;
 use truckee_client::FileStatus;
-use truckee_directory::{Entry, Error, FileKind, Precondition, is_rename_source};
+use truckee_directory::{Directory, Entry, Error, FileKind, Precondition, is_rename_source};
 
 use crate::base_versions::{Contents, SaveBase};
 use crate::errno::Result;
@@ -56,7 +56,7 @@ async fn compare_with_base(
     if file_id != entry.file_id {
         return Ok(None);
     }
-    let status = parent.get_directory()?.open_file(entry).await?.get_status().await?;
+    let status = parent.get_directory()?.open_file(entry).await?.to_cached().get_status().await?;
     Ok((status.content_id == content_id).then_some(Precondition::Contents(file_id, content_id)))
 }
 
@@ -175,8 +175,10 @@ impl Rename<'_> {
     async fn try_rename(&self) -> Result<bool> {
         let Self { volume, parent, name, new_parent, new_name, .. } = *self;
         let (directory, destination) = (parent.get_directory()?, new_parent.get_directory()?);
+        // The directory layer repeats these lookups without cache leases.
+        let cached = [directory, destination].map(Directory::to_cached);
         let (source, target) =
-            tokio::try_join!(biased; directory.get_entry(name), destination.find_entry(new_name))?;
+            tokio::try_join!(biased; cached[0].get_entry(name), cached[1].find_entry(new_name))?;
         // Otherwise a crash could leave the new name with an incomplete file.
         volume.flush_file(source.file_id, self.caller).await?;
         if let Some(target) = target.as_ref().filter(|target| target.file_id == source.file_id) {

@@ -12,6 +12,7 @@ use truckee_directory::{Directories, Directory, escape_name};
 use crate::MountOptions;
 use crate::errno::Result;
 use crate::kernel::Kernel;
+use crate::lease_renewal::RecentPaths;
 use crate::listing::Listing;
 use crate::nodes::{Content, Location, Node, NodeKey, NodeTable};
 use crate::open_file::OpenFile;
@@ -68,8 +69,7 @@ pub struct Volume {
     pub(crate) listings: HandleTable<Listing>,
     pub(crate) backup_renames: BackupRenames,
     pub(crate) write_back: Arc<WriteBack>,
-    /// Held by the task that locates listed files.
-    pub(crate) location_lock: Arc<tokio::sync::Mutex<()>>,
+    pub(crate) recent_paths: Mutex<RecentPaths>,
     pub(crate) kernel: Arc<dyn Kernel>,
     /// The mounting user, who appears as the owner of files that have none.
     pub(crate) user_id: u32,
@@ -102,7 +102,7 @@ impl Volume {
             listings: HandleTable::new(),
             backup_renames: BackupRenames::new(),
             write_back: Arc::new(write_back),
-            location_lock: Arc::default(),
+            recent_paths: Mutex::new(RecentPaths::new()),
             kernel,
             user_id: rustix::process::geteuid().as_raw(),
             group_id: rustix::process::getegid().as_raw(),

@@ -2,6 +2,7 @@
 
 mod acknowledgement;
 mod locks;
+mod paths;
 mod round_trips;
 mod split_calls;
 mod stale_descriptors;

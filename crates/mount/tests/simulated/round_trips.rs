@@ -9,7 +9,7 @@ use truckee_testkit::run_simulation;
 
 use crate::support::{Descriptor, Fixture, ROUND_TRIP};
 
-async fn count_round_trips<T>(operation: impl Future<Output = T>) -> (u128, T) {
+pub async fn count_round_trips<T>(operation: impl Future<Output = T>) -> (u128, T) {
     let start_time = Instant::now();
     let output = Box::pin(operation).await;
     ((start_time.elapsed() + ROUND_TRIP / 2).as_millis() / ROUND_TRIP.as_millis(), output)

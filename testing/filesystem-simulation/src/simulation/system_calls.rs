@@ -70,13 +70,13 @@ impl SystemCalls {
     async fn follow_name(&self, parent: INodeNo, name: &[u8]) -> RequestResult<(FileAttr, Ttls)> {
         let volume = self.get_volume();
         loop {
-            let (attributes, ttls) = volume.look_up_entry(parent, name).await?;
+            let (attributes, ttls) = volume.look_up_entry(parent, name, self.caller).await?;
             if attributes.kind != FileType::Symlink {
                 return Ok((attributes, ttls));
             }
             let target = volume.read_link(attributes.ino).await;
             volume.forget_lookups(attributes.ino, 1);
-            match volume.look_up_entry(parent, &target?).await {
+            match volume.look_up_entry(parent, &target?, self.caller).await {
                 // The link was replaced between the two lookups, which are one call in the model.
                 Err(Failure(fuser::Errno::ENOENT)) => {}
                 result => return result,
@@ -91,7 +91,9 @@ impl SystemCalls {
     ) -> Option<(Arc<InodeReference>, FileType)> {
         let name = name.to_bytes();
         let (attributes, _) =
-            Box::pin(self.get_volume().look_up_entry(parent.number, &name)).await.ok()?;
+            Box::pin(self.get_volume().look_up_entry(parent.number, &name, self.caller))
+                .await
+                .ok()?;
         Some((self.build_reference(attributes.ino, Some(parent)), attributes.kind))
     }
 

@@ -1,0 +1,106 @@
+//! The round trips and the freshness of path walks under cache leases.
+
+use std::time::Duration;
+
+use fuser::{Errno, FileAttr, INodeNo, OpenFlags, Owner, RenameFlags};
+use libc::{O_RDONLY, O_WRONLY};
+use tokio::time::sleep;
+use truckee_mount::{Creation, ThreadId, Volume};
+use truckee_testkit::run_simulation;
+
+use crate::round_trips::count_round_trips;
+use crate::support::{Descriptor, Fixture};
+
+const CALLER: ThreadId = ThreadId(1);
+/// After this time all leases have expired, and servers grant new ones on a file that has changed.
+const IDLE_DURATION: Duration = Duration::from_secs(10);
+const DEEP_PATH: &str = "a/b/c/d/e/f/g/h";
+
+/// Sends the requests of `stat`: a permission check and a lookup for each component.
+async fn stat_path(volume: &Volume, path: &str, caller: ThreadId) -> Result<FileAttr, Errno> {
+    let mut number = INodeNo::ROOT;
+    for name in path.split('/') {
+        volume.get_attributes(number, None, caller).await.unwrap();
+        let result = volume.look_up_entry(number, name.as_bytes(), caller).await;
+        number = result.map_err(|failure| failure.0)?.0.ino;
+    }
+    Ok(FileAttr { ino: number, ..volume.get_attributes(number, None, caller).await.unwrap() })
+}
+
+async fn create_directory(volume: &Volume, parent: INodeNo, name: &str) -> INodeNo {
+    let owner = Owner { uid: 0, gid: 0, supplementary_gid: None };
+    let creation = Creation { parent, name: name.into(), mode: 0o755, owner, caller: CALLER };
+    volume.create_directory(&creation).await.unwrap().0.ino
+}
+
+#[test]
+fn deep_path_costs_one_round_trip_for_each_lease_term_and_is_never_stale() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let (writer, reader) = (fixture.start_volume().await, fixture.start_volume().await);
+        let (mut deepest, missing_path) = (INodeNo::ROOT, format!("{DEEP_PATH}/new"));
+        for name in DEEP_PATH.split('/') {
+            deepest = create_directory(&writer, deepest, name).await;
+        }
+        sleep(IDLE_DURATION).await;
+        stat_path(&reader, &missing_path, CALLER).await.unwrap_err();
+        // The second thread inherits the path of the first.
+        for caller in [CALLER, ThreadId(2)] {
+            sleep(IDLE_DURATION).await;
+            for expected_count in [1, 0] {
+                let result = count_round_trips(stat_path(&reader, &missing_path, caller)).await;
+                assert_eq!(result, (expected_count, Err(Errno::ENOENT)));
+            }
+        }
+        create_directory(&writer, deepest, "new").await;
+        stat_path(&reader, &missing_path, CALLER).await.unwrap();
+        let [source, target] = [b"a", b"z"].map(|name| (INodeNo::ROOT, &name[..]));
+        writer.rename_entry(source, target, RenameFlags::empty(), CALLER).await.unwrap();
+        assert_eq!(stat_path(&reader, DEEP_PATH, CALLER).await, Err(Errno::ENOENT));
+    });
+}
+
+#[test]
+fn lookups_after_a_listing_share_their_round_trips() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let (writer, reader) = (fixture.start_volume().await, fixture.start_volume().await);
+        for index in 0..200 {
+            create_directory(&writer, INodeNo::ROOT, &format!("shot-{index}")).await;
+        }
+        sleep(IDLE_DURATION).await;
+        let (handle, mut names) = (reader.open_listing(INodeNo::ROOT).unwrap(), Vec::new());
+        let listing = reader.read_listing(handle, 0, |entry| {
+            names.push(String::from_utf8(entry.name.into()).unwrap());
+            false
+        });
+        listing.await.unwrap();
+        assert_eq!(names.len(), 202);
+        let stat_entries = async {
+            for name in &names[2..] {
+                stat_path(&reader, name, CALLER).await.unwrap();
+            }
+        };
+        // The first entry and two batches each locate their files, and read their heads.
+        assert_eq!(count_round_trips(stat_entries).await.0, 6);
+    });
+}
+
+#[test]
+fn open_checks_a_cached_lookup_in_one_round_trip() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let (writer, reader) = (fixture.start_volume().await, fixture.start_volume().await);
+        Descriptor::create_file(&writer, "scene", O_WRONLY).await.release_file().await;
+        sleep(IDLE_DURATION).await;
+        stat_path(&reader, "scene", CALLER).await.unwrap();
+        let number = stat_path(&reader, "scene", CALLER).await.unwrap().ino;
+        let open_file = || reader.open_file(number, OpenFlags(O_RDONLY), CALLER);
+        let (count, result) = count_round_trips(open_file()).await;
+        assert_eq!((count, result.is_ok()), (1, true));
+        writer.remove_entry(INodeNo::ROOT, b"scene", false, CALLER).await.unwrap();
+        assert_eq!(open_file().await.unwrap_err().0, Errno::ESTALE);
+        // Linux repeats an open of `/proc/self/fd/N` without a lookup.
+        open_file().await.unwrap();
+    });
+}
