@@ -179,7 +179,9 @@ impl Reader {
         let write_copy = move |context: &Arc<Context>| {
             let repair_lock = context.repair_lock.lock();
             reader.check_epoch()?;
-            run_inline(context.metadata.write_bytes(address, bytes.into(), IoMode::Blocking))?;
+            run_inline(
+                context.metadata.write_extents(vec![(address, bytes.into())], IoMode::Blocking),
+            )?;
             drop(repair_lock);
             context.metadata.sync_files(&context.log)
         };

@@ -3,6 +3,7 @@
 mod catalog;
 mod free_space;
 mod leaks;
+mod pacing;
 mod references;
 mod transaction;
 mod trees;
@@ -17,9 +18,9 @@ pub(crate) use catalog::{
     Catalog, CheckpointBlock, IndexEntry, punch_abandoned_writes, restore_checkpoint,
 };
 pub(crate) use leaks::{Leaks, find_leaks};
+pub(crate) use pacing::Pacing;
 pub(crate) use transaction::Transaction;
 use trees::{DirtyNodes, TreePlanner};
-pub(crate) use writes::Pacing;
 
 use crate::block::{BlockKind, BlockPointer};
 use crate::context::Context;

@@ -1,25 +1,21 @@
-//! The writes of one checkpoint, merged where they are adjacent and spread over time.
+//! The writes of one checkpoint, merged where they are adjacent.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use tokio::time::Instant;
+use bytes::Bytes;
 
+use super::pacing::{Pacer, Pacing};
+use crate::Result;
 use crate::context::Context;
+use crate::disk::AlignedBuffer;
 use crate::reader::{IoMode, Reader};
 use crate::space::Extent;
 use crate::tree::{Geometry, Location, Slot, list_source_extents};
-use crate::{IoPriority, Result};
 
 /// Adjacent writes are merged until they are this long.
 const MERGED_WRITE_BYTES: usize = 256 << 10;
-const MAX_CONCURRENT_WRITES: usize = 16;
-/// The longest interval between two paced writes.
-const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Consecutive slots of one group. They are encoded only when they are written, because that may
 /// read the group that they are copied from.
@@ -52,25 +48,10 @@ impl SlotWrite {
         list_source_extents(self.geometry, &self.slots[self.indexes.clone()])
     }
 
-    fn encode_slots(&self, contents: &BTreeMap<Extent, bytes::Bytes>, output: &mut Vec<u8>) {
+    fn encode_slots(&self, contents: &BTreeMap<Extent, Bytes>, output: &mut Vec<u8>) {
         self.list_slots()
             .for_each(|(index, slot)| slot.encode_slot(self.geometry, index, contents, output));
     }
-}
-
-enum Request<'a> {
-    Slots(&'a [SlotWrite]),
-    Blocks(u64, Vec<u8>),
-}
-
-/// How a checkpoint shares the disk with requests.
-pub(crate) struct Pacing<'a> {
-    /// The longest time over which the writes are spread.
-    pub window: Duration,
-    /// Returns whether something waits for the checkpoint.
-    pub is_urgent: &'a (dyn Fn() -> bool + Sync),
-    /// Receives the fraction of the writes that has been made.
-    pub report_progress: &'a (dyn Fn(f64) + Sync),
 }
 
 #[derive(Default)]
@@ -133,48 +114,28 @@ impl Writes {
         pacing: &Pacing<'_>,
     ) -> Result<()> {
         self.slots.sort_unstable_by_key(|write| (write.location, write.indexes.start));
-        let mut requests = Vec::new();
+        let mut merged = Vec::new();
         for run in self
             .slots
             .chunk_by(|left, right| left.get_extent().get_end() == right.get_extent().address)
         {
             let max_bytes = run.iter().map(|write| write.get_extent().length).max().unwrap_or(1);
-            requests.extend(
-                run.chunks((MERGED_WRITE_BYTES / max_bytes as usize).max(1)).map(Request::Slots),
-            );
+            merged.extend(run.chunks((MERGED_WRITE_BYTES / max_bytes as usize).max(1)));
         }
-        requests
-            .extend(self.blocks.drain(..).map(|(address, bytes)| Request::Blocks(address, bytes)));
-        let request_count = requests.len();
-        let interval = (pacing.window / requests.len().max(1) as u32).min(MAX_WRITE_INTERVAL);
-        let (reader, mut requests) = (Reader::for_store(context, mode), requests.into_iter());
-        let (mut in_flight, mut result, mut next_time) =
-            (FuturesUnordered::new(), Ok(()), Instant::now());
-        while result.is_ok()
-            && let Some(request) = requests.next()
-        {
-            if mode == IoMode::Blocking {
-                result = write_request(&reader, request, mode).await;
-                continue;
-            }
-            (pacing.report_progress)(1.0 - requests.len() as f64 / request_count as f64);
-            // Writers wait for an urgent checkpoint, so it gets a larger part of the disk.
-            let is_urgent = (pacing.is_urgent)();
-            let mode = if is_urgent { IoMode::Async(IoPriority::Bulk) } else { mode };
-            in_flight.push(write_request(&reader, request, mode));
-            next_time = if is_urgent { Instant::now() } else { next_time + interval };
-            while in_flight.len() >= MAX_CONCURRENT_WRITES || Instant::now() < next_time {
-                tokio::select! {
-                    biased;
-                    Some(outcome) = in_flight.next() => result = result.and(outcome),
-                    () = tokio::time::sleep_until(next_time), if in_flight.len() < MAX_CONCURRENT_WRITES => {}
-                }
-            }
+        let mut pacer = Pacer::new(pacing, mode, merged.len() + self.blocks.len());
+        let mut merged = merged.into_iter();
+        while let Some((batch, mode)) = pacer.take_batch(&mut merged, |run| measure_slots(run)) {
+            let extents = encode_slot_writes(&Reader::for_store(context, mode), &batch).await?;
+            context.records.write_extents(extents, mode).await?;
+            pacer.finish_batch().await;
         }
-        while let Some(outcome) = in_flight.next().await {
-            result = result.and(outcome);
+        let mut blocks = std::mem::take(&mut self.blocks).into_iter();
+        while let Some((batch, mode)) = pacer.take_batch(&mut blocks, |run| run.1.len()) {
+            let extents = batch.into_iter().map(|(address, run)| (address, run.into())).collect();
+            context.metadata.write_extents(extents, mode).await?;
+            pacer.finish_batch().await;
         }
-        result
+        Ok(())
     }
 
     /// Brings the cached copies of overwritten groups up to date.
@@ -201,25 +162,31 @@ impl Writes {
     }
 }
 
-async fn write_request(reader: &Reader, request: Request<'_>, mode: IoMode) -> Result<()> {
-    let context = &reader.context;
-    let writes = match request {
-        Request::Slots(writes) => writes,
-        Request::Blocks(address, bytes) => {
-            return context.metadata.write_bytes(address, bytes.into(), mode).await;
-        }
-    };
-    let sources: Vec<Extent> = writes.iter().flat_map(SlotWrite::list_sources).collect();
+fn measure_slots(writes: &[SlotWrite]) -> usize {
+    writes.iter().map(|write| write.get_extent().length as usize).sum()
+}
+
+/// Returns the address and the bytes of each of `runs`, whose writes are adjacent.
+async fn encode_slot_writes(reader: &Reader, runs: &[&[SlotWrite]]) -> Result<Vec<(u64, Bytes)>> {
+    let sources = runs.iter().copied().flatten().flat_map(SlotWrite::list_sources).collect();
     let contents = reader.read_groups(sources).await?;
-    let mut bytes =
-        Vec::with_capacity(writes.iter().map(|write| write.get_extent().length as usize).sum());
-    for write in writes {
-        let start = bytes.len();
-        write.encode_slots(&contents, &mut bytes);
-        if !write.is_in_place {
-            let (address, group) = (write.location.get_address(), &bytes[start..]);
-            context.records.cache.insert_value(address, group.to_vec().into(), group.len());
+    let length = runs.iter().copied().map(measure_slots).sum();
+    let buffer = AlignedBuffer::build_with(length, |output| {
+        for write in runs.iter().copied().flatten() {
+            let start = output.len();
+            write.encode_slots(&contents, output);
+            if !write.is_in_place {
+                let (address, group) = (write.location.get_address(), &output[start..]);
+                reader.context.records.cache.insert_value(
+                    address,
+                    group.to_vec().into(),
+                    group.len(),
+                );
+            }
         }
-    }
-    context.records.write_bytes(writes[0].get_extent().address, bytes.into(), mode).await
+    });
+    let mut bytes = buffer.into_bytes();
+    let split_run =
+        |run: &&[SlotWrite]| (run[0].get_extent().address, bytes.split_to(measure_slots(run)));
+    Ok(runs.iter().map(split_run).collect())
 }

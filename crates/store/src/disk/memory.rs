@@ -16,6 +16,7 @@ use super::memory_file::FileContent;
 use super::unreadable_pages::write_with_repair;
 use super::{
     DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, IoPriority, PAGE_BYTES, submit_job,
+    write_ranges,
 };
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
@@ -427,18 +428,18 @@ impl Disk for MemoryDisk {
         })
     }
 
-    fn submit_write(
+    fn submit_writes(
         &self,
         file: Arc<dyn DiskFile>,
-        offset: u64,
-        bytes: Bytes,
+        writes: Vec<(u64, Bytes)>,
         _priority: IoPriority,
     ) -> BoxFuture<'static, io::Result<()>> {
         let (mut state, now) = (self.0.lock(), Instant::now());
-        let end_time = state.write_end_time.unwrap_or(now).max(now) + state.write_interval;
+        let end_time = state.write_end_time.unwrap_or(now).max(now)
+            + state.write_interval * writes.len() as u32;
         state.write_end_time = Some(end_time);
         drop(state);
-        let write = submit_job(self, move || file.write_at(offset, &bytes));
+        let write = submit_job(self, move || write_ranges(&*file, &writes));
         Box::pin(async move {
             if end_time > now {
                 tokio::time::sleep_until(end_time).await;

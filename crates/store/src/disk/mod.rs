@@ -1,5 +1,6 @@
 //! The boundary between the store and a file system.
 
+mod buffer;
 mod file_system;
 #[cfg(feature = "memory-disk")]
 mod memory;
@@ -12,6 +13,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+pub(crate) use buffer::AlignedBuffer;
 use bytes::Bytes;
 pub use file_system::FileSystemDisk;
 use futures::future::BoxFuture;
@@ -101,15 +103,15 @@ pub trait Disk: Send + Sync + 'static {
             file.read_at(offset, &mut buffer).map(|()| buffer.into())
         })
     }
-    /// Writes `bytes` to `file` at `offset` without blocking the caller.
-    fn submit_write(
+    /// Makes `writes`, the offsets and bytes of disjoint ranges of `file`, without blocking the caller.
+    /// None is in flight when the future resolves, even with an error.
+    fn submit_writes(
         &self,
         file: Arc<dyn DiskFile>,
-        offset: u64,
-        bytes: Bytes,
+        writes: Vec<(u64, Bytes)>,
         _priority: IoPriority,
     ) -> BoxFuture<'static, io::Result<()>> {
-        submit_job(self, move || file.write_at(offset, &bytes))
+        submit_job(self, move || write_ranges(&*file, &writes))
     }
     /// Writes `bytes` to the log `file` at `offset` and makes them durable, before all queued
     /// requests and without blocking the caller. Other writes to `file` may stay volatile.
@@ -121,6 +123,11 @@ pub trait Disk: Send + Sync + 'static {
     ) -> BoxFuture<'static, io::Result<()>> {
         submit_job(self, move || file.write_at(offset, &bytes).and_then(|()| file.sync_data()))
     }
+}
+
+/// Makes `writes` one after another. Blocks.
+pub(crate) fn write_ranges(file: &dyn DiskFile, writes: &[(u64, Bytes)]) -> io::Result<()> {
+    writes.iter().try_for_each(|(offset, bytes)| file.write_at(*offset, bytes))
 }
 
 fn submit_job<T: Send + 'static>(

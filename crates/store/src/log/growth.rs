@@ -49,7 +49,7 @@ impl Log {
             let bytes = zeros.slice(..STEP_BYTES.min((end - offset) as usize));
             context
                 .disk
-                .submit_write(log.file.clone(), offset, bytes, IoPriority::Background)
+                .submit_writes(log.file.clone(), vec![(offset, bytes)], IoPriority::Background)
                 .await?;
             tokio::time::sleep(STEP_PAUSE).await;
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::join_all;
+use bytes::Bytes;
 use parking_lot::MutexGuard;
 use truckee_format::{
     Blob, Hash, MAX_FILE_BYTES, NodeId, RecordRun, SegmentRange, compute_segment_hashes,
@@ -16,7 +16,7 @@ use truckee_format::{
 use super::Share;
 use crate::context::Context;
 use crate::counter::Charge;
-use crate::disk::PAGE_BYTES;
+use crate::disk::{AlignedBuffer, PAGE_BYTES};
 use crate::reader::IoMode;
 use crate::space::{Allocator, Extent};
 use crate::tree::{DirtyGroup, GROUP_MEMORY_BYTES, Geometry, Link, Location, Slot, Tree};
@@ -116,17 +116,20 @@ fn charge_inline_run(context: &Context, geometry: Geometry, run: &RecordRun) {
 }
 
 impl DirectWrite {
-    async fn write_groups(&self, context: &Context, mode: IoMode) -> Result<()> {
-        let mut bytes = Vec::with_capacity(self.groups.len() * self.geometry.get_group_bytes());
-        for (_, link) in &self.groups {
-            for (index, slot) in link.resolve_slots(self.geometry).iter().flatten().enumerate() {
-                slot.encode_slot(self.geometry, index, &BTreeMap::new(), &mut bytes);
+    fn encode_groups(&self) -> (u64, Bytes) {
+        let length = self.groups.len() * self.geometry.get_group_bytes();
+        let buffer = AlignedBuffer::build_with(length, |output| {
+            for (_, link) in &self.groups {
+                for (index, slot) in link.resolve_slots(self.geometry).iter().flatten().enumerate()
+                {
+                    slot.encode_slot(self.geometry, index, &BTreeMap::new(), output);
+                }
             }
-        }
-        context.records.write_bytes(self.stored.address, bytes.into(), mode).await
+        });
+        (self.stored.address, buffer.into_bytes())
     }
 
-    /// Writes and syncs `writes`. One that fails goes to the log instead, so that a full file system
+    /// Writes and syncs `writes`. If that fails they go to the log instead, so that a full file system
     /// cannot stop the entries that free space.
     pub async fn write_all(
         context: &Arc<Context>,
@@ -139,13 +142,10 @@ impl DirectWrite {
         if context.records.lacks_file() {
             drop(mode.run_job(context, |context| context.records.create_files(&context.log)).await);
         }
-        let mut attempts = Vec::new();
-        for write in &writes {
-            attempts.push(write.write_groups(context, mode));
-        }
-        let results = join_all(attempts).await;
+        let extents = writes.iter().map(|write| write.encode_groups()).collect();
+        let result = context.records.write_extents(extents, mode).await;
         mode.run_job(context, |context| context.records.sync_files(&context.log)).await?;
-        for (write, result) in writes.iter().zip(results) {
+        for write in &writes {
             if result.is_err() {
                 charge_inline_run(context, write.geometry, &write.inline);
                 continue;

@@ -9,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use super::{Allocator, Extent, MAX_FILE_COUNT, SavedAllocator};
 use crate::cache::Cache;
 use crate::counter::Counter;
-use crate::disk::{Disk, DiskFile, PAGE_BYTES};
+use crate::disk::{Disk, DiskFile, PAGE_BYTES, write_ranges};
 use crate::log::Log;
 use crate::reader::IoMode;
 use crate::{Result, StoreError};
@@ -124,15 +124,24 @@ impl<V: Clone> Volume<V> {
         }
     }
 
-    pub async fn write_bytes(&self, address: u64, bytes: Bytes, mode: IoMode) -> Result<()> {
-        let ((file, offset), byte_count) = (self.locate_address(address)?, bytes.len());
-        match mode {
-            IoMode::Async(priority) => {
-                self.disk.submit_write(file, offset, bytes, priority).await?
+    /// Makes `writes`, the addresses and bytes of disjoint extents.
+    pub async fn write_extents(&self, writes: Vec<(u64, Bytes)>, mode: IoMode) -> Result<()> {
+        let mut remaining = &writes[..];
+        while let Some(&(address, _)) = remaining.first() {
+            let (file, offset) = self.locate_address(address)?;
+            let (file_start, mut ranges) = (address - offset, Vec::with_capacity(remaining.len()));
+            while let [(address, bytes), rest @ ..] = remaining
+                && (file_start..file_start + self.file_bytes).contains(address)
+            {
+                ranges.push((address - file_start, bytes.clone()));
+                remaining = rest;
             }
-            IoMode::Blocking => file.write_at(offset, &bytes)?,
+            match mode {
+                IoMode::Async(priority) => self.disk.submit_writes(file, ranges, priority).await?,
+                IoMode::Blocking => write_ranges(&*file, &ranges)?,
+            }
         }
-        self.written_bytes.add_amount(byte_count as u64);
+        self.written_bytes.add_amount(writes.iter().map(|write| write.1.len() as u64).sum());
         Ok(())
     }
 

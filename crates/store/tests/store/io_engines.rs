@@ -54,7 +54,7 @@ async fn reads_return_earlier_writes_and_zeros_for_holes_and_past_the_end() {
                 0 => {
                     random.fill(range);
                     let bytes = Bytes::copy_from_slice(range);
-                    disk.submit_write(file.clone(), offset, bytes, Bulk).await.unwrap();
+                    disk.submit_writes(file.clone(), vec![(offset, bytes)], Bulk).await.unwrap();
                 }
                 1 => {
                     random.fill(range);
@@ -86,7 +86,7 @@ async fn concurrent_requests_for_one_page_never_return_stale_sectors() {
             let offset = (index * SLOT_BYTES) as u64;
             for round in 1..=2 {
                 let bytes = Bytes::from(vec![(index + round) as u8; SLOT_BYTES]);
-                disk.submit_write(file.clone(), offset, bytes.clone(), Background).await?;
+                disk.submit_writes(file.clone(), vec![(offset, bytes.clone())], Background).await?;
                 let actual = disk.submit_read(file.clone(), offset, SLOT_BYTES, Foreground).await?;
                 assert!(actual == bytes, "slot {index} of {disk:?}");
             }
@@ -130,7 +130,9 @@ async fn requests_report_the_kernels_error() {
         let (offset, bytes) = (1 << 63, Bytes::from(vec![1; SECTOR_BYTES]));
         let errors = [
             disk.submit_read(file.clone(), offset, SECTOR_BYTES, Foreground).await.unwrap_err(),
-            disk.submit_write(file.clone(), offset, bytes.clone(), Bulk).await.unwrap_err(),
+            disk.submit_writes(file.clone(), vec![(offset, bytes.clone())], Bulk)
+                .await
+                .unwrap_err(),
             disk.submit_durable_write(file.clone(), offset, bytes).await.unwrap_err(),
         ];
         assert_eq!(errors.map(|error| error.kind()), [ErrorKind::InvalidInput; 3], "{disk:?}");
@@ -160,7 +162,7 @@ async fn growth_during_a_write_to_the_last_page_loses_nothing() {
         let file = disk.open_data_file("unaligned").unwrap();
         let write_slot = |index: usize, value: u8| {
             let bytes = Bytes::from(vec![value; SLOT_BYTES]);
-            disk.submit_write(file.clone(), (index * SLOT_BYTES) as u64, bytes, Bulk)
+            disk.submit_writes(file.clone(), vec![((index * SLOT_BYTES) as u64, bytes)], Bulk)
         };
         for index in 0..ROUND_COUNT {
             try_join_all([write_slot(index, 2), write_slot(index + 1, 1)]).await.unwrap();
@@ -168,5 +170,24 @@ async fn growth_during_a_write_to_the_last_page_loses_nothing() {
         }
         let bytes = disk.submit_read(file.clone(), 0, ROUND_COUNT * SLOT_BYTES, Bulk).await;
         assert!(bytes.unwrap().iter().all(|byte| *byte == 2), "{disk:?}");
+    }
+}
+
+#[tokio::test]
+async fn batch_of_writes_lands_whole_or_reports_an_error() {
+    for Fixture { disk, file, .. } in &list_fixtures() {
+        let mut expected = vec![0; 200 * SLOT_BYTES];
+        for (round, priority) in [(1, Background), (2, Bulk)] {
+            let mut writes = Vec::new();
+            for (index, slot) in expected.chunks_mut(SLOT_BYTES).enumerate().step_by(1 + round) {
+                slot.fill((index + round) as u8);
+                writes.push(((index * SLOT_BYTES) as u64, Bytes::copy_from_slice(slot)));
+            }
+            disk.submit_writes(file.clone(), writes.clone(), priority).await.unwrap();
+            let actual = disk.submit_read(file.clone(), 0, expected.len(), Foreground).await;
+            assert!(actual.unwrap() == expected, "{disk:?}");
+            writes[40].0 = 1 << 63;
+            assert!(disk.submit_writes(file.clone(), writes, priority).await.is_err());
+        }
     }
 }

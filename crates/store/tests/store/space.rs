@@ -201,12 +201,15 @@ async fn small_files_need_no_inodes_and_little_space() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn quiet_store_issues_one_checkpoint_write_at_a_time() {
-    const EDIT_COUNT: usize = 20;
-    let (disk, running, share) = start_store();
+async fn quiet_store_spreads_a_checkpoint_over_batches_of_32_writes() {
+    const EDIT_COUNT: usize = 96;
+    let disk = MemoryDisk::new(1);
+    let options = StoreOptions { overlay_bytes: 8 << 20, ..StoreOptions::build_small() };
+    let running = RunningStore::open(Arc::new(disk.clone()), options).unwrap();
+    let share = running.create_share(FILE_ID);
     let mut content = apply_candidate(&share, Content::default().build_write(0, 320));
     running.checkpoint_all().await;
-    for segment in (0..).step_by(16).take(EDIT_COUNT) {
+    for segment in (0..).step_by(2).take(EDIT_COUNT) {
         content = apply_candidate(&share, content.build_write(segment, segment + 1));
     }
     running.sync_share(&share).await;
@@ -221,7 +224,7 @@ async fn quiet_store_issues_one_checkpoint_write_at_a_time() {
     // The checkpoint writes its slots before its blocks.
     bytes_per_millisecond.retain(|bytes| *bytes >= SLOT_BYTES);
     assert!(
-        bytes_per_millisecond.starts_with(&[SLOT_BYTES; EDIT_COUNT]),
+        bytes_per_millisecond.starts_with(&[32 * SLOT_BYTES; EDIT_COUNT / 32]),
         "{bytes_per_millisecond:?}"
     );
 }

@@ -4,14 +4,21 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::buffer::AlignedBuffer;
 use super::kernel::{Operation, Request};
 use super::ring_driver::RingDriver;
 use super::scheduler::Scheduler;
 use super::sector_file::SectorFile;
 use crate::IoPriority;
+use crate::disk::AlignedBuffer;
+
+const WRITE_THREAD_COUNT: usize = 8;
+
+fn list_lengths(writes: &[(u64, Bytes)]) -> impl Iterator<Item = usize> {
+    writes.iter().map(|(_, bytes)| bytes.len())
+}
 
 #[derive(Debug)]
 pub(super) struct Engine {
@@ -41,18 +48,45 @@ impl Engine {
         Ok(buffer.into_bytes())
     }
 
-    pub async fn write_bytes(
+    /// Makes all `writes` in one job. It submits as many at once as the scheduler allows, and is woken
+    /// once for each such step. The event loop's ring would be woken for each write.
+    pub async fn write_ranges(
         self: Arc<Self>,
         file: Arc<SectorFile>,
-        offset: u64,
-        bytes: Bytes,
+        writes: Vec<(u64, Bytes)>,
         priority: IoPriority,
     ) -> io::Result<()> {
-        let permits = self.scheduler.admit_request(priority, bytes.len()).await;
-        let buffer = AlignedBuffer::from_slice(&bytes);
-        drop(bytes);
-        let request = Request { operation: Operation::Write, file, offset, buffer };
-        self.execute_request(request, Some(permits)).await.map(drop)
+        if self.ring.is_some() {
+            return self.run_write_job(file, writes, priority).await;
+        }
+        // Without io_uring, only threads give a queue depth.
+        let parts = writes.chunks(writes.len().div_ceil(WRITE_THREAD_COUNT).max(1));
+        let jobs =
+            parts.map(|part| self.clone().run_write_job(file.clone(), part.to_vec(), priority));
+        join_all(jobs.collect::<Vec<_>>()).await.into_iter().collect()
+    }
+
+    async fn run_write_job(
+        self: Arc<Self>,
+        file: Arc<SectorFile>,
+        writes: Vec<(u64, Bytes)>,
+        priority: IoPriority,
+    ) -> io::Result<()> {
+        let concurrent = if self.ring.is_some() { &writes[..] } else { &writes[..1] };
+        let permits = self.scheduler.admit_writes(priority, list_lengths(concurrent)).await;
+        let job = move || {
+            let align_write = |(offset, bytes)| (offset, AlignedBuffer::align_bytes(bytes));
+            let (writes, _permits) = (Vec::from_iter(writes.into_iter().map(align_write)), permits);
+            let mut remaining = &writes[..];
+            while !remaining.is_empty() {
+                let count =
+                    self.scheduler.count_concurrent_writes(priority, list_lengths(remaining));
+                file.write_to_device(&remaining[..count], self.ring.is_some())?;
+                remaining = &remaining[count..];
+            }
+            Ok(())
+        };
+        tokio::task::spawn_blocking(job).await?
     }
 
     pub async fn commit_bytes(
@@ -73,10 +107,7 @@ impl Engine {
         mut request: Request,
         mut permits: Option<OwnedSemaphorePermit>,
     ) -> io::Result<AlignedBuffer> {
-        let end = request.offset + request.buffer.len() as u64;
-        if let Some(ring) = &self.ring
-            && (request.operation != Operation::Write || request.file.is_write_one_call(end))
-        {
+        if let Some(ring) = &self.ring {
             let result;
             (request, result) = ring.execute_request(request, permits.take()).await?;
             match result {
@@ -95,7 +126,6 @@ impl Engine {
             let (Request { operation, file, offset, mut buffer }, _permits) = (request, permits);
             match operation {
                 Operation::Read => file.read_sectors(offset, &mut buffer),
-                Operation::Write => file.write_to_device(offset, &buffer),
                 Operation::DurableWrite => file.write_and_sync(offset, &buffer),
             }
             .map(|()| buffer)

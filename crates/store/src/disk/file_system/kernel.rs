@@ -2,26 +2,31 @@
 
 #![expect(unsafe_code, reason = "the kernel uses a request's buffer after the submission returns")]
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
+use std::time::Duration;
 
-use io_uring::{IoUring, opcode, squeue, types};
+use bytes::Bytes;
+use io_uring::{IoUring, opcode, types};
 use slab::Slab;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use super::buffer::AlignedBuffer;
 use super::sector_file::SectorFile;
+use crate::disk::AlignedBuffer;
 
 /// More than the scheduler admits.
 const RING_ENTRY_COUNT: u32 = 256;
+const WRITE_RING_ENTRY_COUNT: u32 = 64;
+/// The delay before a failed wait for writes is repeated.
+const RETRY_DELAY: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Operation {
     Read,
-    Write,
     DurableWrite,
 }
 
@@ -60,8 +65,6 @@ impl<T> Ring<T> {
         let write = opcode::Write::new(writer, pointer, length).offset(*offset);
         let entry = match operation {
             Operation::Read => opcode::Read::new(reader, pointer, length).offset(*offset).build(),
-            // Allocating blocks can read the disk, so a kernel thread starts this write.
-            Operation::Write => write.build().flags(squeue::Flags::ASYNC),
             Operation::DurableWrite => write.rw_flags(libc::RWF_DSYNC).build(),
         };
         // SAFETY: `in_flight` owns the descriptor and the heap buffer, and nothing accesses or drops
@@ -115,6 +118,52 @@ impl<T> Drop for Ring<T> {
             }
         }
     }
+}
+
+thread_local! {
+    /// The ring of `write_concurrently`. It has no request between two calls.
+    static WRITE_RING: Cell<Option<IoUring>> = const { Cell::new(None) };
+}
+
+/// Submits `writes` together and waits for them. Returns whether all have succeeded whole.
+///
+/// It needs Linux 6.1, which wakes the thread only for the last completion.
+pub(super) fn write_concurrently(file: &File, writes: &[(u64, Bytes)]) -> bool {
+    let create_ring = || {
+        IoUring::builder()
+            .setup_single_issuer()
+            .setup_defer_taskrun()
+            .build(WRITE_RING_ENTRY_COUNT)
+            .ok()
+    };
+    let Some(mut ring) = WRITE_RING.take().or_else(create_ring) else { return false };
+    for (offset, bytes) in writes {
+        let write =
+            opcode::Write::new(types::Fd(file.as_raw_fd()), bytes.as_ptr(), bytes.len() as u32);
+        let entry = write.offset(*offset).build().user_data(bytes.len() as u64);
+        // SAFETY: `writes` and `file` are borrowed until this function returns. It does so only when
+        // every submitted entry has completed, and it drops a ring that has unsubmitted ones.
+        if unsafe { ring.submission().push(&entry) }.is_err() {
+            return false;
+        }
+    }
+    let mut completed_count = 0;
+    let mut succeeded_count = 0;
+    while completed_count < writes.len() {
+        let result = ring.submit_and_wait(writes.len() - completed_count);
+        for entry in ring.completion() {
+            completed_count += 1;
+            succeeded_count += usize::from(u64::try_from(entry.result()) == Ok(entry.user_data()));
+        }
+        if result.is_err() {
+            if completed_count + ring.submission().len() == writes.len() {
+                return false;
+            }
+            std::thread::sleep(RETRY_DELAY);
+        }
+    }
+    WRITE_RING.set(Some(ring));
+    succeeded_count == writes.len()
 }
 
 /// Writes the dirty pages of a range to the device and waits for them. It makes nothing durable.

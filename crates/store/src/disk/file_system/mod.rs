@@ -1,6 +1,5 @@
 //! The production disk: a locked directory on a Linux file system.
 
-mod buffer;
 mod engine;
 mod kernel;
 mod plain_file;
@@ -201,17 +200,14 @@ impl Disk for FileSystemDisk {
         )
     }
 
-    fn submit_write(
+    fn submit_writes(
         &self,
         file: Arc<dyn DiskFile>,
-        offset: u64,
-        bytes: Bytes,
+        writes: Vec<(u64, Bytes)>,
         priority: IoPriority,
     ) -> BoxFuture<'static, io::Result<()>> {
         let engine = self.engine.clone();
-        Box::pin(
-            async move { engine.write_bytes(downcast_file(file)?, offset, bytes, priority).await },
-        )
+        Box::pin(async move { engine.write_ranges(downcast_file(file)?, writes, priority).await })
     }
 
     fn submit_durable_write(

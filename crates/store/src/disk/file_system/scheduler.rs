@@ -17,6 +17,10 @@ const BACKGROUND_PERMIT_COUNT: usize = 16;
 /// Other requests take this many times their permits while a foreground request is in flight.
 const CONTENTION_FACTOR: usize = 4;
 
+fn count_permits(length: usize) -> usize {
+    1 + length / PERMIT_BYTES
+}
+
 /// Each priority has its own permits, so none starves.
 #[derive(Debug)]
 pub(super) struct Scheduler {
@@ -42,17 +46,53 @@ impl Scheduler {
         self.commit_token.clone()
     }
 
-    /// Waits until a request of `length` bytes may be submitted.
-    pub async fn admit_request(&self, priority: IoPriority, length: usize) -> OwnedSemaphorePermit {
-        let is_contended = self.foreground.available_permits() < FOREGROUND_PERMIT_COUNT
-            || Arc::strong_count(&self.commit_token) > 1;
-        let factor = if is_contended { CONTENTION_FACTOR } else { 1 };
-        let (semaphore, total_count, factor) = match priority {
+    fn is_contended(&self) -> bool {
+        self.foreground.available_permits() < FOREGROUND_PERMIT_COUNT
+            || Arc::strong_count(&self.commit_token) > 1
+    }
+
+    /// Returns the semaphore of `priority`, its total count, and the current factor on a request's permits.
+    fn select_class(&self, priority: IoPriority) -> (&Arc<Semaphore>, usize, usize) {
+        let factor = if self.is_contended() { CONTENTION_FACTOR } else { 1 };
+        match priority {
             IoPriority::Foreground => (&self.foreground, FOREGROUND_PERMIT_COUNT, 1),
             IoPriority::Bulk => (&self.bulk, BULK_PERMIT_COUNT, factor),
             IoPriority::Background => (&self.background, BACKGROUND_PERMIT_COUNT, factor),
+        }
+    }
+
+    /// Waits until a request of `length` bytes may be submitted.
+    pub async fn admit_request(&self, priority: IoPriority, length: usize) -> OwnedSemaphorePermit {
+        self.acquire_permits(priority, count_permits(length)).await
+    }
+
+    /// Waits until a job may start writes of `lengths`, in steps of [`Self::count_concurrent_writes`].
+    pub fn admit_writes<I: Iterator<Item = usize>>(
+        &self,
+        priority: IoPriority,
+        lengths: I,
+    ) -> impl Future<Output = OwnedSemaphorePermit> {
+        self.acquire_permits(priority, lengths.map(count_permits).sum())
+    }
+
+    /// Returns how many of the next writes, which have `lengths`, a job may submit at once. That is at
+    /// most half of the permits, because a foreground request may arrive at any moment.
+    pub fn count_concurrent_writes(
+        &self,
+        priority: IoPriority,
+        lengths: impl Iterator<Item = usize>,
+    ) -> usize {
+        let ((_, total_count, factor), mut used_count) = (self.select_class(priority), 0);
+        let fits = |length: &usize| {
+            used_count += count_permits(*length) * factor.max(2);
+            used_count <= total_count
         };
-        let permit_count = ((1 + length / PERMIT_BYTES) * factor).min(total_count);
+        lengths.take_while(fits).count().max(1)
+    }
+
+    async fn acquire_permits(&self, priority: IoPriority, count: usize) -> OwnedSemaphorePermit {
+        let (semaphore, total_count, factor) = self.select_class(priority);
+        let permit_count = (count * factor).min(total_count);
         let permits = semaphore.clone().acquire_many_owned(permit_count as u32).await;
         permits.expect("the semaphore is never closed")
     }

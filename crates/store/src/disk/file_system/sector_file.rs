@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, statx};
 use rustix::io::{ReadWriteFlags, preadv2};
 
-use super::buffer::AlignedBuffer;
-use super::kernel::write_back_range;
+use super::kernel::{write_back_range, write_concurrently};
+use crate::disk::AlignedBuffer;
 use crate::disk::unreadable_pages::write_with_repair;
 use crate::disk::{DiskFile, PAGE_BYTES, SECTOR_BYTES};
 
@@ -88,17 +89,15 @@ impl SectorFile {
         DiskFile::read_at(&self.reader, offset, buffer)
     }
 
-    /// Returns whether `write_to_device` up to the offset `end` is a single write call.
-    pub fn is_write_one_call(&self, end: u64) -> bool {
-        self.is_direct && end <= self.known_length.load(Ordering::Acquire)
-    }
-
     /// Extends the file with a hole. A direct write past the end would lock out all other requests
     /// for the file until the device has completed it.
     ///
     /// The length is always a multiple of the page size. Extending a file that ends inside a page
     /// dirties that page in the cache, and its write-back can undo a concurrent direct write.
     fn grow_file(&self, end: u64) -> io::Result<()> {
+        if !self.is_direct || end <= self.known_length.load(Ordering::Acquire) {
+            return Ok(());
+        }
         let _growth_lock = self.growth_lock.lock();
         let mut length = self.get_length()?;
         if length < end {
@@ -110,22 +109,33 @@ impl SectorFile {
         Ok(())
     }
 
-    fn write_sectors(&self, offset: u64, buffer: &AlignedBuffer) -> io::Result<()> {
-        let end = offset + buffer.len() as u64;
-        if self.is_direct && !self.is_write_one_call(end) {
-            self.grow_file(end)?;
-        }
+    /// `buffer` is aligned.
+    fn write_sectors(&self, offset: u64, buffer: &[u8]) -> io::Result<()> {
+        self.grow_file(offset + buffer.len() as u64)?;
         write_with_repair(self, offset, buffer.len(), || self.writer.write_all_at(buffer, offset))
     }
 
-    /// Leaves no dirty page, so that the next sync does not flood the device queue. Blocks.
-    pub fn write_to_device(&self, offset: u64, buffer: &AlignedBuffer) -> io::Result<()> {
-        self.write_sectors(offset, buffer)?;
+    /// Makes `writes`, whose bytes are aligned. It leaves no dirty page, so that the next sync does not
+    /// flood the device queue. Blocks.
+    pub fn write_to_device(&self, writes: &[(u64, Bytes)], has_io_uring: bool) -> io::Result<()> {
+        let ends = writes.iter().map(|(offset, bytes)| offset + bytes.len() as u64);
+        let end = ends.max().unwrap_or(0);
+        self.grow_file(end)?;
+        // After a failure, the blocking calls repeat the writes and report the cause.
+        if self.is_direct
+            && has_io_uring
+            && writes.len() > 1
+            && write_concurrently(&self.writer, writes)
+        {
+            return Ok(());
+        }
+        writes.iter().try_for_each(|(offset, bytes)| self.write_sectors(*offset, bytes))?;
         if self.is_direct {
             return Ok(());
         }
+        let start = writes.iter().map(|write| write.0).min().unwrap_or(end);
         // Linux reports a writeback error once to each descriptor, and `writer` must still see it.
-        write_back_range(&self.reader, offset, buffer.len())
+        write_back_range(&self.reader, start, (end - start) as usize)
     }
 
     /// Blocks.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crate::disk::SECTOR_BYTES;
 
 /// Heap bytes that start at a multiple of [`SECTOR_BYTES`]. Moving the buffer does not move them.
-pub(super) struct AlignedBuffer {
+pub(crate) struct AlignedBuffer {
     allocation: Vec<u8>,
     start: usize,
 }
@@ -27,9 +27,21 @@ impl AlignedBuffer {
     }
 
     pub fn from_slice(bytes: &[u8]) -> Self {
-        let mut buffer = Self::with_capacity(bytes.len());
-        buffer.allocation.extend_from_slice(bytes);
+        Self::build_with(bytes.len(), |output| output.extend_from_slice(bytes))
+    }
+
+    /// `append_content` appends exactly `length` bytes to its argument.
+    pub fn build_with(length: usize, append_content: impl FnOnce(&mut Vec<u8>)) -> Self {
+        let mut buffer = Self::with_capacity(length);
+        append_content(&mut buffer.allocation);
+        assert_eq!(buffer.len(), length, "append_content has appended another length");
         buffer
+    }
+
+    /// Returns `bytes`, or a copy if they are not aligned.
+    pub fn align_bytes(bytes: Bytes) -> Bytes {
+        let is_aligned = bytes.as_ptr().addr().is_multiple_of(SECTOR_BYTES);
+        if is_aligned { bytes } else { Self::from_slice(&bytes).into_bytes() }
     }
 
     pub fn into_bytes(self) -> Bytes {

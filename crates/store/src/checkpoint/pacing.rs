@@ -1,0 +1,77 @@
+//! Divides a checkpoint's writes into batches, and spreads those over time.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::IoPriority;
+use crate::reader::IoMode;
+
+/// The writes in one batch of a paced checkpoint, and of an urgent one.
+const PACED_BATCH_LENGTH: usize = 32;
+const URGENT_BATCH_LENGTH: usize = 64;
+/// A batch takes no further write once it has this many bytes.
+const BATCH_BYTES: usize = 1 << 20;
+/// The longest mean interval between two paced writes.
+const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(2);
+
+/// How a checkpoint shares the disk with requests.
+pub(crate) struct Pacing<'a> {
+    /// The longest time over which the writes are spread.
+    pub window: Duration,
+    /// Returns whether something waits for the checkpoint.
+    pub is_urgent: &'a (dyn Fn() -> bool + Sync),
+    /// Receives the fraction of the writes that has been made.
+    pub report_progress: &'a (dyn Fn(f64) + Sync),
+}
+
+pub(super) struct Pacer<'a> {
+    pacing: &'a Pacing<'a>,
+    mode: IoMode,
+    write_count: usize,
+    taken_count: usize,
+    /// When the next batch is due.
+    next_time: Instant,
+}
+
+impl<'a> Pacer<'a> {
+    pub fn new(pacing: &'a Pacing<'a>, mode: IoMode, write_count: usize) -> Self {
+        Self { pacing, mode, write_count, taken_count: 0, next_time: Instant::now() }
+    }
+
+    /// Returns the next batch of `writes` and its mode, unless none is left.
+    pub fn take_batch<T>(
+        &mut self,
+        writes: &mut impl Iterator<Item = T>,
+        measure_write: fn(&T) -> usize,
+    ) -> Option<(Vec<T>, IoMode)> {
+        let is_urgent = self.mode == IoMode::Blocking || (self.pacing.is_urgent)();
+        let max_length = if is_urgent { URGENT_BATCH_LENGTH } else { PACED_BATCH_LENGTH };
+        let (mut batch, mut byte_count) = (Vec::with_capacity(max_length), 0);
+        while batch.len() < max_length
+            && byte_count < BATCH_BYTES
+            && let Some(write) = writes.next()
+        {
+            byte_count += measure_write(&write);
+            batch.push(write);
+        }
+        if batch.is_empty() {
+            return None;
+        }
+        self.taken_count += batch.len();
+        let interval = (self.pacing.window / self.write_count as u32).min(MAX_WRITE_INTERVAL);
+        self.next_time =
+            if is_urgent { Instant::now() } else { self.next_time + interval * batch.len() as u32 };
+        // Writers wait for an urgent checkpoint, so it gets a larger part of the disk.
+        let is_bulk = is_urgent && self.mode != IoMode::Blocking;
+        Some((batch, if is_bulk { IoMode::Async(IoPriority::Bulk) } else { self.mode }))
+    }
+
+    /// Reports the last batch as written, and waits until the next is due.
+    pub async fn finish_batch(&self) {
+        (self.pacing.report_progress)(self.taken_count as f64 / self.write_count as f64);
+        if self.taken_count < self.write_count && Instant::now() < self.next_time {
+            tokio::time::sleep_until(self.next_time).await;
+        }
+    }
+}
