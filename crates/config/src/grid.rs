@@ -133,6 +133,7 @@ impl GridDirectory {
             capacity_bytes: template.capacity_bytes,
             log_bytes: None,
             metadata_cache_bytes: None,
+            max_cache_bytes: None,
             metrics_address: template.metrics_address,
             maintenance: MaintenanceConfig::default(),
         };

@@ -37,6 +37,7 @@ struct ServerFile {
     capacity: Option<Size>,
     log_size: Option<Size>,
     metadata_cache_size: Option<Size>,
+    max_cache_size: Option<Size>,
     metrics_address: Option<SocketAddr>,
     sweep_interval: Option<Interval>,
     scrub_interval: Option<Interval>,
@@ -61,6 +62,7 @@ impl ServerFile {
         check_path("data_directory", &self.data_directory)?;
         for (key, size) in [
             ("capacity", self.capacity),
+            ("max_cache_size", self.max_cache_size),
             ("scrub_rate", self.scrub_rate),
             ("move_rate", self.move_rate),
         ] {
@@ -124,8 +126,10 @@ pub struct ServerConfig {
     pub capacity_bytes: Option<u64>,
     /// The size of the log of a new store.
     pub log_bytes: Option<u64>,
-    /// The memory for cached hashes and index pages.
+    /// The least memory for cached hashes and index pages.
     pub metadata_cache_bytes: Option<u64>,
+    /// The size beyond which the caches do not grow with the machine's memory.
+    pub max_cache_bytes: Option<u64>,
     /// The address at which to serve metrics.
     pub metrics_address: Option<SocketAddr>,
     /// The pace of background work.
@@ -146,6 +150,7 @@ impl ServerConfig {
             capacity_bytes: file.capacity.map(|size| size.0),
             log_bytes: file.log_size.map(|size| size.0),
             metadata_cache_bytes: file.metadata_cache_size.map(|size| size.0),
+            max_cache_bytes: file.max_cache_size.map(|size| size.0),
             metrics_address: file.metrics_address,
             maintenance: MaintenanceConfig {
                 sweep_interval: file.sweep_interval.map(|interval| interval.0),
@@ -167,6 +172,7 @@ impl ServerConfig {
             capacity: self.capacity_bytes.map(Size),
             log_size: self.log_bytes.map(Size),
             metadata_cache_size: self.metadata_cache_bytes.map(Size),
+            max_cache_size: self.max_cache_bytes.map(Size),
             metrics_address: self.metrics_address,
             sweep_interval: self.maintenance.sweep_interval.map(Interval),
             scrub_interval: self.maintenance.scrub_interval.map(Interval),

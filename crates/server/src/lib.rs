@@ -5,6 +5,7 @@
 //! most one background task for each share.
 
 mod backlog;
+mod cache_budget;
 mod disk_watchdog;
 mod error;
 mod forks;

@@ -10,6 +10,7 @@ use truckee_metrics::MetricsListener;
 use truckee_store::FileSystemDisk;
 use truckee_transport::TlsListener;
 
+use crate::cache_budget::run_cache_sizing;
 use crate::{Server, ServerError, ServerOptions};
 
 /// The longest wait for the checkpoint at a shutdown.
@@ -61,6 +62,8 @@ pub async fn run_server(
     tracing::info!(server = server_name, %address, share_count = server.get_status().share_count, "the server is listening");
     let listener = tokio::spawn(listener.serve(pool.get_roster_cell(), server.get_handler()));
     let store = server.store.clone();
+    let cache_sizing =
+        tokio::spawn(run_cache_sizing(store.clone(), config.max_cache_bytes.unwrap_or(u64::MAX)));
     let mut background = tokio::spawn(async move { server.run().await });
     let result = tokio::select! {
         biased;
@@ -76,6 +79,7 @@ pub async fn run_server(
         drop(tokio::time::timeout(SHUTDOWN_TIMEOUT, store.prepare_shutdown()).await);
     }
     background.abort();
+    cache_sizing.abort();
     metrics_task.inspect(|task| task.abort());
     result
 }

@@ -5,18 +5,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::cache::Cache;
 use crate::checkpoint::{Catalog, Leaks};
 use crate::counter::Counter;
 use crate::disk::{Disk, DiskSpace};
 use crate::fill::CheckpointProgress;
+use crate::group_reader::GroupPart;
 use crate::log::Log;
 use crate::reader::ReadEpoch;
 use crate::space::{ReserveFile, Volume};
+use crate::tree::GroupMap;
 use crate::{Result, StoreError, StoreOptions};
 
 pub(crate) const RECORD_VOLUME_NAME: &str = "records";
@@ -37,7 +39,7 @@ pub(crate) struct Context {
     pub options: StoreOptions,
     pub log: Log,
     /// Holds groups, and caches their bytes.
-    pub records: Volume<Bytes>,
+    pub records: Volume<GroupPart>,
     /// Holds blocks, and caches their decoded content.
     pub metadata: Volume<Arc<dyn Any + Send + Sync>>,
     /// The tables of the latest checkpoint.
@@ -87,11 +89,11 @@ pub(crate) struct Context {
 impl Context {
     pub fn open(disk: Arc<dyn Disk>, options: StoreOptions, log: Log) -> Result<Self> {
         let file_bytes = log.get_data_file_bytes();
-        let (record_bytes, metadata_bytes) =
-            (options.record_cache_bytes, options.metadata_cache_bytes);
+        let record_cache = Cache::new(options.record_cache_bytes, |_| None);
+        let metadata_cache = Cache::new(options.metadata_cache_bytes, GroupMap::summarize_block);
         Ok(Self {
-            records: Volume::open(&disk, RECORD_VOLUME_NAME, file_bytes, record_bytes)?,
-            metadata: Volume::open(&disk, METADATA_VOLUME_NAME, file_bytes, metadata_bytes)?,
+            records: Volume::open(&disk, RECORD_VOLUME_NAME, file_bytes, record_cache)?,
+            metadata: Volume::open(&disk, METADATA_VOLUME_NAME, file_bytes, metadata_cache)?,
             reserve_file: ReserveFile::open(&*disk),
             disk,
             options,

@@ -15,6 +15,7 @@ mod counter;
 mod disk;
 mod error;
 mod fill;
+mod group_reader;
 mod log;
 mod maintenance;
 mod migration;

@@ -23,7 +23,7 @@ pub const MAX_PIN_COUNT: usize = 1024;
 /// The most stagings on one share.
 pub const MAX_SHARE_STAGING_COUNT: usize = 12;
 
-/// The store's configuration. The defaults use at most about 280 MiB of memory.
+/// The store's configuration. The defaults use at most about 400 MiB of memory, without a cache budget.
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
     /// The size of a new store's log file, at least 64 KiB. One mutation can use half of it.
@@ -32,10 +32,9 @@ pub struct StoreOptions {
     pub max_log_bytes: u64,
     /// The memory for mutations that await a checkpoint. Checkpoints start at 35% of it.
     pub overlay_bytes: u64,
-    /// The memory for cached tiles and index pages. A cold read takes one device read while this is
-    /// at least 1/300 of the records in use.
+    /// The least memory for cached tiles and index pages. See `Store::set_cache_budget`.
     pub metadata_cache_bytes: u64,
-    /// The memory for cached groups of records.
+    /// The least memory for cached groups of records.
     pub record_cache_bytes: u64,
     /// The memory for shares that are loaded but idle.
     pub share_cache_bytes: u64,

@@ -1,9 +1,8 @@
-//! Cached reads of blocks and groups, and the epochs that keep their addresses valid.
+//! Cached reads of blocks, and the epochs that keep their addresses valid.
 //!
 //! Everything that reads is written once, as `async` code. In [`IoMode::Blocking`] such a future
 //! does its I/O inline and is ready at its first poll.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -11,7 +10,6 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::join_all;
 use tokio::time::Instant;
 
 use crate::block::{BlockKind, BlockPointer, MAX_BLOCK_BYTES};
@@ -25,8 +23,6 @@ use crate::{Result, StoreError};
 /// How long a checkpoint waits for the readers of an epoch before it makes them fail.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// A longer read is part of a stream, and would only displace useful groups from the cache.
-const MAX_CACHED_READ_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum IoMode {
@@ -103,12 +99,18 @@ impl Reader {
         Ok(())
     }
 
-    fn get_cached<V: Clone>(&self, volume: &Volume<V>, address: u64) -> Result<Option<V>> {
+    pub fn get_cached<V: Clone>(&self, volume: &Volume<V>, address: u64) -> Result<Option<V>> {
         let value = if self.skips_cache { None } else { volume.cache.get_value(address) };
         self.check_epoch().map(|()| value)
     }
 
-    fn insert_cached<V: Clone>(&self, volume: &Volume<V>, address: u64, value: V, bytes: usize) {
+    pub fn insert_cached<V: Clone>(
+        &self,
+        volume: &Volume<V>,
+        address: u64,
+        value: V,
+        bytes: usize,
+    ) {
         if !self.skips_cache && self.check_epoch().is_ok() {
             volume.cache.insert_value(address, value, bytes);
             if self.check_epoch().is_err() {
@@ -118,7 +120,7 @@ impl Reader {
     }
 
     /// Returns `None` if the disk has lost the bytes.
-    async fn read_extent<V: Clone>(
+    pub async fn read_extent<V: Clone>(
         &self,
         volume: &Volume<V>,
         extent: Extent,
@@ -196,6 +198,14 @@ impl Reader {
         Ok(value.and_then(|value| value.downcast().ok()))
     }
 
+    pub fn get_block_summary<T: Send + Sync + 'static>(
+        &self,
+        address: u64,
+    ) -> Result<Option<Arc<T>>> {
+        let summary = self.context.metadata.cache.get_summary(address);
+        self.check_epoch().map(|()| summary.and_then(|summary| summary.downcast().ok()))
+    }
+
     pub fn cache_block<T: Send + Sync + 'static>(&self, address: u64, value: Arc<T>, bytes: usize) {
         self.insert_cached(&self.context.metadata, address, value, bytes);
     }
@@ -214,61 +224,5 @@ impl Reader {
             self.cache_block(pointer.address, content.clone(), 2 * pointer.get_copy_bytes());
         }
         Ok(content)
-    }
-
-    /// Reads adjacent groups with one request. The result lacks those that the disk has lost.
-    async fn read_adjacent_groups(&self, groups: &[Extent]) -> Result<Vec<(Extent, Bytes)>> {
-        let (records, address) = (&self.context.records, groups[0].address);
-        let whole = Extent { address, length: groups.iter().map(|group| group.length).sum() };
-        let mut contents = Vec::with_capacity(groups.len());
-        let Some(bytes) = self.read_extent(records, whole).await? else {
-            // One bad sector must not mark the neighbouring groups as damaged.
-            for &group in if groups.len() > 1 { groups } else { &[] } {
-                contents.extend(self.read_extent(records, group).await?.map(|next| (group, next)));
-            }
-            return Ok(contents);
-        };
-        for &group in groups {
-            let start = (group.address - address) as usize;
-            let content = bytes.slice(start..start + group.length as usize);
-            // A transient read error can leave a corrupt copy of an intact group in the cache.
-            if self.skips_cache
-                && records.cache.peek_value(group.address).is_some_and(|cached| cached != content)
-            {
-                records.cache.remove_value(group.address);
-            }
-            if whole.length <= MAX_CACHED_READ_BYTES || groups.len() == 1 {
-                // A cached slice would keep the whole buffer in memory.
-                let is_slice = groups.len() > 1;
-                let copy =
-                    if is_slice { Bytes::copy_from_slice(&content) } else { content.clone() };
-                self.insert_cached(records, group.address, copy, content.len());
-            }
-            contents.push((group, content));
-        }
-        Ok(contents)
-    }
-
-    /// Returns the bytes of each of `groups`, unless the disk has lost them.
-    pub async fn read_groups(&self, mut groups: Vec<Extent>) -> Result<BTreeMap<Extent, Bytes>> {
-        groups.sort_unstable();
-        groups.dedup();
-        let (mut contents, mut missing) = (BTreeMap::new(), Vec::new());
-        for group in groups {
-            match self.get_cached(&self.context.records, group.address)? {
-                Some(bytes) if bytes.len() as u64 == group.length => {
-                    contents.insert(group, bytes);
-                }
-                _ => missing.push(group),
-            }
-        }
-        let mut reads = Vec::new();
-        for adjacent in missing.chunk_by(|left, right| left.get_end() == right.address) {
-            reads.push(self.read_adjacent_groups(adjacent));
-        }
-        for result in join_all(reads).await {
-            contents.extend(result?);
-        }
-        Ok(contents)
     }
 }

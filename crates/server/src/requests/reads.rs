@@ -43,7 +43,11 @@ impl PendingRead {
         let convert_error = |error| hosted.lock(server).handle_store_error(error);
         match subject {
             ReadSubject::Range(range, version, omissions) => {
-                let mut result = view.read_range(range, true).await.map_err(convert_error);
+                let result = match omissions.get_proof_level(version) {
+                    0 => view.read_records(range).await,
+                    _ => view.read_range(range, true).await,
+                };
+                let mut result = result.map_err(convert_error);
                 result.iter_mut().for_each(|data| omissions.trim_answer(version, range, data));
                 match &mut reply {
                     Reply::Head(head) => head.data = result.ok(),

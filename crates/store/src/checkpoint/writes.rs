@@ -1,15 +1,15 @@
 //! The writes of one checkpoint, merged where they are adjacent.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 use super::pacing::{Pacer, Pacing};
 use crate::Result;
 use crate::context::Context;
 use crate::disk::AlignedBuffer;
+use crate::group_reader::{GroupContents, GroupPart};
 use crate::reader::{IoMode, Reader};
 use crate::space::Extent;
 use crate::tree::{Geometry, Location, Slot, list_source_extents};
@@ -35,20 +35,15 @@ impl SlotWrite {
             .filter(|(_, slot)| !slot.is_hole())
     }
 
-    fn get_offset(&self) -> usize {
-        self.location.locate_slot(self.geometry, self.indexes.start)
-    }
-
     fn get_extent(&self) -> Extent {
-        let length = (self.list_slots().count() * self.geometry.get_slot_bytes()) as u64;
-        Extent { address: self.location.get_address() + self.get_offset() as u64, length }
+        self.location.locate_slots(self.geometry, self.indexes.clone())
     }
 
     fn list_sources(&self) -> impl Iterator<Item = Extent> {
         list_source_extents(self.geometry, &self.slots[self.indexes.clone()])
     }
 
-    fn encode_slots(&self, contents: &BTreeMap<Extent, Bytes>, output: &mut Vec<u8>) {
+    fn encode_slots(&self, contents: &GroupContents, output: &mut Vec<u8>) {
         self.list_slots()
             .for_each(|(index, slot)| slot.encode_slot(self.geometry, index, contents, output));
     }
@@ -140,18 +135,24 @@ impl Writes {
 
     /// Brings the cached copies of overwritten groups up to date.
     pub fn patch_cached_groups(self, context: &Context) {
+        let (cache, mut slots) = (&context.records.cache, Vec::new());
         for write in self.slots.iter().filter(|write| write.is_in_place) {
-            let extent = write.location.get_group_extent(write.geometry);
-            if let Some(cached) = context.records.cache.remove_value(extent.address)
-                && cached.len() as u64 == extent.length
-                && write.list_sources().next().is_none()
-            {
-                let mut bytes = Vec::with_capacity(cached.len());
-                bytes.extend_from_slice(&cached[..write.get_offset()]);
-                write.encode_slots(&BTreeMap::new(), &mut bytes);
-                bytes.extend_from_slice(&cached[bytes.len()..]);
-                context.records.cache.insert_value(extent.address, bytes.into(), cached.len());
+            let (group_address, extent) = (write.location.get_address(), write.get_extent());
+            let cached = cache.remove_value(group_address);
+            let Some(mut part) = cached.filter(|_| write.list_sources().next().is_none()) else {
+                continue;
+            };
+            if let Some(Extent { address, length }) = extent.intersect(part.get_extent()) {
+                slots.clear();
+                write.encode_slots(&GroupContents::default(), &mut slots);
+                let mut bytes = BytesMut::from(part.bytes);
+                bytes[(address - part.address) as usize..][..length as usize].copy_from_slice(
+                    &slots[(address - extent.address) as usize..][..length as usize],
+                );
+                part.bytes = bytes.freeze();
             }
+            let byte_count = part.measure_memory();
+            cache.insert_value(group_address, part, byte_count);
         }
     }
 
@@ -168,7 +169,8 @@ fn measure_slots(writes: &[SlotWrite]) -> usize {
 
 /// Returns the address and the bytes of each of `runs`, whose writes are adjacent.
 async fn encode_slot_writes(reader: &Reader, runs: &[&[SlotWrite]]) -> Result<Vec<(u64, Bytes)>> {
-    let sources = runs.iter().copied().flatten().flat_map(SlotWrite::list_sources).collect();
+    let sources: Vec<_> =
+        runs.iter().copied().flatten().flat_map(SlotWrite::list_sources).collect();
     let contents = reader.read_groups(sources).await?;
     let length = runs.iter().copied().map(measure_slots).sum();
     let buffer = AlignedBuffer::build_with(length, |output| {
@@ -176,12 +178,10 @@ async fn encode_slot_writes(reader: &Reader, runs: &[&[SlotWrite]]) -> Result<Ve
             let start = output.len();
             write.encode_slots(&contents, output);
             if !write.is_in_place {
-                let (address, group) = (write.location.get_address(), &output[start..]);
-                reader.context.records.cache.insert_value(
-                    address,
-                    group.to_vec().into(),
-                    group.len(),
-                );
+                let address = write.location.get_address();
+                let part = GroupPart { address, bytes: Bytes::copy_from_slice(&output[start..]) };
+                let byte_count = part.measure_memory();
+                reader.context.records.cache.insert_value(address, part, byte_count);
             }
         }
     });

@@ -64,6 +64,11 @@ impl ShareGuard<'_> {
         run_inline(self.open_view(view, IoMode::Blocking)?.read_range(range, include_records))
     }
 
+    /// Like [`TreeView::read_records`], but it blocks on a cache miss.
+    pub fn read_records(&self, view: View, range: SegmentRange) -> Result<RangeData> {
+        run_inline(self.open_view(view, IoMode::Blocking)?.read_records(range))
+    }
+
     /// Like [`TreeView::get_node_hashes`], but it blocks on a cache miss.
     pub fn get_node_hashes(&self, view: View, nodes: &[NodeId]) -> Result<Vec<Hash>> {
         run_inline(self.open_view(view, IoMode::Blocking)?.get_node_hashes(nodes))

@@ -1,6 +1,5 @@
 //! The records of a mutation: inline in its log entry, or written directly to new extents.
 
-use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -122,7 +121,7 @@ impl DirectWrite {
             for (_, link) in &self.groups {
                 for (index, slot) in link.resolve_slots(self.geometry).iter().flatten().enumerate()
                 {
-                    slot.encode_slot(self.geometry, index, &BTreeMap::new(), output);
+                    slot.encode_slot(self.geometry, index, &Default::default(), output);
                 }
             }
         });

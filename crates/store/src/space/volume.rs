@@ -56,7 +56,7 @@ impl<V: Clone> Volume<V> {
         disk: &Arc<dyn Disk>,
         name: &'static str,
         file_bytes: u64,
-        cache_bytes: u64,
+        cache: Cache<V>,
     ) -> Result<Self> {
         let mut files = Vec::new();
         while files.len() < MAX_FILE_COUNT as usize {
@@ -72,7 +72,7 @@ impl<V: Clone> Volume<V> {
             files: RwLock::new(files),
             sync_lock: Mutex::default(),
             allocator: Mutex::new(Allocator::new(file_bytes)),
-            cache: Cache::new(cache_bytes),
+            cache,
             written_bytes: Counter::default(),
         })
     }

@@ -1,6 +1,7 @@
 //! The sizes and levels at which a tree is stored, and the addresses of its parts.
 
 use std::io::{self, Read, Write};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{Encoding, Hash, NodeId, TREE_HEIGHT};
@@ -103,8 +104,15 @@ impl Location {
 
     /// Returns the offset of the slot `index` within the group.
     pub fn locate_slot(self, geometry: Geometry, index: usize) -> usize {
-        let earlier_slots = self.get_slot_mask() & ((1 << index) - 1);
+        let earlier_slots = u32::from(self.get_slot_mask()) & ((1 << index) - 1);
         earlier_slots.count_ones() as usize * geometry.get_slot_bytes()
+    }
+
+    /// Returns the addresses of those of the slots `indexes` that are not holes.
+    pub fn locate_slots(self, geometry: Geometry, indexes: Range<usize>) -> Extent {
+        let [start, end] =
+            [indexes.start, indexes.end].map(|index| self.locate_slot(geometry, index) as u64);
+        Extent { address: self.get_address() + start, length: end - start }
     }
 
     pub fn get_group_extent(self, geometry: Geometry) -> Extent {

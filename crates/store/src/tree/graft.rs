@@ -151,7 +151,8 @@ impl Editor {
             }
             if self.group_hashes.is_computed() && !indexes.is_empty() {
                 let loaded = run_inline(self.reader.load_groups(&[(node, link)]))?;
-                let group = loaded[0].as_ref().ok_or(StoreError::Damaged { node })?;
+                let group =
+                    loaded.verify_groups().next().flatten().ok_or(StoreError::Damaged { node })?;
                 for index in indexes {
                     leaves[index] = group.get_hash(NodeId::from_segment(index as u64));
                 }

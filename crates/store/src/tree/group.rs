@@ -1,6 +1,5 @@
 //! A group: the records of up to 16 consecutive segments, each stored beside its leaf hash.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -9,6 +8,7 @@ use truckee_format::{Hash, NodeId, hash_level};
 
 use super::{Content, Geometry, Link, Location, MAX_GROUP_LEVEL};
 use crate::context::Context;
+use crate::group_reader::GroupContents;
 use crate::space::Extent;
 
 const MAX_SLOT_COUNT: usize = 1 << MAX_GROUP_LEVEL;
@@ -43,19 +43,18 @@ impl Slot {
     }
 
     /// Returns the leaf hash and the record of a resolved slot, given its group in `contents`.
-    fn read_content(
-        &self,
+    pub(super) fn read_content<'a>(
+        &'a self,
         geometry: Geometry,
         index: usize,
-        contents: &BTreeMap<Extent, Bytes>,
-    ) -> Option<(Hash, Bytes)> {
+        contents: &'a GroupContents,
+    ) -> Option<(Hash, &'a [u8])> {
         match self {
-            Self::Memory(content) => Some((content.0, content.1.clone())),
+            Self::Memory(content) => Some((content.0, &content.1)),
             Self::Stored(location) => {
-                let bytes = contents.get(&location.get_group_extent(geometry))?;
-                let slot = bytes.get(location.locate_slot(geometry, index)..)?;
+                let slot = contents.get_bytes(location.locate_slots(geometry, index..index + 1))?;
                 let (hash, rest) = slot.split_first_chunk()?;
-                Some((Hash(*hash), bytes.slice_ref(rest.get(..geometry.get_record_bytes())?)))
+                Some((Hash(*hash), rest.get(..geometry.get_record_bytes())?))
             }
             Self::Hole | Self::Inherited(_) => None,
         }
@@ -67,7 +66,7 @@ impl Slot {
         &self,
         geometry: Geometry,
         index: usize,
-        contents: &BTreeMap<Extent, Bytes>,
+        contents: &GroupContents,
         output: &mut Vec<u8>,
     ) {
         let end = output.len() + geometry.get_slot_bytes();
@@ -114,22 +113,29 @@ impl DirtyGroup {
     }
 }
 
+impl Content {
+    /// Returns the resolved slot `index` of a group, or `None` if its content is lost.
+    pub(super) fn resolve_slot(&self, index: usize) -> Option<Slot> {
+        match self {
+            Self::Stored(location) if location.get_slot_mask() >> index & 1 == 1 => {
+                Some(Slot::Stored(*location))
+            }
+            Self::Hole | Self::Stored(_) => Some(Slot::Hole),
+            Self::Group(group) => Some(group.slots[index].resolve_slot(index)),
+            Self::Lost | Self::InTile(..) | Self::Branch(_) => None,
+        }
+    }
+}
+
 impl Link {
     /// Returns the resolved slots of a group, or `None` if its content is lost.
     pub fn resolve_slots(&self, geometry: Geometry) -> Option<Vec<Slot>> {
-        let indexes = 0..geometry.get_slot_count();
-        match self.get_content() {
-            Content::Hole => Some(indexes.map(|_| Slot::Hole).collect()),
-            Content::Stored(location) => {
-                let build_slot = |index: usize| match location.get_slot_mask() >> index & 1 {
-                    0 => Slot::Hole,
-                    _ => Slot::Stored(location),
-                };
-                Some(indexes.map(build_slot).collect())
-            }
-            Content::Group(group) => Some(group.resolve_slots()),
-            Content::Lost | Content::InTile(..) | Content::Branch(_) => None,
+        let (content, mut slots) =
+            (self.get_content(), Vec::with_capacity(geometry.get_slot_count()));
+        for index in 0..geometry.get_slot_count() {
+            slots.push(content.resolve_slot(index)?);
         }
+        Some(slots)
     }
 
     /// Returns the slots of a group for use in a new group.
@@ -147,21 +153,38 @@ impl Link {
     }
 }
 
+/// Groups that were read together.
+pub(super) struct GroupBatch {
+    pub geometry: Geometry,
+    /// The expected hash and the resolved slots of each group.
+    pub groups: Vec<(Hash, Option<Vec<Slot>>)>,
+    pub contents: GroupContents,
+}
+
+impl GroupBatch {
+    /// Checks each group's leaves. A damaged group gives `None`.
+    pub fn verify_groups(&self) -> impl Iterator<Item = Option<LoadedGroup<'_>>> {
+        self.groups.iter().map(|(hash, slots)| {
+            LoadedGroup::from_slots(self.geometry, slots.as_ref()?, &self.contents, *hash)
+        })
+    }
+}
+
 /// A group whose leaf hashes have been checked against its link.
-pub(super) struct LoadedGroup {
+pub(super) struct LoadedGroup<'a> {
     level: u8,
     /// In heap order.
     hashes: [Hash; 2 * MAX_SLOT_COUNT],
     /// Empty for a hole.
-    records: [Bytes; MAX_SLOT_COUNT],
+    records: [&'a [u8]; MAX_SLOT_COUNT],
 }
 
-impl LoadedGroup {
+impl<'a> LoadedGroup<'a> {
     /// Returns `None` if a slot is unreadable, or the leaves do not hash to `expected_hash`.
-    pub fn from_slots(
+    fn from_slots(
         geometry: Geometry,
-        slots: &[Slot],
-        contents: &BTreeMap<Extent, Bytes>,
+        slots: &'a [Slot],
+        contents: &'a GroupContents,
         expected_hash: Hash,
     ) -> Option<Self> {
         let (level, (hashes, records)) = (geometry.get_group_level(), Default::default());

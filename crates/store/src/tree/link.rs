@@ -84,12 +84,27 @@ impl Link {
     }
 
     pub fn get_content(&self) -> Content {
+        self.select_content(|_| true)
+    }
+
+    /// Returns the content. Of a branch's child whose side `is_selected` rejects, it returns only the
+    /// hash, which does not touch that child's memory.
+    pub(super) fn select_content(&self, is_selected: impl Fn(usize) -> bool) -> Content {
         match &self.source {
             Source::None if self.hash.is_hole() => Content::Hole,
             Source::None => Content::Lost,
             Source::Stored(location) => Content::Stored(*location),
             Source::InTile(tile, index) => Content::InTile(tile.clone(), *index),
-            Source::Dirty(content) => content.lock().clone(),
+            Source::Dirty(content) => match &*content.lock() {
+                Content::Branch(children) => Content::Branch([0, 1].map(|side| {
+                    if is_selected(side) {
+                        children[side].clone()
+                    } else {
+                        Self::from_hash(children[side].hash)
+                    }
+                })),
+                content => content.clone(),
+            },
         }
     }
 

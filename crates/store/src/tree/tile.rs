@@ -171,6 +171,16 @@ impl Tile {
         self.stored.list_children(self.height).filter(|child| child.2 != Location::NONE)
     }
 
+    /// Returns whether an inner node has a hash but no content.
+    pub fn has_lost_nodes(&self) -> bool {
+        !self.stored.lost_nodes.is_empty()
+    }
+
+    /// Returns whether any node has a hash but no content.
+    pub fn has_lost_content(&self) -> bool {
+        self.has_lost_nodes() || self.stored.children.iter().any(|child| child.1 == Location::NONE)
+    }
+
     fn find_lost_hash(&self, heap_index: usize) -> Option<Hash> {
         let mut lost_nodes = self.stored.lost_nodes.iter();
         lost_nodes.rfind(|node| usize::from(node.0) == heap_index).map(|node| node.1)

@@ -7,7 +7,7 @@ use truckee_format::{
     compute_segment_hashes,
 };
 
-use super::group::LoadedGroup;
+use super::group::GroupBatch;
 use super::link::find_covering_level;
 use super::{Content, Geometry, Link, Location, Tile, Tree, list_source_extents};
 use crate::error::{check_limit, check_node};
@@ -48,32 +48,36 @@ impl TreeReader {
 
     /// Returns the links to the two children of `node`, which is above the group level.
     pub(super) async fn get_children(&self, node: NodeId, link: &Link) -> Result<[Link; 2]> {
-        match link.get_content() {
+        self.split_content(node, link.hash, link.get_content()).await
+    }
+
+    /// Like [`Self::get_children`], given the link's hash and content.
+    pub(super) async fn split_content(
+        &self,
+        node: NodeId,
+        hash: Hash,
+        content: Content,
+    ) -> Result<[Link; 2]> {
+        match content {
             Content::Hole => Ok(Default::default()),
             Content::Branch(children) => Ok(children),
             Content::InTile(tile, index) => Ok(tile.get_children(index)),
             Content::Stored(location) => {
-                let tile = self.load_tile(node.level, link.hash, location).await?;
+                let tile = self.load_tile(node.level, hash, location).await?;
                 Ok(tile.ok_or(StoreError::Damaged { node })?.get_children(1))
             }
             Content::Lost | Content::Group(_) => Err(StoreError::Damaged { node }),
         }
     }
 
-    /// Loads `groups` together. A damaged one gives `None`.
-    pub(super) async fn load_groups(
-        &self,
-        groups: &[(NodeId, Link)],
-    ) -> Result<Vec<Option<LoadedGroup>>> {
+    pub(super) async fn load_groups(&self, groups: &[(NodeId, Link)]) -> Result<GroupBatch> {
         let geometry = self.geometry;
-        let slots: Vec<_> = groups.iter().map(|(_, link)| link.resolve_slots(geometry)).collect();
+        let groups: Vec<_> =
+            groups.iter().map(|(_, link)| (link.hash, link.resolve_slots(geometry))).collect();
+        let slots = groups.iter().flat_map(|(_, slots)| slots);
         let extents: Vec<_> =
-            slots.iter().flatten().flat_map(|slots| list_source_extents(geometry, slots)).collect();
-        let contents = self.reader.read_groups(extents).await?;
-        let loaded = groups.iter().zip(slots).map(|((_, link), slots)| {
-            LoadedGroup::from_slots(geometry, &slots?, &contents, link.hash)
-        });
-        Ok(loaded.collect())
+            slots.flat_map(|slots| list_source_extents(geometry, slots)).collect();
+        Ok(GroupBatch { geometry, groups, contents: self.reader.read_groups(extents).await? })
     }
 
     fn get_batch_length(&self) -> usize {
@@ -136,7 +140,9 @@ impl TreeReader {
         let mut members = members.into_iter();
         for batch in groups.chunks(self.get_batch_length()) {
             let loaded = self.load_groups(batch).await?;
-            for ((&(node, _), group), indexes) in batch.iter().zip(&loaded).zip(&mut members) {
+            for ((&(node, _), group), indexes) in
+                batch.iter().zip(loaded.verify_groups()).zip(&mut members)
+            {
                 let group = group.as_ref().ok_or(StoreError::Damaged { node })?;
                 indexes
                     .into_iter()
@@ -189,7 +195,11 @@ impl TreeView {
             } else if node.level == geometry.get_group_level() {
                 groups.push((node, link));
             } else {
-                let children = self.reader.get_children(node, &link).await?;
+                let overlaps = node
+                    .get_children()
+                    .map(|child| child.get_segments().intersect(range).is_some());
+                let content = link.select_content(|side| overlaps[side]);
+                let children = self.reader.split_content(node, link.hash, content).await?;
                 stack.extend(node.get_children().into_iter().zip(children).rev());
             }
         }
@@ -200,7 +210,7 @@ impl TreeView {
         let mut leaves = Vec::with_capacity(segment_count as usize);
         for batch in groups.chunks(self.reader.get_batch_length()) {
             let loaded = self.reader.load_groups(batch).await?;
-            for (&(node, _), group) in batch.iter().zip(&loaded) {
+            for (&(node, _), group) in batch.iter().zip(loaded.verify_groups()) {
                 let group = group.as_ref().ok_or(StoreError::Damaged { node })?;
                 let whole = node.get_segments();
                 let part = whole.intersect(range).expect("the group overlaps the range");
@@ -241,7 +251,21 @@ impl TreeView {
         if includes_groups {
             drop(self.reader.find_hashes(&self.tree, &nodes).await);
         } else {
-            drop(self.reader.find_links(&self.tree, &nodes).await);
+            let geometry = self.reader.geometry;
+            let tile_level = geometry.find_stored_level(geometry.get_group_level() + 1);
+            nodes.dedup_by_key(|node| node.get_segments().start >> tile_level);
+            for node in nodes {
+                if node.level < tile_level {
+                    let start = node.get_segments().start;
+                    drop(
+                        self.reader
+                            .find_groups(&self.tree, SegmentRange::new(start, start + 1), false)
+                            .await,
+                    );
+                } else {
+                    drop(self.reader.find_links(&self.tree, &[node]).await);
+                }
+            }
         }
     }
 
@@ -283,7 +307,7 @@ impl TreeView {
         range: SegmentRange,
     ) -> Result<Vec<NodeId>> {
         let (loaded, mut damaged) = (self.reader.load_groups(groups).await?, Vec::new());
-        for (&(node, _), group) in groups.iter().zip(&loaded) {
+        for (&(node, _), group) in groups.iter().zip(loaded.verify_groups()) {
             let Some(group) = group else {
                 damaged.push(node);
                 continue;

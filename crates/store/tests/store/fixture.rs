@@ -168,7 +168,16 @@ impl Content {
         chunks.push(0);
         chunks.dedup();
         chunks.into_iter().try_for_each(|index| {
-            self.verify_range(guard, view, NodeId { level: 7, index }.get_segments())
+            // An unaligned read comes first, so that the cache holds parts of groups.
+            let inner = SegmentRange::new(128 * index + 42, 128 * index + 103);
+            let unproven = guard.read_records(view, inner)?;
+            self.verify_range(guard, view, NodeId { level: 7, index }.get_segments())?;
+            let proven = guard.read_range(view, inner, true)?;
+            assert!(
+                unproven.leaves == proven.leaves && unproven.records == proven.records,
+                "{inner:?}"
+            );
+            Ok(())
         })
     }
 

@@ -12,5 +12,6 @@ mod migration;
 mod model;
 mod overwrites;
 mod saturation;
+mod slot_reads;
 mod space;
 mod unknown_formats;

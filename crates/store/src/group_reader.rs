@@ -1,0 +1,138 @@
+//! Cached reads of whole groups, and of some of their slots.
+
+use bytes::Bytes;
+use futures::future::join_all;
+
+use crate::Result;
+use crate::disk::SECTOR_BYTES;
+use crate::reader::Reader;
+use crate::space::Extent;
+
+/// A longer read is part of a stream, and would only displace useful groups from the cache.
+const MAX_CACHED_READ_BYTES: u64 = 256 << 10;
+
+/// A request for consecutive slots of one group.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct GroupRead {
+    pub group: Extent,
+    pub part: Extent,
+}
+
+/// Consecutive slots of one group. The cache holds one for each group.
+#[derive(Clone)]
+pub(crate) struct GroupPart {
+    pub address: u64,
+    pub bytes: Bytes,
+}
+
+impl GroupPart {
+    pub fn get_extent(&self) -> Extent {
+        Extent { address: self.address, length: self.bytes.len() as u64 }
+    }
+
+    /// Includes the padding of an aligned buffer.
+    pub fn measure_memory(&self) -> usize {
+        self.bytes.len() + SECTOR_BYTES
+    }
+
+    fn get_bytes(&self, extent: Extent) -> Option<&[u8]> {
+        let start = extent.address.checked_sub(self.address)? as usize;
+        self.bytes.get(start..start + extent.length as usize)
+    }
+}
+
+/// The result of a read, in ascending order of address. It lacks what the disk has lost.
+#[derive(Default)]
+pub(crate) struct GroupContents(Vec<GroupPart>);
+
+impl GroupContents {
+    pub fn get_bytes(&self, extent: Extent) -> Option<&[u8]> {
+        let count = self.0.partition_point(|part| part.address <= extent.address);
+        self.0[..count].last()?.get_bytes(extent)
+    }
+}
+
+impl Reader {
+    fn cache_part(&self, group: Extent, part: &GroupPart, is_slice: bool) {
+        let records = &self.context.records;
+        if !self.skips_cache {
+            // A cached slice would keep the whole buffer in memory.
+            let bytes =
+                if is_slice { Bytes::copy_from_slice(&part.bytes) } else { part.bytes.clone() };
+            let byte_count = part.measure_memory();
+            self.insert_cached(records, group.address, GroupPart { bytes, ..*part }, byte_count);
+        } else if let Some(cached) = records.cache.peek_value(group.address)
+            && part.get_bytes(cached.get_extent()) != Some(&cached.bytes)
+        {
+            // A transient read error can leave a corrupt copy of an intact group in the cache.
+            records.cache.remove_value(group.address);
+        }
+    }
+
+    /// Reads adjacent parts with one request.
+    async fn read_adjacent_parts(&self, reads: &[GroupRead]) -> Result<Vec<GroupPart>> {
+        let (records, address) = (&self.context.records, reads[0].part.address);
+        let whole = Extent { address, length: reads.iter().map(|read| read.part.length).sum() };
+        let mut parts = Vec::with_capacity(reads.len());
+        let Some(mut bytes) = self.read_extent(records, whole).await? else {
+            // One bad sector must not mark the neighbouring groups as damaged.
+            for &GroupRead { part, .. } in if reads.len() > 1 { reads } else { &[] } {
+                let bytes = self.read_extent(records, part).await?;
+                parts.extend(bytes.map(|bytes| GroupPart { address: part.address, bytes }));
+            }
+            return Ok(parts);
+        };
+        for &GroupRead { group, part } in reads {
+            let part =
+                GroupPart { address: part.address, bytes: bytes.split_to(part.length as usize) };
+            if whole.length <= MAX_CACHED_READ_BYTES || reads.len() == 1 || self.skips_cache {
+                self.cache_part(group, &part, reads.len() > 1);
+            }
+            parts.push(part);
+        }
+        Ok(parts)
+    }
+
+    pub async fn read_groups(
+        &self,
+        groups: impl IntoIterator<Item = Extent>,
+    ) -> Result<GroupContents> {
+        self.read_group_parts(
+            groups.into_iter().map(|group| GroupRead { group, part: group }).collect(),
+        )
+        .await
+    }
+
+    /// A read that the cache covers in part also reads the cached slots, so that a busy group ends up
+    /// cached whole.
+    pub async fn read_group_parts(&self, mut reads: Vec<GroupRead>) -> Result<GroupContents> {
+        reads.sort_unstable();
+        reads.dedup();
+        let (mut parts, mut missing) = (Vec::with_capacity(reads.len()), Vec::new());
+        for read @ GroupRead { group, part } in reads {
+            match self.get_cached(&self.context.records, group.address)? {
+                Some(cached) if cached.get_bytes(part).is_some() => parts.push(cached),
+                Some(cached) => {
+                    let start = part.address.min(cached.address);
+                    let end = part.get_end().max(cached.get_extent().get_end());
+                    let union = Extent::from_bounds(start, end.min(group.get_end()));
+                    missing.push(GroupRead { group, part: union.unwrap_or(part) });
+                }
+                None => missing.push(read),
+            }
+        }
+        if !missing.is_empty() {
+            let mut requests = Vec::new();
+            for adjacent in
+                missing.chunk_by(|left, right| left.part.get_end() == right.part.address)
+            {
+                requests.push(self.read_adjacent_parts(adjacent));
+            }
+            for result in join_all(requests).await {
+                parts.extend(result?);
+            }
+            parts.sort_unstable_by_key(|part| part.address);
+        }
+        Ok(GroupContents(parts))
+    }
+}
