@@ -4,7 +4,7 @@ use truckee_format::{Hash, NodeId, RangeData, SegmentRange, StagingId, View};
 
 use super::ShareGuard;
 use crate::reader::{IoMode, Reader, run_inline};
-use crate::tree::{Content, GroupHashes, Tree, TreeReader};
+use crate::tree::{GroupHashes, PayloadTree, Tree, TreeReader};
 use crate::{IoPriority, Result, StoreError, TreeView};
 
 impl ShareGuard<'_> {
@@ -93,14 +93,23 @@ impl ShareGuard<'_> {
         self.build_view(tree, IoMode::Async(IoPriority::Foreground)).prefetch_nodes(nodes, true)
     }
 
+    /// Caches the tiles that applying the accepted proposal reads. If they are cached, the future is
+    /// ready at its first poll.
+    pub fn prefetch_accepted_tiles(&self) -> impl Future<Output = ()> + Send + use<> {
+        let changes = self.get_accepted().into_iter().flat_map(|proposal| &proposal.body.changes);
+        self.build_view(self.core.state.tree.clone(), IoMode::Async(IoPriority::Foreground))
+            .prefetch_nodes(changes.map(|change| change.node).collect(), false)
+    }
+
     /// Caches what applying the accepted proposal reads.
     pub fn prefetch_accepted(&self) -> impl Future<Output = ()> + Send + use<> {
         let mut prefetches = Vec::new();
         if let Some(accepted) = &self.core.state.accepted {
             let includes_groups = self.get_offered_hashes().is_none();
-            let is_checkpointed = matches!(accepted.payload.top.get_content(), Content::Stored(_));
-            let payload =
-                (is_checkpointed || accepted.staging.is_some()).then_some(&accepted.payload);
+            let payload = match &accepted.payload {
+                PayloadTree::Whole(tree) => Some(tree),
+                PayloadTree::Subtrees(..) => None,
+            };
             for tree in [&self.core.state.tree].into_iter().chain(payload) {
                 let nodes =
                     accepted.proposal.body.changes.iter().map(|change| change.node).collect();

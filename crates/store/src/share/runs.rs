@@ -9,7 +9,6 @@ use bytes::Bytes;
 use parking_lot::MutexGuard;
 use truckee_format::{
     Blob, Hash, MAX_FILE_BYTES, NodeId, RecordRun, SegmentRange, compute_segment_hashes,
-    compute_subtree_hash,
 };
 
 use super::Share;
@@ -18,14 +17,16 @@ use crate::counter::Charge;
 use crate::disk::{AlignedBuffer, PAGE_BYTES};
 use crate::reader::IoMode;
 use crate::space::{Allocator, Extent};
-use crate::tree::{DirtyGroup, GROUP_MEMORY_BYTES, Geometry, Link, Location, Slot, Tree};
+use crate::tree::{DirtyGroup, GROUP_MEMORY_BYTES, Geometry, Link, Location, MemoryRecords, Slot};
 use crate::{Result, StoreError};
 
 /// The memory of a slot apart from its record.
-const SLOT_MEMORY_BYTES: usize = 96;
+const SLOT_MEMORY_BYTES: usize = 64;
 const INVALID_RUN: StoreError = StoreError::InvalidArgument(
     "runs must be whole records, ascending, disjoint and within a file",
 );
+
+type Groups = Vec<(NodeId, Link)>;
 
 /// Whole groups that lie consecutively at `address`.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -40,7 +41,7 @@ pub(crate) struct DirectWrite {
     geometry: Geometry,
     inline: RecordRun,
     stored: StoredRun,
-    groups: Vec<(NodeId, Link)>,
+    groups: Groups,
     is_written: AtomicBool,
     _unwritten_bytes: Charge,
 }
@@ -178,7 +179,7 @@ impl Share {
     }
 
     /// Hashes a valid `run`, and returns its groups. Their other slots are holes.
-    fn build_groups(&self, run: &RecordRun, is_direct: bool) -> Vec<(NodeId, Link)> {
+    fn build_groups(&self, run: &RecordRun, is_direct: bool) -> Groups {
         let hashes = compute_segment_hashes(
             &self.encoding,
             self.share_index,
@@ -193,21 +194,19 @@ impl Share {
         run: &RecordRun,
         mut hashes: &[Hash],
         is_direct: bool,
-    ) -> Vec<(NodeId, Link)> {
+    ) -> Groups {
         let (slot_count, mut segment) = (self.geometry.get_slot_count(), run.first_segment);
         let (mut records, mut groups) = (run.records.0.clone(), Vec::new());
         while !hashes.is_empty() {
             let start = segment as usize % slot_count;
             let (own, rest) = hashes.split_at(hashes.len().min(slot_count - start));
-            let (mut slots, mut leaves) =
-                (vec![Slot::Hole; slot_count], vec![Hash::HOLE; slot_count]);
-            for (index, &hash) in (start..).zip(own) {
-                let record = records.split_to(self.encoding.record_bytes());
-                (slots[index], leaves[index]) = (Slot::Memory(Arc::new((hash, record))), hash);
-            }
+            let records = records.split_to(own.len() * self.encoding.record_bytes());
+            let memory = MemoryRecords { first_index: start, leaves: own.into(), records };
+            let mut slots = vec![Slot::Hole; slot_count];
+            slots[start..][..own.len()].fill(Slot::Memory(Arc::new(memory)));
             let group = DirtyGroup::new(&self.context, slots, is_direct);
             let node = self.geometry.find_group(NodeId::from_segment(segment));
-            groups.push((node, Link::from_group(compute_subtree_hash(&leaves), group)));
+            groups.push((node, Link::from_group(group.compute_hash(node), group)));
             (hashes, segment) = (rest, segment + own.len() as u64);
         }
         groups
@@ -260,7 +259,7 @@ impl Share {
     }
 
     /// Takes the extent of a replayed `run` from the allocator. Returns its segments and groups.
-    fn claim_stored_run(&self, run: &StoredRun) -> Result<(SegmentRange, Vec<(NodeId, Link)>)> {
+    fn claim_stored_run(&self, run: &StoredRun) -> Result<(SegmentRange, Groups)> {
         let (geometry, group_count) = (self.geometry, run.group_hashes.len() as u64);
         let slot_count = geometry.get_slot_count() as u64;
         let segments = self.check_segments(run.first_segment, group_count * slot_count)?;
@@ -281,9 +280,12 @@ impl Share {
         Ok((segments, groups.collect()))
     }
 
-    /// Returns the tree that has only the records of `runs`, and their maximal ranges.
-    pub(super) fn build_run_tree(&self, runs: &[LoggedRun]) -> Result<(Tree, Vec<SegmentRange>)> {
-        let (mut groups, mut ranges) = (Vec::<(NodeId, Link)>::new(), Vec::<SegmentRange>::new());
+    /// Returns the groups of `runs` in ascending order, and their maximal ranges.
+    pub(super) fn build_run_groups(
+        &self,
+        runs: &[LoggedRun],
+    ) -> Result<(Groups, Vec<SegmentRange>)> {
+        let (mut groups, mut ranges) = (Groups::new(), Vec::<SegmentRange>::new());
         for run in runs {
             let (segments, mut run_groups) = match run {
                 LoggedRun::Inline(run) => {
@@ -300,25 +302,23 @@ impl Share {
                 Some(last) if last.end == segments.start => last.end = segments.end,
                 _ => ranges.push(segments),
             }
-            if let Some((_, earlier)) = groups.pop_if(|last| last.0 == run_groups[0].0) {
-                run_groups[0].1 = self.combine_groups([&earlier, &run_groups[0].1]);
+            if let Some((node, earlier)) = groups.pop_if(|last| last.0 == run_groups[0].0) {
+                run_groups[0].1 = self.combine_groups(node, [&earlier, &run_groups[0].1]);
             }
             groups.extend(run_groups);
         }
-        Ok((Tree::from_subtrees(self.geometry, &groups), ranges))
+        Ok((groups, ranges))
     }
 
     /// Combines two parts of one group that are in memory and have no slot in common.
-    fn combine_groups(&self, parts: [&Link; 2]) -> Link {
+    fn combine_groups(&self, node: NodeId, parts: [&Link; 2]) -> Link {
         let [first, second] =
             parts.map(|part| part.resolve_slots(self.geometry).unwrap_or_default());
         let choose_slot =
             |(first, second): (Slot, Slot)| if first.is_hole() { second } else { first };
         let slots: Vec<Slot> = first.into_iter().zip(second).map(choose_slot).collect();
-        let get_leaf =
-            |slot: &Slot| if let Slot::Memory(content) = slot { content.0 } else { Hash::HOLE };
-        let hash = compute_subtree_hash(&slots.iter().map(get_leaf).collect::<Vec<_>>());
-        Link::from_group(hash, DirtyGroup::new(&self.context, slots, false))
+        let group = DirtyGroup::new(&self.context, slots, false);
+        Link::from_group(group.compute_hash(node), group)
     }
 
     /// Accounts for the memory and the disk space that logged `runs` need until a checkpoint.

@@ -165,10 +165,10 @@ impl ShareGuard<'_> {
         staging_id: StagingId,
         runs: &[LoggedRun],
     ) -> Result<()> {
-        let (source, ranges) = self.share.build_run_tree(runs)?;
+        let (source, ranges) = self.share.build_run_groups(runs)?;
         let nodes: Vec<_> = ranges.iter().flat_map(SegmentRange::list_covering_nodes).collect();
         let staging = next.state.get_open_staging(staging_id)?;
-        staging.tree = next.editor.graft_nodes(&staging.tree, &source, &nodes)?;
+        staging.tree = next.editor.graft_subtrees(&staging.tree, &source, &nodes)?;
         staging.end_segment = ranges.last().map_or(0, |range| range.end);
         Ok(())
     }
@@ -213,8 +213,7 @@ impl ShareGuard<'_> {
             let records = vec![0; share.encoding.record_bytes()].into();
             let run = RecordRun { first_segment: change.node.index, records };
             let groups = share.build_groups_from_hashes(&run, &[change.hash], false);
-            let source = Tree::from_subtrees(share.geometry, &groups);
-            next.editor.graft_nodes(&staging.tree, &source, &[change.node])?
+            next.editor.graft_subtrees(&staging.tree, &groups, &[change.node])?
         };
         Ok(())
     }

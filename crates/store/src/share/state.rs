@@ -12,7 +12,7 @@ use super::pins::{Pin, PinLease};
 use super::staging::Staging;
 use crate::LogPosition;
 use crate::counter::Charge;
-use crate::tree::Tree;
+use crate::tree::{PayloadTree, Tree};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Status {
@@ -28,9 +28,9 @@ pub(super) struct Accepted {
     pub digest: Hash,
     /// The staging that the payload came from, and the hash of its top.
     pub staging: Option<(StagingId, Hash)>,
-    /// The changed subtrees, with holes everywhere else.
+    /// The changed subtrees.
     #[borsh(skip)]
-    pub payload: Tree,
+    pub payload: PayloadTree,
 }
 
 /// A share as of one log position. It is cheap to clone. A header stores the trees separately.
@@ -80,7 +80,7 @@ impl State {
     /// Iterates over all trees, in the order of a header.
     pub fn list_trees_mut(&mut self) -> impl Iterator<Item = &mut Tree> {
         ([&mut self.tree].into_iter())
-            .chain(self.accepted.iter_mut().map(|accepted| &mut accepted.payload))
+            .chain(self.accepted.iter_mut().map(|accepted| accepted.payload.convert_to_tree()))
             .chain(Arc::make_mut(&mut self.stagings).values_mut().map(|staging| &mut staging.tree))
             .chain(Arc::make_mut(&mut self.pins).values_mut().map(|pin| &mut pin.tree))
     }

@@ -13,7 +13,7 @@ use super::{Entry, LoggedEntry, ShareGuard, Status};
 use crate::error::check_node;
 use crate::log::Replayed;
 use crate::reader::{IoMode, Reader, run_inline};
-use crate::tree::{Editor, GroupHashes, Link, Tree, TreeReader};
+use crate::tree::{Editor, GroupHashes, Link, PayloadTree, Tree, TreeReader};
 use crate::{LogPosition, Result, StoreError};
 
 /// The memory of a root in the history.
@@ -64,7 +64,7 @@ impl Transition {
     pub fn build_accepted_tree(&mut self) -> Result<Tree> {
         let accepted = self.state.accepted.as_ref().ok_or(StoreError::ProposalUnavailable)?;
         let nodes = list_nodes(&accepted.proposal.body.changes)?;
-        self.editor.graft_nodes(&self.state.tree, &accepted.payload, &nodes)
+        self.editor.graft_payload(&self.state.tree, &accepted.payload, &nodes)
     }
 
     /// Returns whether `root` has any effect.
@@ -128,9 +128,8 @@ impl ShareGuard<'_> {
         changes: &[Change],
         runs: &[LoggedRun],
         staging_id: Option<StagingId>,
-    ) -> Result<(Tree, Option<Tree>)> {
-        let (nodes, (mut payload, ranges)) =
-            (list_nodes(changes)?, self.share.build_run_tree(runs)?);
+    ) -> Result<(PayloadTree, Option<Tree>)> {
+        let (nodes, (groups, ranges)) = (list_nodes(changes)?, self.share.build_run_groups(runs)?);
         let (mut staged_nodes, mut covered_count) = (Vec::new(), 0);
         for change in changes {
             let segments = change.node.get_segments();
@@ -143,19 +142,22 @@ impl ShareGuard<'_> {
         if covered_count < ranges.iter().map(|range| range.count_segments()).sum() {
             return Err(StoreError::PayloadMismatch { node: NodeId::ROOT });
         }
-        let mut staged_tree = None;
-        if let Some(staging_id) = staging_id.filter(|_| !staged_nodes.is_empty()) {
-            let tree = staged_tree.insert(next.state.get_sealed_staging(staging_id)?.tree.clone());
-            payload = next.editor.graft_nodes(&payload, tree, &staged_nodes)?;
-        }
-        if next.editor.group_hashes.is_computed() {
+        let (geometry, is_replayed) =
+            (self.share.geometry, !next.editor.group_hashes.is_computed());
+        let Some(staging_id) = staging_id.filter(|_| !staged_nodes.is_empty()) else {
+            return Ok((PayloadTree::from_groups(geometry, changes, &groups)?, None));
+        };
+        let staged_tree = next.state.get_sealed_staging(staging_id)?.tree.clone();
+        let payload = Tree::from_subtrees(geometry, &groups);
+        let payload = next.editor.graft_nodes(&payload, &staged_tree, &staged_nodes)?;
+        if !is_replayed {
             let hashes = run_inline(next.editor.reader.find_hashes(&payload, &nodes))?;
             if let Some((change, _)) = changes.iter().zip(hashes).find(|pair| pair.0.hash != pair.1)
             {
                 return Err(StoreError::PayloadMismatch { node: change.node });
             }
         }
-        Ok((payload, staged_tree))
+        Ok((PayloadTree::Whole(payload), Some(staged_tree)))
     }
 
     /// Returns `target` with only the hashes of `changes`, which are groups or larger.
@@ -174,7 +176,7 @@ impl ShareGuard<'_> {
                 "a node without content is smaller than a group",
             ));
         }
-        editor.graft_nodes(target, &Tree::from_subtrees(geometry, &subtrees), &nodes)
+        editor.graft_subtrees(target, &subtrees, &nodes)
     }
 
     /// Computes the effect of `entry` without changing the share. `None` means no effect.
@@ -206,7 +208,7 @@ impl ShareGuard<'_> {
             Entry::Install { root, changes, runs } => {
                 let (payload, _) = self.build_payload(&mut next, changes, runs, None)?;
                 let tree =
-                    next.editor.graft_nodes(&next.state.tree, &payload, &list_nodes(changes)?)?;
+                    next.editor.graft_payload(&next.state.tree, &payload, &list_nodes(changes)?)?;
                 next.added_record_count = payload.count_records();
                 next.install_tree(root, tree)?;
             }

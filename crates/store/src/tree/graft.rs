@@ -2,8 +2,10 @@
 
 use truckee_format::{Change, Hash, NodeId, compute_subtree_hash, hash_children, list_siblings};
 
-use super::link::find_covering_level;
-use super::{Content, DirtyGroup, Geometry, Link, MAX_GROUP_LEVEL, Slot, Tree, TreeReader};
+use super::link::{find_covering_level, split_subtrees};
+use super::{
+    Content, DirtyGroup, Geometry, Link, MAX_GROUP_LEVEL, PayloadTree, Slot, Tree, TreeReader,
+};
 use crate::reader::run_inline;
 use crate::{Result, StoreError};
 
@@ -85,39 +87,81 @@ impl Editor {
     ///
     /// It reads nothing under a node that is a group or larger, so it can replace a damaged one.
     pub fn graft_nodes(&mut self, target: &Tree, source: &Tree, nodes: &[NodeId]) -> Result<Tree> {
+        self.graft_subtrees(target, &[(source.get_top_node(), source.top.clone())], nodes)
+    }
+
+    /// Like [`Self::graft_nodes`], from `payload`.
+    pub fn graft_payload(
+        &mut self,
+        target: &Tree,
+        payload: &PayloadTree,
+        nodes: &[NodeId],
+    ) -> Result<Tree> {
+        match payload {
+            PayloadTree::Subtrees(_, subtrees) => self.graft_subtrees(target, subtrees, nodes),
+            PayloadTree::Whole(source) => self.graft_nodes(target, source, nodes),
+        }
+    }
+
+    /// Like [`Self::graft_nodes`], from the tree that has only the ascending subtrees `source`.
+    pub fn graft_subtrees(
+        &mut self,
+        target: &Tree,
+        source: &[(NodeId, Link)],
+        nodes: &[NodeId],
+    ) -> Result<Tree> {
         let Some(last) = nodes.last() else { return Ok(target.clone()) };
         let geometry = self.reader.geometry;
-        let level =
-            find_covering_level(last.get_segments().end).max(target.level.max(source.level));
-        let level = geometry.find_stored_level(level);
-        let links = [target, source].map(|tree| tree.build_ancestor(level));
-        let top = self.graft_node(NodeId { level, index: 0 }, links, nodes)?;
+        let source_end = source.last().map_or(0, |(node, _)| node.get_segments().end);
+        let level = find_covering_level(last.get_segments().end.max(source_end));
+        let level = geometry.find_stored_level(level.max(target.level));
+        let top = self.graft_node(
+            NodeId { level, index: 0 },
+            target.build_ancestor(level),
+            source,
+            nodes,
+        )?;
         Ok(Tree { level, top }.lower_top(geometry))
     }
 
-    fn graft_node(&mut self, node: NodeId, links: [Link; 2], nodes: &[NodeId]) -> Result<Link> {
-        let [target, source] = links;
+    fn graft_node(
+        &mut self,
+        node: NodeId,
+        target: Link,
+        source: &[(NodeId, Link)],
+        nodes: &[NodeId],
+    ) -> Result<Link> {
         match nodes.first() {
             None => return Ok(target),
-            Some(first) if *first == node => return Ok(source),
+            Some(first) if *first == node => return Ok(Link::from_subtrees(node, source)),
             Some(_) if node.level == self.reader.geometry.get_group_level() => {
-                return self.merge_groups(node, [target, source], nodes);
+                return self.merge_groups(node, [target, Link::from_subtrees(node, source)], nodes);
             }
             Some(_) => {}
         }
-        self.dirty_bytes += match target.get_content() {
-            Content::Branch(_) => 0,
-            Content::Stored(_) => TILE_MEMORY_BYTES,
-            _ => Link::NODE_BYTES,
+        let [left_target, right_target] = match target.get_content() {
+            Content::Branch(children) => children,
+            content => {
+                let is_tile = matches!(content, Content::Stored(_));
+                self.dirty_bytes += if is_tile { TILE_MEMORY_BYTES } else { Link::NODE_BYTES };
+                run_inline(self.reader.split_content(node, target.hash, content))?
+            }
         };
-        let [left_target, right_target] = run_inline(self.reader.get_children(node, &target))?;
-        let [left_source, right_source] = run_inline(self.reader.get_children(node, &source))?;
         let [left, right] = node.get_children();
+        let children;
+        let [left_source, right_source] = match source {
+            [(first, link)] if *first == node => {
+                let [left_link, right_link] = run_inline(self.reader.get_children(node, link))?;
+                children = [(left, left_link), (right, right_link)];
+                [&children[..1], &children[1..]]
+            }
+            _ => split_subtrees(node, source),
+        };
         let middle = right.get_segments().start;
         let count = nodes.partition_point(|next| next.get_segments().start < middle);
         Ok(Link::from_children([
-            self.graft_node(left, [left_target, left_source], &nodes[..count])?,
-            self.graft_node(right, [right_target, right_source], &nodes[count..])?,
+            self.graft_node(left, left_target, left_source, &nodes[..count])?,
+            self.graft_node(right, right_target, right_source, &nodes[count..])?,
         ]))
     }
 
@@ -143,7 +187,8 @@ impl Editor {
             for (index, slot) in derived.into_iter().enumerate() {
                 if sides[index] == side && !slot.is_hole() {
                     match &slot {
-                        Slot::Memory(content) => leaves[index] = content.0,
+                        _ if !self.group_hashes.is_computed() => {}
+                        Slot::Memory(records) => leaves[index] = records.get_leaf(index),
                         _ => indexes.push(index),
                     }
                     slots[index] = slot;

@@ -13,11 +13,25 @@ use crate::space::Extent;
 
 const MAX_SLOT_COUNT: usize = 1 << MAX_GROUP_LEVEL;
 
+/// Consecutive records of one group, as they were received, and their leaf hashes.
+pub(crate) struct MemoryRecords {
+    /// The slot index of the first record.
+    pub first_index: usize,
+    pub leaves: Box<[Hash]>,
+    pub records: Bytes,
+}
+
+impl MemoryRecords {
+    pub fn get_leaf(&self, index: usize) -> Hash {
+        self.leaves[index - self.first_index]
+    }
+}
+
 /// Where the leaf hash and the record of one segment are.
 #[derive(Clone)]
 pub(crate) enum Slot {
     Hole,
-    Memory(Arc<(Hash, Bytes)>),
+    Memory(Arc<MemoryRecords>),
     /// In the slot with the same index of this stored group.
     Stored(Location),
     /// In the slot with the same index of this group, which may be written to a new location.
@@ -50,7 +64,13 @@ impl Slot {
         contents: &'a GroupContents,
     ) -> Option<(Hash, &'a [u8])> {
         match self {
-            Self::Memory(content) => Some((content.0, &content.1)),
+            Self::Memory(memory) => {
+                let record = memory
+                    .records
+                    .chunks(geometry.get_record_bytes())
+                    .nth(index - memory.first_index);
+                Some((memory.get_leaf(index), record?))
+            }
             Self::Stored(location) => {
                 let slot = contents.get_bytes(location.locate_slots(geometry, index..index + 1))?;
                 let (hash, rest) = slot.split_first_chunk()?;
@@ -72,7 +92,7 @@ impl Slot {
         let end = output.len() + geometry.get_slot_bytes();
         if let Some((hash, record)) = self.read_content(geometry, index, contents) {
             output.extend_from_slice(&hash.0);
-            output.extend_from_slice(&record);
+            output.extend_from_slice(record);
         }
         output.resize(end, 0);
     }
@@ -92,6 +112,14 @@ pub(crate) fn list_source_extents(
     })
 }
 
+/// Computes the inner nodes of a tree of `height` in heap order, from its leaves.
+fn fill_heap_hashes(hashes: &mut [Hash], height: u8) {
+    for row_start in (0..height).rev().map(|depth| 1usize << depth) {
+        let (upper, lower) = hashes.split_at_mut(2 * row_start);
+        hash_level(&lower[..2 * row_start], &mut upper[row_start..]);
+    }
+}
+
 /// A group that is not written yet.
 pub(crate) struct DirtyGroup {
     slots: Vec<Slot>,
@@ -106,6 +134,19 @@ impl DirtyGroup {
 
     pub fn get_slot_mask(&self) -> u16 {
         self.slots.iter().rev().fold(0, |mask, slot| mask << 1 | u16::from(!slot.is_hole()))
+    }
+
+    /// Returns the hash of the group or a node within it, if all its records are in memory.
+    pub fn compute_hash(&self, node: NodeId) -> Hash {
+        let (mut hashes, count) = ([Hash::HOLE; 2 * MAX_SLOT_COUNT], 1 << node.level);
+        let start = node.get_segments().start as usize % self.slots.len();
+        for (index, leaf) in (start..).zip(&mut hashes[count..2 * count]) {
+            if let Slot::Memory(records) = &self.slots[index] {
+                *leaf = records.get_leaf(index);
+            }
+        }
+        fill_heap_hashes(&mut hashes, node.level);
+        hashes[1]
     }
 
     pub fn resolve_slots(&self) -> Vec<Slot> {
@@ -194,10 +235,7 @@ impl<'a> LoadedGroup<'a> {
             (group.hashes[slots.len() + index], group.records[index]) =
                 content.filter(|(hash, _)| !hash.is_hole())?;
         }
-        for row_start in (0..level).rev().map(|depth| 1usize << depth) {
-            let (upper, lower) = group.hashes.split_at_mut(2 * row_start);
-            hash_level(&lower[..2 * row_start], &mut upper[row_start..]);
-        }
+        fill_heap_hashes(&mut group.hashes, level);
         (group.hashes[1] == expected_hash).then_some(group)
     }
 
@@ -208,6 +246,6 @@ impl<'a> LoadedGroup<'a> {
     }
 
     pub fn get_record(&self, segment: u64) -> &[u8] {
-        &self.records[segment as usize % (1 << self.level)]
+        self.records[segment as usize % (1 << self.level)]
     }
 }

@@ -76,6 +76,22 @@ impl Link {
         Self::from_content(hash, record_count, Content::Branch(children))
     }
 
+    /// Builds `node` from `subtrees`, which ascend and lie under it. Everything else is a hole.
+    pub fn from_subtrees(node: NodeId, subtrees: &[(NodeId, Self)]) -> Self {
+        match subtrees {
+            [] => Self::default(),
+            [(first, link), ..] if *first == node => link.clone(),
+            _ => {
+                let ([left, right], [first, second]) =
+                    (node.get_children(), split_subtrees(node, subtrees));
+                Self::from_children([
+                    Self::from_subtrees(left, first),
+                    Self::from_subtrees(right, second),
+                ])
+            }
+        }
+    }
+
     pub fn from_group(hash: Hash, group: DirtyGroup) -> Self {
         match group.get_slot_mask().count_ones() {
             0 => Self::from_hash(hash),
@@ -122,6 +138,12 @@ impl Link {
     }
 }
 
+/// Divides the ascending `subtrees` below `node` between its children.
+pub(super) fn split_subtrees(node: NodeId, subtrees: &[(NodeId, Link)]) -> [&[(NodeId, Link)]; 2] {
+    let middle = node.get_children()[1].get_segments().start;
+    subtrees.split_at(subtrees.partition_point(|next| next.0.get_segments().start < middle)).into()
+}
+
 /// A tree as a checkpoint records it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredTree {
@@ -152,23 +174,9 @@ impl Tree {
 
     /// Builds the tree that has only `subtrees`, which ascend and are groups or larger.
     pub fn from_subtrees(geometry: Geometry, subtrees: &[(NodeId, Link)]) -> Self {
-        fn build_node(node: NodeId, subtrees: &[(NodeId, Link)]) -> Link {
-            match subtrees {
-                [] => Link::default(),
-                [(first, link), ..] if *first == node => link.clone(),
-                _ => {
-                    let [left, right] = node.get_children();
-                    let middle = right.get_segments().start;
-                    let count =
-                        subtrees.partition_point(|next| next.0.get_segments().start < middle);
-                    let (first, second) = subtrees.split_at(count);
-                    Link::from_children([build_node(left, first), build_node(right, second)])
-                }
-            }
-        }
         let end = subtrees.last().map_or(0, |(node, _)| node.get_segments().end);
         let level = geometry.find_stored_level(find_covering_level(end));
-        Self { level, top: build_node(NodeId { level, index: 0 }, subtrees) }
+        Self { level, top: Link::from_subtrees(NodeId { level, index: 0 }, subtrees) }
     }
 
     pub fn get_top_node(&self) -> NodeId {

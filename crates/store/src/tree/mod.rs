@@ -7,15 +7,17 @@ mod graft;
 mod group;
 mod group_map;
 mod link;
+mod payload;
 mod records;
 mod tile;
 mod view;
 
 pub(crate) use geometry::{Geometry, Location, MAX_GROUP_LEVEL};
 pub(crate) use graft::{Editor, GROUP_MEMORY_BYTES, GroupHashes};
-pub(crate) use group::{DirtyGroup, Slot, list_source_extents};
+pub(crate) use group::{DirtyGroup, MemoryRecords, Slot, list_source_extents};
 pub(crate) use group_map::GroupMap;
 pub(crate) use link::{Content, Link, StoredTree, Tree};
+pub(crate) use payload::PayloadTree;
 pub(crate) use tile::{StoredTile, Tile};
 pub(crate) use view::TreeReader;
 pub use view::TreeView;
