@@ -138,7 +138,12 @@ impl Manager {
         loop {
             let (root, start_time) = (remote.get_highest_root(), Instant::now());
             let version = get_root_version(root.as_ref());
-            let incarnation = self.wait_for_copy(remote, file, replacement, version).await?;
+            // The members of a busy file may have dropped this version by the end of the copy.
+            let choose_challenge =
+                async { Challenge::choose_segment(remote, root.as_ref()?, None).await };
+            let copy = self.wait_for_copy(remote, file, replacement, version);
+            let (incarnation, challenge) =
+                tokio::try_join!(biased; copy, async { Ok(choose_challenge.await) })?;
             // A first version without a root has no tree to copy. The handover transfers its blocks.
             let Some(root) = root else { return Ok(incarnation) };
             pass_count += 1;
@@ -149,7 +154,7 @@ impl Manager {
                 }
             }
             // A target that only claims to have the data must not replace a member.
-            if let Some(challenge) = Challenge::choose_segment(remote, &root, None).await
+            if let Some(challenge) = challenge
                 && let Verdict::Failed(fault) =
                     challenge.ask_server(remote, target.id, *index).await
             {
