@@ -295,7 +295,7 @@ impl<'a> QuorumRead<'a> {
         let (known_version, head_version) =
             (self.machine.get_known_version(), get_root_version(head.as_ref()));
         if !self.is_active_writer && (Version(1)..head_version).contains(&known_version) {
-            self.file.0.state.lock().last_foreign_root_time = Some(Instant::now());
+            state.last_foreign_root_time = Some(Instant::now());
         }
         if self.compares_roots {
             state.last_root_comparison = Some(Instant::now());
