@@ -110,7 +110,7 @@ impl Manager {
         }
         record.record_probe(status);
         let had_problem = record.health.describe_problem().is_some();
-        record.record_health(health);
+        record.health = health.unwrap_or_default();
         if let Some(problem) = record.health.describe_problem().filter(|_| !had_problem) {
             let server = self.pool.get_roster().get_server_name(&server);
             tracing::warn!(server, problem, "a server reports a problem");

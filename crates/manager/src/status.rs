@@ -268,7 +268,9 @@ impl Manager {
             .map(|entry| state.servers.get_record(&entry.id))
             .filter(|record| record.is_up());
         let statuses = up_records.clone().filter_map(|record| record.status);
-        let rate = up_records.map(|record| record.rebuilt_bytes_per_second).sum::<f64>() as u64;
+        let rate = up_records
+            .map(|record| record.health.rebuilt_bytes_per_second)
+            .fold(0, u64::saturating_add);
         let is_repairing = files.unrepaired_bytes > 0 && rate >= MIN_REPAIR_BYTES_PER_SECOND;
         GridStatus {
             capacity_bytes: statuses

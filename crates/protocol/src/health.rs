@@ -9,8 +9,8 @@ use crate::refusal::escape_text;
 pub struct HealthReport {
     /// The release that it runs.
     pub software_version: String,
-    /// The record bytes that it has rebuilt from peers since it started.
-    pub rebuilt_bytes: u64,
+    /// The rate at which it has recently rebuilt records from peers.
+    pub rebuilt_bytes_per_second: u64,
     /// Why the disk completes no write. A manager then treats the server as down.
     pub disk_error: Option<String>,
     /// Why the last round of checkpoints failed.

@@ -17,7 +17,24 @@ use crate::Server;
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Further shares still retry, and are not counted.
 const MAX_TRACKED_SHARES: usize = 1024;
+const RATE_SMOOTHING_TIME: Duration = Duration::from_secs(15);
 const MIN_WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// An exponentially weighted rate.
+#[derive(Default)]
+pub(crate) struct RateMeter(Mutex<Option<(Instant, f64)>>);
+
+impl RateMeter {
+    /// Counts `byte_count` bytes, and returns the bytes per second.
+    pub(crate) fn add_bytes(&self, byte_count: usize) -> u64 {
+        let (mut state, now) = (self.0.lock(), Instant::now());
+        let (time, rate) = state.unwrap_or((now, 0.0));
+        let decay = (-(now - time).div_duration_f64(RATE_SMOOTHING_TIME)).exp();
+        let rate = rate * decay + byte_count as f64 / RATE_SMOOTHING_TIME.as_secs_f64();
+        *state = Some((now, rate));
+        rate as u64
+    }
+}
 
 struct CatchUpFailure {
     first_time: Instant,
@@ -90,7 +107,7 @@ impl Server {
         let mut errors = table.failures.values().filter_map(|failure| failure.stall_error.as_ref());
         HealthReport {
             software_version: env!("CARGO_PKG_VERSION").into(),
-            rebuilt_bytes: self.repair_metrics.rebuilt_bytes.get(),
+            rebuilt_bytes_per_second: self.repair_metrics.rebuild_rate.add_bytes(0),
             disk_error: self.disk_watchdog.get_error(&self.store),
             is_log_full: checkpoint_error.is_some() && !self.store.has_log_space(),
             checkpoint_error,

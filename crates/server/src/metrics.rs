@@ -14,6 +14,7 @@ use truckee_metrics::{LatencyHistogram, Sample, register_samples};
 use truckee_protocol::{FileRequest, Refusal, Reply, Request, Response, StagingStep};
 
 use crate::Server;
+use crate::health::RateMeter;
 
 /// One counter for each variant of an enum, with the variant's name as the label `kind`.
 struct KindCounters {
@@ -94,6 +95,7 @@ pub(crate) struct RepairMetrics {
     pub(crate) failed_steps: Counter,
     pub(crate) catch_ups: Counter,
     pub(crate) rebuilt_bytes: Counter,
+    pub(crate) rebuild_rate: RateMeter,
     pub(crate) scrubbed_bytes: Counter,
     pub(crate) scrub_passes: Counter,
     pub(crate) damaged_ranges: Counter,

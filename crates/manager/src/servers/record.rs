@@ -19,7 +19,6 @@ const MAX_TRACKED_COPIES: usize = 32;
 const MAX_EXCUSED_LOSSES: u32 = 2;
 /// A target with this many moves is a later choice, so a full set of slots keeps every server busy.
 const MAX_INBOUND_MOVES: usize = crate::repair::SLOTS_PER_SERVER;
-const RATE_SMOOTHING_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(crate) struct ServerRecord {
@@ -30,10 +29,6 @@ pub(crate) struct ServerRecord {
     /// Its last account of rollbacks and forks. The position in it outlasts an outage.
     pub(crate) sync_status: SyncStatus,
     down_since: Option<Instant>,
-    /// When `health` arrived.
-    health_time: Option<Instant>,
-    /// The smoothed rate at which it says that it rebuilds records.
-    pub(crate) rebuilt_bytes_per_second: f64,
     pub(crate) last_probe_failure: Option<Instant>,
     /// The disk space of the shares that placements assign to it. It does not rest on its own word.
     pub(crate) assigned_bytes: u64,
@@ -69,20 +64,6 @@ impl ServerRecord {
             self.down_since.get_or_insert_with(Instant::now);
             self.last_probe_failure = Some(Instant::now());
         }
-    }
-
-    pub(crate) fn record_health(&mut self, health: Option<HealthReport>) {
-        let elapsed_seconds = self.health_time.map_or(0.0, |time| time.elapsed().as_secs_f64());
-        self.health_time = health.is_some().then(Instant::now);
-        let old = std::mem::replace(&mut self.health, health.unwrap_or_default());
-        if elapsed_seconds == 0.0 || self.health_time.is_none() {
-            self.rebuilt_bytes_per_second = 0.0;
-            return;
-        }
-        let byte_count = self.health.rebuilt_bytes.saturating_sub(old.rebuilt_bytes);
-        let weight = (elapsed_seconds / RATE_SMOOTHING_TIME.as_secs_f64()).min(1.0);
-        self.rebuilt_bytes_per_second +=
-            weight * (byte_count as f64 / elapsed_seconds - self.rebuilt_bytes_per_second);
     }
 
     pub(crate) fn is_up(&self) -> bool {

@@ -335,7 +335,7 @@ fn status_shows_the_capacity_and_predicts_the_end_of_a_repair() {
         let manager = SimulatedManager::start(&grid);
         sleep(Duration::from_secs(60)).await;
 
-        let (status, start_time) = (manager.get_status(), Instant::now());
+        let (status, start_time) = (survey_grid(&grid).await, Instant::now());
         let capacities = status.servers[1..].iter().map(|server| server.capacity_bytes);
         assert_eq!(status.capacity_bytes, capacities.sum::<u64>());
         wait_until("all shares have moved", async || manager.count_all_moves() == 40).await;

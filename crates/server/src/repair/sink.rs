@@ -147,6 +147,7 @@ impl<'a> Sink<'a> {
     ) -> RepairResult {
         let byte_count: usize = runs.iter().map(|run| run.records.len()).sum();
         self.repair.server.repair_metrics.rebuilt_bytes.inc_by(byte_count as u64);
+        self.repair.server.repair_metrics.rebuild_rate.add_bytes(byte_count);
         self.inline_bytes += byte_count;
         self.changes.extend(changes);
         self.runs.extend(runs);
