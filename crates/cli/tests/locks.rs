@@ -2,6 +2,8 @@
 
 mod common;
 
+use std::time::Duration;
+
 use common::Grid;
 use serde_json::{Value, json};
 use truckee_client::LeaseMode;
@@ -33,4 +35,26 @@ fn refusal_names_the_holder_until_the_lease_is_broken() {
     assert_eq!(list_holders(), json!({ "holders": [] }));
     write_data().expect_bytes();
     grid.assert_contents(capability, b"next");
+}
+
+#[tokio::test]
+async fn reads_take_cache_leases_only_if_the_configuration_says_so() {
+    let grid = Grid::start();
+    let capability = grid.put_data(b"base").parse().unwrap();
+    let default_file = grid.connect_client().open_file(&capability).await.unwrap();
+    let config_path = grid.get_path("client.toml");
+    let config = std::fs::read_to_string(&config_path).unwrap();
+    std::fs::write(config_path, format!("read_leases = true\n{config}")).unwrap();
+    let leased_file = grid.connect_client().open_file(&capability).await.unwrap();
+    let read_until_leased = async {
+        while leased_file.get_cached_view().is_none() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            assert_eq!(leased_file.read(0, 4).await.unwrap().data, "base");
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), read_until_leased).await.unwrap();
+    default_file.read(0, 4).await.unwrap();
+    assert!(default_file.get_cached_view().is_none());
+    default_file.write(0, "next").await.unwrap();
+    assert_eq!(leased_file.read(0, 4).await.unwrap().data, "next");
 }

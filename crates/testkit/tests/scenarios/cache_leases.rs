@@ -6,9 +6,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use truckee_client::{CACHE_LEASE_TERM, Encoding, File, LeaseMode};
-use truckee_protocol::{FileRequest, Request};
+use truckee_protocol::{
+    CacheLeaseId, CacheLeaseRequest, ClientId, FileRequest, HeadRequest, Request,
+};
 use truckee_testkit::{GridOptions, Latency, SimulatedClient, SimulatedGrid, run_simulation};
-use truckee_transport::{Caller, Handler};
+use truckee_transport::{Caller, Handler, Lane};
 
 use crate::support::{create_filled_file, reopen_file};
 
@@ -226,5 +228,47 @@ fn recall_of_3000_holders_takes_one_round_trip() {
         assert_eq!(fixture.measure_write(&fixture.writer).await, 2 * ROUND_TRIP);
         assert_eq!(holders.iter().filter_map(File::get_cached_view).count(), 0);
         println!("byte_count={}", fixture.grid.get_network().count_sent_bytes() - first_byte_count);
+    });
+}
+
+#[test]
+fn reader_that_ignores_recalls_delays_a_write_for_one_term() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let (grid, servers) = (&fixture.grid, fixture.grid.list_servers());
+        let nodes = Vec::from_iter(servers.iter().map(|server| grid.get_node(*server)));
+        grid.get_network().block_direction(&nodes, &[fixture.client.process.get_node()]);
+        let request_leases = async {
+            for holder in 0..1000 {
+                let lease = CacheLeaseRequest {
+                    id: CacheLeaseId { holder, serial: 1 },
+                    client_id: ClientId(1),
+                };
+                let request = FileRequest::ReadHead(HeadRequest {
+                    cache_lease: Some(lease),
+                    ..Default::default()
+                });
+                let request = Request::File(fixture.writer.get_capability().get_file_id(), request);
+                for server in &servers {
+                    let pool = fixture.client.get_pool();
+                    drop(pool.send(
+                        grid.get_server_id(*server),
+                        Lane::Interactive,
+                        request.clone(),
+                        None,
+                    ));
+                }
+                sleep(ROUND_TRIP).await;
+            }
+        };
+        let write_later = async {
+            sleep(ROUND_TRIP).await;
+            fixture.measure_write(&fixture.writer).await
+        };
+        let ((), duration) = tokio::join!(request_leases, write_later);
+        assert!(
+            (CACHE_LEASE_TERM / 2..CACHE_LEASE_TERM + MAX_RETRY_INTERVAL).contains(&duration),
+            "{duration:?}"
+        );
     });
 }
