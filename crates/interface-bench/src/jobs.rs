@@ -61,8 +61,11 @@ fn measure_transfers(run: &mut Run) -> Result<()> {
     let to_rate = |duration_ms| LARGE_FILE_BYTES as f64 / f64::from(1 << 20) * 1e3 / duration_ms;
     let ((), duration_ms) = time_operation(|| interface.put_file(&source, LARGE_FILE_PATH))?;
     run.figures.push(("put 200 MiB, MiB/s", to_rate(duration_ms)));
-    let mut interface = (run.start_interface)()?;
+    // An export holds the file's lease.
+    drop(interface);
     let duration_ms = compute_median(3, |_| {
+        // A new client has nothing cached.
+        let mut interface = (run.start_interface)()?;
         let ((), duration_ms) = time_operation(|| interface.get_file(LARGE_FILE_PATH, &copy))?;
         ensure!(fs::read(&copy)? == *run.fixtures.get_large_data()?, "the download differs");
         fs::remove_file(&copy)?;
