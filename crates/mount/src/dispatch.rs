@@ -35,7 +35,10 @@ const STATFS_BLOCK_BYTES: u32 = 4096;
 /// The grid has no limit on the number of files, but `statfs` must state one.
 const STATFS_FILE_COUNT: u64 = u32::MAX as u64;
 /// Every `read` and `write` reaches the mount, whatever the page cache and the cached size say.
-const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
+/// An `fsync` holds the inode's lock. Parallel writes share it, so all that have waited for one commit
+/// enter the next together.
+const OPEN_FLAGS: FopenFlags =
+    FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES);
 const GENERATION: Generation = Generation(0);
 
 pub(crate) struct Dispatcher {
