@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::thread::available_parallelism;
 
 use anyhow::{Context, Result};
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Runtime};
 
 /// One transfer keeps no more threads busy, and each has an allocator arena that adds to the RSS.
 const MAX_WORKER_THREADS: usize = 8;
@@ -27,9 +27,8 @@ impl Threading {
     }
 }
 
-/// Runs `future` to its end. Blocking tasks that remain, such as a read of standard input, are
-/// abandoned.
-pub fn run_future<T>(threading: Threading, future: impl Future<Output = Result<T>>) -> Result<T> {
+/// Starts a runtime of the kind `threading`.
+pub fn build_runtime(threading: Threading) -> Result<Runtime> {
     let runtime = match threading {
         Threading::Single => Builder::new_current_thread().enable_all().build(),
         Threading::Multiple => {
@@ -41,7 +40,13 @@ pub fn run_future<T>(threading: Threading, future: impl Future<Output = Result<T
             Builder::new_multi_thread().worker_threads(thread_count.get()).enable_all().build()
         }
     };
-    let runtime = runtime.context("cannot start the runtime")?;
+    runtime.context("cannot start the runtime")
+}
+
+/// Runs `future` to its end. Blocking tasks that remain, such as a read of standard input, are
+/// abandoned.
+pub fn run_future<T>(threading: Threading, future: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = build_runtime(threading)?;
     let result = runtime.block_on(future);
     runtime.shutdown_background();
     result

@@ -7,10 +7,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::stream;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
-use truckee_client::{Client, Edit, Error, File};
+use tokio_util::io::StreamReader;
+use tokio_util::task::AbortOnDropHandle;
+use truckee_client::{Client, Edit, Error, File, StreamPosition};
 use truckee_directory::{Directories, READ_ONLY_REASON, check_modifiable, touch_metadata};
 
 use crate::lease::ExportLease;
@@ -28,6 +32,8 @@ const MAX_ZERO_FILL_COUNT: usize = 64;
 const MAX_STATUS_BYTES: u64 = 256 << 20;
 /// The most runs of data in one block status reply.
 const MAX_STATUS_RANGES: usize = 4096;
+/// A shorter read costs less than waking another thread for it.
+const MIN_TRANSFER_READ_BYTES: u64 = 128 << 10;
 
 /// Settings of an [`Export`].
 #[derive(Clone, Debug)]
@@ -48,6 +54,8 @@ pub struct Export {
     lease: Option<ExportLease>,
     info: ExportInfo,
     outage_timeout: Duration,
+    /// It codes and verifies large reads and writes.
+    transfer_runtime: Handle,
     pub(crate) write_order: WriteOrder,
     zero_fill_permits: Semaphore,
     /// When the next failure may be logged, and how many were left out since the last.
@@ -125,10 +133,29 @@ impl Export {
             lease,
             info: ExportInfo { size: status.size, is_read_only, preferred_block_bytes },
             outage_timeout: options.outage_timeout,
+            transfer_runtime: Handle::current(),
             write_order: WriteOrder::default(),
             zero_fill_permits: Semaphore::new(MAX_ZERO_FILL_COUNT),
             log_state: Mutex::new((Instant::now(), 0)),
         })
+    }
+
+    /// Moves large reads and writes to `runtime`, so that small ones can stay on one thread.
+    pub fn with_transfer_runtime(self, runtime: Handle) -> Self {
+        Self { transfer_runtime: runtime, ..self }
+    }
+
+    /// Dropping the result cancels `transfer`.
+    async fn run_transfer<T: Send + 'static>(
+        &self,
+        transfer: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        match AbortOnDropHandle::new(self.transfer_runtime.spawn(transfer)).await {
+            Ok(value) => value,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The task is cancelled only when its runtime shuts down.
+            Err(_) => std::future::pending().await,
+        }
     }
 
     /// Lets other clients write at once. Later writes of this export fail.
@@ -152,7 +179,7 @@ impl Export {
         Ok(ExportInfo { size: status.size, ..self.info })
     }
 
-    /// Carries out a validated request, and logs the cause if it fails.
+    /// Carries out a validated request.
     pub(crate) async fn execute_command(
         &self,
         command: Command,
@@ -160,7 +187,7 @@ impl Export {
         payload: Bytes,
     ) -> Result<Response, Failure> {
         let range = request.get_range();
-        let result = match command {
+        match command {
             Command::Read => self.read_range(range).await.map(Response::Data),
             // The rare commands are boxed, to keep this future small.
             Command::GetBlockStatus { is_single_extent } => {
@@ -173,12 +200,18 @@ impl Export {
                 self.commit_edit(Edit::new().zero(range.start, request.length.into())).await
             }
             Command::FillWithZeros => Box::pin(self.fill_with_zeros(range)).await,
-        };
-        result.inspect_err(|failure| self.log_failure(command, &request, failure))
+        }
     }
 
     async fn read_range(&self, range: Range<u64>) -> Result<Bytes, Failure> {
-        let read = || self.file.read_bytes(range.start, range.end - range.start);
+        let (offset, length) = (range.start, range.end - range.start);
+        let read = || async move {
+            if length < MIN_TRANSFER_READ_BYTES {
+                return self.file.read_bytes(offset, length).await;
+            }
+            let file = self.file.clone();
+            Box::pin(self.run_transfer(async move { file.read_bytes(offset, length).await })).await
+        };
         let (data, size) = self.retry_operation(read).await?;
         check_file_size(&range, size)?;
         Ok(data)
@@ -219,15 +252,42 @@ impl Export {
         Ok(Response::Empty)
     }
 
-    /// Commits `edit` at most once: an attempt is repeated only when it is known not to be applied.
+    /// Writes the consecutive `payloads` from `offset` on as one version.
+    pub(crate) async fn write_payloads(
+        &self,
+        offset: u64,
+        payloads: Vec<Bytes>,
+    ) -> Result<(), Failure> {
+        if let [payload] = &payloads[..] {
+            return self.commit_edit(Edit::new().write(offset, payload.clone())).await.map(drop);
+        }
+        let stage_payloads = || {
+            let (file, chunks) =
+                (self.file.clone(), payloads.clone().into_iter().map(std::io::Result::Ok));
+            let (position, source) =
+                (StreamPosition::Offset(offset), StreamReader::new(stream::iter(chunks)));
+            self.run_transfer(async move { file.stage_stream(position, source, Edit::new()).await })
+        };
+        self.build_and_commit(stage_payloads).await.map(drop)
+    }
+
     async fn commit_edit(&self, edit: Edit) -> Result<Response, Failure> {
-        let edit = edit.update_metadata(|metadata| Ok(touch_metadata(metadata)));
+        self.build_and_commit(|| std::future::ready(Ok(edit.clone()))).await
+    }
+
+    /// Commits the edit at most once: an attempt is repeated only when it is known not to be applied.
+    async fn build_and_commit<F: Future<Output = Result<Edit, Error>>>(
+        &self,
+        build_edit: impl Fn() -> F,
+    ) -> Result<Response, Failure> {
         let deadline = Instant::now() + self.outage_timeout;
         let lease = self.lease.as_ref().ok_or(Error::PermissionDenied { required: "write" })?;
         loop {
             let commit = async {
                 lease.ensure_held(&self.file).await?;
-                self.directories.commit_edit(&self.file, edit.clone()).await
+                let edit =
+                    build_edit().await?.update_metadata(|metadata| Ok(touch_metadata(metadata)));
+                self.directories.commit_edit(&self.file, edit).await
             };
             let error = match commit.await {
                 Err(error @ (Error::Conflict { .. } | Error::Replaced)) => {
@@ -261,7 +321,7 @@ impl Export {
         }
     }
 
-    fn log_failure(&self, command: Command, request: &Request, failure: &Failure) {
+    pub(crate) fn log_failure(&self, command: Command, request: &Request, failure: &Failure) {
         let (next_time, omitted_count) = &mut *self.log_state.lock();
         if Instant::now() < *next_time {
             *omitted_count += 1;

@@ -12,6 +12,7 @@ mod peer;
 mod transmission;
 pub mod wire;
 mod write_order;
+mod write_runs;
 
 pub use connection::serve_connection;
 pub use export::{Export, ExportOptions};

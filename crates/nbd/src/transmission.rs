@@ -18,8 +18,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Export;
 use crate::framing::{FramedStream, Input, Reply};
-use crate::wire::{Command, MAX_PAYLOAD_BYTES, Request, Session};
+use crate::wire::{Command, MAX_PAYLOAD_BYTES, Request, Response, Session};
 use crate::write_order::Reservation;
+use crate::write_runs::{MIN_JOINED_BYTES, WriteRuns};
 
 /// The most requests of a connection that are running or whose replies are unsent.
 const MAX_REQUEST_COUNT: usize = 4096;
@@ -42,8 +43,8 @@ struct Backlog<'a> {
     read_bytes: usize,
 }
 
-async fn run_request<'a>(
-    export: &Export,
+async fn run_request<'a, 'export>(
+    (export, runs): (&'export Export, &WriteRuns<'export>),
     (request, command, payload): (Request, Command, Bytes),
     reservation: Option<Reservation<'_>>,
     read_permits: &'a Semaphore,
@@ -56,7 +57,14 @@ async fn run_request<'a>(
         let permit_count = data_bytes.max(MAX_READ_BYTES / MAX_READ_COUNT);
         permit = read_permits.acquire_many(permit_count).await.ok();
     }
-    Reply { request, result: export.execute_command(command, request, payload).await, permit }
+    let result = match command {
+        Command::Write if payload.len() >= MIN_JOINED_BYTES => {
+            runs.add_write(export, request.offset, payload).await.map(|()| Response::Empty)
+        }
+        _ => export.execute_command(command, request, payload).await,
+    };
+    let result = result.inspect_err(|failure| export.log_failure(command, &request, failure));
+    Reply { request, result, permit }
 }
 
 /// Answers requests until the client disconnects or `shutdown` is cancelled.
@@ -71,6 +79,7 @@ pub(crate) async fn serve_requests(
     shutdown: &CancellationToken,
 ) -> io::Result<()> {
     let (order, read_permits) = (&export.write_order, Semaphore::new(MAX_READ_BYTES as usize));
+    let runs = WriteRuns::default();
     let (connection, mut stream) =
         (order.register_connection(), FramedStream::new(stream, session));
     let (mut running, mut cancelled) = (FuturesUnordered::new(), pin!(shutdown.cancelled()));
@@ -111,7 +120,12 @@ pub(crate) async fn serve_requests(
                         });
                         write_bytes += payload.len();
                         let input = (request, command, payload);
-                        running.push(run_request(export, input, reservation, &read_permits));
+                        running.push(run_request(
+                            (export, &runs),
+                            input,
+                            reservation,
+                            &read_permits,
+                        ));
                     }
                     Err(failure) => {
                         tracing::debug!(?request, "refused: {}", failure.message);

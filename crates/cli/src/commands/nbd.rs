@@ -12,7 +12,7 @@ use crate::listener::bind_listeners;
 use crate::metrics::MetricsOptions;
 use crate::options::GlobalOptions;
 use crate::output::print_message;
-use crate::runtime::{Threading, run_future};
+use crate::runtime::{Threading, build_runtime, run_future};
 use crate::session::{connect_client, open_target};
 use crate::signals::listen_for_shutdown;
 use crate::target::Target;
@@ -37,8 +37,7 @@ pub struct Arguments {
     /// How long a request is retried while too few servers answer, before it fails with EIO
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_timeout)]
     outage_timeout: Duration,
-    /// The number of threads. More than one speeds up large reads and costs more CPU for each
-    /// request
+    /// The number of threads for small requests. More than one costs more CPU for each
     // One is the default because of that cost: see journal/nbd-threading.md.
     #[arg(long, value_name = "COUNT", default_value = "1")]
     threads: NonZeroUsize,
@@ -65,6 +64,7 @@ impl Arguments {
     }
 
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        let transfer_runtime = build_runtime(Threading::Multiple)?;
         run_future(Threading::from_count(self.threads), async {
             let client = connect_client(options)?;
             self.metrics.start_listener(&client).await?;
@@ -79,6 +79,7 @@ impl Arguments {
             }
             let export =
                 Export::open(&client, file, ExportOptions { is_read_only, outage_timeout }).await?;
+            let export = export.with_transfer_runtime(transfer_runtime.handle().clone());
             let shutdown = listen_for_shutdown()?;
             if !listener.is_local()? {
                 print_message(

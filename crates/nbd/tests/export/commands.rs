@@ -197,3 +197,25 @@ fn read_only_export_refuses_changes_and_follows_the_file() {
         assert_eq!(client.run_command(BLOCK_STATUS, 0, 0, 101).await, Err(EIO));
     });
 }
+
+#[test]
+fn consecutive_large_writes_share_versions_and_all_apply() {
+    run_simulation(async {
+        let (length, write_count) = (250_001, 80);
+        let fixture = Fixture::start(30_000_000).await;
+        let mut client = fixture.connect_client(false).await;
+        let data = fixture.grid.fork_generator().generate_bytes(length * write_count);
+        let old_version = fixture.file.get_status().await.unwrap().version;
+        for (index, payload) in (0..).zip(data.chunks(length)) {
+            let header = encode_request(WRITE, 0, index, 7 + index * length as u64, length as u32);
+            client.send_bytes(&[&header, payload].concat()).await;
+        }
+        for _ in 0..write_count {
+            assert_eq!(client.receive_reply(0).await.1, Ok(vec![]));
+        }
+        let result = fixture.file.read(0, data.len() as u64 + 8).await.unwrap();
+        assert!(result.data == [&[0; 7], &data[..], &[0]].concat());
+        // The first write goes alone, and the others form two full runs and a shorter one.
+        assert!(result.version.0 - old_version.0 <= 4);
+    });
+}
