@@ -91,9 +91,9 @@ impl AttributeChange {
         file.commit(Attributes::update_in_edit(edit, update)).await
     }
 
-    /// Returns an edit that applies the change to the attributes of its parent version.
-    pub(crate) fn build_edit(self, base_time: SystemTime) -> Edit {
-        Attributes::update_in_edit(Edit::new(), move |attributes| {
+    /// Makes `edit` apply the change to the attributes of its parent version.
+    pub(crate) fn extend_edit(self, edit: Edit, base_time: SystemTime) -> Edit {
+        Attributes::update_in_edit(edit, move |attributes| {
             self.update_attributes(attributes, base_time);
         })
     }

@@ -246,6 +246,20 @@ impl ChangeSet {
         })
     }
 
+    /// Returns the first chunk of `bytes`, whose start must be replaced.
+    pub(crate) fn select_chunk(&self, bytes: Range<u64>) -> Chunk {
+        let (start, extent) =
+            self.extents.range(..=bytes.start).next_back().expect("bytes.start is replaced");
+        let range = bytes.start..bytes.end.min(extent.end).min(bytes.start + SPILLED_CHUNK_BYTES);
+        let data = match &extent.data {
+            Data::Memory(data) => Data::Memory(
+                data.slice((range.start - start) as usize..(range.end - start) as usize),
+            ),
+            data => data.clone(),
+        };
+        Chunk { range, data }
+    }
+
     /// Returns the changes inside `bytes`. It reads spilled data, and copies no other.
     pub(crate) fn select_range(&self, bytes: Range<u64>) -> io::Result<Overlay> {
         let overlaps = self.extents.range(..bytes.end).rev();

@@ -15,6 +15,7 @@ use super::descriptor::Revision;
 use super::event::{Change, ChangeOutcome, Reply, WriteRequest};
 use super::job::Job;
 use super::state::State;
+use super::upload::WritePattern;
 use crate::attribute_change::AttributeChange;
 use crate::attributes::check_file_size;
 use crate::changes::ChangeSet;
@@ -243,6 +244,17 @@ impl State {
         if starts_rewrite {
             (batch.kind, batch.rewriter) = (BatchKind::Replacement, Some(handle));
         }
+        match change {
+            // Without the lease, an append may still move.
+            Change::Write(WriteRequest { offset, data, is_append, .. }) if has_lease => {
+                let start = if *is_append { size } else { *offset };
+                batch.pattern.add_write(start..start + data.len() as u64);
+                batch.pattern.feed_upload(&self.file, &batch.changes, MAX_REQUEST_BYTES as u64);
+            }
+            Change::Attributes(_) => {}
+            _ if starts_rewrite => batch.pattern = WritePattern::Consecutive(0..0, None),
+            _ => batch.pattern = WritePattern::Scattered,
+        }
         if may_continue {
             batch.partial_write.get_or_insert_with(Instant::now);
         }
@@ -299,7 +311,10 @@ impl State {
             |batch: &&mut Batch| batch.rewriter.is_some() && Arc::ptr_eq(&batch.changes, original);
         let Some(batch) = self.queue.batches.back_mut().filter(is_unchanged) else { return };
         match result {
-            Ok(spilled) => (batch.changes, batch.memory) = (Arc::new(spilled), None),
+            Ok(spilled) => {
+                (batch.changes, batch.memory) = (Arc::new(spilled), None);
+                batch.pattern.feed_upload(&self.file, &batch.changes, 0);
+            }
             Err(error) => {
                 let (path, directory) = (&self.path, self.write_back.recovery_directory.display());
                 tracing::error!("cannot buffer the new contents of {path} in {directory}: {error}");

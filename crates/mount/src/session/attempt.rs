@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
@@ -15,10 +16,12 @@ use truckee_directory::Directories;
 use super::batch::{Batch, BatchKind};
 use super::job::run_disk_operation;
 use super::state::State;
+use super::upload::WritePattern;
+use crate::attribute_change::AttributeChange;
 use crate::changes::{ChangeSet, Chunk};
 
 /// A contiguous batch of this size is streamed, which codes it on several threads.
-const MIN_STREAMED_BYTES: usize = 4 << 20;
+pub(super) const MIN_STREAMED_BYTES: usize = 4 << 20;
 
 /// An attempt whose outcome is unknown, and whether it was conditional.
 pub(super) type PendingAttempt = (PendingWrite, bool);
@@ -36,7 +39,9 @@ pub(super) struct Attempt {
     pub(super) base: FileStatus,
     kind: BatchKind,
     changes: Arc<ChangeSet>,
-    settings: Edit,
+    attributes: AttributeChange,
+    base_time: SystemTime,
+    pattern: WritePattern,
     /// Whether the commit requires the contents of `base`.
     pub(super) is_conditional: bool,
     pub(super) pending: Option<PendingAttempt>,
@@ -46,28 +51,32 @@ pub(super) fn to_source_error(error: io::Error) -> Error {
     Error::Source(Arc::new(error))
 }
 
+/// Returns the offset and the bytes of `chunk`, if it has data.
+pub(super) async fn load_chunk(chunk: Chunk) -> io::Result<Option<(u64, Bytes)>> {
+    let offset = chunk.range.start;
+    let data = match chunk.is_spilled() {
+        true => run_disk_operation(move || chunk.load_data()).await?,
+        false => chunk.load_data()?,
+    };
+    Ok(data.map(|data| (offset, data)))
+}
+
 /// Yields the offset and the bytes of each chunk of `changes` that has data.
 fn stream_data(changes: &ChangeSet) -> BoxStream<'_, io::Result<(u64, Bytes)>> {
-    let load_chunk = |chunk: Chunk| async move {
-        let offset = chunk.range.start;
-        let data = match chunk.is_spilled() {
-            true => run_disk_operation(move || chunk.load_data()).await?,
-            false => chunk.load_data()?,
-        };
-        Ok(data.map(|data| (offset, data)))
-    };
     stream::iter(changes.list_chunks().map(Ok)).try_filter_map(load_chunk).boxed()
 }
 
 impl Attempt {
-    pub(super) fn new(state: &State, batch: &Batch) -> Self {
+    pub(super) fn new(state: &State, batch: &Batch, pattern: WritePattern) -> Self {
         Self {
             file: state.file.clone(),
             base: state.base.clone(),
             pending: state.commits.pending,
             kind: batch.kind,
             changes: batch.changes.clone(),
-            settings: batch.attributes.build_edit(state.base_time),
+            attributes: batch.attributes,
+            base_time: state.base_time,
+            pattern,
             is_conditional: batch.kind != BatchKind::Attributes
                 && (state.queue.is_positional() || state.exclusive_lease.is_some()),
         }
@@ -88,8 +97,12 @@ impl Attempt {
     }
 
     /// Returns the edit, whose data is already on the servers if it is large.
-    async fn build_edit(&self) -> Result<Edit> {
-        let (changes, edit) = (&*self.changes, self.settings.clone());
+    async fn build_edit(&mut self) -> Result<Edit> {
+        if let Some(edit) = std::mem::take(&mut self.pattern).finish_upload(&self.changes).await {
+            return Ok(self.attributes.extend_edit(edit, self.base_time));
+        }
+        let (changes, edit) =
+            (&*self.changes, self.attributes.extend_edit(Edit::new(), self.base_time));
         if self.kind == BatchKind::Attributes {
             return Ok(edit.ignore_leases().retry_on_conflict());
         }

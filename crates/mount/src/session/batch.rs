@@ -9,6 +9,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::event::Reply;
+use super::upload::WritePattern;
 use crate::attribute_change::AttributeChange;
 use crate::changes::ChangeSet;
 use crate::errno::Result;
@@ -39,6 +40,7 @@ pub(super) enum BatchKind {
 pub(super) struct Batch {
     pub(super) kind: BatchKind,
     pub(super) changes: Arc<ChangeSet>,
+    pub(super) pattern: WritePattern,
     pub(super) attributes: AttributeChange,
     /// The descriptors that fail if the batch does, with their inodes.
     pub(super) writers: BTreeMap<FileHandle, INodeNo>,
@@ -89,6 +91,7 @@ impl Batch {
         self.kind = self.kind.max(later.kind);
         self.edit_changes().merge_changes(Arc::unwrap_or_clone(later.changes));
         self.attributes.merge_change(later.attributes);
+        self.pattern.merge_pattern(later.pattern);
         self.writers.append(&mut later.writers);
         self.add_memory(later.memory);
     }
@@ -172,6 +175,7 @@ impl BatchQueue {
         match self.batches.back_mut() {
             Some(previous)
                 if !last.is_incomplete()
+                    && !last.pattern.has_upload()
                     && !previous.is_sealed
                     && previous.changes.can_merge(&last.changes) =>
             {

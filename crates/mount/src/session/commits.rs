@@ -84,7 +84,8 @@ impl State {
             && (is_forced || is_requested || (!is_delayed && self.queue.is_commit_due()))
         {
             (self.queue.batches[0].is_sealed, self.commits.is_running) = (true, true);
-            self.jobs.push(Job::Commit(Attempt::new(self, &self.queue.batches[0]).into()));
+            let pattern = take(&mut self.queue.batches[0].pattern);
+            self.jobs.push(Job::Commit(Attempt::new(self, &self.queue.batches[0], pattern).into()));
         }
     }
 

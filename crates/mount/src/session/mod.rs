@@ -19,6 +19,7 @@ mod page_reads;
 mod pages;
 mod reading;
 mod state;
+mod upload;
 mod writing;
 
 use std::sync::Arc;

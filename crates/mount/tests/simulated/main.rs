@@ -7,4 +7,5 @@ mod round_trips;
 mod split_calls;
 mod stale_descriptors;
 mod support;
+mod uploads;
 mod waiting;

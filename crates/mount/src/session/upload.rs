@@ -1,0 +1,109 @@
+//! Uploads a batch of consecutive writes while the program is still making them.
+//!
+//! The batch keeps its data, so an upload that fails or becomes obsolete is simply dropped.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::stream::{self, StreamExt};
+use tokio::sync::watch;
+use tokio_util::io::StreamReader;
+use tokio_util::task::AbortOnDropHandle;
+use truckee_client::{Edit, File, Result, StreamPosition};
+
+use super::attempt::{MIN_STREAMED_BYTES, load_chunk};
+use crate::changes::ChangeSet;
+
+/// This much is sent only with the commit, because many programs fill in a header last.
+const HEADER_BYTES: u64 = 256 << 10;
+
+/// Whether the changes of a batch are one series of consecutive writes.
+#[derive(Default)]
+pub(super) enum WritePattern {
+    #[default]
+    Empty,
+    Consecutive(Range<u64>, Option<Upload>),
+    Scattered,
+}
+
+pub(super) struct Upload {
+    /// The changes, and the end of the consecutive writes in them. Dropping it ends the stream.
+    source: watch::Sender<(Arc<ChangeSet>, u64)>,
+    task: AbortOnDropHandle<Result<Edit>>,
+}
+
+impl Upload {
+    fn start(file: File, changes: Arc<ChangeSet>, bytes: Range<u64>) -> Self {
+        let (source, receiver) = watch::channel((changes, bytes.end));
+        let chunks =
+            stream::try_unfold((receiver, bytes.start), |(mut receiver, offset)| async move {
+                let chunk = match receiver.wait_for(|(_, end)| *end > offset).await {
+                    Ok(source) => source.0.select_chunk(offset..source.1),
+                    Err(_) => return Ok::<_, std::io::Error>(None),
+                };
+                let end = chunk.range.end;
+                Ok(load_chunk(chunk).await?.map(|(_, data)| (data, (receiver, end))))
+            });
+        let (position, reader) =
+            (StreamPosition::Offset(bytes.start), StreamReader::new(chunks.boxed()));
+        let task =
+            tokio::spawn(async move { file.stage_stream(position, reader, Edit::new()).await });
+        Self { source, task: AbortOnDropHandle::new(task) }
+    }
+}
+
+impl WritePattern {
+    pub(super) fn add_write(&mut self, write: Range<u64>) {
+        match self {
+            Self::Empty => *self = Self::Consecutive(write, None),
+            Self::Consecutive(bytes, _) if write.start == bytes.end => bytes.end = write.end,
+            Self::Consecutive(bytes, _)
+                if write.start >= bytes.start
+                    && write.end <= bytes.end.min(bytes.start + HEADER_BYTES) => {}
+            _ => *self = Self::Scattered,
+        }
+    }
+
+    pub(super) fn merge_pattern(&mut self, later: Self) {
+        match later {
+            Self::Empty => {}
+            Self::Consecutive(bytes, _) => self.add_write(bytes),
+            Self::Scattered => *self = Self::Scattered,
+        }
+    }
+
+    pub(super) fn has_upload(&self) -> bool {
+        matches!(self, Self::Consecutive(_, Some(_)))
+    }
+
+    /// Passes the batch's `changes` to its upload, which starts if it is worthwhile. While the upload
+    /// shares them, a write copies their index, so it waits for `min_bytes` of new data.
+    pub(super) fn feed_upload(&mut self, file: &File, changes: &Arc<ChangeSet>, min_bytes: u64) {
+        let Self::Consecutive(bytes, upload) = self else { return };
+        let body = bytes.start + HEADER_BYTES..bytes.end;
+        match upload {
+            Some(upload) if upload.source.borrow().1 + min_bytes <= body.end => {
+                upload.source.send_replace((changes.clone(), body.end));
+            }
+            None if body.start + MIN_STREAMED_BYTES as u64 <= body.end => {
+                *upload = Some(Upload::start(file.clone(), changes.clone(), body));
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the edit that makes `changes`, the final ones of the batch, if its upload succeeds.
+    pub(super) async fn finish_upload(self, changes: &Arc<ChangeSet>) -> Option<Edit> {
+        let Self::Consecutive(bytes, Some(Upload { source, task })) = self else { return None };
+        source.send_replace((changes.clone(), bytes.end));
+        drop(source);
+        let (mut edit, mut header) =
+            (task.await.ok()?.ok()?, bytes.start..bytes.start + HEADER_BYTES);
+        while !header.is_empty() {
+            let (offset, data) = load_chunk(changes.select_chunk(header.clone())).await.ok()??;
+            header.start += data.len() as u64;
+            edit = edit.write(offset, data);
+        }
+        Some(edit.set_size(changes.get_size()))
+    }
+}
