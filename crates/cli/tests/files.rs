@@ -6,7 +6,7 @@ use std::fs::{self, Permissions};
 use std::io::{Read, Write};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, symlink};
 
-use common::{Grid, Outcome, generate_data, send_signal, wait_until};
+use common::{Grid, Outcome, generate_data, send_signal, start_paused_download};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -126,12 +126,15 @@ fn get_keeps_the_kind_and_mode_of_its_destination() {
 #[test]
 fn interrupted_transfers_change_nothing() {
     let grid = Grid::start();
-    let capability = &grid.run(&["create", "--size", "4TiB"]).expect_text();
-    fs::write(grid.get_path("output"), "old").unwrap();
+    fs::write(grid.get_path("input"), generate_data(48 << 20)).unwrap();
+    let capability = &grid.run(&["put", "input"]).expect_text();
     for (signal, exit_code) in [(Signal::INT, 130), (Signal::TERM, 143)] {
-        let child = grid.build_command(&["get", capability, "output"]).spawn().unwrap();
-        wait_until("the download has begun", || count_temporary_files(&grid) == 1);
+        let child = start_paused_download(grid.get_directory(), || {
+            fs::write(grid.get_path("output"), "old").unwrap();
+            grid.build_command(&["get", capability, "output"])
+        });
         send_signal(child.id(), signal);
+        send_signal(child.id(), Signal::CONT);
         Outcome::wait_for_child(child).expect_failure(exit_code, "interrupted");
         assert_eq!(count_temporary_files(&grid), 0);
         assert_eq!(fs::read(grid.get_path("output")).unwrap(), b"old");

@@ -6,7 +6,7 @@ use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
-use common::{Grid, Outcome, generate_data, send_signal, wait_until};
+use common::{Grid, Outcome, generate_data, send_signal};
 use rustix::process::Signal;
 
 #[test]
@@ -41,13 +41,15 @@ fn build_with_disposition(grid: &Grid, env_option: &str, arguments: &[&str]) -> 
 #[test]
 fn transfer_cleans_up_unless_it_inherits_an_ignored_signal() {
     let grid = Grid::start();
-    let capability = &grid.run(&["create", "--size", "4TiB"]).expect_text();
+    fs::write(grid.get_path("input"), generate_data(48 << 20)).unwrap();
+    let capability = &grid.run(&["put", "input"]).expect_text();
     fs::create_dir(grid.get_path("output")).unwrap();
     let count_files = || fs::read_dir(grid.get_path("output")).unwrap().count();
     let arguments = ["get", capability, "output/file"];
-    let child = build_with_disposition(&grid, "--default-signal=HUP", &arguments).spawn().unwrap();
-    wait_until("the download has begun", || count_files() == 1);
+    let build_command = || build_with_disposition(&grid, "--default-signal=HUP", &arguments);
+    let child = common::start_paused_download(&grid.get_path("output"), build_command);
     send_signal(child.id(), Signal::HUP);
+    send_signal(child.id(), Signal::CONT);
     Outcome::wait_for_child(child).expect_failure(129, "interrupted");
     assert_eq!(count_files(), 0);
 

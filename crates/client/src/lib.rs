@@ -38,6 +38,7 @@ mod client;
 mod create;
 mod edit;
 mod error;
+mod extents;
 mod file;
 mod flush;
 mod lease;

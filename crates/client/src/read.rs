@@ -348,7 +348,7 @@ impl VersionView {
 /// that they hold; if fewer than k servers still have the version, reads fail as unavailable.
 #[derive(Clone)]
 pub struct PinnedReader {
-    file: File,
+    pub(crate) file: File,
     pin: Arc<VersionPin>,
     status: FileStatus,
 }

@@ -65,6 +65,11 @@ impl<'a> TreeWalk<'a> {
         self.fetch_descendants(&parents).await
     }
 
+    /// Returns the ascending subtrees that the walk has not visited.
+    pub fn into_remaining(self) -> impl Iterator<Item = Change> + use<> {
+        self.stack.into_iter().rev()
+    }
+
     /// Makes the walk visit the ascending `subtrees` next.
     pub fn resume_with(&mut self, subtrees: Vec<Change>) {
         self.stack.extend(subtrees.into_iter().rev());

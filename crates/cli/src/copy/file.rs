@@ -6,7 +6,8 @@ use std::os::unix::fs::symlink;
 use std::{fs, io};
 
 use anyhow::{Result, bail, ensure};
-use futures::TryStreamExt;
+use bytes::Bytes;
+use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use tokio::io::AsyncRead;
 use tokio::task::spawn_blocking;
 use tokio_util::io::StreamReader;
@@ -14,9 +15,16 @@ use truckee_client::{Edit, Error as ClientError, File, StreamPosition};
 use truckee_directory::{Attributes, Directory, Error, FileKind, Precondition, is_read_only_mode};
 
 use super::{Copier, MAX_SMALL_FILE_BYTES, Node, Slot};
+use crate::transfer::sparse::{MAX_DENSE_BYTES, is_sparse, stream_extents};
 use crate::transfer::{AttributePolicy, LatestVersion, LocalTarget, sync_parent};
 
 const MAX_SYMLINK_BYTES: u64 = 4096;
+
+/// The data of an upload.
+enum Contents<'a> {
+    Dense(Box<dyn AsyncRead + Send + Unpin + 'a>),
+    Sparse { size: u64, extents: BoxStream<'a, io::Result<(u64, Bytes)>> },
+}
 
 /// Returns whether the entry `name` owns a file whose mode is read-only.
 async fn is_read_only_file(parent: &Directory, name: &[u8]) -> Result<bool> {
@@ -42,13 +50,21 @@ impl Copier {
                 let attributes = source.build_local_attributes(metadata)?;
                 if metadata.is_symlink() {
                     let text = fs::read_link(path)?.into_os_string().into_vec();
-                    return self.upload_file(&text[..], attributes, slot).await;
+                    return self
+                        .upload_file(Contents::Dense(Box::new(&text[..])), attributes, slot)
+                        .await;
                 }
                 ensure!(metadata.is_file(), "it is not a regular file, directory or symbolic link");
                 let _permit = acquire_permit(metadata.len()).await;
-                return self
-                    .upload_file(tokio::fs::File::open(path).await?, attributes, slot)
-                    .await;
+                let (file, size) = (tokio::fs::File::open(path).await?, metadata.len());
+                let contents = match is_sparse(metadata) {
+                    true => Contents::Sparse {
+                        size,
+                        extents: stream_extents(file.into_std().await, size),
+                    },
+                    false => Contents::Dense(Box::new(file)),
+                };
+                return self.upload_file(contents, attributes, slot).await;
             }
         };
         let file = self.directories.get_client().open_file(capability).await?;
@@ -61,8 +77,17 @@ impl Copier {
         );
         let _permit = acquire_permit(size).await;
         let Slot::Local(path) = slot else {
-            let chunks = version.stream_bytes().map_err(io::Error::other);
-            return self.upload_file(StreamReader::new(chunks), attributes, slot).await;
+            let contents = match &version {
+                LatestVersion::Pinned(reader) if size > MAX_DENSE_BYTES => {
+                    let extents = reader.stream_extents(0, size).map_err(io::Error::other).boxed();
+                    Contents::Sparse { size, extents }
+                }
+                _ => {
+                    let chunks = version.stream_bytes().map_err(io::Error::other);
+                    Contents::Dense(Box::new(StreamReader::new(chunks)))
+                }
+            };
+            return self.upload_file(contents, attributes, slot).await;
         };
         if attributes.kind == FileKind::Symlink {
             ensure!(
@@ -82,7 +107,7 @@ impl Copier {
 
     async fn upload_file(
         &self,
-        data: impl AsyncRead + Unpin,
+        contents: Contents<'_>,
         attributes: Attributes,
         slot: Slot,
     ) -> Result<()> {
@@ -93,7 +118,14 @@ impl Copier {
         );
         let write_data = async |file: &File| {
             let settings = Edit::new().set_metadata(attributes.to_metadata());
-            file.write_stream(StreamPosition::Replace, data, settings).await
+            match contents {
+                Contents::Dense(data) => {
+                    file.write_stream(StreamPosition::Replace, data, settings).await
+                }
+                Contents::Sparse { size, extents } => {
+                    file.commit(file.stage_replacement(size, extents, settings).await?).await
+                }
+            }
         };
         parent
             .store_file(&name, attributes.kind, Precondition::Any, write_data)

@@ -113,6 +113,9 @@ impl Destination {
 
     /// Appends `byte_count` zeros, which become a hole in a regular file.
     pub async fn write_zeros(&self, byte_count: u64) -> Result<()> {
+        if byte_count == 0 {
+            return Ok(());
+        }
         let is_seekable = self.replacement.is_some();
         self.run_blocking(move |mut file| match is_seekable {
             true => file.seek_relative(byte_count as i64),
@@ -135,12 +138,14 @@ impl Destination {
         // A bar would overwrite the data.
         let progress =
             (!self.file.is_terminal()).then(|| Progress::start("Downloading", Some(total_bytes)));
-        let mut chunks = reader.stream_range(offset, length);
-        while let Some(chunk) = chunks.try_next().await? {
-            progress.iter().for_each(|bar| bar.add_bytes(chunk.len()));
-            self.write_bytes(chunk).await?;
+        let (mut extents, mut position) = (reader.stream_extents(offset, length), 0);
+        while let Some((start, data)) = extents.try_next().await? {
+            self.write_zeros(start - offset - position).await?;
+            position = start - offset + data.len() as u64;
+            progress.iter().for_each(|bar| bar.set_position(position, total_bytes));
+            self.write_bytes(data).await?;
         }
-        Ok(())
+        self.write_zeros(total_bytes - position).await
     }
 
     /// Gives a regular file its final name, durably.

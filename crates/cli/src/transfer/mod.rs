@@ -4,6 +4,7 @@ mod download;
 mod latest;
 pub mod mode;
 mod replacement;
+pub mod sparse;
 mod upload;
 
 pub use download::{Destination, LocalTarget};

@@ -1,18 +1,20 @@
 //! The local side of a streamed write.
 
 use std::fs;
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Seek};
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use futures::TryStreamExt;
 use tokio_util::io::InspectReader;
 use truckee_client::{Edit, Error, File, StreamPosition};
 use truckee_directory::{Attributes, FileKind, check_modifiable};
 
 use super::STANDARD_STREAM_PATH;
 use super::mode::{OWNER_READ_WRITE, PERMISSION_BITS};
+use super::sparse::{is_sparse, stream_extents};
 use crate::progress::Progress;
 
 /// Above this size, a round trip that may save the upload is negligible.
@@ -77,9 +79,19 @@ impl Source {
         position: StreamPosition,
         settings: Edit,
     ) -> Result<Edit, Error> {
+        // Standard input may have been read in part.
+        let skips_holes = position == StreamPosition::Replace
+            && self.metadata.as_ref().is_some_and(is_sparse)
+            && (&self.file).stream_position().is_ok_and(|offset| offset == 0);
         let size = self.metadata.map(|metadata| metadata.len());
         // A bar would overwrite what the user types.
         let progress = (!self.file.is_terminal()).then(|| Progress::start("Uploading", size));
+        if let Some(size) = size.filter(|_| skips_holes) {
+            let extents = stream_extents(self.file, size).inspect_ok(|(offset, _)| {
+                progress.iter().for_each(|bar| bar.set_position(*offset, size));
+            });
+            return file.stage_replacement(size, extents, settings).await;
+        }
         let count_bytes = |bytes: &[u8]| progress.iter().for_each(|bar| bar.add_bytes(bytes.len()));
         let reader = InspectReader::new(tokio::fs::File::from(self.file), count_bytes);
         file.stage_stream(position, reader, settings).await

@@ -245,3 +245,26 @@ impl Drop for Grid {
         }
     }
 }
+
+/// Returns a download into `output_directory` that SIGSTOP has paused within its first 8 MiB.
+pub fn start_paused_download(
+    output_directory: &Path,
+    build_command: impl Fn() -> Command,
+) -> Child {
+    let is_partial = |entry: fs::DirEntry| {
+        entry.file_name().to_string_lossy().starts_with(".truckee-")
+            && entry.metadata().is_ok_and(|metadata| metadata.len() < 8 << 20)
+    };
+    loop {
+        let mut child = build_command().spawn().unwrap();
+        while child.try_wait().unwrap().is_none() {
+            send_signal(child.id(), Signal::STOP);
+            if fs::read_dir(output_directory).unwrap().flatten().any(is_partial) {
+                return child;
+            }
+            send_signal(child.id(), Signal::CONT);
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Outcome::wait_for_child(child).expect_text();
+    }
+}

@@ -24,5 +24,6 @@ mod saves;
 mod sharing;
 mod shell;
 mod sizes;
+mod sparse;
 mod system_calls;
 mod versions;
