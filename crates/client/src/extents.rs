@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use truckee_format::{Change, NodeId};
+use truckee_format::{Change, NodeId, Version};
 use truckee_quorum::TreeWalk;
 use truckee_transport::Lane;
 
-use crate::{Error, PinnedReader, Result};
+use crate::{Error, File, PinnedReader, Result};
 
 /// The walk stops at subtrees of this level. A read of one skips its holes itself.
 const READ_LEVEL: u8 = 6;
@@ -40,6 +40,15 @@ fn add_chunks(chunks: &mut Vec<Range<u64>>, mut bytes: Range<u64>) {
             None => chunks.push(bytes.start..end),
         }
         bytes.start = end;
+    }
+}
+
+impl File {
+    /// Returns the bytes in the segments of `version` that are not holes, if enough servers have
+    /// reported that in recent reads. It takes no round trip.
+    pub fn get_data_bytes(&self, version: Version) -> Option<u64> {
+        let segment_count = self.shared.remote.get_segment_count(version)?;
+        Some(u64::from(segment_count) * self.get_encoding().segment_bytes() as u64)
     }
 }
 

@@ -106,6 +106,7 @@ impl History {
                 let version = get_root_version(report.latest_root.as_ref());
                 Reply::Head(Box::new(HeadReply {
                     grants_cache_lease: false,
+                    segment_count: None,
                     version,
                     is_root_durable: true,
                     report,

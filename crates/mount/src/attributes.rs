@@ -73,10 +73,12 @@ impl Volume {
         state.attributes = attributes;
         state.recent_sizes.truncate(RECENT_SIZE_COUNT - 1);
         state.recent_sizes.push_front(size);
+        // An older count could make a dense file look sparse, which `cp` reads in several steps.
+        let data_bytes = snapshot.version.and_then(|version| node.file.get_data_bytes(version));
         let file_attr = FileAttr {
             ino: node.number,
             size,
-            blocks: size.div_ceil(512),
+            blocks: data_bytes.unwrap_or(size).div_ceil(512),
             atime: attributes.access_time,
             mtime: attributes.modification_time,
             ctime: attributes.change_time,

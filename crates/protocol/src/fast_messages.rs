@@ -42,6 +42,8 @@ pub struct HeadReply {
     pub is_root_durable: bool,
     /// Whether the share grants the request's cache lease.
     pub grants_cache_lease: bool,
+    /// How many segments of that version are not holes, if the share has applied it. It is unproven.
+    pub segment_count: Option<u32>,
     /// The share's votes. It omits `promised`, a root that is not above the request's `known_version`,
     /// and `fast_votes.acceptance` while any vote is not durable.
     pub report: AcceptorReport,

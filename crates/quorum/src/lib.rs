@@ -22,6 +22,7 @@ mod read_answers;
 mod rebuild;
 mod remote_file;
 mod round;
+mod segment_counts;
 mod shared_round;
 mod storage;
 mod unavailable;

@@ -17,6 +17,7 @@ use truckee_transport::Lane;
 
 use crate::ranking::LATE_REPLY_PENALTY;
 use crate::read_answers::ReadAnswers;
+use crate::segment_counts::SegmentCountReport;
 use crate::{Event, Failure, RangeQuery, RemoteFile, Round, Unavailable};
 
 /// One freshness round in one epoch.
@@ -229,12 +230,16 @@ impl<'a> QuorumRead<'a> {
     /// Returns the machine's event if `reply` is authentic, and adds its records to the answers.
     fn authenticate_reply(&mut self, index: ShareIndex, reply: Reply) -> Option<ReaderEvent> {
         let Reply::Head(reply) = reply else { return None };
-        let HeadReply { version, is_root_durable, grants_cache_lease, report, data } = *reply;
+        let HeadReply { version, is_root_durable, grants_cache_lease, segment_count, report, data } =
+            *reply;
         let root = report.latest_root.as_ref();
         if !root.map_or(version <= self.known_version, |root| root.version == version)
             || !self.file.authenticate_report(&report, None)
         {
             return None;
+        }
+        if let Some(segment_count) = segment_count {
+            self.file.record_segment_count(SegmentCountReport { index, version, segment_count });
         }
         if let Some(lease) = self.cache_lease {
             let (placement, granted_version) =

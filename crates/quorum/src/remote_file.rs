@@ -19,6 +19,7 @@ use crate::congestion::ReadWindow;
 use crate::holder_audit::HolderAudits;
 use crate::own_writes::OwnWrites;
 use crate::ranking::SharePenalties;
+use crate::segment_counts::SegmentCountReport;
 use crate::shared_round::SharedRounds;
 
 /// A handle to the servers of one file. Clones share what they learn.
@@ -60,6 +61,7 @@ pub(crate) struct State {
     pub(crate) expects_foreign_proposal: bool,
     /// When a read last found another client's new version.
     pub(crate) last_foreign_root_time: Option<Instant>,
+    pub(crate) segment_counts: Vec<SegmentCountReport>,
     pub(crate) last_lookup: Option<Instant>,
     /// When a read quorum last returned its roots in full.
     pub(crate) last_root_comparison: Option<Instant>,
@@ -88,6 +90,7 @@ impl RemoteFile {
                 last_foreign_proposal_time: None,
                 expects_foreign_proposal: false,
                 last_foreign_root_time: None,
+                segment_counts: Vec::new(),
                 last_lookup: None,
                 last_root_comparison: None,
             }),

@@ -38,12 +38,16 @@ fn each_way_to_copy_a_sparse_image_keeps_its_holes() {
     grid.run(&["cp", &get_local_path("image"), &format!("{root}/cp")]).expect_text();
     grid.run(&["cp", &format!("{root}/put"), &format!("{root}/within")]).expect_text();
     grid.run(&["get", &format!("{root}/put"), &get_local_path("get")]).expect_text();
-    let script = format!("cp {} in", get_local_path("image"));
+    let script = format!("cp {} in; cp in {}", get_local_path("image"), get_local_path("out"));
     run_script(&mount.get_path(""), &script);
 
     let expected = read_extents(&grid.get_path("image"));
+    let data_bytes: usize = expected.iter().map(|(_, data)| data.len()).sum();
     for name in ["put", "cp", "within", "in"] {
         assert!(read_extents(&mount.get_path(name)) == expected, "{name}");
+        assert_eq!(mount.get_path(name).metadata().unwrap().blocks() * 512, data_bytes as u64);
     }
-    assert!(read_extents(&grid.get_path("get")) == expected);
+    for name in ["get", "out"] {
+        assert!(read_extents(&grid.get_path(name)) == expected, "{name}");
+    }
 }

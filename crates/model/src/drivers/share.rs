@@ -133,6 +133,7 @@ impl Model {
                     && (storage.is_root_durable || self.has_mutation(Mutation::UnsyncedRootCounts));
                 Ok(Reply::Head(Box::new(HeadReply {
                     grants_cache_lease: false,
+                    segment_count: None,
                     version,
                     is_root_durable,
                     report,

@@ -55,6 +55,8 @@ impl LockedShare<'_> {
             version,
             is_root_durable,
             grants_cache_lease,
+            segment_count: (self.store.get_applied_version() == version)
+                .then(|| self.store.count_applied_records() as u32),
             report,
             data: is_cached.then(RangeData::default),
         };

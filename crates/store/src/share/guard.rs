@@ -25,6 +25,11 @@ impl ShareGuard<'_> {
         self.core.state.tree.count_records() * self.share.geometry.get_slot_bytes() as u64
     }
 
+    /// Returns the number of records in the applied version.
+    pub fn count_applied_records(&self) -> u64 {
+        self.core.state.tree.count_records()
+    }
+
     /// Returns the server's opaque record.
     pub fn get_control(&self) -> &Bytes {
         &self.core.state.control.0

@@ -58,6 +58,7 @@ fn build_rootless_head(version: Version, data: Option<RangeData>) -> Response {
         version,
         is_root_durable: true,
         grants_cache_lease: true,
+        segment_count: Some(0),
         report,
         data,
     })))
@@ -413,6 +414,7 @@ impl Forgery {
                 version,
                 is_root_durable: true,
                 grants_cache_lease: true,
+                segment_count: Some(0),
                 report,
                 data,
             }))
