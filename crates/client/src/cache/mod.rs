@@ -9,6 +9,7 @@ mod tree;
 use parking_lot::{Mutex, MutexGuard};
 use truckee_format::{Change, Encoding, FileId, Hash, NodeId, Root, SegmentRange, list_siblings};
 use truckee_protocol::CachedProof;
+use truckee_protocol::TreeProof;
 use truckee_quorum::{KnownProof, RangeQuery};
 
 pub(crate) use self::segments::CachedSegments;
@@ -92,6 +93,17 @@ impl ReadCache {
             RangeQuery { range, proof: Some(proof), cached_leaves, asks_spare_share: false },
             segments.unwrap_or_default(),
         )
+    }
+
+    /// Returns the proof of `changes` in the tree of `parent`, if the cache has all of it.
+    pub(crate) fn find_tree_proof(
+        &self,
+        parent: &Root,
+        mut changes: &[Change],
+    ) -> Option<TreeProof> {
+        let mut proof = TreeProof { replaced: Vec::new(), siblings: Vec::new() };
+        let (tree, top) = (&mut self.lock_if_enabled()?.tree, (NodeId::ROOT, parent.tree_root));
+        tree.prove_changes(&parent.file_id, top, None, &mut changes, &mut proof).map(|()| proof)
     }
 
     /// Records the tree that has the ascending `subtrees`, and `siblings` around them.

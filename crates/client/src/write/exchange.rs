@@ -31,6 +31,8 @@ pub(super) struct Exchange {
     ballot: Option<SignedBallot>,
     /// The round's proposal, while no proof has shown its tree root.
     pub(super) unproved: Option<SentProposal>,
+    /// That tree root, if the client's cache has proved it. No share then reads its disk for a proof.
+    cached_tree_root: Option<Hash>,
 }
 
 impl Exchange {
@@ -46,7 +48,7 @@ impl Exchange {
             .with_writer_key(context.key.get_signing_key())
             .with_placement(placement);
         round.wait_for_busy_servers(write_quorum.into());
-        Self { remote, round, hedge_delay, ballot: None, unproved: None }
+        Self { remote, round, hedge_delay, ballot: None, unproved: None, cached_tree_root: None }
     }
 
     pub(super) fn send_request(&mut self, shares: ShareSet, request: FileRequest) {
@@ -64,9 +66,15 @@ impl Exchange {
         &mut self,
         sent: SentProposal,
         records: Option<&Records>,
+        host: &mut Host,
     ) -> ShareSet {
         let placement = self.round.get_placement();
-        let needs_proof = !sent.proposal.body.changes.is_empty();
+        let changes = &sent.proposal.body.changes;
+        self.unproved = (!changes.is_empty()).then(|| sent.clone());
+        let cached_proof =
+            sent.parent.as_ref().and_then(|it| host.context.cache.find_tree_proof(it, changes));
+        self.cached_tree_root = cached_proof.and_then(|proof| self.verify_proof(proof, host));
+        let needs_proof = self.unproved.is_some();
         let cache_lease = self.remote.suspend_cache_lease(sent.proposal.body.version);
         // The client's link may be the limit, so the fastest servers get their records first.
         let ranked_shares = self.remote.list_ranked_shares(&placement);
@@ -87,7 +95,6 @@ impl Exchange {
             };
             self.round.send_request(*index, request);
         }
-        self.unproved = needs_proof.then_some(sent);
         let is_slow = |index: &ShareIndex| {
             let server = placement.get_member(*index).server;
             let latency = self.remote.get_pool().estimate_latency(server);
@@ -129,7 +136,7 @@ impl Exchange {
             }
             (Reply::Accepted { proof, has_space }, None) => {
                 let tree_root = proof.and_then(|proof| self.verify_proof(proof, host));
-                Event::Accepted { index, tree_root, has_space }
+                Event::Accepted { index, tree_root: tree_root.or(self.cached_tree_root), has_space }
             }
             (Reply::Done, None) => Event::Confirmed(index),
             _ => self.reject_reply(index),

@@ -1,10 +1,11 @@
 //! A steady writer's root travels with its next request, unless another client needs it.
+//! Its proofs come from its cache.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use truckee_client::File;
+use truckee_client::{Edit, File};
 use truckee_testkit::{GridOptions, Latency, SimulatedClient, SimulatedGrid, run_simulation};
 
 use crate::support::{MIB, RawManager, reopen_file};
@@ -106,5 +107,24 @@ fn last_deferred_root_leaves_before_any_recovery() {
             let root = manager.inspect_share(&grid, 0).await.acceptor.latest_root.unwrap();
             assert_eq!((root.version.0, root.is_certified()), (expected_version, false));
         }
+    });
+}
+
+#[test]
+fn writer_asks_for_no_proof_that_it_has_cached() {
+    run_simulation(async {
+        let (grid, client, file) = start_steady_writer().await;
+        let mut received_bytes = Vec::new();
+        for byte in [6, 7] {
+            sleep(ROUND_TRIP).await;
+            let initial_bytes = client.get_pool().get_traffic().bytes_received;
+            let edit = Edit::new().write(MIB, vec![byte; 12_288]).write(3 * MIB, vec![byte; 4096]);
+            file.commit(edit).await.unwrap();
+            sleep(ROUND_TRIP).await;
+            received_bytes.push(client.get_pool().get_traffic().bytes_received - initial_bytes);
+        }
+        assert!(received_bytes[0] > 2000 && received_bytes[1] < 500, "{received_bytes:?}");
+        let result = reopen_file(&grid, &file).await.read(MIB, 12_288).await.unwrap();
+        assert!(result.data == vec![7; 12_288]);
     });
 }

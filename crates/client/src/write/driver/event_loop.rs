@@ -175,7 +175,8 @@ impl Driver {
                     RecordSource::HashesOnly => None,
                 };
                 let sent = SentProposal { parent, proposal };
-                let slow_shares = get_exchange(exchange).send_proposal(sent, records);
+                let slow_shares =
+                    get_exchange(exchange).send_proposal(sent, records, &mut self.host);
                 operation.ready_events.extend(slow_shares.iter().map(Event::Delayed));
                 self.root_timer.take_if(|(_, timer)| *timer == Timer::PublishRoot);
             }
