@@ -63,6 +63,13 @@ impl RequestQueues {
         tasks.for_each_concurrent(None, std::convert::identity).await;
     }
 
+    /// Runs `prefetch` in the background, unless everything is cached. No request waits for it.
+    pub(super) fn start_prefetch(&self, mut prefetch: QueueTask) {
+        if (&mut prefetch).now_or_never().is_none() {
+            drop(self.task_sender.send(prefetch));
+        }
+    }
+
     pub(super) fn has_capacity(&self) -> bool {
         self.state.lock().byte_count <= MAX_QUEUED_BYTES
     }

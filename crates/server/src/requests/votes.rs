@@ -56,6 +56,12 @@ impl LockedShare<'_> {
         self.record_writer_activity();
         self.state.last_writer = Some((ClientId::from_ballot(&proposal.ballot), Instant::now()));
         let read = if include_proof { self.start_proof_read(proposal) } else { None };
+        if read.is_none() {
+            // The request that carries the root must not wait for the disk. A proof loads the same tiles.
+            self.server
+                .request_queues
+                .start_prefetch(Box::pin(self.store.prefetch_accepted_tiles()));
+        }
         let reply = Reply::Accepted { proof: None, has_space: self.server.has_space() };
         Ok(Answer { read, ..self.answer_durably(reply) })
     }

@@ -128,3 +128,33 @@ fn writer_asks_for_no_proof_that_it_has_cached() {
         assert!(result.data == vec![7; 12_288]);
     });
 }
+
+#[test]
+fn edit_does_not_wait_for_the_cold_tiles_of_its_deferred_parent() {
+    run_simulation(async {
+        let (grid, _client, file) = start_steady_writer().await;
+        let edit_region = async |index: u64| {
+            sleep(Duration::from_millis(100)).await;
+            let start_time = Instant::now();
+            file.write(index * 64 * MIB, vec![8; 4096]).await.unwrap();
+            start_time.elapsed()
+        };
+        for index in 0..20 {
+            edit_region(index).await;
+        }
+        sleep(Duration::from_secs(60)).await;
+        grid.list_servers().into_iter().for_each(|server| grid.start_server(server));
+        sleep(Duration::from_secs(10)).await;
+        for index in 0..10 {
+            edit_region(index).await;
+        }
+        let initial_read_bytes = grid.get_disk(0).get_counters().read_bytes;
+        for server in grid.list_servers() {
+            grid.get_disk(server).set_read_latency(Duration::from_millis(5));
+        }
+        for index in 10..20 {
+            assert_eq!(edit_region(index).await, ROUND_TRIP, "region {index}");
+        }
+        assert!(grid.get_disk(0).get_counters().read_bytes > initial_read_bytes);
+    });
+}
