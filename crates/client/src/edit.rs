@@ -189,7 +189,7 @@ impl Edit {
     }
 
     /// Returns whether the edit must have a version to itself.
-    pub(crate) fn is_solitary(&self) -> bool {
+    pub(crate) fn requires_own_batch(&self) -> bool {
         self.base_version.is_some() || self.deletes_file || self.staged.is_some()
     }
 

@@ -10,7 +10,7 @@ use truckee_format::{
 
 use crate::client::SharedFile;
 use crate::lease::CacheScope;
-use crate::write::{Lineage, Writer};
+use crate::write::{VersionPrecondition, Writer};
 use crate::{Edit, Error, Operation, Result, WriteReceipt};
 
 /// An open file. Clones are cheap, and any number of tasks may use them at once.
@@ -22,7 +22,7 @@ pub struct File {
     pub(crate) shared: Arc<SharedFile>,
     capability: Arc<Capability>,
     pub(crate) cache_scope: CacheScope,
-    pub(crate) lineage: Option<Lineage>,
+    pub(crate) precondition: Option<VersionPrecondition>,
 }
 
 /// One version's attributes.
@@ -101,7 +101,7 @@ impl File {
     pub(crate) fn new(shared: Arc<SharedFile>, capability: Capability) -> Self {
         let cache_scope =
             if shared.uses_read_leases { CacheScope::Bytes } else { CacheScope::Nothing };
-        Self { shared, cache_scope, capability: Arc::new(capability), lineage: None }
+        Self { shared, cache_scope, capability: Arc::new(capability), precondition: None }
     }
 
     /// Returns the capability with which the file was opened.
@@ -174,12 +174,15 @@ impl File {
     /// Once anyone else commits, all writes of the handle and its clones fail with
     /// [`Error::Conflict`]. Unlike conditional edits, its concurrent writes are still batched.
     pub fn to_exclusive(&self, base: Version) -> Self {
-        Self { lineage: Some(Lineage::new(base, None)), ..self.clone() }
+        Self { precondition: Some(VersionPrecondition::new(base, None)), ..self.clone() }
     }
 
     /// Like [`File::to_exclusive`], but other clients' versions that keep the bytes are no conflict.
     pub fn to_content_exclusive(&self, base: &FileStatus) -> Self {
-        Self { lineage: Some(Lineage::new(base.version, Some(base.content_id))), ..self.clone() }
+        Self {
+            precondition: Some(VersionPrecondition::new(base.version, Some(base.content_id))),
+            ..self.clone()
+        }
     }
 
     /// Writes `data` at `offset` as one version, extending the file if needed.
@@ -214,7 +217,7 @@ impl File {
     pub async fn commit(&self, edit: Edit) -> Result<WriteReceipt> {
         edit.check_limits()?;
         let timer = self.shared.observer.start_timer();
-        let result = self.get_writer()?.commit_edit(edit, self.lineage.clone()).await;
+        let result = self.get_writer()?.commit_edit(edit, self.precondition.clone()).await;
         timer.record_result(Operation::Write, result)
     }
 

@@ -65,7 +65,7 @@ impl File {
         if remote.get_highest_version() < version {
             let edit = Edit::new().if_version(Version(version.0 - 1)).ignore_leases();
             // An exclusive handle must recognize the empty version as its own.
-            match self.get_writer()?.commit_edit(edit, self.lineage.clone()).await {
+            match self.get_writer()?.commit_edit(edit, self.precondition.clone()).await {
                 Ok(_) | Err(Error::Deleted) => {}
                 Err(Error::Conflict { current, .. }) if current >= version => {}
                 Err(error) => return Err(error),

@@ -14,12 +14,12 @@ use super::encoder::{EncodedPlan, encode_plan};
 use super::host::WriteContext;
 use super::plan::Plan;
 use super::upload::Records;
-use super::{Lineage, find_root};
+use super::{VersionPrecondition, find_root};
 use crate::{ContentId, Edit, Error, PendingWrite, Result, WriteReceipt};
 
 pub(super) struct QueuedEdit {
     pub(super) edit: Edit,
-    pub(super) lineage: Option<Lineage>,
+    pub(super) precondition: Option<VersionPrecondition>,
     pub(super) sender: oneshot::Sender<Result<WriteReceipt>>,
     pub(super) arrival_time: Instant,
 }
@@ -140,14 +140,17 @@ impl<'a> Batch<'a> {
     /// Returns the base version that the edits require, if that is not `head`.
     async fn find_unmet_base(&mut self, head: Option<&Arc<SignedRoot>>) -> Result<Option<Version>> {
         let (first, current) = (&self.edits[0], get_root_version(head));
-        let lineage = first.lineage.as_ref();
-        if let Some(lineage) = lineage
-            && let Some(version) = lineage.find_unchecked_version(current)
+        let precondition = first.precondition.as_ref();
+        if let Some(precondition) = precondition
+            && let Some(version) = precondition.find_unchecked_version(current)
         {
             let root = Box::pin(find_root(&self.context.remote, version, self.context.timeout));
-            lineage.follow_head(Some(&self.driver.run_alongside(root).await?));
+            precondition.follow_head(Some(&self.driver.run_alongside(root).await?));
         }
-        let bases = [first.edit.base_version, lineage.map(|lineage| lineage.follow_head(head))];
+        let bases = [
+            first.edit.base_version,
+            precondition.map(|precondition| precondition.follow_head(head)),
+        ];
         Ok(bases.into_iter().flatten().find(|base| *base != current))
     }
 
@@ -205,10 +208,10 @@ impl<'a> Batch<'a> {
         if let Err(error) = self.check_admission(&write) {
             return if self.suspect_head() { Ok(()) } else { Err(error) };
         }
-        let (body, lineage) = (&write.body, self.edits[0].lineage.clone());
+        let (body, precondition) = (&write.body, self.edits[0].precondition.clone());
         let pending = PendingWrite::new(body.file_id, body.version, body.write_id);
         let to_indeterminate = |cause| Error::Indeterminate { pending, cause };
-        let decision = self.driver.decide_version(write.clone(), records, lineage).await;
+        let decision = self.driver.decide_version(write.clone(), records, precondition).await;
         let root = decision.map_err(to_indeterminate)?;
         if root.write_id != pending.write_id {
             let commit = Box::pin(self.driver.wait_until_committed(Some(&root)));
@@ -232,7 +235,9 @@ impl<'a> Batch<'a> {
         // A conditional or exclusive edit that stays meets its condition on the next attempt.
         let is_final = |queued: &mut QueuedEdit| {
             queued.edit.base_version.is_some()
-                || (was_head_fresh && queued.lineage.is_none() && !queued.edit.retries_conflicts)
+                || (was_head_fresh
+                    && queued.precondition.is_none()
+                    && !queued.edit.retries_conflicts)
         };
         self.edits.extract_if(.., is_final).for_each(|queued| queued.send_error(conflict.clone()));
         if was_head_fresh && !self.edits.is_empty() {

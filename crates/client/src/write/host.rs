@@ -14,7 +14,7 @@ use truckee_protocol::{
 };
 use truckee_quorum::RemoteFile;
 
-use super::Lineage;
+use super::VersionPrecondition;
 use crate::cache::ReadCache;
 use crate::client::SharedFile;
 use crate::lease::ClientIdentity;
@@ -69,14 +69,14 @@ impl WriteContext {
 pub(super) struct Host {
     pub(super) context: Arc<WriteContext>,
     /// The exclusive handle whose write is being decided. It must recognize an empty version as its own.
-    pub(super) lineage: Option<Lineage>,
+    pub(super) precondition: Option<VersionPrecondition>,
     /// The tree root that was last proved, with its changes and their siblings.
     proved_tree: Option<(Hash, Vec<Change>, Vec<Hash>)>,
 }
 
 impl Host {
     pub(super) fn new(context: Arc<WriteContext>) -> Self {
-        Self { context, lineage: None, proved_tree: None }
+        Self { context, precondition: None, proved_tree: None }
     }
 
     /// Keeps the verified `proof` until the root is signed.
@@ -117,8 +117,8 @@ impl WriterHost for Host {
 
     fn generate_empty_body(&mut self, head: Option<&Arc<SignedRoot>>) -> ProposalBody {
         let body = self.context.build_empty_body(head);
-        if let Some(lineage) = &self.lineage {
-            lineage.record_attempt(body.write_id);
+        if let Some(precondition) = &self.precondition {
+            precondition.record_attempt(body.write_id);
         }
         body
     }

@@ -14,7 +14,7 @@ use truckee_format::{SignedRoot, WriteKey};
 use truckee_protocol::machine::writer::WriterMachine;
 use truckee_protocol::{LeaseClaim, LeaseRefusals};
 
-use super::Lineage;
+use super::VersionPrecondition;
 use super::batch::{Batch, QueuedEdit};
 use super::driver::Driver;
 use super::host::{Host, WriteContext};
@@ -69,9 +69,9 @@ impl Queue {
         while let Some(queued) = self.pop_edit_if(|next| {
             byte_count += next.edit.count_data_bytes();
             edits.first().is_none_or(|first| {
-                !first.edit.is_solitary()
-                    && !next.edit.is_solitary()
-                    && first.lineage == next.lineage
+                !first.edit.requires_own_batch()
+                    && !next.edit.requires_own_batch()
+                    && first.precondition == next.precondition
                     && first.edit.is_lease_exempt() == next.edit.is_lease_exempt()
                     && edits.len() < max_count
                     && byte_count <= MAX_BATCH_BYTES
@@ -142,7 +142,7 @@ impl Writer {
     pub(crate) async fn commit_edit(
         self: &Arc<Self>,
         edit: Edit,
-        lineage: Option<Lineage>,
+        precondition: Option<VersionPrecondition>,
     ) -> Result<WriteReceipt> {
         // Shares vote for a deletion without blocks, so no later step may add any.
         let edit = if edit.deletes_file { edit.set_size(0) } else { edit };
@@ -156,7 +156,7 @@ impl Writer {
             queue.byte_count = byte_count;
             queue.edits.push_back(QueuedEdit {
                 edit,
-                lineage,
+                precondition,
                 sender,
                 arrival_time: Instant::now(),
             });

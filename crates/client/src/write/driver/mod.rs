@@ -16,7 +16,7 @@ use truckee_protocol::machine::writer::{
 use truckee_quorum::{MAX_BUSY_WAIT, Unavailable};
 
 use self::event_loop::JobOutput;
-use super::Lineage;
+use super::VersionPrecondition;
 use super::batch::DecidedBatch;
 use super::contention::Contention;
 use super::exchange::Exchange;
@@ -159,14 +159,15 @@ impl Driver {
         &mut self,
         write: Arc<Write>,
         records: Records,
-        lineage: Option<Lineage>,
+        precondition: Option<VersionPrecondition>,
     ) -> Result<Arc<SignedRoot>, Unavailable> {
-        self.host.lineage = lineage.inspect(|lineage| lineage.record_attempt(write.body.write_id));
+        self.host.precondition =
+            precondition.inspect(|precondition| precondition.record_attempt(write.body.write_id));
         let (outcome, mut state) = self.run_operation(Event::Propose(write), records).await;
-        let lineage = self.host.lineage.take();
+        let precondition = self.host.precondition.take();
         let Outcome::Decided(root) = outcome else { return Err(state.take_cause()) };
-        if let Some(lineage) = lineage {
-            lineage.follow_head(Some(&root));
+        if let Some(precondition) = precondition {
+            precondition.follow_head(Some(&root));
         }
         Ok(root)
     }

@@ -13,7 +13,7 @@ const MAX_ATTEMPT_COUNT: usize = 4096;
 const MAX_CHECKED_AGE: u64 = 8192;
 
 #[derive(Clone)]
-pub(crate) struct Lineage(Arc<Mutex<State>>);
+pub(crate) struct VersionPrecondition(Arc<Mutex<State>>);
 
 struct State {
     version: Version,
@@ -23,7 +23,7 @@ struct State {
     attempts: Vec<WriteId>,
 }
 
-impl Lineage {
+impl VersionPrecondition {
     pub(crate) fn new(version: Version, content_id: Option<ContentId>) -> Self {
         Self(Arc::new(Mutex::new(State { version, content_id, attempts: Vec::new() })))
     }
@@ -64,7 +64,7 @@ impl Lineage {
     }
 }
 
-impl PartialEq for Lineage {
+impl PartialEq for VersionPrecondition {
     fn eq(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
     }
