@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::time::sleep;
+use truckee_client::CACHE_LEASE_TERM;
 
 use super::observer::Phase;
 use super::old_disks::roll_back_disks;
@@ -258,7 +259,14 @@ impl Injection {
         let blocked = self.list_nodes(&blocked);
         let start_time = world.advance_clock();
         network.block_direction(&blocked, &[self.client.1]);
-        sleep(duration).await;
+        // An earlier cache lease answers reads until it expires.
+        let (mut lease_duration, mut lease_end_time) = (Duration::ZERO, start_time);
+        if world.plan.uses_cache_leases {
+            lease_duration = duration.min(CACHE_LEASE_TERM);
+            sleep(lease_duration).await;
+            lease_end_time = world.advance_clock();
+        }
+        sleep(duration - lease_duration).await;
         network.unblock_direction(&blocked, &[self.client.1]);
         // The client's proposals still arrive, so a party that has a quorum can decide one, and the
         // client then learns the root. The outage is recorded in parts that overlap during such a
@@ -270,7 +278,16 @@ impl Injection {
         for part_start in writes.iter().map(|(start, _)| *start).chain([start_time]) {
             let later_writes = writes.iter().filter(|(start, _)| *start > part_start);
             let part_end = later_writes.map(|(_, end)| *end).min().unwrap_or(end_time);
-            world.recorder.record_outage(client, 0, part_start, part_end, prevents_reads);
+            world.recorder.record_outage(client, 0, part_start, part_end, false);
+            if prevents_reads && lease_end_time < part_end {
+                world.recorder.record_outage(
+                    client,
+                    0,
+                    part_start.max(lease_end_time),
+                    part_end,
+                    true,
+                );
+            }
         }
     }
 
