@@ -130,3 +130,36 @@ fn changes_take_the_documented_round_trips() {
         assert_eq!(counts, [1, 2, 8, 9, 9]);
     });
 }
+
+#[test]
+fn transaction_recalls_cache_leases_without_a_further_round_trip() {
+    let measure_rename = |is_cached| {
+        run_simulation(async {
+            let fixture = start_uniform_fixture().await;
+            let (_renamer, root) = fixture.connect_client(LONG_RETENTION).await;
+            let other = create_directory(&root, "other").await;
+            // The first removal also adds its directory to the root's schedule.
+            create_file(&other, "old").await;
+            other.remove_file(b"old", Any).await.unwrap();
+            create_file(&root, "new").await;
+            create_file(&other, "old").await;
+            let (_client, reader) = fixture.connect_client(LONG_RETENTION).await;
+            let reader_other = open_path(&reader, "other").await;
+            let file =
+                reader.open_file(&reader_other.get_entry(b"old").await.unwrap()).await.unwrap();
+            sleep(Duration::from_secs(10)).await;
+            for file in
+                [reader.get_file(), reader_other.get_file(), &file].iter().filter(|_| is_cached)
+            {
+                file.to_cached().get_status().await.unwrap();
+                assert!(file.get_cached_view().is_some());
+            }
+            let start_time = Instant::now();
+            root.rename_entry(b"new", &other, b"old", Any).await.unwrap();
+            let round_trip_count = start_time.elapsed().as_millis() / ROUND_TRIP.as_millis();
+            assert!(reader.to_cached().find_entry(b"new").await.unwrap().is_none());
+            round_trip_count
+        })
+    };
+    assert_eq!(measure_rename(true), measure_rename(false));
+}
