@@ -24,6 +24,8 @@ Simulated time, with 20 ms for each append except on the named servers:
 | 5 MiB | None | 145 ms | 0 |
 | 5 MiB | 500 ms | 283 ms | 1 |
 
+On the 40 machines, nothing was rebuilt after the uploads any more, and edit p99 right after them was 13.3 ms.
+
 The second row is the price: a server, or a liar, can make a long upload four times slower. Credit is capped at 10 s, or a
 disk that fails late in a long upload would be waited for through minutes.
 

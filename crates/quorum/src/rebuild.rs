@@ -2,7 +2,8 @@
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use truckee_format::{
-    Blob, Change, EncodedSegments, NodeId, RecordRun, SegmentRange, ShareIndex, compute_changes,
+    Blob, Change, EncodedSegments, Hash, NodeId, RecordRun, SegmentRange, ShareIndex,
+    compute_changes,
 };
 use truckee_protocol::get_max_range_segments;
 
@@ -35,6 +36,20 @@ pub struct RebuiltRecords {
     pub changes: Vec<Change>,
     /// The share's records of those that are not holes.
     pub runs: Vec<RecordRun>,
+}
+
+impl RebuiltRecords {
+    /// Adds the holes of `segments`, which is the range that was fetched.
+    pub fn add_holes(&mut self, segments: SegmentRange) {
+        let ranges: Vec<_> = self.changes.iter().map(|change| change.node.get_segments()).collect();
+        let starts = [segments.start].into_iter().chain(ranges.iter().map(|range| range.end));
+        let ends = ranges.iter().map(|range| range.start).chain([segments.end]);
+        let nodes = starts
+            .zip(ends)
+            .flat_map(|(start, end)| SegmentRange::new(start, end).list_covering_nodes());
+        self.changes.extend(nodes.map(|node| Change { node, hash: Hash::HOLE }));
+        self.changes.sort_by_key(|change| change.node.get_segments().start);
+    }
 }
 
 impl RemoteFile {

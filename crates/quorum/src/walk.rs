@@ -8,28 +8,47 @@ use crate::{FetchError, RemoteFile, TreeSource};
 /// The levels that one request descends.
 const STEP_DEPTH: u8 = 6;
 
-fn is_terminal(subtree: &Change) -> bool {
-    subtree.node.level == 0 || subtree.hash.is_hole()
-}
-
 /// A walk that yields the holes and the leaves under some trusted subtrees.
 pub struct TreeWalk<'a> {
     file: &'a RemoteFile,
     source: &'a TreeSource,
     /// The subtrees still to visit, the lowest segments last.
     stack: Vec<Change>,
+    /// No step descends past this level, so that the caller sees its nodes.
+    group_level: u8,
+    /// The level of the subtrees that are yielded in place of their leaves.
+    terminal_level: u8,
 }
 
 impl<'a> TreeWalk<'a> {
     /// Starts a walk under `subtrees`, which are ascending and disjoint.
     pub fn new(file: &'a RemoteFile, source: &'a TreeSource, mut subtrees: Vec<Change>) -> Self {
         subtrees.reverse();
-        Self { file, source, stack: subtrees }
+        Self { file, source, stack: subtrees, group_level: 0, terminal_level: 0 }
     }
 
     /// Starts a walk of the whole tree.
     pub fn from_root(file: &'a RemoteFile, source: &'a TreeSource) -> Self {
         Self::new(file, source, vec![Change { node: NodeId::ROOT, hash: source.tree_root }])
+    }
+
+    /// Makes [`Self::fetch_subtrees`] return the nodes of `level` before any below them.
+    pub fn set_group_level(&mut self, level: u8) {
+        self.group_level = level;
+    }
+
+    /// From now on, yields the nodes of the group level in place of their leaves and holes. A server
+    /// must read a group's records to return the hashes inside it.
+    pub fn stop_at_groups(&mut self) {
+        self.terminal_level = self.group_level;
+    }
+
+    fn is_terminal(&self, subtree: &Change) -> bool {
+        subtree.node.level <= self.terminal_level || subtree.hash.is_hole()
+    }
+
+    fn get_step_depth(&self, NodeId { level, .. }: NodeId) -> u8 {
+        STEP_DEPTH.min(if level > self.group_level { level - self.group_level } else { level })
     }
 
     /// Returns the next holes and leaves, or none at the end.
@@ -51,7 +70,7 @@ impl<'a> TreeWalk<'a> {
 
     /// Like [`Self::fetch_next_batch`], but returns `None` if [`Self::fetch_subtrees`] must come first.
     pub fn take_batch(&mut self) -> Option<Vec<Change>> {
-        let count = self.stack.iter().rev().take_while(|subtree| is_terminal(subtree)).count();
+        let count = self.stack.iter().rev().take_while(|subtree| self.is_terminal(subtree)).count();
         (count > 0 || self.stack.is_empty())
             .then(|| self.stack.drain(self.stack.len() - count..).rev().collect())
     }
@@ -78,10 +97,10 @@ impl<'a> TreeWalk<'a> {
     /// Replaces each of `parents` that is not terminal by its verified descendants.
     async fn fetch_descendants(&self, parents: &[Change]) -> Result<Vec<Change>, FetchError> {
         let list_descendants =
-            |parent: &Change| parent.node.list_descendants(parent.node.level.min(STEP_DEPTH));
+            |parent: &Change| parent.node.list_descendants(self.get_step_depth(parent.node));
         let nodes = parents
             .iter()
-            .filter(|parent| !is_terminal(parent))
+            .filter(|parent| !self.is_terminal(parent))
             .flat_map(list_descendants)
             .collect();
         let request =
@@ -90,11 +109,11 @@ impl<'a> TreeWalk<'a> {
             let Reply::Nodes(hashes) = reply else { return None };
             let (mut remaining, mut descendants) = (&hashes[..], Vec::new());
             for parent in parents {
-                if is_terminal(parent) {
+                if self.is_terminal(parent) {
                     descendants.push(*parent);
                     continue;
                 }
-                let hashes = remaining.split_off(..1 << parent.node.level.min(STEP_DEPTH))?;
+                let hashes = remaining.split_off(..1 << self.get_step_depth(parent.node))?;
                 if compute_subtree_hash(hashes) != parent.hash {
                     return None;
                 }
@@ -122,7 +141,7 @@ pub fn group_leaves(batch: &[Change], max_segments: u64) -> Vec<(SegmentRange, O
             Some((run, None))
                 if hole.is_none()
                     && run.end == segments.start
-                    && run.count_segments() < max_segments =>
+                    && segments.end - run.start <= max_segments =>
             {
                 run.end = segments.end;
             }

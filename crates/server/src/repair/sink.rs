@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout};
 use truckee_format::{Change, Hash, NodeId, RecordRun, SegmentRange, StagingId, Version};
-use truckee_protocol::{MAX_INLINE_BYTES, MAX_NODE_COUNT, ServerStatus};
+use truckee_protocol::{MAX_INLINE_BYTES, MAX_NODE_COUNT, ServerStatus, get_max_range_segments};
 use truckee_quorum::{FetchError, RebuiltRecords, RemoteFile, TreeSource, TreeWalk, group_leaves};
 use truckee_store::{Share, StagingBase, StoreError};
 
@@ -19,6 +19,10 @@ use super::{Repair, RepairError, RepairResult};
 /// The fetches in flight when each has the full length.
 const MIN_CONCURRENT_FETCHES: u64 = 4;
 const MAX_CONCURRENT_FETCHES: u64 = 64;
+/// If more groups differ, they are fetched whole. That sends more bytes, and reads fewer from disks.
+const MAX_COMPARED_GROUPS: usize = 64;
+/// The size of fetches is chosen again after this many subtrees.
+const MAX_BATCH_LENGTH: usize = 1024;
 /// Rebuilt pieces are joined into runs of about this size, which the store writes without logging them.
 const MIN_FLUSH_BYTES: usize = 740 << 10;
 /// How long a copy waits for the checkpoint that frees the ranges it has released.
@@ -76,11 +80,21 @@ impl<'a> Sink<'a> {
         mut walk: TreeWalk<'_>,
         mut difference: Option<Difference<'_>>,
     ) -> RepairResult {
+        let encoding = remote.get_encoding();
+        let group_length =
+            self.get_share().get_group_length().min(get_max_range_segments(&encoding));
+        let group_level = group_length.ilog2() as u8;
+        walk.set_group_level(group_level);
         loop {
             let Some(batch) = walk.take_batch() else {
                 let mut subtrees = walk.fetch_subtrees().await?;
                 if let Some(difference) = &mut difference {
                     subtrees = difference.select_missing(self, &subtrees).await?;
+                }
+                let groups =
+                    subtrees.iter().filter(|it| it.node.level == group_level && !it.hash.is_hole());
+                if groups.count() > MAX_COMPARED_GROUPS {
+                    walk.stop_at_groups();
                 }
                 walk.resume_with(subtrees);
                 continue;
@@ -88,10 +102,15 @@ impl<'a> Sink<'a> {
             if batch.is_empty() {
                 break;
             }
-            if batch.len() * remote.get_encoding().record_bytes() > MAX_INLINE_BYTES {
+            let data_nodes = batch.iter().filter(|it| !it.hash.is_hole());
+            let segment_count: u64 =
+                data_nodes.map(|it| it.node.get_segments().count_segments()).sum();
+            if segment_count as usize * encoding.record_bytes() > MAX_INLINE_BYTES {
                 self.start_staging().await?;
             }
-            self.copy_batch(remote, source, &batch).await?;
+            for chunk in batch.chunks(MAX_BATCH_LENGTH) {
+                self.copy_batch(remote, source, chunk).await?;
+            }
         }
         self.flush_to_staging().await?;
         match self.staging_id {
@@ -115,6 +134,8 @@ impl<'a> Sink<'a> {
             groups.iter().filter(|(_, hole)| hole.is_none()).map(|(run, _)| run.count_segments());
         let concurrency = MAX_CONCURRENT_FETCHES
             .min(MIN_CONCURRENT_FETCHES * max_length / lengths.max().unwrap_or(1));
+        let replaces_data =
+            self.base == StagingBase::Applied && self.superseded_version != Some(Version(0));
         let fetch_group = move |segments, hole: Option<NodeId>| async move {
             if let Some(node) = hole {
                 return Ok(RebuiltRecords {
@@ -123,8 +144,9 @@ impl<'a> Sink<'a> {
                 });
             }
             let start_time = Instant::now();
-            let result = remote.rebuild_records(source, segments, index).await;
+            let mut result = remote.rebuild_records(source, segments, index).await;
             pacer.record_fetch(start_time.elapsed());
+            result.iter_mut().filter(|_| replaces_data).for_each(|it| it.add_holes(segments));
             result
         };
         let start_fetch = move |(segments, hole): (SegmentRange, Option<NodeId>)| async move {

@@ -35,6 +35,7 @@ mod racing_writers;
 mod raw_writer;
 mod read_cache;
 mod regressions;
+mod repair_cost;
 mod restarts;
 mod round_trips;
 mod shared_rounds;
