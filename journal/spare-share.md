@@ -1,0 +1,17 @@
+# A spare share for short reads
+
+A read needs all six servers that it asks, and hedges only after 1.5 round trips. With bare TCP, one more server cut the 99th percentile
+from 10 to 7 ms. `Client::set_spare_share` does that for reads of up to 64 KiB, unless another read of the file is in flight or over f
+servers report a queue. It asks seven shares, four of them for blocks. Two send the proof, or its one sender would stay on the critical path.
+
+| The studio's sizes, uniform offsets | Off | On |
+|---|---|---|
+| Simulated, each server stalling 10 to 20 ms a second: read p99 / p99.9, ms | 10 / 11 | 5 / 10 |
+| Ten real servers, 1,000 reads a second: requests for each read | 6.0 | 6.8 |
+| The same: kB received | 43 | 49 |
+| The same: CPU of client and servers, ms, on a busy machine | 1.39 and 1.45 | 1.59 and 1.67 |
+| The same after emptying the page cache: device kB for each read | 54 and 62 | 73 |
+
+It halves the tail where single servers stall, for about 15% more CPU and a quarter more device reads. It is off by default: the project's
+figures are the tail of an edit and operations for each CPU-second, and it improves neither. Servers have CPU to spare at the studio's
+load, so a load signal alone would have left it on exactly where that cost is measured.
