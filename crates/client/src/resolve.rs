@@ -66,7 +66,8 @@ impl File {
             let edit = Edit::new().if_version(Version(version.0 - 1)).ignore_leases();
             // An exclusive handle must recognize the empty version as its own.
             match self.get_writer()?.commit_edit(edit, self.precondition.clone()).await {
-                Ok(_) | Err(Error::Deleted) => {}
+                // Full disks refuse only this edit. Its takeover may have finished the pending write.
+                Ok(_) | Err(Error::Deleted | Error::DiskFull { .. }) => {}
                 Err(Error::Conflict { current, .. }) if current >= version => {}
                 Err(error) => return Err(error),
             }

@@ -171,3 +171,21 @@ fn full_shares_sync_after_a_power_loss_during_an_unfinished_write() {
         assert_contents(&reopen_file(grid, &writer.file).await, &edit.contents).await;
     });
 }
+
+#[test]
+fn resolution_that_finishes_the_write_does_not_report_it_as_refused() {
+    run_simulation(async {
+        let grid = start_grid(5, 0);
+        let (file, _) = create_filled_file(&grid, 64 * KIB).await;
+        wait_until_current(&file).await;
+        let holders = grid.list_holders(&file);
+        set_free_bytes(&grid, &holders[..4], FULL_DISK_FREE_BYTES);
+        drop_requests(&grid, &holders, |it| matches!(it, FileRequest::ProposeHashes { .. }));
+        let result = file.write(0, vec![7; 64 << 10]).await;
+        let Err(Error::Indeterminate { pending, .. }) = result else { panic!("{result:?}") };
+        holders.iter().for_each(|server| grid.set_interceptor(*server, None));
+        let result = file.resolve_write(pending).await;
+        assert!(matches!(result, Err(Error::Indeterminate { .. })), "{result:?}");
+        assert_contents(&file, &[7; 64 << 10]).await;
+    });
+}
