@@ -6,7 +6,8 @@ use crate::common::Outcome;
 use crate::harness::{PID_NAMESPACE_VARIABLE, is_long_run};
 
 /// The tests whose results depend most on what the mount knows of its callers.
-const SHORT_RUN_FILTERS: &[&str] = &["atomicity::", "renames::", "saves::second_save"];
+const SHORT_RUN_FILTERS: &[&str] =
+    &["atomicity::", "renames::", "saves::second_save", "versions::"];
 
 /// These tests need a mount that tells two processes apart. For example, a child's close of an
 /// inherited descriptor otherwise ends its parent's rewrite.
@@ -14,7 +15,15 @@ const PER_PROCESS_FILTERS: &[&str] = &[
     "atomicity::large_sparse_rewrite",
     "atomicity::mount_that_ends_during_a_rewrite",
     "atomicity::sync_command",
+    "locks::paused_holder",
+    "paths::every_call_finds_a_replaced_directory",
+    "saves::base_follows_attribute_changes",
+    "saves::saves_by_a_process_that_never_read",
+    "saves::script_is_refused",
     "saves::second_save",
+    "sharing::write_on_a_stale_base",
+    "sharing::writer_whose_lease_is_broken",
+    "versions::read_only_mapping",
 ];
 
 /// Returns a command that runs this test binary as the user `nobody` of a new user namespace.

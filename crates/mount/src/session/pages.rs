@@ -239,6 +239,8 @@ impl State {
         self.size_replies.insert(0, (caller, Instant::now()));
         let mut old_sizes: Vec<_> =
             self.pages.iter().map(|(inode, pages)| (*inode, pages.revision.size)).collect();
+        // All threads outside the mount's PID namespace share one ID, so another may be copying.
+        let is_caller = |thread| thread == caller && caller != ThreadId::UNMAPPED;
         let inodes = self.remove_pages(|state, descriptor| {
             let Descriptor { inode, close_time, first_page_read, .. } = *descriptor;
             if !state.has_stale_pages(inode) {
@@ -246,12 +248,11 @@ impl State {
             }
             // The caller's previous copy may not have been released yet.
             let is_closing = close_time.is_some_and(|time| time.elapsed() < RELEASE_DELAY);
-            let is_reader = first_page_read.is_some_and(|(thread, _)| thread == caller)
-                && (inode == target || caller != ThreadId::UNMAPPED)
+            let is_reader = first_page_read.is_some_and(|(thread, _)| is_caller(thread))
                 && !(is_closing && state.list_descriptors(inode).count() > 1);
             let needs_latest = is_seek
                 || !state.can_keep_pages(inode)
-                || state.list_descriptors(inode).all(|other| other.thread == caller);
+                || state.list_descriptors(inode).all(|other| is_caller(other.thread));
             is_reader || (inode == target && needs_latest)
         });
         // A notification would discard the reply, whose new size makes the kernel drop the pages.
