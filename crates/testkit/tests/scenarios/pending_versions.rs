@@ -16,7 +16,8 @@ use truckee_transport::{Caller, Handler};
 
 use crate::raw_writer::RawWriter;
 use crate::support::{
-    assert_contents, assert_shares_sound, drop_request, drop_requests, reopen_file,
+    assert_contents, assert_shares_sound, create_filled_file, drop_request, drop_requests,
+    reopen_file, start_grid,
 };
 
 pub fn block_recoveries(writer: &RawWriter) {
@@ -276,17 +277,18 @@ fn check_never_reports_the_version_before_an_acknowledged_one() {
 #[test]
 fn restarted_share_syncs_although_damage_keeps_it_from_applying_its_proposal() {
     run_simulation(async {
-        let writer = RawWriter::start().await;
-        let (grid, server, edit) = (&writer.grid, writer.holders[9], writer.build_edit(1));
-        sleep(Duration::from_secs(60)).await;
-        writer.propose_edit(0..10, &edit, 10).await;
-        grid.kill_server(server);
-        let (disk, offsets) = (grid.get_disk(server), (0..1 << 20).step_by(1000));
-        assert!(offsets.filter(|offset| disk.corrupt_byte("records.0", *offset)).count() > 0);
-        sleep(Duration::from_secs(3)).await;
-        grid.start_server(server);
+        let grid = start_grid(10, 0);
+        let (file, _) = create_filled_file(&grid, 256 << 10).await;
+        sleep(Duration::from_secs(600)).await;
+        drop_requests(&grid, &[0], |request| matches!(request, FileRequest::PublishRoot { .. }));
+        file.write(0, vec![1; 4096]).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+        grid.kill_server(0);
+        let (disk, offsets) = (grid.get_disk(0), (0..16 << 20).step_by(500));
+        assert!(offsets.filter(|offset| disk.corrupt_byte("records.0", *offset)).count() > 100);
+        grid.start_server(0);
         sleep(Duration::from_secs(10)).await;
-        writer.holders[..3].iter().for_each(|server| grid.kill_server(*server));
-        writer.assert_readable_and_writable(&edit.contents).await;
+        (1..4).for_each(|server| grid.kill_server(server));
+        reopen_file(&grid, &file).await.write(0, vec![2; 4096]).await.unwrap();
     });
 }
