@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use truckee_client::{Encoding, File};
 use truckee_testkit::{GridOptions, SimulatedGrid, run_simulation};
 
@@ -63,6 +63,33 @@ fn greedy_credential_does_not_make_a_light_writer_wait_for_checkpoints() {
             let (latency, _) =
                 join(write_repeatedly(light_file, 40, 4 * KIB), join_all(load)).await;
             assert!(latency < 3 * idle_latency, "{latency:?}, and {idle_latency:?} when idle");
+        });
+    }
+}
+
+#[test]
+fn writes_wait_for_servers_of_unequal_speed() {
+    for seed in 0..4 {
+        run_simulation(async {
+            let mut options = GridOptions { seed, ..GridOptions::default() };
+            options.server.store.overlay_bytes = 4 * MIB;
+            let grid = SimulatedGrid::start(options);
+            let files = create_files(&grid, 40, Duration::ZERO).await;
+            let mut random = grid.fork_generator();
+            let vary_speeds = async {
+                loop {
+                    for server in grid.list_servers() {
+                        let delay_ms = random.choose_item(&[50, 500, 1500]);
+                        grid.get_disk(server).set_max_delay(Duration::from_millis(delay_ms));
+                    }
+                    sleep(Duration::from_secs(10)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = vary_speeds => {}
+                _ = join_all(files.iter().map(|file| write_repeatedly(file, 3, MIB))) => {}
+            }
         });
     }
 }
