@@ -42,7 +42,7 @@ After seed 218 the simulation had stopped planning old-disk faults past the limi
 watcher compares the votes in the ledger with the servers that are down or impaired, and notes the moment at which a decided version
 has neither a root nor k holders among them. The history up to that moment must keep every promise. Afterwards reads must keep their
 integrity, and if intact servers have synced two branches, every server must report the fork before any client asks. Of the first
-500 seeds, 188 crossed the bound and 8 forked, each with the alarm. The watcher does not ask whether witnesses detected the rollback,
+2,500 seeds, none failed, 1,021 crossed the bound and 23 forked, each with the alarm. The watcher does not ask whether witnesses detected the rollback,
 so it excuses too early; the bounded run, which no longer has a fourth old disk, keeps checking such seeds in full.
 
 An acknowledged write that is lost before any intact server has its root raises no alarm. No second root exists to prove it.

@@ -131,9 +131,9 @@ impl Scheduler {
         }
     }
 
-    /// Returns whether work has recently waited for long.
+    /// Returns whether work has recently waited for long, for its turn or for the disk.
     pub(crate) fn is_busy(&self) -> bool {
-        self.0.is_busy.load(Ordering::Relaxed)
+        self.0.is_busy.load(Ordering::Relaxed) || self.0.queues.lock().is_disk_slow(Instant::now)
     }
 
     /// Returns whether any client has recently sent a small read or edit.
@@ -146,7 +146,7 @@ impl Scheduler {
         loop {
             self.0.work_queued.notified().await;
             let has_waiters = |class: &WorkClass| self.0.queues.lock().has_waiters(*class);
-            while WorkClass::ALL.iter().any(has_waiters) || self.is_busy() {
+            while WorkClass::ALL.iter().any(has_waiters) || self.0.is_busy.load(Ordering::Relaxed) {
                 sleep(POLL_INTERVAL).await;
                 WorkClass::ALL
                     .into_iter()

@@ -1,6 +1,7 @@
 //! Start-time fair queueing of each class by credential, behind a window and the store's fill.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -16,6 +17,8 @@ const FOREGROUND_DURATION: Duration = Duration::from_secs(3);
 pub(super) const BUSY_WAIT_TIME: Duration = Duration::from_millis(250);
 /// It stays busy for this long, so that callers do not flip between their two modes.
 const BUSY_DURATION: Duration = Duration::from_secs(2);
+/// A server is also busy while its disk holds a request for this long. After that the disk counts as hung.
+const SLOW_DISK_TIMES: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(30);
 /// A class that has started nothing for this long is behind its share.
 const STARVATION_TIME: Duration = Duration::from_millis(250);
 /// The accounts that may be added before those without a connection or a recent load are dropped.
@@ -55,6 +58,8 @@ struct ClassQueue {
     waiting_flows: BTreeSet<(u64, PublicKey)>,
     resume_time: Option<Instant>,
     last_start_time: Option<Instant>,
+    /// The start of the last finished work, or of the first after an idle time. It is `None` while idle.
+    progress_time: Option<Instant>,
 }
 
 /// Remembers enough of the foreground's senders to tell whether any differs from a given one.
@@ -131,6 +136,12 @@ impl<T> FairQueues<T> {
         self.busy_until = Some(now + BUSY_DURATION);
     }
 
+    /// Returns whether started work has waited long for the disk, which may still recover.
+    pub(super) fn is_disk_slow(&self, get_time: impl FnOnce() -> Instant) -> bool {
+        let oldest_time = self.classes.iter().filter_map(|queue| queue.progress_time).min();
+        oldest_time.is_some_and(|time| SLOW_DISK_TIMES.contains(&(get_time() - time)))
+    }
+
     pub(super) fn is_busy(&self, now: Instant) -> bool {
         Some(now) < self.busy_until
     }
@@ -173,6 +184,7 @@ impl<T> FairQueues<T> {
         let (queue, cost) = (&mut self.classes[index], class.compute_cost(work.byte_count));
         queue.active_cost += cost;
         queue.last_start_time = Some(now);
+        queue.progress_time.get_or_insert(now);
         queue.virtual_time = queue.virtual_time.max(finish_tag);
         let finish_tag = queue.virtual_time + cost;
         let account = self.get_account(work.key);
@@ -247,7 +259,10 @@ impl<T> FairQueues<T> {
     ) {
         let (class, cost) = (work.class, work.class.compute_cost(work.byte_count));
         self.get_flow(work.key, class).active_cost -= cost;
-        self.classes[class as usize].active_cost -= cost;
+        let queue = &mut self.classes[class as usize];
+        queue.active_cost -= cost;
+        queue.progress_time =
+            queue.progress_time.max(Some(start_time)).filter(|_| queue.active_cost > 0);
         if !class.is_small() {
             let now = get_time();
             let resume_time =

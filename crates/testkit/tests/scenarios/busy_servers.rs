@@ -93,3 +93,21 @@ fn writes_wait_for_servers_of_unequal_speed() {
         });
     }
 }
+
+#[test]
+fn single_write_waits_for_slow_syncs_but_not_for_hung_disks() {
+    for (max_disk_seconds, is_acknowledged) in [(20, true), (100_000, false)] {
+        run_simulation(async {
+            let grid = SimulatedGrid::start(GridOptions::default());
+            let files = create_files(&grid, 1, Duration::from_secs(max_disk_seconds)).await;
+            let start_time = Instant::now();
+            let result = files[0].write(0, vec![1; 4096]).await;
+            assert_eq!(result.is_ok(), is_acknowledged, "{result:?}");
+            assert!(
+                (8..45).contains(&start_time.elapsed().as_secs()),
+                "{:?}",
+                start_time.elapsed()
+            );
+        });
+    }
+}

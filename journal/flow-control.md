@@ -1,0 +1,68 @@
+# Flow control
+
+## Problem
+
+A server dispatched whatever arrived until its log was full, and then stopped everybody. Each group commit carried all large writes
+that had arrived, so a 4 KiB edit waited for tens of megabytes. A client could not tell that wait from a dead server, and gave up after
+7 s with an unknown outcome. Meanwhile the servers that had accepted its proposal began to recover it, which added fetches and preempted
+the writer. Three separate fixes covered parts of this: a write delay, a read gate at 400 ms, and a quarter rate for moves.
+docs/flow-control.md describes what replaced them.
+
+## Results
+
+Ten servers on one quiet 32-core machine with one shared disk, release builds of commits b3a497c and cd7e1fb, three alternating runs.
+Medians, with ranges. The light client sends 500 operations of 4 KiB a second. The greedy credential has 32 clients with eight 1 MiB writes each.
+
+| | Before | After |
+|---|---|---|
+| Light client alone: read p99, edit p99, ms | 2.2, 3.3 | 2.0, 3.3 |
+| Beside the greedy one: edit p50, ms | 705 (524 to 827) | 12.5 (12 to 22) |
+| The same, edit p99 | 1,360 (1,327 to 1,409) | 344 (63 to 344) |
+| The same, read p99 | 12.8 (8.7 to 21) | 8.7 (7.6 to 9.5) |
+| The greedy credential, MiB/s | 313 | 296 |
+| 4 MiB writes by 25 clients, MiB/s | 218 (161 to 231) | 227 (190 to 248) |
+| By 300 clients | 256 (110 to 263) | 184 (173 to 329) |
+| Their indeterminate writes, by run | 3, 219, 2 | 0, 4, 0 |
+| Peak memory of a server, MiB | 295 | 213 |
+| Server CPU ticks for 8,000 small operations a second | 1,817 | 1,817 |
+
+The target of three times the idle p99 is missed. A bulk write of 1.4 MB for each share still rides in the same commit as the
+next edit, and that disk stalls for all ten servers at once. Its throughput varies too much to compare 25 clients with 300.
+The run with four indeterminate writes had a gap of 11 s in its acknowledgements. A request that had its turn and waited only for a sync did not make the server
+busy. It now does, and a simulated test covers that; the measurement was not repeated.
+
+The other rows ran once each on a shared machine, against commit 38dc9cb, so the store's new checkpoint pacing is part of the
+gain. A preloaded library gave each server a disk of its own with a fixed rate of writes.
+
+| | Before | After |
+|---|---|---|
+| 4 MiB writes at 20 MiB/s a disk: 25 clients, MiB/s | 51.5 | 51.2 |
+| 150 clients | 28.5, and 164 of 379 indeterminate | 50.3, none |
+| Random 8 KiB writes through the mount, 300 disk writes a second | `EIO` after 11 s | None in 90 s; the slowest call took 6 s |
+| 5,500 operations a second to ten servers on one core, against the closed loop's MiB/s | 23 of 39; 3,458 writes indeterminate and 6,577 refused | 45 of 50; no write failed |
+| A `put` after 135 killed ones | Refused | 0.2 s |
+
+In that overload most reads are refused, because merged edits take the capacity.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One window for all classes | Not built. Reads would wait for syncs, and light callers for a greedy one's slots |
+| Small windows at all times | Not built. A lone upload would pay a sync for each request, and protect nobody |
+| Credits that a writer collects before it proposes | Not built. Ten servers grant in different orders, so credits would sit idle or deadlock |
+| Staging large edits while servers are busy, so that failures are definite | Planned, then unnecessary: waiting for busy servers already held 98% of the throughput |
+| A fill limit that rises with time, in place of the write delay | Written and dropped. The store's fill now falls with each checkpoint write, so fixed limits pace by themselves |
+| Merging edits up to 1 MiB instead of 4 while servers are busy | Measured by itself at 125 MiB/s a disk: the light edit's p99 fell from 44 to 25 ms, and bulk throughput from 289 to 190 MiB/s. Not kept, since a greedy client need not comply. The real fix is to commit edits without waiting for other shares' direct writes |
+| Freeing a staging when its connection closes | Rejected: an upload survives a reconnection. It is freed when somebody needs its slot or space |
+
+## Wrong guesses
+
+- **A busy signal from the scheduler's queue suffices.** A request that was admitted and then waited for log space behind a cold share's
+  prefetch still timed out. Every such wait now marks the server busy.
+- **Only a busy server must postpone recoveries.** The fastest server drains its queue first, is idle, and preempted writers that were still
+  queued at the others. A coordinator now also yields if any member says that it is busy.
+- **64 reads may always wait.** With four in flight and round trips of a second, they waited 20 s. It is 16.
+- **A turn may last until the reply is sent.** A simulated liar that withheld replies used up its manager's window, and so looked dead
+  instead of false. The test kit now ties the turn to the real handler's work. In the product, a proposal that waits for a dead holder's cache lease
+  still keeps its turn for up to 2 s.
