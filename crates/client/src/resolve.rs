@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use truckee_format::{SignedRoot, Version};
+use truckee_protocol::Refusal;
+use truckee_quorum::{Failure, Unavailable};
 
 use crate::write::find_root;
 use crate::{ContentId, Edit, Error, File, PendingWrite, Result, WriteReceipt};
@@ -40,6 +42,17 @@ impl File {
                     sleep(RETRY_DELAY).await
                 }
                 Err(Error::Unavailable(cause) | Error::Indeterminate { cause, .. }) => {
+                    return Err(Error::Indeterminate { pending, cause });
+                }
+                // That error says that nothing was written, which holds only for the empty version.
+                Err(Error::DiskFull { full_count }) => {
+                    let failure = ("a member".into(), Failure::Refused(Refusal::DiskFull));
+                    let cause = Unavailable {
+                        operation: "finishing the write",
+                        needed_count: self.shared.remote.get_placement().quorums.write.into(),
+                        usable_count: 0,
+                        failures: vec![failure; full_count],
+                    };
                     return Err(Error::Indeterminate { pending, cause });
                 }
                 Err(error) => return Err(error),
