@@ -76,7 +76,9 @@ pub(super) async fn roll_back_disks(world: &World, random: &mut Random, duration
     world.unreliable_servers.iter().for_each(|server| world.restore_snapshot(*server, random));
     missing.iter().for_each(|server| grid.start_server(*server));
     let restart = async {
-        sleep(duration).await;
+        // A fork needs a new write meanwhile, and a restarted share accepts none for 2 s.
+        let extra_seconds = if world.plan.may_exceed_rollback_bound { 4 } else { 0 };
+        sleep(duration + Duration::from_secs(extra_seconds)).await;
         down.iter().filter(|it| !grid.is_running(**it)).for_each(|it| grid.start_server(*it));
     };
     let watch =
