@@ -116,14 +116,8 @@ impl Prefetcher {
     pub(crate) async fn read_range(&self, bytes: Range<u64>) -> Result<(VersionView, Bytes)> {
         let chunks = self.advance_window(&bytes);
         if !chunks.is_empty() {
-            let view = match &self.source {
-                Source::Latest(file) => file.fetch_latest_view().await?,
-                Source::Pinned(reader) => reader.to_view(),
-            };
-            // Had these requests left first, the servers would have answered the round after them.
-            self.extend_window(&mut self.window.lock(), &bytes, MAX_WINDOW_BYTES);
-            if let Some(data) = Self::read_chunks(&chunks, &bytes, &view).await {
-                return Ok((view, data));
+            if let Some(result) = self.read_chunks(&chunks, &bytes).await? {
+                return Ok(result);
             }
             *self.window.lock() = Window::default();
         }
@@ -152,17 +146,7 @@ impl Prefetcher {
         }
         let first_start = bytes.start / CHUNK_BYTES * CHUNK_BYTES;
         window.chunks.retain(|chunk| chunk.start >= first_start);
-        if self.extend_window(window, bytes, 0) < bytes.end.min(window.size) {
-            return Vec::new();
-        }
-        window.chunks.iter().take_while(|chunk| chunk.start < bytes.end).cloned().collect()
-    }
-
-    /// Requests the chunks up to `max_ahead_bytes` past `bytes`, and returns the end of the last.
-    fn extend_window(&self, window: &mut Window, bytes: &Range<u64>, max_ahead_bytes: u64) -> u64 {
-        let sequential_bytes = bytes.start.saturating_sub(window.run.start);
-        let first_start = bytes.start / CHUNK_BYTES * CHUNK_BYTES;
-        let end = window.size.min(bytes.end + max_ahead_bytes.min(4 * sequential_bytes));
+        let end = window.size.min(bytes.end + MAX_WINDOW_BYTES.min(4 * sequential_bytes));
         let mut start = window.chunks.back().map_or(first_start, |last| last.start + CHUNK_BYTES);
         while start < end
             && let Ok(permit) = self.budget.clone().try_acquire_owned()
@@ -173,30 +157,36 @@ impl Prefetcher {
             window.chunks.push_back(Chunk { start, version, data, _permit: Arc::new(permit) });
             start += CHUNK_BYTES;
         }
-        start
+        if start < bytes.end.min(window.size) {
+            return Vec::new();
+        }
+        window.chunks.iter().take_while(|chunk| chunk.start < bytes.end).cloned().collect()
     }
 
-    /// Returns `None` if `chunks` do not hold `bytes` of the version of `view`.
+    /// Returns `None` if the chunks do not hold `bytes` of the current version.
     async fn read_chunks(
+        &self,
         chunks: &[Chunk],
         bytes: &Range<u64>,
-        view: &VersionView,
-    ) -> Option<Bytes> {
+    ) -> Result<Option<(VersionView, Bytes)>> {
+        let view = match &self.source {
+            Source::Latest(file) => file.fetch_latest_view().await?,
+            Source::Pinned(reader) => reader.to_view(),
+        };
         let status = view.get_status();
         let mut slices = Vec::new();
         for chunk in chunks {
             if chunk.version != status.version {
-                return None;
+                return Ok(None);
             }
-            let data = chunk.data.clone().await?;
+            let Some(data) = chunk.data.clone().await else { return Ok(None) };
             let get_index =
                 |offset: u64| data.len().min(offset.saturating_sub(chunk.start) as usize);
             slices.push(data.slice(get_index(bytes.start)..get_index(bytes.end)));
         }
         let data: Bytes =
             if slices.len() == 1 { slices.swap_remove(0) } else { slices.concat().into() };
-        let is_complete = chunks[0].start <= bytes.start
-            && bytes.start + data.len() as u64 >= bytes.end.min(status.size);
-        is_complete.then_some(data)
+        let is_complete = bytes.start + data.len() as u64 >= bytes.end.min(status.size);
+        Ok(is_complete.then_some((view, data)))
     }
 }
