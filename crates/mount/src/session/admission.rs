@@ -253,7 +253,7 @@ impl State {
             }
             Change::Attributes(_) => {}
             _ if starts_rewrite => batch.pattern = WritePattern::Consecutive(0..0, None),
-            _ => batch.pattern = WritePattern::Scattered,
+            _ => batch.pattern = WritePattern::Other,
         }
         if may_continue {
             batch.partial_write.get_or_insert_with(Instant::now);

@@ -91,7 +91,7 @@ impl Batch {
         self.kind = self.kind.max(later.kind);
         self.edit_changes().merge_changes(Arc::unwrap_or_clone(later.changes));
         self.attributes.merge_change(later.attributes);
-        self.pattern.merge_pattern(later.pattern);
+        self.pattern = WritePattern::Other;
         self.writers.append(&mut later.writers);
         self.add_memory(later.memory);
     }

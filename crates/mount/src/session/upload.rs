@@ -1,4 +1,4 @@
-//! Uploads a batch of consecutive writes while the program is still making them.
+//! Uploads a rewrite while the program is still writing it in order. Other writes commit as they go.
 //!
 //! The batch keeps its data, so an upload that fails or becomes obsolete is simply dropped.
 
@@ -17,13 +17,12 @@ use crate::changes::ChangeSet;
 /// This much is sent only with the commit, because many programs fill in a header last.
 const HEADER_BYTES: u64 = 256 << 10;
 
-/// Whether the changes of a batch are one series of consecutive writes.
+/// Whether a batch is a truncation and one series of consecutive writes.
 #[derive(Default)]
 pub(super) enum WritePattern {
-    #[default]
-    Empty,
     Consecutive(Range<u64>, Option<Upload>),
-    Scattered,
+    #[default]
+    Other,
 }
 
 pub(super) struct Upload {
@@ -55,20 +54,11 @@ impl Upload {
 impl WritePattern {
     pub(super) fn add_write(&mut self, write: Range<u64>) {
         match self {
-            Self::Empty => *self = Self::Consecutive(write, None),
             Self::Consecutive(bytes, _) if write.start == bytes.end => bytes.end = write.end,
             Self::Consecutive(bytes, _)
                 if write.start >= bytes.start
                     && write.end <= bytes.end.min(bytes.start + HEADER_BYTES) => {}
-            _ => *self = Self::Scattered,
-        }
-    }
-
-    pub(super) fn merge_pattern(&mut self, later: Self) {
-        match later {
-            Self::Empty => {}
-            Self::Consecutive(bytes, _) => self.add_write(bytes),
-            Self::Scattered => *self = Self::Scattered,
+            _ => *self = Self::Other,
         }
     }
 
