@@ -25,18 +25,21 @@ the metadata. Otherwise a gateway would have served one user's plaintext to anyo
 operation of the studio's mix fall from 67 to 46 KiB, and with uniform offsets to 62. The requests stay, because freshness needs them.
 Only a hit that follows another read's round sends nothing.
 
-Ten real servers, eight files of 96 MiB, reads of the studio's sizes, and `--cache-size 0` against the default. CPU is that of the client
-and the servers in microseconds, from one 6 s run each on a busy machine:
+Ten real servers on a quiet machine, eight files of 192 MiB, reads of the studio's sizes, and `--cache-size 0` against the default. Cells
+are the means of two 5 s runs. A third is left out, because its host took the CPUs away.
 
-| | Requests | kB received | CPU |
-|---|---|---|---|
-| Zipf, 8 x depth 16 | 3.6 to 1.7 | 49 to 23 | 299 to 242 |
-| Uniform, 8 x depth 16 | 3.5 to 3.1 | 48 to 43 | 260 to 309 |
-| Zipf, 1,000 a second | 6.0 | 46 to 29 | 1,483 to 1,301 |
-| Uniform, 1,000 a second | 6.0 | 46 to 43 | 1,496 to 1,449 |
+| | Requests | kB received | Client CPU, us | Servers' CPU, us |
+|---|---|---|---|---|
+| Zipf, 8 x depth 16 | 3.4 to 1.8 | 45 to 23 | 135 to 109 | 104 to 69 |
+| Uniform, 8 x depth 16 | 3.5 | 47 to 45 | 163 to 203 | Not comparable: the cached run was colder |
+| Zipf, 1,000 a second | 6.0 | 45 to 31 | 371 to 404 | 456 to 430 |
+| Uniform, 1,000 a second | 6.0 | 46 to 44 | 383 to 445 | 462 to 476 |
 
-A miss is not free. The first version allocated each segment and kept each node in the hash table, where lookups took a tenth of the
-client's CPU on uniform reads. Evicted buffers are now reused, and one entry holds four levels. The copy of each missed segment remains.
+So it saves a quarter of the CPU where hits share rounds, and only bytes where each read has its own. A miss costs the client 40 to 60 us.
+The slow runs end before the cache is full, so they include its page faults. The first version allocated each segment and kept each node
+in the hash table, where lookups took a tenth of the client's CPU on uniform reads. Evicted buffers are now reused, and one entry holds
+four levels; that step was not timed by itself. The copy of each missed segment remains. Admitting a segment at its second read would
+avoid it, but would fetch each block twice.
 
 A lone read is at its minimum of system calls: one send and one receive for each of six servers on both sides, and no timer call. Half
 its CPU is the kernel's, and no function of ours takes over 1.2% of the client's. Only fewer servers, which needs a lease, would change it much.

@@ -27,7 +27,7 @@ another tree count if the share claims the head's version, or lacks even the pro
 
 Lateness is left out. Honest servers are late under load, and growing penalties would then override the ranking by latency. The pool
 already ranks a server by its oldest unanswered request, for all files at once. That is why silent racks needed no change: the slowest
-read took 16 ms, and 48 ms at a round trip of 12 ms.
+read took 16 ms, and 48 ms at a round trip of 12 ms. With two real servers stopped under 1,000 reads a second, it took 9 to 28 ms.
 
 The first version penalized at each refusal. Polling one deleted file would have penalized all its servers, so a refusal now counts only
 if the read succeeds without that share.

@@ -8,10 +8,11 @@ servers report a queue. It asks seven shares, four of them for blocks. Two send 
 |---|---|---|
 | Simulated, each server stalling 10 to 20 ms a second: read p99 / p99.9, ms | 10 / 11 | 5 / 10 |
 | Ten real servers, 1,000 reads a second: requests for each read | 6.0 | 6.8 |
-| The same: kB received | 43 | 49 |
-| The same: CPU of client and servers, ms, on a busy machine | 1.39 and 1.45 | 1.59 and 1.67 |
+| The same: kB received | 44 | 50 |
+| The same: CPU of client and servers, ms, two runs on a quiet machine | 0.93 and 0.91 | 1.00 and 1.04 |
+| The same: read p99 on loopback, ms | 2.3 and 2.0 | 2.0 and 2.1 |
 | The same after emptying the page cache: device kB for each read | 54 and 62 | 73 |
 
-It halves the tail where single servers stall, for about 15% more CPU and a quarter more device reads. It is off by default: the project's
+It halves the tail where single servers stall, for about 11% more CPU and a quarter more device reads. It is off by default: the project's
 figures are the tail of an edit and operations for each CPU-second, and it improves neither. Servers have CPU to spare at the studio's
 load, so a load signal alone would have left it on exactly where that cost is measured.
