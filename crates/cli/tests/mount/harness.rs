@@ -52,10 +52,10 @@ pub fn close_file(file: File) -> io::Result<()> {
 /// If this variable is set, each mount runs in its own PID namespace, and so sees no caller's ID.
 pub const PID_NAMESPACE_VARIABLE: &str = "TRUCKEE_TEST_PID_NAMESPACE";
 
-fn spawn_mount_process(mut command: Command) -> Child {
+fn spawn_mount_process(mut command: Command, has_pid_namespace: bool) -> Child {
     // `CLONE_NEWPID` applies to all later children of the calling thread.
     let spawn_process = move || {
-        if std::env::var_os(PID_NAMESPACE_VARIABLE).is_some() {
+        if has_pid_namespace {
             unshare(CloneFlags::CLONE_NEWPID).expect("the test has CAP_SYS_ADMIN");
         }
         command.spawn().unwrap()
@@ -72,6 +72,20 @@ pub struct Mount {
 
 impl Mount {
     pub fn start(grid: &Grid, target: &str, options: &[&str]) -> Self {
+        Self::start_process(
+            grid,
+            target,
+            options,
+            std::env::var_os(PID_NAMESPACE_VARIABLE).is_some(),
+        )
+    }
+
+    /// Starts a mount that sees its callers' IDs, whatever [`PID_NAMESPACE_VARIABLE`] says.
+    pub fn start_in_shared_namespace(grid: &Grid, target: &str) -> Self {
+        Self::start_process(grid, target, &[], false)
+    }
+
+    fn start_process(grid: &Grid, target: &str, options: &[&str], has_pid_namespace: bool) -> Self {
         let directory = TempDir::with_prefix("mount-").unwrap();
         fs::set_permissions(&directory, Permissions::from_mode(0o755)).unwrap();
         let mount_point = directory.path().join("root");
@@ -79,7 +93,8 @@ impl Mount {
         let mut command = grid.build_command(&["mount", target]);
         command.arg(mount_point).args(options).env("XDG_DATA_HOME", directory.path());
         command.stderr(File::create(directory.path().join("log")).unwrap());
-        let mut mount = Self { directory, process: spawn_mount_process(command) };
+        let mut mount =
+            Self { directory, process: spawn_mount_process(command, has_pid_namespace) };
         wait_until("the directory is mounted", || {
             assert_eq!(mount.process.try_wait().unwrap(), None, "the mount has exited");
             mount.is_mounted()

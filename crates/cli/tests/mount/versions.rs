@@ -24,7 +24,9 @@ fn build_version(value: u8) -> Vec<u8> {
 #[test]
 fn each_way_to_copy_a_file_gives_one_version() {
     let (grid, root) = start_grid();
-    let [writer, reader] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    // The copying processes inherit the writer's descriptor, and their close must not end its rewrite.
+    let writer = Mount::start_in_shared_namespace(&grid, &root);
+    let reader = Mount::start(&grid, &root, &[]);
     let (path, is_finished) = (reader.get_path("file"), AtomicBool::new(false));
     fs::write(writer.get_path("file"), build_version(1)).unwrap();
     let copy_file = |method: &str| {
