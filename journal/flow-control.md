@@ -42,9 +42,9 @@ gain. A preloaded library gave each server a disk of its own with a fixed rate o
 | 5,500 operations a second to ten servers on one core, against the closed loop's MiB/s | 23 of 39; 3,458 writes indeterminate and 6,577 refused | 45 of 50; no write failed |
 | A `put` after 135 killed ones | Refused | 0.2 s |
 
-In that overload nine reads in ten are refused, because merged edits take the capacity. The others took 11 to 14 s at the median, against
-1.9 s before: each waits behind its own client's 4 MiB proposal, since a connection is dispatched in order. Sending large proposals on the
-bulk lane would fix that, and was not tried.
+In that overload nine reads in ten are refused, because merged edits take the capacity. The others take 5 s at the median, against
+1.9 s before. A connection is dispatched in order, so a read probably waits behind its own client's 4 MiB proposal. Sending those on the
+bulk lane was not tried. A later run held 29 of 36 MiB/s.
 
 ## Options
 
@@ -64,7 +64,8 @@ bulk lane would fix that, and was not tried.
   prefetch still timed out. Every such wait now marks the server busy.
 - **Only a busy server must postpone recoveries.** The fastest server drains its queue first, is idle, and preempted writers that were still
   queued at the others. A coordinator now also yields if any member says that it is busy.
-- **Reads are slow in an overload because 64 of them may wait in the client.** With 16 they were no faster.
+- **Reads are slow in an overload because 64 of them may wait in the client.** With 16 their median stayed at 11 to 20 s. Hundreds had joined
+  the queue while it still moved fast. A timeout for those brought it to 5 s.
 - **A turn may last until the reply is sent.** A simulated liar that withheld replies used up its manager's window, and so looked dead
   instead of false. The test kit now ties the turn to the real handler's work. In the product, a proposal that waits for a dead holder's cache lease
   still keeps its turn for up to 2 s.

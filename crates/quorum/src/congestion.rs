@@ -86,15 +86,15 @@ impl ReadWindow {
         }
     }
 
-    /// Fails with the length of the queue if a further read would wait for over `max_wait`.
-    fn join_queue(&self, max_wait: Duration) -> Result<WaitingRead<'_>, usize> {
+    /// Returns `None` if a further read would wait for over `max_wait`.
+    fn join_queue(&self, max_wait: Duration) -> Option<WaitingRead<'_>> {
         let mut state = self.state.lock();
         let expected_wait = state.smoothed_duration * (state.waiting_count / state.size) as u32;
         if state.waiting_count >= MIN_WAITING_READS && expected_wait > max_wait {
-            return Err(state.waiting_count);
+            return None;
         }
         state.waiting_count += 1;
-        Ok(WaitingRead(self))
+        Some(WaitingRead(self))
     }
 }
 
@@ -117,21 +117,27 @@ impl RemoteFile {
         Ok(output)
     }
 
-    /// Fails at once if the queue is too long, and after half of `read_timeout` in an outage.
+    /// Fails at once if the queue is too long, and after half of `read_timeout` in a long queue or an outage.
     async fn wait_for_window(
         &self,
         read_timeout: Duration,
     ) -> Result<SemaphorePermit<'_>, Unavailable> {
         let (window, start_time) = (&self.0.read_window, Instant::now());
-        let _waiting_read = window.join_queue(read_timeout / 2).map_err(|waiting_count| {
+        let waiting_count = window.state.lock().waiting_count;
+        let build_refusal = || {
             let limit = format!("{waiting_count} reads of one file waiting in this client");
             self.build_window_error(Failure::Refused(Refusal::Overloaded(limit)))
-        })?;
+        };
+        let _waiting_read = window.join_queue(read_timeout / 3).ok_or_else(build_refusal)?;
         let mut acquisition = std::pin::pin!(window.permits.acquire());
         loop {
             let success_count = window.state.lock().success_count;
             if let Ok(permit) = timeout(read_timeout / 2, &mut acquisition).await {
                 return Ok(permit.expect("the semaphore is never closed"));
+            }
+            // The servers have slowed down since the read's wait was estimated.
+            if waiting_count >= MIN_WAITING_READS {
+                return Err(build_refusal());
             }
             let has_progress = window.state.lock().success_count > success_count;
             if !(has_progress || self.are_servers_busy())

@@ -51,7 +51,7 @@ fn excess_reads_of_overloaded_servers_are_refused_at_once_until_they_recover() {
             |delay| grid.get_network().set_extra_delay(client.process.get_node(), delay);
         set_delay(Duration::from_millis(250));
         assert_eq!(offer_reads(&file).await.0, READ_COUNT);
-        // Four are admitted for each round trip in half of the 7 s timeout.
+        // Four are admitted for each round trip in a third of the 7 s timeout.
         let count_before = client.get_pool().get_traffic().request_count;
         let (success_count, _) = offer_reads(&file).await;
         assert!((20..=64).contains(&success_count), "{success_count} reads succeeded");
@@ -74,5 +74,21 @@ fn distant_servers_get_every_read_at_once() {
             let (success_count, elapsed) = offer_reads(&file).await;
             assert!(success_count == READ_COUNT && elapsed < 2 * round_trip, "{elapsed:?}");
         }
+    });
+}
+
+#[test]
+fn long_queue_of_reads_is_refused_if_the_servers_slow_down_further() {
+    run_simulation(async {
+        let (grid, client, file) = create_file(Duration::from_millis(2)).await;
+        let set_delay =
+            |delay| grid.get_network().set_extra_delay(client.process.get_node(), delay);
+        set_delay(Duration::from_millis(60));
+        assert_eq!(offer_reads(&file).await.0, READ_COUNT);
+        set_delay(Duration::from_millis(400));
+        let start_time = Instant::now();
+        let results = join_all((0..READ_COUNT).map(|_| file.read(0, 4096))).await;
+        assert!(results[..20].iter().all(Result::is_ok));
+        assert!(start_time.elapsed() < Duration::from_secs(7), "{:?}", start_time.elapsed());
     });
 }
