@@ -25,7 +25,7 @@ pub(crate) const RECORD_VOLUME_NAME: &str = "records";
 pub(crate) const METADATA_VOLUME_NAME: &str = "metadata";
 
 /// The most disk space that one write may take from the headroom.
-const MAX_OVERDRAFT_WRITE_BYTES: u64 = 1 << 20;
+const MAX_RESERVE_WRITE_BYTES: u64 = 1 << 20;
 
 /// When the mutations since the last cut began, and when their checkpoint is due.
 #[derive(Clone, Copy)]
@@ -156,17 +156,21 @@ impl Context {
 
     /// Returns the capacity and the space left for new records, within both disk and quota.
     pub fn get_space(&self) -> Result<DiskSpace> {
-        self.get_space_with_overdraft(0)
+        self.get_space_using_reserve(0)
     }
 
-    fn get_space_with_overdraft(&self, overdraft_bytes: u64) -> Result<DiskSpace> {
+    fn get_space_using_reserve(&self, usable_reserve_bytes: u64) -> Result<DiskSpace> {
         let disk = self.disk.get_space()?;
         let quota_bytes = self.options.capacity_bytes.unwrap_or(u64::MAX);
         let withheld_bytes =
-            self.options.headroom_bytes - overdraft_bytes + self.unwritten_bytes.get_total();
+            self.options.headroom_bytes - usable_reserve_bytes + self.unwritten_bytes.get_total();
         let available_bytes = disk.free_bytes + self.reserve_file.get_allocated_bytes();
         let free_bytes = (available_bytes.saturating_sub(withheld_bytes))
-            .min(quota_bytes.saturating_add(overdraft_bytes).saturating_sub(self.get_used_bytes()))
+            .min(
+                quota_bytes
+                    .saturating_add(usable_reserve_bytes)
+                    .saturating_sub(self.get_used_bytes()),
+            )
             .saturating_sub(self.reserved_bytes.get_total());
         Ok(DiskSpace { capacity_bytes: disk.capacity_bytes.min(quota_bytes), free_bytes })
     }
@@ -199,12 +203,12 @@ impl Context {
 
     /// Like [`Context::check_space`], but a few bytes may take half of the headroom, also beyond the
     /// quota. Removing a file from a directory takes such writes, and must work on a full store.
-    pub fn check_space_with_overdraft(&self, byte_count: u64) -> Result<()> {
+    pub fn check_space_using_reserve(&self, byte_count: u64) -> Result<()> {
         let result = self.check_space(byte_count);
-        if !matches!(result, Err(StoreError::DiskFull)) || byte_count > MAX_OVERDRAFT_WRITE_BYTES {
+        if !matches!(result, Err(StoreError::DiskFull)) || byte_count > MAX_RESERVE_WRITE_BYTES {
             return result;
         }
-        let space = self.get_space_with_overdraft(self.options.headroom_bytes / 2)?;
+        let space = self.get_space_using_reserve(self.options.headroom_bytes / 2)?;
         if byte_count <= space.free_bytes { Ok(()) } else { result }
     }
 

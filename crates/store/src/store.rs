@@ -318,7 +318,7 @@ impl Store {
         if share_index.as_usize() >= encoding.total_shares() {
             return Err(StoreError::InvalidArgument("share_index is not below the share count"));
         }
-        self.get_context().check_space_with_overdraft((PAGE_BYTES + control.len()) as u64)?;
+        self.get_context().check_space_using_reserve((PAGE_BYTES + control.len()) as u64)?;
         self.0.registry.create_share(file_id, encoding, share_index, Blob(control))
     }
 

@@ -1,7 +1,8 @@
 //! Counts the disk requests of one server's shares under uniform traffic, checkpoints included.
 //!
 //! Usage: `count_io [SHARE_COUNT [DIRECT_WRITE_KIB]]`. Each share is of a 1 GiB file, and the store is
-//! 80% full. The clock is simulated, so the counts do not depend on the machine, and `TMPDIR` may be
+//! 80% full. Its caches have the ratio of a studio server's.
+//! The clock is simulated, so the counts do not depend on the machine, and `TMPDIR` may be
 //! a memory file system with 0.5 GB free for each share.
 
 #[path = "../common/mod.rs"]
@@ -29,6 +30,8 @@ const EDIT_INTERVAL: Duration = Duration::from_millis(4);
 /// Operation sizes in segments, with their percentages.
 const STUDIO_SIZES: [(u64, usize); 7] =
     [(1, 30), (2, 20), (4, 15), (8, 12), (16, 10), (32, 8), (64, 5)];
+/// 9 TB of records, and the 10 GiB of caches that a machine with 16 GiB gets.
+const RECORD_BYTES_PER_CACHE_BYTE: u64 = 838;
 const EDIT_COUNT: u64 = 60_000;
 const READ_COUNT: u64 = 20_000;
 
@@ -119,12 +122,18 @@ impl Benchmark {
         Ok(())
     }
 
+    /// One read in three includes the proof, as among the three shares of a client's read.
     fn measure_reads(&mut self, label: &str, ranges: &[(usize, SegmentRange)]) -> Result<()> {
-        for &(share_number, range) in ranges {
+        for (index, &(share_number, range)) in ranges.iter().enumerate() {
             let ModeledShare { share, hashes } = &self.shares[share_number];
             let guard = share.lock();
             let root = guard.get_applied_root().expect("the share was filled");
-            let data = guard.read_range(View::Version(root.version), range, true)?;
+            let (view, has_proof) = (View::Version(root.version), index % 3 == 0);
+            let data = if has_proof {
+                guard.read_range(view, range, true)?
+            } else {
+                guard.read_records(view, range)?
+            };
             let actual = compute_segment_hashes(
                 &Encoding::default(),
                 ShareIndex(0),
@@ -134,7 +143,10 @@ impl Benchmark {
             let expected = &hashes[(SEGMENT_COUNT + range.start) as usize..]
                 [..range.count_segments() as usize];
             assert!(actual == expected && data.leaves == expected, "wrong records in {range:?}");
-            assert!(data.proves_leaves(range, &root.tree_root), "invalid proof of {range:?}");
+            assert!(
+                !has_proof || data.proves_leaves(range, &root.tree_root),
+                "invalid proof of {range:?}"
+            );
         }
         self.print_counts(label, ranges);
         Ok(())
@@ -150,6 +162,9 @@ async fn main() -> Result<()> {
         arguments.next().map_or(options.direct_write_bytes, |kib| kib << 10);
     options.capacity_bytes =
         Some((share_count as u64 * SEGMENT_COUNT * 1536 + options.log_bytes) / 4 * 5);
+    let budget_bytes = share_count as u64 * SEGMENT_COUNT * 1536 / RECORD_BYTES_PER_CACHE_BYTE;
+    options.record_cache_bytes = budget_bytes / 16;
+    options.metadata_cache_bytes = budget_bytes - options.record_cache_bytes;
     let directory = tempfile::tempdir()?;
     let disk = Arc::new(CountingDisk {
         inner: FileSystemDisk::open(directory.path())?,
@@ -192,6 +207,10 @@ async fn main() -> Result<()> {
             .measure_edits(label, &benchmark.draw_ranges(sizes, edit_count), offers_siblings)
             .await?;
     }
+    benchmark.measure_reads(
+        "read, 4 KiB (fills the caches)",
+        &benchmark.draw_ranges(&[1], READ_COUNT),
+    )?;
     for (label, sizes) in
         [("read, 4 KiB", &[1][..]), ("read, studio sizes", &mix), ("read, 256 KiB", &[64])]
     {

@@ -96,12 +96,12 @@ impl ShareGuard<'_> {
     }
 
     /// Like [`ShareGuard::accept`], but a small proposal may use half of `headroom_bytes`.
-    pub fn accept_with_overdraft(
+    pub fn accept_using_reserve(
         &mut self,
         proposal: Arc<SignedProposal>,
         payload: &Payload,
     ) -> Result<()> {
-        self.accept_proposal(proposal, payload, Context::check_space_with_overdraft)
+        self.accept_proposal(proposal, payload, Context::check_space_using_reserve)
     }
 
     fn accept_proposal(

@@ -244,7 +244,7 @@ async fn removal_frees_space_after_another_program_has_filled_the_disk() {
     tokio::time::sleep(Duration::from_secs(2)).await;
     disk.set_capacity(disk.get_allocated_bytes());
     let refused = content.build_write(0, 1);
-    let result = share.lock().accept_with_overdraft(refused.proposal.clone(), &refused.payload);
+    let result = share.lock().accept_using_reserve(refused.proposal.clone(), &refused.payload);
     assert!(matches!(result, Err(StoreError::DiskFull)));
     let running = running.cycle_power(&disk).await;
     running.store.remove_share(removed_id).unwrap();
