@@ -8,7 +8,11 @@ use std::time::Duration;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use truckee_store::Store;
 
+use crate::allocator::{delay_purges, purge_free_memory};
+
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// Evicting more than this in one update returns the free memory to the kernel at once.
+const MIN_PURGED_BYTES: u64 = 16 << 20;
 
 /// Returns the total and the available bytes of memory.
 fn measure_memory() -> Option<(u64, u64)> {
@@ -30,13 +34,18 @@ fn compute_budget(total_bytes: u64, available_bytes: u64, cached_bytes: u64) -> 
 
 /// Updates the budget of `store`, up to `max_bytes`, for as long as it is polled.
 pub(crate) async fn run_cache_sizing(store: Store, max_bytes: u64) {
+    delay_purges();
     loop {
         if store.is_cache_budget_used() {
             let store = store.clone();
             let update_budget = move || {
                 let (total_bytes, available_bytes) = measure_memory().unwrap_or_default();
                 let budget = compute_budget(total_bytes, available_bytes, store.get_cached_bytes());
+                let old_bytes = store.get_cached_bytes();
                 store.set_cache_budget(budget.min(max_bytes));
+                if store.get_cached_bytes() + MIN_PURGED_BYTES < old_bytes {
+                    purge_free_memory();
+                }
             };
             drop(tokio::task::spawn_blocking(update_budget).await);
         }

@@ -4,6 +4,7 @@
 //! servers (syncing after a restart, catch-up, joining a new placement) runs in `repair`, as at
 //! most one background task for each share.
 
+mod allocator;
 mod backlog;
 mod cache_budget;
 mod disk_watchdog;

@@ -19,7 +19,7 @@ use crate::{IoPriority, Result};
 const STEP_BYTES: usize = 256 << 10;
 const STEP_PAUSE: Duration = Duration::from_millis(4);
 /// The log takes at most the free space divided by this.
-const FREE_SPACE_DIVISOR: u64 = 16;
+const FREE_SPACE_DIVISOR: u64 = 4;
 
 impl LogState {
     /// Lengthens the ring in `superblock`, if the file is longer and the live batches do not wrap. No
