@@ -177,7 +177,8 @@ async fn encode_slot_writes(reader: &Reader, runs: &[&[SlotWrite]]) -> Result<Ve
         for write in runs.iter().copied().flatten() {
             let start = output.len();
             write.encode_slots(&contents, output);
-            if !write.is_in_place {
+            // A moved group stays cached. One that is new as a whole may never be read.
+            if !write.is_in_place && write.list_sources().next().is_some() {
                 let address = write.location.get_address();
                 let part = GroupPart { address, bytes: Bytes::copy_from_slice(&output[start..]) };
                 let byte_count = part.measure_memory();
