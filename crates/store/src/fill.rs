@@ -8,8 +8,9 @@ use crate::context::Context;
 
 /// A checkpoint starts at this fill.
 const CHECKPOINT_FILL: f64 = 0.5;
-/// Above this fill, checkpoints are not keeping up, and run unpaced.
-pub(crate) const URGENT_FILL: f64 = 0.8;
+/// Above this fill, checkpoints run unpaced. It is below the 0.8 from which flow control delays writers,
+/// so that a checkpoint never pauses while they wait.
+const URGENT_FILL: f64 = 0.7;
 /// The fractions of a limit at which the fill is [`CHECKPOINT_FILL`], and 1.
 const CHECKPOINT_FRACTION: f64 = 0.35;
 const FULL_FRACTION: f64 = 0.5;

@@ -143,7 +143,7 @@ impl Store {
     }
 
     /// Returns how far mutations are ahead of checkpoints. A checkpoint starts at 0.5 and runs unpaced
-    /// from 0.8, and mutations must wait above 1. It falls steadily while a checkpoint writes.
+    /// from 0.7, and mutations must wait above 1. It falls steadily while a checkpoint writes.
     pub fn get_fill(&self) -> f64 {
         self.get_context().get_fill()
     }
