@@ -40,7 +40,8 @@ An append, or a write at another offset, through a descriptor that is already op
 
 The guess was right: `vfs_rename` returns 0 if its two lookups give one inode, and sends no request. A file now gets a new node id when
 it is found under a new name; `st_ino` stays. Directories have the same fault within one parent, where `d_splice_alias` moves the
-dentry. Across parents it cannot take the rename mutex and fails with `ESTALE`, so there they keep their node, and `getcwd` recovers.
+dentry. Across parents they at first kept their node, so that `getcwd` would recover. But that move only tries the rename mutex, and 21 of
+1,398 lookups failed with `ESTALE` during unrelated renames. So a directory gets a new node under a new parent node too.
 
 The simulation had missed this for a plain reason: its kernel always sent the request, and the test on real mounts avoided
 replacing renames because of this very behaviour. Both exceptions are gone.

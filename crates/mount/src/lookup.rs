@@ -30,7 +30,7 @@ impl Volume {
         let mut nodes = self.nodes.lock();
         if let Some(node) = nodes.find_node(&key) {
             let session = self.write_back.find_session(node.get_file_id());
-            if node.is_renamed_to(&location.entry, is_owner) {
+            if node.is_renamed_to(&location, is_owner) {
                 nodes.detach_node(&node);
             } else if node
                 .get_pin()

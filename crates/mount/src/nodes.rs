@@ -166,17 +166,16 @@ impl Node {
         self.state.lock().entries[usize::from(is_owner)] = Some(entry);
     }
 
-    /// Returns whether the file needs a new node under `entry`, to which another client may have
+    /// Returns whether the file needs a new node at `location`, to which another client may have
     /// renamed it.
     ///
     /// Linux looks up both names of a rename, and reports success without a request if it finds one
-    /// inode. The loser of two equal renames would thus succeed too. Linux itself refuses to find a
-    /// directory under a second parent during a rename.
-    pub(crate) fn is_renamed_to(&self, entry: &EntryKey, is_owner: bool) -> bool {
-        self.state.lock().entries[usize::from(is_owner)].as_ref().is_some_and(|old| {
-            let is_directory = self.kind == FileKind::Directory && !self.is_directory_link();
-            old != entry && (!is_directory || old.0 == entry.0)
-        })
+    /// inode. The loser of two equal renames would thus succeed too. A lookup that finds a directory
+    /// under a second parent inode fails with `ESTALE` during any rename across directories.
+    pub(crate) fn is_renamed_to(&self, location: &Location, is_owner: bool) -> bool {
+        let state = self.state.lock();
+        state.entries[usize::from(is_owner)].as_ref().is_some_and(|old| *old != location.entry)
+            || (self.kind == FileKind::Directory && state.location.parent != location.parent)
     }
 
     pub(crate) fn get_pin(&self) -> Option<Arc<PinnedReader>> {

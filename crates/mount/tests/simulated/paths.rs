@@ -55,7 +55,10 @@ fn deep_path_costs_one_round_trip_for_each_lease_term_and_is_never_stale() {
         create_directory(&writer, deepest, "new").await;
         stat_path(&reader, &missing_path, CALLER).await.unwrap();
         let [source, target] = [b"a", b"z"].map(|name| (INodeNo::ROOT, &name[..]));
+        let old_number = stat_path(&reader, "a/b", CALLER).await.unwrap().ino;
         writer.rename_entry(source, target, RenameFlags::empty(), CALLER).await.unwrap();
+        // Linux may refuse to move the old inode to its new parent.
+        assert_ne!(stat_path(&reader, "z/b", CALLER).await.unwrap().ino, old_number);
         assert_eq!(stat_path(&reader, DEEP_PATH, CALLER).await, Err(Errno::ENOENT));
     });
 }
