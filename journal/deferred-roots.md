@@ -46,6 +46,16 @@ both ends, and at this size the cost is in the packet, not its length.
 better than 1.45. Neither way to avoid the wait was built. Returning a proposal that eight shares hold gives no root, and the mount
 and HTTP need one. Acknowledging edits only after their root is on W shares adds a round trip to each.
 
+**20,000 edits a second of one file through NBD.** Medians of three alternating runs of 8 to 10 s, with ten servers on one quiet
+32-core machine. The later commit has every change to the store and the transport too. The runs took half the CPU, but NBD is no
+faster, and what limits it was not isolated. The skew of the last row merges edits within a batch, so it is not comparable with the others.
+
+| Edits a second | 38dc9cb | c06e825 |
+|---|---|---|
+| fio through NBD, uniform offsets, depth 64 | 6,048 | 5,888 |
+| The same, depth 256 | 7,873 | 8,416 |
+| `truckee bench`, Zipf 1.1, depth 256 | 20,458 | 22,091 |
+
 ## Profile afterwards
 
 At five edits a second for each file, in an optimized debug build on a busy machine, `sendto` is 31% of the client's CPU, coding 4% and
