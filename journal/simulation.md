@@ -215,3 +215,19 @@ write may fail only if a placement of its own file has fewer than W reliable mem
 Managed seed 920 failed with "no space" at the first write after the faults. A server reports a full disk until
 its next checkpoint succeeds, which it tries once a second, and this check came 0.5 s after the disks were freed. The managed
 simulation now allows the 6 s that the plain one always has.
+
+## Two wrong assumptions of the harness
+
+**Old-disk seed 2100037** read version 4 after version 5 was acknowledged. Seven servers had confirmed that fast write. Then
+all disks halted during the publication of its root, and three holders restarted on undetected old disks. Two intact holders came
+back, and two stayed down for 15 s. Two holders are fewer than k, so the old disks skipped the proposal: the third limit of
+[rollbacks.md](../docs/rollbacks.md#limits). The planner should have avoided it, but it counted the two stopped servers as
+running holders with the root, because the root had reached them. A stopped server now counts only with a synced root. If
+there is none and fewer than k intact holders run, the planner rolls back f disks. No check changed. Paused or partitioned
+holders still count as running, and a later fault can stop more, so a rare seed may still reach this limit.
+
+**Seed 2350636** ended with a missing share that no fault explained. The share had never existed. `create_file` returned
+with five of six shares, as it may when one server is slow. Installing a liar restarted the sixth server in the same instant,
+which dropped its `Create` request. The client never resends that, and only a manager refills the share. The harness assumed N
+shares when `create_file` returns. Excusing a share that was never created would hide a client that skips a server. So the
+faults now start once all N shares exist, and a seed fails if that takes 5 s.

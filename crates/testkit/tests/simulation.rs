@@ -60,3 +60,15 @@ fn seeds_with_rare_outcomes_keep_the_promises() {
         run_seed(seed).unwrap();
     }
 }
+
+/// Halted disks have stopped the holders that received the latest root before the rollback.
+#[test]
+fn planner_does_not_count_stopped_holders_towards_the_rollback_bound() {
+    run_old_disk_seed(2_100_037).unwrap();
+}
+
+/// `create_file` returns while the request to the first server that restarts is still in flight.
+#[test]
+fn faults_start_after_all_initial_shares_exist() {
+    run_seed(2_350_636).unwrap();
+}

@@ -201,13 +201,21 @@ impl Ledger {
             .collect()
     }
 
-    /// Returns whether a fast version is acknowledged, and none of `servers` has received its root.
-    pub(super) fn has_undelivered_fast_root(&self, servers: &BTreeSet<ServerId>) -> bool {
+    /// Returns whether a fast version is acknowledged, none of `running_servers` has received its root,
+    /// and none of `stopped_servers` has synced it.
+    pub(super) fn has_undelivered_fast_root(
+        &self,
+        running_servers: &[ServerId],
+        stopped_servers: &[ServerId],
+    ) -> bool {
         let acknowledged = self.versions.iter().filter(|(_, record)| record.is_acknowledged);
-        let latest: BTreeMap<_, _> = acknowledged.map(|((file_id, _), it)| (file_id, it)).collect();
-        latest.values().any(|record| {
+        let latest: BTreeMap<_, _> =
+            acknowledged.map(|((file_id, version), it)| (*file_id, (*version, it))).collect();
+        latest.into_iter().any(|(file_id, (version, record))| {
+            let mut roots = self.list_durable_roots(file_id);
             record.tallies.values().any(|tally| tally.is_fast)
-                && !servers.iter().any(|server| record.root_recipients.contains_key(server))
+                && !running_servers.iter().any(|id| record.root_recipients.contains_key(id))
+                && !roots.any(|(id, root)| root.version >= version && stopped_servers.contains(&id))
         })
     }
 

@@ -42,6 +42,8 @@ struct Observations {
     proposers: BTreeMap<WriteId, Vec<PublicKey>>,
     /// Who first sent each version's root, and so collected its votes. It is `None` for a certified root.
     deciders: BTreeMap<(FileId, Version), Option<PublicKey>>,
+    /// The shares whose `Create` request has succeeded.
+    created_shares: BTreeSet<(FileId, ServerId)>,
     ledger: Ledger,
 }
 
@@ -127,9 +129,8 @@ impl Observer {
         inspect(&self.observations.lock().ledger)
     }
 
-    /// See [`Ledger::has_undelivered_fast_root`].
-    pub(super) fn has_undelivered_fast_root(&self, servers: &BTreeSet<ServerId>) -> bool {
-        self.observations.lock().ledger.has_undelivered_fast_root(servers)
+    pub(super) fn is_share_created(&self, file_id: FileId, server: ServerId) -> bool {
+        self.observations.lock().created_shares.contains(&(file_id, server))
     }
 
     /// Returns the placements that creators and managers have sent to any server.
@@ -289,6 +290,10 @@ impl Interceptor for ObservedServer {
             Request::File(_, FileRequest::Propose { parent, .. }) => parent.clone(),
             _ => None,
         };
+        let created_file_id = match &request {
+            Request::File(file_id, FileRequest::Create(_)) => Some(*file_id),
+            _ => None,
+        };
         let outcome = handler.handle_request(caller, request);
         if let Outcome::Ready(Err(refusal)) = &outcome {
             tracing::trace!(%refusal);
@@ -298,6 +303,9 @@ impl Interceptor for ObservedServer {
         let observe_response = move |response: &Response| {
             if let Some(vote) = vote {
                 observer.observe_vote(id, vote, response);
+            }
+            if let (Some(file_id), Ok(_)) = (created_file_id, response) {
+                observer.observations.lock().created_shares.insert((file_id, id));
             }
             let durable_root = match response {
                 Ok(Reply::PeerShare { report, .. }) => report.acceptor.latest_root.as_ref(),

@@ -65,15 +65,27 @@ pub(super) async fn roll_back_disks(world: &World, random: &mut Random, duration
     // Old disks can adopt an acknowledged version without a root only from k running holders. With
     // fewer, the state is that of a power loss during an unfinished write: see docs/rollbacks.md.
     let survivors = current.iter().filter(|server| !down.contains(server));
-    let survivor_ids = survivors.map(|server| grid.get_server_id(*server)).collect();
+    let [running_ids, stopped_ids] = [true, false].map(|is_running| {
+        let servers = survivors.clone().filter(|server| grid.is_running(**server) == is_running);
+        servers.map(|server| grid.get_server_id(*server)).collect::<Vec<_>>()
+    });
+    let mut old_disks = world.unreliable_servers.clone();
     if !world.plan.may_exceed_rollback_bound
-        && world.observer.has_undelivered_fast_root(&survivor_ids)
+        && world
+            .observer
+            .inspect_ledger(|it| it.has_undelivered_fast_root(&running_ids, &stopped_ids))
     {
-        let max_down_count = current.len().saturating_sub(world.plan.encoding.needed_shares());
-        down = &down[..down.len().min(max_down_count)];
+        let needed_count = world.plan.encoding.needed_shares();
+        let running_count = current.iter().filter(|server| grid.is_running(**server)).count();
+        down = &down[..down.len().min(running_count.saturating_sub(needed_count))];
+        // If another fault has stopped too many holders, the bound allows only f old disks.
+        if running_count < needed_count.min(current.len()) {
+            old_disks.truncate(world.plan.encoding.tolerated_liars());
+            tracing::info!(running_count, "limiting the rollback to f disks");
+        }
     }
     down.iter().for_each(|server| grid.kill_server(*server));
-    world.unreliable_servers.iter().for_each(|server| world.restore_snapshot(*server, random));
+    old_disks.iter().for_each(|server| world.restore_snapshot(*server, random));
     missing.iter().for_each(|server| grid.start_server(*server));
     let restart = async {
         // A fork needs a new write meanwhile, and a restarted share accepts none for 2 s.
