@@ -47,7 +47,7 @@ define_tests! {
     store_files: 2000,
     server_files: 50,
     control_record: 40,
-    directory_pages: 60,
+    directory_pages: 240,
     nbd: 200,
     http: 200,
     capabilities: 10_000,
