@@ -69,3 +69,9 @@ bulk lane was not tried. A later run held 29 of 36 MiB/s.
 - **A turn may last until the reply is sent.** A simulated liar that withheld replies used up its manager's window, and so looked dead
   instead of false. The test kit now ties the turn to the real handler's work. In the product, a proposal that waits for a dead holder's cache lease
   still keeps its turn for up to 2 s.
+
+## Refusing reads on a mount
+
+The window's refusal was designed for an open loop. The independent check then ran 45 threads on one mount, all of which look up names in
+its root directory. One slow round shrank that file's window, and 263 calls in 180 s got `EIO`, some while a quorum answered.
+Programs do not retry that, and their threads already bound the queue. So only library clients, the load generator among them, still refuse.

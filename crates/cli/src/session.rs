@@ -56,7 +56,7 @@ pub fn load_client(config_path: &Path, options: &GlobalOptions) -> Result<Client
     let config = ClientConfig::load(config_path)?;
     let client =
         Client::new(config.connect_pool()?, Entropy::from_system(), options.get_client_options());
-    Ok(client.with_read_leases(config.read_leases))
+    Ok(client.with_read_leases(config.read_leases).with_load_shedding(false))
 }
 
 /// Builds a manager from the configuration at `path`. It needs a runtime.

@@ -26,6 +26,7 @@ const RECOVERY_TIME: Duration = Duration::from_secs(2);
 const MIN_WAITING_READS: usize = 16;
 
 struct WindowState {
+    refuses_excess_reads: bool,
     size: usize,
     waiting_count: usize,
     success_count: u64,
@@ -52,6 +53,7 @@ impl Drop for WaitingRead<'_> {
 impl Default for ReadWindow {
     fn default() -> Self {
         let state = WindowState {
+            refuses_excess_reads: true,
             size: MAX_WINDOW_READS,
             waiting_count: 0,
             success_count: 0,
@@ -99,6 +101,11 @@ impl ReadWindow {
 }
 
 impl RemoteFile {
+    /// Sets whether a read that cannot enter the window in time is refused, or is sent anyway.
+    pub fn set_load_shedding(&self, is_enabled: bool) {
+        self.0.read_window.state.lock().refuses_excess_reads = is_enabled;
+    }
+
     /// Runs `read` once the window admits it. The wait does not count against the deadline that it gets.
     pub(crate) async fn run_in_window<T, F: Future<Output = Result<T, Unavailable>>>(
         &self,
@@ -108,6 +115,13 @@ impl RemoteFile {
         let (window, arrival_time) = (&self.0.read_window, Instant::now());
         let (permit, start_time) = match window.permits.try_acquire() {
             Ok(permit) => (permit, arrival_time),
+            Err(_) if !window.state.lock().refuses_excess_reads => {
+                let acquisition = timeout((deadline - arrival_time) / 3, window.permits.acquire());
+                let Ok(Ok(permit)) = Box::pin(acquisition).await else {
+                    return Box::pin(read(deadline + arrival_time.elapsed())).await;
+                };
+                (permit, Instant::now())
+            }
             Err(_) => {
                 (Box::pin(self.wait_for_window(deadline - arrival_time)).await?, Instant::now())
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use truckee_client::{Encoding, Error, File};
+use truckee_client::{Client, Encoding, Error, File};
 use truckee_testkit::{GridOptions, Latency, SimulatedClient, SimulatedGrid, run_simulation};
 
 const READ_COUNT: usize = 200;
@@ -62,6 +62,22 @@ fn excess_reads_of_overloaded_servers_are_refused_at_once_until_they_recover() {
         sleep(Duration::from_secs(3)).await;
         file.read(0, 4096).await.unwrap();
         assert_eq!(offer_reads(&file).await.0, READ_COUNT);
+    });
+}
+
+/// One slow round made a mount return `EIO` to all but 20 of its threads.
+#[test]
+fn reads_without_load_shedding_wait_and_succeed() {
+    run_simulation(async {
+        let (grid, _writer, file) = create_file(Duration::from_millis(2)).await;
+        let client = grid.create_client();
+        let reader = Client::clone(&client).with_load_shedding(false);
+        let file = reader.open_file(file.get_capability()).await.unwrap();
+        file.read(0, 4096).await.unwrap();
+        grid.get_network().set_extra_delay(client.process.get_node(), Duration::from_millis(250));
+        for _ in 0..3 {
+            assert_eq!(offer_reads(&file).await.0, READ_COUNT);
+        }
     });
 }
 
