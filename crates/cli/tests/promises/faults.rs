@@ -148,7 +148,9 @@ impl Scenario {
         let (victims, topology) = (&servers[..2], self.topology);
         let (minority, majority) = servers.split_at(topology.read_quorum - 1);
         match fault {
-            Fault::KilledServers => self.grid.kill_servers(victims),
+            Fault::KilledServers => {
+                self.grid.kill_servers(&victims[..SERVER_COUNT - topology.share_count]);
+            }
             Fault::KilledRacks => {
                 let victims = self.select_two_racks(servers);
                 self.grid.kill_servers(&victims);

@@ -26,10 +26,11 @@ use crate::workload::{
 const MIN_FAULT_DURATION: Duration = Duration::from_millis(500);
 const SLOW_REPAIR_INTERVAL: Duration = Duration::from_secs(5);
 
-/// A rack count and its row of the quorum table in `docs/protocol.md`.
+/// A rack count with the share count and the quorums of its default encoding.
 #[derive(Clone, Copy)]
 pub struct Topology {
     pub rack_count: usize,
+    pub share_count: usize,
     pub write_quorum: usize,
     pub read_quorum: usize,
     /// With fewer than 10 racks, the next client may not see an unacknowledged version.
@@ -193,8 +194,10 @@ impl Scenario {
         let injection_time = Instant::now();
         std::thread::sleep(MIN_FAULT_DURATION);
         if fault == Fault::KilledServers {
-            // Only the 10 remaining servers can make all shares current.
+            // Making all shares current needs `share_count` servers, so with 11 shares the second
+            // server is killed after the repair.
             self.wait_until_repaired(false);
+            self.grid.kill_servers(&servers[SERVER_COUNT - self.topology.share_count..2]);
         }
         self.wait_for_progress(&expectation);
         let fault_period = injection_time..Instant::now();
