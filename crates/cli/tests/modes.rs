@@ -6,7 +6,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::process::{Command, Stdio};
 
-use common::{Grid, Outcome, send_signal, wait_until};
+use common::{Grid, Outcome, generate_data, send_signal, start_paused_download};
 use rustix::fs::Mode;
 use rustix::process::{Signal, umask};
 
@@ -62,15 +62,19 @@ fn private_tree_is_private_during_an_interrupted_copy() {
     fs::create_dir(grid.get_path("private")).unwrap();
     set_mode(&grid, "private", 0o700);
     create_file(&grid, "private/key", 0o600);
+    fs::write(grid.get_path("private/key"), generate_data(48 << 20)).unwrap();
     grid.run(&["cp", "-r", "private", "main:"]).expect_text();
-    grid.run(&["truncate", "main:private/key", "--size", "4TiB"]).expect_text();
-    fs::create_dir_all(grid.get_path("existing/private")).unwrap();
     for (destination, directory) in [("new", "new"), ("existing", "existing/private")] {
-        let child = grid.build_command(&["cp", "-r", "main:private", destination]).spawn().unwrap();
-        let find_file = || fs::read_dir(grid.get_path(directory)).ok()?.next()?.ok();
-        wait_until("the download has begun", || find_file().is_some());
+        let output_directory = grid.get_path(directory);
+        let child = start_paused_download(&output_directory, || {
+            _ = fs::remove_dir_all(&output_directory);
+            fs::create_dir_all(grid.get_path("existing/private")).unwrap();
+            grid.build_command(&["cp", "-r", "main:private", destination])
+        });
+        let find_file = || fs::read_dir(&output_directory).ok()?.next()?.ok();
         let file_mode = find_file().unwrap().metadata().unwrap().mode() & 0o777;
         send_signal(child.id(), Signal::TERM);
+        send_signal(child.id(), Signal::CONT);
         Outcome::wait_for_child(child).expect_failure(143, "interrupted");
         assert_eq!((get_mode(&grid, directory), file_mode), (0o700, 0o600));
         assert!(find_file().is_none());

@@ -259,7 +259,8 @@ pub fn start_paused_download(
         let mut child = build_command().spawn().unwrap();
         while child.try_wait().unwrap().is_none() {
             send_signal(child.id(), Signal::STOP);
-            if fs::read_dir(output_directory).unwrap().flatten().any(is_partial) {
+            // A recursive copy creates `output_directory` itself.
+            if fs::read_dir(output_directory).into_iter().flatten().flatten().any(is_partial) {
                 return child;
             }
             send_signal(child.id(), Signal::CONT);
