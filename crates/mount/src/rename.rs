@@ -102,7 +102,7 @@ impl Volume {
         thread_id: ThreadId,
     ) -> Result<Precondition> {
         let (caller, location) = (self.kernel.get_process_id(thread_id), parent.locate_child(name));
-        self.write_back.check_lost_locks(caller, &location.path).await?;
+        self.write_back.check_lost_locks(caller, &[(&location.path, None)]).await?;
         let key = (caller, location.entry);
         if !self.backup_renames.0.lock().contains_key(&key) {
             return Ok(Precondition::Any);
@@ -188,12 +188,12 @@ impl Rename<'_> {
             };
         }
         let path = parent.locate_child(name).path;
-        Box::pin(volume.write_back.check_lost_locks(self.caller, &path)).await?;
+        let new_path = new_parent.locate_child(new_name).path;
+        let target_id = target.as_ref().map(|entry| entry.file_id);
+        let files = [(&*path, Some(source.file_id)), (&*new_path, target_id)];
+        Box::pin(volume.write_back.check_lost_locks(self.caller, &files)).await?;
         // The fixed order keeps two renames from waiting for each other.
-        let mut file_ids = [
-            self.is_backup().then_some(source.file_id),
-            target.as_ref().map(|entry| entry.file_id),
-        ];
+        let mut file_ids = [self.is_backup().then_some(source.file_id), target_id];
         file_ids.sort();
         let [first, second] = file_ids.map(|file_id| volume.write_back.find_session(file_id?));
         let replacement = Box::pin(self.replace_target(&source, target.as_ref()));

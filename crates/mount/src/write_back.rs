@@ -96,14 +96,30 @@ impl WriteBack {
         self.sessions.lock().values().filter_map(Weak::upgrade).collect()
     }
 
-    /// Fails with `ESTALE` if `process` has a lost lock on any file, which may have protected `path`.
-    pub(crate) async fn check_lost_locks(&self, process: ProcessId, path: &str) -> Result<()> {
-        let sessions = self.list_sessions();
-        let locked = sessions.iter().filter(|session| session.has_locks());
-        let holders = join_all(locked.map(|session| session.list_lost_holders())).await.concat();
-        if holders.contains(&process.pid) {
-            tracing::error!("cannot change {path}: process {} has lost a lock", process.pid);
-            return Err(Errno::ESTALE.into());
+    /// Checks a change by `process` to `files`, each given by its path and, if known, its ID.
+    ///
+    /// Fails with `ESTALE` if any process holds a lost lock on one of `files`, or if `process` holds one
+    /// on any file. Paths are compared too, because the current holder may have replaced the locked file.
+    pub(crate) async fn check_lost_locks(
+        &self,
+        process: ProcessId,
+        files: &[(&str, Option<FileId>)],
+    ) -> Result<()> {
+        let mut sessions = self.list_sessions();
+        sessions.retain(|session| session.has_locks());
+        let holder_lists = join_all(sessions.iter().map(Session::list_lost_holders)).await;
+        for (session, holders) in sessions.iter().zip(holder_lists) {
+            let Some(holder) = holders.first() else { continue };
+            let (locked_path, locked_id) = session.get_path_and_file_id();
+            let is_holder = holders.contains(&process.pid);
+            for &(path, file_id) in files {
+                if is_holder || path == locked_path || file_id == Some(locked_id) {
+                    tracing::error!(
+                        "cannot change {path}: process {holder} has lost a lock on {locked_path}"
+                    );
+                    return Err(Errno::ESTALE.into());
+                }
+            }
         }
         Ok(())
     }

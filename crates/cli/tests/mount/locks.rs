@@ -178,6 +178,49 @@ fn paused_holder_loses_its_lock_and_overwrites_nothing() {
     stale.write_all_at(b"end", 0).unwrap();
 }
 
+#[test]
+fn lost_lock_protects_its_file_from_every_process() {
+    let (grid, root) = start_grid();
+    let paused = Mount::start_in_shared_namespace(&grid, &root);
+    let other = Mount::start(&grid, &root, &[]);
+    let run_child = |script: &str| {
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).current_dir(paused.get_path("")).env("LC_ALL", "C");
+        command.output().unwrap()
+    };
+    fs::write(paused.get_path("file"), "old").unwrap();
+    let [stale, current] =
+        [&paused, &other].map(|mount| File::open(mount.get_path("file")).unwrap());
+    stale.lock().unwrap();
+    paused.signal_process(Signal::STOP);
+    let result = current.lock();
+    paused.signal_process(Signal::CONT);
+    result.unwrap();
+    current.unlock().unwrap();
+
+    // The other mount saves in place, and then by a rename.
+    for saved_name in ["file", "replacement"] {
+        fs::write(other.get_path(saved_name), saved_name).unwrap();
+        fs::rename(other.get_path(saved_name), other.get_path("file")).unwrap();
+        for script in [
+            "echo bad > file",
+            "echo bad | dd of=file conv=notrunc",
+            "truncate -s 1 file",
+            "echo bad > copy && mv copy file",
+            "mv file backup",
+            "rm file",
+        ] {
+            let stderr = String::from_utf8(run_child(script).stderr).unwrap();
+            assert!(stderr.contains("Stale file handle"), "{saved_name}: {script}: {stderr}");
+            assert_eq!(fs::read_to_string(other.get_path("file")).unwrap(), saved_name);
+        }
+    }
+    assert!(run_child("echo new > copy && mv copy unrelated").status.success());
+    assert_errno(stale.unlock(), Errno::STALE);
+    assert!(run_child("mv unrelated file").status.success());
+    assert_eq!(fs::read(other.get_path("file")).unwrap(), b"new\n");
+}
+
 /// Starts an interactive program, sends it `input`, and waits for a line that contains `expected`.
 fn start_program(command: &mut Command, input: &str, expected: &str) -> Child {
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());

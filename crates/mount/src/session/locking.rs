@@ -8,7 +8,7 @@ use std::time::Duration;
 use fuser::{Errno, FileHandle, LockOwner, LockType};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
-use truckee_client::{Error, Lease, LeaseHolder, LeaseMode};
+use truckee_client::{Error, FileId, Lease, LeaseHolder, LeaseMode};
 
 use super::event::Event;
 use super::state::State;
@@ -298,6 +298,12 @@ impl Session {
             let find_opener =
                 |held: &HeldLock| Some(state.descriptors.get(&held.handle)?.process.pid);
             locks.flat_map(|held| [Some(held.lock.pid), find_opener(held)]).flatten().collect()
+        })
+    }
+
+    pub(crate) fn get_path_and_file_id(&self) -> (String, FileId) {
+        self.inspect_state(|state| {
+            (state.path.to_string(), state.file.get_capability().get_file_id())
         })
     }
 

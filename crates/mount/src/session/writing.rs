@@ -110,7 +110,7 @@ impl Session {
                     .then(|| (descriptor.process, state.path.clone()))
             };
             if let Some((process, path)) = self.inspect_state(find_overwriter) {
-                Box::pin(write_back.check_lost_locks(process, &path)).await?;
+                Box::pin(write_back.check_lost_locks(process, &[(&path, None)])).await?;
             }
         }
         let (arrival_time, lease_error) = (Instant::now(), None);
