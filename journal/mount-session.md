@@ -18,7 +18,8 @@ our files. The inode number of a pidfd serves the same purpose and never blocks.
 
 Four guarantees went with them: a call of any size as one version, `> file` as one rewrite, a base that passes between a script's processes,
 and a lost lock that restricts its holder's children. For the last I considered refusing every process on the mount while any lock is lost.
-One idle program would then block all saves of an artist, so I did not.
+One idle program would then block all saves of an artist, so I did not. The locked file itself is protected from every process, which covers
+`flock f cmd` where `cmd` saves `f`. It is matched by path as well as by ID, since the new holder may save by a rename.
 
 Requests had been limited to 255 pages and one byte, so that a short one marked the end of nearly every call. Now that the request is the
 unit, a 1 MiB append must be one, so the limit is 1 MiB. `dd bs=1M` then never sends a short request, which is why the wait for one is bounded.
@@ -41,6 +42,15 @@ I first suspected a race, but it failed every time with one thread. A `getattr` 
 and any notification makes the kernel discard the replies in flight. So `fstat` returned the new size while the inode kept the old one.
 A reply with another size drops the pages by itself, so the mount now sends nothing. If a second thread has asked within a second,
 its older reply could displace ours. Then the mount raises the size with a store before it invalidates.
+
+One case remains. Another client rewrites and grows the file, the inode keeps old pages for one thread, and a second thread maps an old descriptor
+at the size from `fstat`. `filemap_fault` raises `SIGBUS` past `i_size` before it calls the file system, and `getattr` does not say what will follow it.
+
+| Option | Verdict |
+|---|---|
+| `fstat` reports the old size | It hides an acknowledged write, and a `read` of that many bytes silently truncates the new version |
+| Raise `i_size`, with or without dropping the pages | The first thread's `sendfile` silently mixes two versions |
+| Keep both sizes | Chosen, because it returns no wrong data. A test reproduces the fault |
 
 ## Stale descriptors by range
 

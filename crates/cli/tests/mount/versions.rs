@@ -105,6 +105,29 @@ fn read_only_mapping_keeps_its_version_until_its_own_thread_asks_again() {
 }
 
 #[test]
+fn mapping_past_the_size_of_retained_pages_needs_a_new_open() {
+    let (grid, root) = start_grid();
+    let [writer, reader] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let open_file = || File::open(reader.get_path("file")).unwrap();
+    // SAFETY: the test does not hold a reference into a mapping while the file changes.
+    let map_file = |file: &File| unsafe { Mmap::map(file) }.unwrap();
+    fs::write(writer.get_path("file"), build_version(3)).unwrap();
+    let (old_descriptor, old_mapping) = (open_file(), map_file(&open_file()));
+    assert_eq!(old_mapping[0], 3);
+    fs::write(writer.get_path("file"), build_version(4)).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mapping = map_file(&old_descriptor);
+            assert_eq!(mapping.len(), build_version(4).len());
+            // A system call fails with `EFAULT` where a load would raise `SIGBUS`.
+            assert_errno(fs::write(grid.get_path("tail"), &mapping[2 * MIB..]), Errno::FAULT);
+            assert!(map_file(&open_file())[..] == build_version(4));
+        });
+    });
+    assert!(old_mapping[..] == build_version(3));
+}
+
+#[test]
 fn stale_mapping_never_commits_into_the_winners_version() {
     let (grid, root) = start_grid();
     let [loser, winner] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
