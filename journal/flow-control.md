@@ -75,3 +75,12 @@ bulk lane was not tried. A later run held 29 of 36 MiB/s.
 The window's refusal was designed for an open loop. The independent check then ran 45 threads on one mount, all of which look up names in
 its root directory. One slow round shrank that file's window, and 263 calls in 180 s got `EIO`, some while a quorum answered.
 Programs do not retry that, and their threads already bound the queue. So only library clients, the load generator among them, still refuse.
+
+## Liars that claim to be busy
+
+At first one busy server extended a deadline, so a liar could delay "unavailable" by 100 s. In a simulated test, two hung disks beside
+two dead servers delayed an error to 35 s. An extension now needs over f members that were busy within the last 100 s. We did not
+require them to be busy simultaneously, since the fast servers drain first and a write then awaits only the slowest. The cost is that
+an operation fails at its timeout if it needs one of at most f overloaded honest servers.
+
+The same test with a staged upload still takes 14.3 s to fail: one timeout for the step, and one for refills of the dropped shares.

@@ -46,3 +46,10 @@ That state remains if one of the three holders is lost, since two liars could th
 The model's `full-disks` family fills up to N - k - f disks amid races, moves, liars and power losses. Five mutations fail:
 no hash votes, hash votes without k + f acceptances, an unreported hash vote, an early acknowledgement, and a freed parent.
 The model does not free a retained parent on its own, and does not combine full disks with rollbacks.
+
+## A write that never returned
+
+Simulation seed 2210559 found it. After hash votes, the root's write-back runs concurrently with the wait for W stored copies. The
+write-back failed first, when no batch was registered to receive its error. The wait then succeeded, and the batch waited for a
+write-back that no longer ran. The driver now starts another when it registers such a batch. The model could not find this, because
+batches exist only in the driver.

@@ -72,3 +72,13 @@ Every write succeeded in both columns. These are single runs of a development bu
 
 A queue on the servers would be fairer, but ten servers see arrivals in ten orders, so it
 needs its own agreement.
+
+## A lagging liar hid a lease
+
+In simulation seed 2490102, f + 1 honest shares refused a promise because of a lease, and W others promised. One of those was a liar
+that never became ready. The writer examined leases only while it lacked W promises, so it timed out as unavailable instead of naming
+the holder. It now also examines a credible lease while it waits for lagging shares or further reports. Lagging shares likewise no
+longer count when it decides to wait for the expiry of a lease on at most f shares.
+
+One case remains: a write that is already proposed takes no exempt ballot for a lease on at most f shares while W have promised.
+That would let one liar abort a write during any slow catch-up.

@@ -17,6 +17,19 @@ impl RemoteFile {
         shares.filter(|index| self.0.pool.is_busy(placement.get_member(*index).server)).collect()
     }
 
+    /// Like [`Self::get_busy_shares`], but empty unless over f members, and so an honest one, have been
+    /// busy within [`MAX_BUSY_WAIT`]. Earlier reports count, since servers drain at unequal speeds.
+    pub fn get_corroborated_busy_shares(&self, placement: &Placement) -> ShareSet {
+        let busy_times =
+            placement.members.iter().filter_map(|it| self.0.pool.get_busy_time(it.server));
+        let reporter_count = busy_times.filter(|time| time.elapsed() < MAX_BUSY_WAIT).count();
+        if reporter_count > placement.encoding.tolerated_liars() {
+            self.get_busy_shares(placement)
+        } else {
+            ShareSet::default()
+        }
+    }
+
     /// Returns whether over f of the file's servers are busy.
     pub fn are_servers_busy(&self) -> bool {
         let placement = self.get_placement();

@@ -149,7 +149,11 @@ impl Round {
         let failed = self.failures.keys().copied().collect::<ShareSet>().difference(outstanding);
         let candidates = self.file.get_reachable_shares(&self.placement).difference(failed);
         if candidates.count_shares() >= needed_count
-            && !self.file.get_busy_shares(&self.placement).intersection(outstanding).is_empty()
+            && !self
+                .file
+                .get_corroborated_busy_shares(&self.placement)
+                .intersection(outstanding)
+                .is_empty()
         {
             self.deadline = max_deadline.min(now + BUSY_EXTENSION);
         }

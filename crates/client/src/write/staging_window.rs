@@ -154,7 +154,8 @@ impl StagingWindow {
             if !stragglers.is_empty() {
                 stall_time.get_or_insert(now + self.stall_timeout);
             }
-            let busy_shares = self.staged.remote.get_busy_shares(&self.staged.placement);
+            let busy_shares =
+                self.staged.remote.get_corroborated_busy_shares(&self.staged.placement);
             let may_succeed = self.is_quorum(self.get_live_shares());
             let get_drop_time =
                 |index| match (stragglers.contains(index), busy_shares.contains(index)) {

@@ -13,6 +13,8 @@ pub struct LeaseRefusals {
     rivals: BTreeMap<ShareIndex, Arc<LeaseClaim>>,
     revoking_shares: ShareSet,
     granting_shares: ShareSet,
+    /// The granting shares that lack the latest version, and so count for no write quorum.
+    lagging_shares: ShareSet,
 }
 
 impl LeaseRefusals {
@@ -32,6 +34,12 @@ impl LeaseRefusals {
         self.rivals.remove(&index);
         self.revoking_shares.remove(index);
         self.granting_shares.insert(index);
+        self.lagging_shares.remove(index);
+    }
+
+    /// Records that `shares` have promised, but lack the latest version.
+    pub(crate) fn set_lagging_shares(&mut self, shares: ShareSet) {
+        self.lagging_shares = shares;
     }
 
     /// Returns whether any share has carried out the request.
@@ -52,9 +60,10 @@ impl LeaseRefusals {
     /// Returns whether at most f refusals are all that prevents a write quorum. A client that died
     /// while it acquired or released a lease leaves this state until that lease expires.
     pub fn is_blocked_by_minority(&self, placement: &Placement) -> bool {
-        let answered_shares = self.granting_shares.union(self.get_refusing_shares());
+        let ready_shares = self.granting_shares.difference(self.lagging_shares);
+        let answered_shares = ready_shares.union(self.get_refusing_shares());
         !self.is_credible(&placement.encoding)
-            && !placement.quorums.is_write_quorum(self.granting_shares)
+            && !placement.quorums.is_write_quorum(ready_shares)
             && placement.quorums.is_write_quorum(answered_shares)
     }
 

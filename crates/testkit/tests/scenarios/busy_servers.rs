@@ -111,3 +111,24 @@ fn single_write_waits_for_slow_syncs_but_not_for_hung_disks() {
         });
     }
 }
+
+#[test]
+fn at_most_f_busy_servers_do_not_extend_a_deadline() {
+    // A staged upload that loses its quorum spends a second timeout of 7 s on refills.
+    for (write_bytes, max_seconds) in [(4 * KIB, 8), (16 * MIB, 15)] {
+        run_simulation(async {
+            let grid = SimulatedGrid::start(GridOptions::from_rack_count(10));
+            let file = &create_files(&grid, 1, Duration::ZERO).await[0];
+            let holders = grid.list_holders(file);
+            holders[..2].iter().for_each(|server| grid.kill_server(*server));
+            // Like liars, these two send `Busy` frames and no reply. W needs one of them.
+            for server in &holders[2..4] {
+                grid.get_disk(*server).set_max_delay(Duration::from_secs(100_000));
+            }
+            let start_time = Instant::now();
+            file.write(0, vec![1; write_bytes as usize]).await.unwrap_err();
+            let duration = start_time.elapsed();
+            assert!(duration.as_secs() < max_seconds, "{write_bytes} bytes: {duration:?}");
+        });
+    }
+}

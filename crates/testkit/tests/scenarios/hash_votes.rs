@@ -1,19 +1,22 @@
 //! Four disks fill while a write is in flight, so it can be neither excluded nor stored on W shares.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use truckee_client::Error;
 use truckee_format::{SegmentRange, Version, View};
 use truckee_protocol::{
-    FileRequest, HeadRequest, RecoveryRequest, RecoveryStep, Refusal, Response,
+    FileRequest, HeadRequest, RecoveryRequest, RecoveryStep, Refusal, Request, Response,
 };
 use truckee_testkit::{PowerLoss, SimulatedGrid, run_simulation};
+use truckee_transport::{Caller, Handler};
 
 use crate::raw_writer::RawWriter;
 use crate::support::{
-    KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, drop_requests, reopen_file,
-    start_grid, wait_until_current,
+    KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, drop_requests,
+    map_response, reopen_file, start_grid, wait_until_current,
 };
 
 /// The store's reserve file still has space for metadata.
@@ -187,5 +190,32 @@ fn resolution_that_finishes_the_write_does_not_report_it_as_refused() {
         let result = file.resolve_write(pending).await;
         assert!(matches!(result, Err(Error::Indeterminate { .. })), "{result:?}");
         assert_contents(&file, &[7; 64 << 10]).await;
+    });
+}
+
+#[test]
+fn write_returns_if_its_write_back_fails_before_its_blocks_are_stored() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, _) = create_filled_file(&grid, 64 * KIB).await;
+        wait_until_current(&file).await;
+        file.force_classic_proposals(true);
+        let holders = grid.list_holders(&file);
+        set_free_bytes(&grid, &holders[..4], FULL_DISK_FREE_BYTES);
+        for server in holders {
+            let (disk, has_refused) = (grid.get_disk(server), AtomicBool::new(false));
+            let refuse_first_commit = move |handler: &dyn Handler, caller: &Caller, request| {
+                let is_commit = matches!(request, Request::File(_, FileRequest::Commit { .. }));
+                if !is_commit || has_refused.swap(true, Ordering::Relaxed) {
+                    return handler.handle_request(caller, request);
+                }
+                disk.set_capacity(disk.get_allocated_bytes() + EMPTY_DISK_FREE_BYTES);
+                map_response(handler.handle_request(caller, request), |_| Err(Refusal::DiskFull))
+            };
+            grid.set_interceptor(server, Some(Arc::new(refuse_first_commit)));
+        }
+        let write = timeout(Duration::from_secs(60), file.write(0, vec![7; 64 << 10]));
+        write.await.expect("the write did not return within 60 s").unwrap();
+        assert_contents(&reopen_file(&grid, &file).await, &[7; 64 << 10]).await;
     });
 }

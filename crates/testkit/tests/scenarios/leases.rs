@@ -15,7 +15,10 @@ use truckee_testkit::{
 };
 use truckee_transport::{Caller, Handler, Outcome};
 
-use crate::support::{RACK_COUNTS, assert_contents, drop_requests, reopen_file, start_grid};
+use crate::support::{
+    RACK_COUNTS, assert_contents, drop_requests, map_response, reopen_file, start_grid,
+    wait_until_current,
+};
 
 /// Returns a new file's creator, its handle, and another client's handle.
 async fn create_shared_file(grid: &SimulatedGrid) -> (SimulatedClient, File, File) {
@@ -335,4 +338,43 @@ fn lease_taken_while_promisers_catch_up_is_reported_as_a_lease() {
         }
         assert_leased(other.write(0, vec![1; 4096]).await);
     });
+}
+
+#[test]
+fn lagging_liar_in_the_promise_quorum_does_not_hide_a_lease() {
+    for (lease_count, liar_count) in [(3, 1), (2, 2)] {
+        run_simulation(async {
+            let grid = start_grid(10, 1);
+            let (client, file, other) = create_shared_file(&grid).await;
+            wait_until_current(&file).await;
+            let holders = grid.list_holders(&file);
+            // The client is killed while `lease_count` shares have granted its lease.
+            drop_requests(&grid, &holders[lease_count..], |_| true);
+            let acquisition = async move { file.acquire_lease(Exclusive).await.map(drop) };
+            let task = client.process.spawn_task(acquisition);
+            sleep(Duration::from_millis(100)).await;
+            client.process.kill_process();
+            assert!(task.await.is_err());
+            holders.iter().for_each(|server| grid.set_interceptor(*server, None));
+            let report_no_version = |handler: &dyn Handler, caller: &Caller, request| {
+                map_response(handler.handle_request(caller, request), |mut response| {
+                    if let Ok(Reply::Promised { report, .. }) = &mut response {
+                        let promised = report.promised.take();
+                        *report = AcceptorReport { promised, ..AcceptorReport::default() };
+                    }
+                    response
+                })
+            };
+            for server in &holders[10 - liar_count..] {
+                grid.set_interceptor(*server, Some(Arc::new(report_no_version)));
+            }
+            if lease_count <= Encoding::default().tolerated_liars() {
+                // The lease is unproven, so the write waits for its expiry.
+                other.write(0, "next").await.unwrap();
+                return;
+            }
+            assert_leased(other.write(0, "lost").await);
+            assert_leased(other.acquire_lease(Exclusive).await);
+        });
+    }
 }

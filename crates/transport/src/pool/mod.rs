@@ -201,6 +201,11 @@ impl Pool {
         self.find_peer(server).is_some_and(|peer| peer.is_busy())
     }
 
+    /// Returns when `server` last said that it is busy. It may lie.
+    pub fn get_busy_time(&self, server: ServerId) -> Option<Instant> {
+        self.find_peer(server).and_then(|peer| peer.state.lock().busy_time)
+    }
+
     /// Returns the totals over all connections.
     pub fn get_traffic(&self) -> Traffic {
         let shared = &self.0.shared;

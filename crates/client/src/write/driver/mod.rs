@@ -174,9 +174,14 @@ impl Driver {
 
     /// Acknowledges `batch` once its version is committed, which the next proposal may do.
     pub(super) fn acknowledge_batch(&mut self, batch: DecidedBatch) {
+        let root = batch.root.clone();
         let previous = self.decided_batch.replace(batch);
         assert!(previous.is_none(), "a version was decided before its parent was committed");
         self.send_receipts();
+        // The write-back of `root` may have failed while the operation waited for its blocks.
+        if self.decided_batch.is_some() && !self.machine.has_undelivered_root() {
+            self.apply_event(Event::Commit(root));
+        }
     }
 
     fn send_receipts(&mut self) {

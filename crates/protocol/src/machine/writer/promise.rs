@@ -244,7 +244,7 @@ impl<H: WriterHost> Transition<'_, H> {
             return self.continue_with_session(round.session);
         }
         match round.takeover.decide_step() {
-            TakeoverStep::Wait => Phase::Promising(round),
+            TakeoverStep::Wait => self.wait_for_reports(round),
             TakeoverStep::Proceed => {
                 // Otherwise a dead writer's proposal could commit later, and fail the holder's writes.
                 let needs_fence = round.takeover.may_hide_proposal()
@@ -330,6 +330,7 @@ impl<H: WriterHost> Transition<'_, H> {
         shares: ShareSet,
         root: Arc<SignedRoot>,
     ) -> Phase {
+        self.machine.lease_refusals.set_lagging_shares(shares);
         let (shares, notified) = (shares.difference(round.reasked_shares), round.notified_shares);
         if !shares.is_empty() {
             self.actions.push(Action::ForwardRoot(shares, root));
@@ -337,6 +338,15 @@ impl<H: WriterHost> Transition<'_, H> {
             self.poll_shares(&mut round, shares.intersection(notified));
             round.reasked_shares = round.reasked_shares.union(shares);
             round.notified_shares = notified.union(shares);
+        }
+        self.wait_for_reports(round)
+    }
+
+    /// Continues a round whose W promises do not suffice. Liars among them may never report more, so a
+    /// credible lease on the other shares applies as if the round had no quorum.
+    fn wait_for_reports(&mut self, round: Box<PromiseRound>) -> Phase {
+        if self.machine.lease_refusals.find_holder(&round.placement.encoding).is_some() {
+            return self.check_leases(round);
         }
         Phase::Promising(round)
     }
