@@ -17,7 +17,8 @@ pub(super) const HEADER_BYTES: usize = 5;
 pub(super) const MAX_CONTENT_BYTES: usize = 1 << 14;
 /// The header, the content type and the tag.
 pub(super) const OVERHEAD_BYTES: usize = HEADER_BYTES + 1 + 16;
-const MAX_CIPHERTEXT_BYTES: usize = MAX_CONTENT_BYTES + 256;
+/// The tag has a fixed length, so this also limits the content and its padding (RFC 8446, section 5.4).
+const MAX_CIPHERTEXT_BYTES: usize = MAX_CONTENT_BYTES + OVERHEAD_BYTES - HEADER_BYTES;
 /// The records that one key may seal (RFC 8446, section 5.5).
 const MAX_RECORDS_PER_KEY: u64 = if cfg!(test) { 5 } else { 1 << 24 };
 
@@ -156,4 +157,50 @@ pub(super) fn measure_record(input: &[u8]) -> io::Result<Option<usize>> {
         )));
     }
     Ok(Some(HEADER_BYTES + length).filter(|record_bytes| *record_bytes <= input.len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::tls::socket::RecordSocket;
+    use crate::tls::stream::TlsStream;
+
+    /// Sends `records` and closes the socket. Returns the byte count that a `TlsStream` reads.
+    async fn read_records(records: &[(u8, &[u8])]) -> Result<usize, io::ErrorKind> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let socket = RecordSocket::new(listener.accept().await.unwrap().0).unwrap();
+        let (mut sealer, mut bytes) = (Sealer::new([7; 32].into()), Vec::new());
+        for (content_type, content) in records {
+            sealer.append_record(*content_type, content, &mut bytes);
+            if *content_type == HANDSHAKE {
+                sealer.update_key();
+            }
+        }
+        tokio::spawn(async move { sender.write_all(&bytes).await });
+        let mut stream = TlsStream::new(socket, sealer, Opener::new([7; 32].into()));
+        let result = stream.read_to_end(&mut Vec::new()).await.map_err(|error| error.kind());
+        let next_result = stream.read(&mut [0]).await.map_err(|error| error.kind());
+        assert_eq!(next_result, result.map(|_| 0));
+        result
+    }
+
+    #[tokio::test]
+    async fn stream_ends_cleanly_only_with_close_notify_and_within_the_limits() {
+        let (data, close) = ((APPLICATION_DATA, &[1][..]), (ALERT, CLOSE_NOTIFY));
+        let invalid = Err(io::ErrorKind::InvalidData);
+        assert_eq!(read_records(&[data]).await, Err(io::ErrorKind::UnexpectedEof));
+        assert_eq!(read_records(&[data, close, data]).await, Ok(1));
+        assert_eq!(read_records(&[(0, &[]), close]).await, invalid);
+        let content = [1; MAX_CONTENT_BYTES + 1];
+        assert_eq!(read_records(&[(APPLICATION_DATA, &content), close]).await, invalid);
+        for empty in [(APPLICATION_DATA, &[][..]), (HANDSHAKE, KEY_UPDATE)] {
+            let records = [&[empty; 32][..], &[data], &[empty; 32], &[data, close]].concat();
+            assert_eq!(read_records(&records).await, Ok(2));
+            assert_eq!(read_records(&[&[empty], &records[..]].concat()).await, invalid);
+        }
+    }
 }

@@ -9,42 +9,76 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::record::{HEADER_BYTES, MAX_CONTENT_BYTES, Opener, Sealer};
 use super::socket::{BUFFER_RECORD_COUNT, RecordSocket};
+use crate::wire::create_format_error;
+
+/// The limit of consecutive records without application data, as in rustls. No frame limit counts
+/// them, and each key update costs a key derivation.
+const MAX_EMPTY_RECORD_COUNT: u8 = 32;
 
 pub(super) struct TlsStream {
     socket: RecordSocket,
     /// `None` after a shutdown.
     sealer: Option<Sealer>,
-    /// `None` after the peer's shutdown or an invalid record, so that no later record is accepted.
+    /// `None` after an invalid record, so that no later record is accepted.
     opener: Option<Opener>,
+    has_close_notify: bool,
+    /// The records since the last one with application data.
+    empty_record_count: u8,
     /// The decrypted and unread part of the socket's input.
     plaintext: Range<usize>,
 }
 
 impl TlsStream {
     pub(super) fn new(socket: RecordSocket, sealer: Sealer, opener: Opener) -> Self {
-        Self { socket, sealer: Some(sealer), opener: Some(opener), plaintext: 0..0 }
+        Self {
+            socket,
+            sealer: Some(sealer),
+            opener: Some(opener),
+            has_close_notify: false,
+            empty_record_count: 0,
+            plaintext: 0..0,
+        }
+    }
+
+    /// Decrypts the next record, and sets `plaintext` or `has_close_notify`.
+    fn poll_plaintext(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let Some(opener) = &mut self.opener else {
+            return Poll::Ready(Err(create_format_error("an earlier TLS record was invalid")));
+        };
+        let record = ready!(self.socket.poll_record(context))?;
+        let start = record.start + HEADER_BYTES;
+        let result = opener.open_record(&mut self.socket.input[record]).and_then(|length| {
+            match length {
+                None => self.has_close_notify = true,
+                Some(0) if self.empty_record_count == MAX_EMPTY_RECORD_COUNT => {
+                    return Err(create_format_error(format!(
+                        "over {MAX_EMPTY_RECORD_COUNT} consecutive TLS records without data"
+                    )));
+                }
+                Some(0) => self.empty_record_count += 1,
+                Some(length) => {
+                    (self.plaintext, self.empty_record_count) = (start..start + length, 0)
+                }
+            }
+            Ok(())
+        });
+        Poll::Ready(result.inspect_err(|_| self.opener = None))
     }
 }
 
 impl AsyncRead for TlsStream {
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { socket, opener, plaintext, .. } = self.get_mut();
-        while Range::is_empty(plaintext) {
-            let Some(cipher) = opener else { return Poll::Ready(Ok(())) };
-            let record = ready!(socket.poll_record(context))?;
-            let start = record.start + HEADER_BYTES;
-            match cipher.open_record(&mut socket.input[record]) {
-                Ok(Some(length)) => *plaintext = start..start + length,
-                result => {
-                    *opener = None;
-                    return Poll::Ready(result.map(drop));
-                }
+        while self.plaintext.is_empty() {
+            if self.has_close_notify {
+                return Poll::Ready(Ok(()));
             }
+            ready!(self.poll_plaintext(context))?;
         }
+        let Self { socket, plaintext, .. } = self.get_mut();
         let byte_count = plaintext.len().min(output.remaining());
         output.put_slice(&socket.input[plaintext.start..][..byte_count]);
         plaintext.start += byte_count;
