@@ -34,7 +34,21 @@ Three more holes of the same kind followed:
 - **Lookups that straddle a rename** find one file under both names. That path skipped the check and called the directory layer, which
   by then found the winner's new file. The race test met this once, in its first run from another PID namespace.
 
-An append, or a write at another offset, through a descriptor that is already open still lands in the backup, as on a local disk.
+### The check belongs to the commit
+
+At first the name was checked only when a save took its lease. A fault run then lost a save: the lease lapsed under a buffered
+rewrite, the backup rename went through, and the commit accepted the marked version because its bytes were unchanged. Appends and
+positional writes were never checked, so they succeeded into a backup that vim removes at once.
+
+| Option | Verdict |
+|---|---|
+| Fail every commit after a lost lease | Appends have no lease, and a grid restart would fail saves that conflict with nothing. Not built |
+| Look the name up before each commit to a marked file | A round trip for ever, and a second rename can pass between lookup and commit. Not built |
+| The mark carries its transaction's id, and a commit accepts only an id after which it has found the name | Chosen. One lookup for each node and rename |
+
+A renamer that has not read the file sets no mark, so a log's writers follow a rotation, as on a local disk. A rotator that reads
+the log before it renames it cannot be told from an editor, and other mounts' writers get `ESTALE`. The mark does not say which name
+was lost, so a descriptor of a former backup is also refused if another client moves that file before the node's first commit.
 
 ## Equal renames
 

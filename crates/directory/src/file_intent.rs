@@ -38,6 +38,10 @@ pub fn is_rename_source(status: &FileStatus) -> bool {
     FileState::split_metadata(&status.metadata).1.is_rename_source
 }
 
+/// Identifies the last [`crate::Directory::rename_entry_if`] that has checked a file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct RenameId(TransactionId);
+
 impl FileState {
     /// Separates the state from the application's metadata.
     pub(crate) fn split_metadata(metadata: &[u8]) -> (&[u8], Self) {
@@ -117,6 +121,41 @@ impl Directories {
         self.commit_with_state(file, edit, check_state).await
     }
 
+    /// Like [`Self::commit_edit`], but on top of a version for which [`is_rename_source`] holds, it
+    /// fails with [`Error::Replaced`] unless `has_name` returns `true` for that version's rename.
+    /// `checked_id` is a rename for which it already has.
+    pub async fn commit_edit_if_named<F: Future<Output = crate::Result<bool>>>(
+        &self,
+        file: &File,
+        edit: Edit,
+        mut checked_id: Option<RenameId>,
+        has_name: impl Fn(RenameId) -> F,
+    ) -> Result<WriteReceipt> {
+        let file_id = file.get_capability().get_file_id();
+        loop {
+            let unchecked_id = Arc::new(Mutex::new(None));
+            let check_state = {
+                let (directories, unchecked_id) = (self.clone(), unchecked_id.clone());
+                move |state: FileState| {
+                    let id = Some(RenameId(state.id))
+                        .filter(|id| state.is_rename_source && checked_id != Some(*id));
+                    *unchecked_id.lock() = id;
+                    (id.is_none() && directories.is_writable(&file_id, state)).then_some(state)
+                }
+            };
+            match self.commit_with_state(file, edit.clone(), check_state).await {
+                Err(Error::Replaced) => {}
+                result => return result,
+            }
+            let id = unchecked_id.lock().ok_or(Error::Replaced)?;
+            match Box::pin(has_name(id)).await.map_err(crate::Error::into_definite) {
+                Ok(true) => checked_id = Some(id),
+                Err(crate::Error::Client(error)) => return Err(error),
+                Ok(false) | Err(_) => return Err(Error::Replaced),
+            }
+        }
+    }
+
     /// Fails as [`Self::commit_edit`] would on the version of `status`. It takes no round trip unless
     /// a transaction involves that version.
     pub async fn check_writable(&self, file: &File, status: &FileStatus) -> Result<()> {
@@ -146,9 +185,13 @@ impl Directories {
         commit_despite_shared_leases(file, edit, commit).await
     }
 
-    /// Commits a version for which [`is_rename_source`] holds.
-    pub(crate) async fn mark_rename_source(&self, file: &File) -> Result<WriteReceipt> {
-        let add_mark = |state| Some(FileState { is_rename_source: true, ..state });
+    /// Commits a version for which [`is_rename_source`] holds, as part of the transaction `id`.
+    pub(crate) async fn mark_rename_source(
+        &self,
+        file: &File,
+        id: TransactionId,
+    ) -> Result<WriteReceipt> {
+        let add_mark = move |state| Some(FileState { id, is_rename_source: true, ..state });
         let commit = |edit| self.commit_with_state(file, edit, add_mark);
         commit_despite_shared_leases(file, Edit::new(), commit).await
     }

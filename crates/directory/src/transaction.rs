@@ -185,7 +185,7 @@ impl Transaction {
         }
         let directories = &self.home.directories;
         if let Some(ContentCheck { file, name }) = &self.content_check {
-            match directories.mark_rename_source(file).await {
+            match directories.mark_rename_source(file, decision.id).await {
                 Err(ClientError::Conflict { .. } | ClientError::Deleted) => {
                     return Err(Error::EntryChanged(name.clone()));
                 }

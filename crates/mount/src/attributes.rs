@@ -214,7 +214,7 @@ impl Volume {
     /// Serves a `truncate` by path, which is durable when it returns.
     async fn truncate_file(
         &self,
-        node: &Node,
+        node: &Arc<Node>,
         caller: ThreadId,
         size: u64,
         change: AttributeChange,

@@ -21,6 +21,7 @@ mod lock_file;
 mod lock_table;
 mod lock_waits;
 mod lookup;
+mod name_check;
 mod namespace;
 mod nodes;
 mod open_file;

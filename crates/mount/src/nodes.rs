@@ -8,7 +8,7 @@ use fuser::{Errno, FileAttr, FileType, INodeNo};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use truckee_client::{File, FileId, PinnedReader};
-use truckee_directory::{Attributes, Directory, Entry, FileKind, escape_name};
+use truckee_directory::{Attributes, Directory, Entry, FileKind, RenameId, escape_name};
 
 use crate::base_versions::Contents;
 use crate::directory_link::{build_target_name, is_directory_link};
@@ -62,6 +62,8 @@ impl NodeKey {
 pub(crate) struct Location {
     pub(crate) entry: EntryKey,
     pub(crate) parent: INodeNo,
+    /// The directory of `parent`, which the kernel may forget first. The root has none.
+    pub(crate) directory: Option<Directory>,
     /// The escaped path, for messages.
     pub(crate) path: String,
 }
@@ -85,6 +87,8 @@ pub(crate) struct NodeState {
     /// Whether the last lookup may have relied on a cache lease.
     pub(crate) is_lookup_cached: bool,
     pub(crate) is_unlinked: bool,
+    /// The last backup rename after which the file was still found at `location`.
+    pub(crate) checked_rename_id: Option<RenameId>,
     /// The open descriptors of a regular file.
     pub(crate) open_count: usize,
     /// The version that the node's attributes and page cache show while pinned descriptors are open.
@@ -185,7 +189,12 @@ impl Node {
     /// Returns the location of the entry `name` of this directory.
     pub(crate) fn locate_child(&self, name: &[u8]) -> Location {
         let path = format!("{}/{}", self.state.lock().location.path, escape_name(name));
-        Location { entry: (self.get_file_id(), name.to_vec()), parent: self.number, path }
+        Location {
+            entry: (self.get_file_id(), name.to_vec()),
+            parent: self.number,
+            directory: self.directory.clone(),
+            path,
+        }
     }
 }
 
@@ -282,6 +291,7 @@ impl NodeTable {
             directory_lookups: Vec::new(),
             scan: None,
             is_lease_declined: false,
+            checked_rename_id: None,
             is_lookup_cached: false,
             is_unlinked: false,
             open_count: 0,

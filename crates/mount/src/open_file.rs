@@ -60,7 +60,7 @@ impl Volume {
     /// Adds a descriptor to the session of `node`.
     pub(crate) async fn join_session(
         &self,
-        node: &Node,
+        node: &Arc<Node>,
         access: OpenAccMode,
         opener: (ThreadId, ProcessId),
     ) -> Result<(FileHandle, Arc<Session>)> {
@@ -74,7 +74,7 @@ impl Volume {
             None => node.file.fetch_latest_view().await?,
         };
         let status = view.get_status().clone();
-        let descriptor = Descriptor::new(node.number, opener, access, view);
+        let descriptor = Descriptor::new(node.clone(), opener, access, view);
         let handle = self.open_files.allocate_handle();
         Ok((handle, Session::join_file(&self.write_back, node, status, (handle, descriptor))))
     }

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use fuser::{Errno, INodeNo, RenameFlags};
 use hashlink::LruCache;
 use parking_lot::Mutex;
-use truckee_client::FileStatus;
-use truckee_directory::{Directory, Entry, Error, FileKind, Precondition, is_rename_source};
+use truckee_directory::{Directory, Entry, Error, FileKind, Precondition};
 
 use crate::base_versions::{Contents, SaveBase};
 use crate::errno::Result;
@@ -134,22 +133,6 @@ impl Volume {
             return Err(base_versions.refuse_save(&save_base, &location.path, outcome));
         }
         Ok(Some(save_base.get_contents()))
-    }
-
-    /// Fails with `ESTALE` if another client's save has moved `node` to a backup name. `status` is
-    /// the version at the grant of this mount's exclusive lease, which excludes later such renames.
-    pub(crate) async fn check_name(&self, node: &Node, status: &FileStatus) -> Result<()> {
-        if !is_rename_source(status) || node.state.lock().is_unlinked {
-            return Ok(());
-        }
-        let location = node.get_location();
-        let parent = self.get_node(location.parent)?;
-        let entry = Box::pin(parent.get_directory()?.find_settled_entry(&location.entry.1)).await?;
-        if entry.is_none_or(|entry| entry.file_id != node.get_file_id()) {
-            tracing::warn!("conflict: another client has renamed {} in a save", location.path);
-            return Err(Errno::ESTALE.into());
-        }
-        Ok(())
     }
 }
 

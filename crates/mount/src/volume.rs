@@ -87,6 +87,7 @@ impl Volume {
         let (directories, mut nodes) =
             (root.get_directories().clone(), NodeTable::new(options.pins_open_files));
         let location = Location {
+            directory: None,
             entry: (root.get_file_id(), Vec::new()),
             parent: INodeNo::ROOT,
             path: escape_name(mount_point.as_os_str().as_encoded_bytes()),

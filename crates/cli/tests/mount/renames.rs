@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::thread;
 use std::time::Duration;
@@ -112,6 +113,63 @@ fn save_through_a_descriptor_fails_after_another_mount_made_the_file_its_backup(
     assert_errno(file.set_len(0), Errno::STALE);
     drop(file);
     fs::write(first_path.with_extension("1"), "the backup stays writable").unwrap();
+}
+
+#[test]
+fn buffered_writes_go_to_recovery_after_a_lost_lease_and_a_backup_save() {
+    let (grid, root) = start_grid();
+    let saver = Mount::start(&grid, &root, &[]);
+    for (name, truncates) in [("rewritten", true), ("edited", false)] {
+        let writer = Mount::start(&grid, &root, &[]);
+        let path = saver.get_path(name);
+        fs::write(writer.get_path(name), "base").unwrap();
+        let mut file =
+            File::options().write(true).truncate(truncates).open(writer.get_path(name)).unwrap();
+        file.write_all(b"first").unwrap();
+        if !truncates {
+            file.sync_all().unwrap();
+        }
+        grid.run(&["lock", "break", &format!("{root}/{name}")]).expect_text();
+        let expected = fs::read(&path).unwrap();
+        move_to_backup(&path).unwrap();
+        fs::write(&path, "second").unwrap();
+        if truncates {
+            assert_errno(close_file(file), Errno::STALE);
+            assert_eq!(fs::read(writer.find_unsaved_path().join("data")).unwrap(), b"first");
+        } else {
+            assert_errno(file.write_all(b"more").and_then(|()| file.sync_all()), Errno::STALE);
+        }
+        assert_eq!(fs::read(path.with_extension("1")).unwrap(), expected);
+    }
+}
+
+#[test]
+fn open_descriptors_follow_a_log_rotation_but_not_a_backup_save() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    for (is_save, is_append) in [(false, false), (false, true), (true, false), (true, true)] {
+        let name = format!("log-{is_save}-{is_append}");
+        let [first_path, second_path] = mounts.each_ref().map(|mount| mount.get_path(&name));
+        let open_file =
+            |path: &Path| File::options().write(true).append(is_append).open(path).unwrap();
+        let write_suffix = |file: File| file.write_all_at(b"+", 4).and_then(|()| close_file(file));
+        fs::write(&first_path, "base").unwrap();
+        let file = open_file(&first_path);
+        if is_save {
+            assert_eq!(fs::read(&second_path).unwrap(), b"base");
+        }
+        move_to_backup(&second_path).unwrap();
+        fs::write(&second_path, "new").unwrap();
+        if is_save {
+            assert_errno(write_suffix(file), Errno::STALE);
+            assert_eq!(fs::read(second_path.with_extension("1")).unwrap(), b"base");
+            write_suffix(open_file(&first_path.with_extension("1"))).unwrap();
+        } else {
+            write_suffix(file).unwrap();
+        }
+        assert_eq!(fs::read(second_path.with_extension("1")).unwrap(), b"base+", "{name}");
+        assert_eq!(fs::read(&first_path).unwrap(), b"new", "{name}");
+    }
 }
 
 #[test]

@@ -137,7 +137,7 @@ impl Volume {
         session: &Session,
         base: &BaseTracker,
     ) -> Result<()> {
-        self.check_name(node, &session.get_base()).await?;
+        node.check_name(&session.get_base()).await?;
         base.check_contents(session.get_base().content_id)
     }
 

@@ -19,6 +19,8 @@ use super::state::State;
 use super::upload::WritePattern;
 use crate::attribute_change::AttributeChange;
 use crate::changes::{ChangeSet, Chunk};
+use crate::name_check::commit_through_nodes;
+use crate::nodes::Node;
 
 /// A contiguous batch of this size is streamed, which codes it on several threads.
 pub(super) const MIN_STREAMED_BYTES: usize = 4 << 20;
@@ -36,6 +38,7 @@ pub(super) struct Commit {
 /// What a commit needs of a batch and its session.
 pub(super) struct Attempt {
     file: File,
+    nodes: Vec<Arc<Node>>,
     pub(super) base: FileStatus,
     kind: BatchKind,
     changes: Arc<ChangeSet>,
@@ -70,6 +73,7 @@ impl Attempt {
     pub(super) fn new(state: &State, batch: &Batch, pattern: WritePattern) -> Self {
         Self {
             file: state.file.clone(),
+            nodes: batch.nodes.clone(),
             base: state.base.clone(),
             pending: state.commits.pending,
             kind: batch.kind,
@@ -149,7 +153,7 @@ impl Attempt {
         let edit = self.build_edit().await?;
         let result = match self.kind {
             BatchKind::Attributes => file.commit(edit).await,
-            _ => directories.commit_edit(&file, edit).await,
+            _ => commit_through_nodes(directories, &file, edit, &self.nodes).await,
         };
         if let Err(Error::Indeterminate { pending, .. }) = &result {
             self.pending = Some((*pending, self.is_conditional));

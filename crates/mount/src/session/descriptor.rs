@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use fuser::{Errno, INodeNo, OpenAccMode};
 use futures::stream::{self, StreamExt};
@@ -11,6 +12,7 @@ use truckee_client::{ContentId, FileStatus, PinnedReader, Version, VersionView};
 
 use crate::errno::{Failure, Result};
 use crate::kernel::{Kernel, ProcessId, ThreadId};
+use crate::nodes::Node;
 
 /// The separate ranges that a descriptor remembers. A further one is joined to its nearest neighbour.
 const MAX_RANGE_COUNT: usize = 4096;
@@ -41,6 +43,7 @@ impl Revision {
 
 pub(crate) struct Descriptor {
     pub(super) inode: INodeNo,
+    pub(super) node: Arc<Node>,
     /// The thread and the process that opened it.
     pub(super) thread: ThreadId,
     pub(super) process: ProcessId,
@@ -73,13 +76,14 @@ pub(crate) struct Descriptor {
 
 impl Descriptor {
     pub(crate) fn new(
-        inode: INodeNo,
+        node: Arc<Node>,
         (thread, process): (ThreadId, ProcessId),
         access: OpenAccMode,
         view: VersionView,
     ) -> Self {
         Self {
-            inode,
+            inode: node.number,
+            node,
             thread,
             process,
             writer_pids: BTreeMap::from([(thread.0, process.pid)]),

@@ -54,7 +54,7 @@ pub(super) struct Descriptor {
     /// Like `is_outdated`, but it also counts an update that left the same contents.
     pub(super) may_conflict: bool,
     /// Whether another client's save has since made the last change to the file's only name.
-    is_displaced: bool,
+    pub(super) is_displaced: bool,
 }
 
 #[derive(Clone, Default, Hash)]

@@ -81,7 +81,7 @@ impl Model {
     }
 
     /// Returns whether another client's change explains `ESTALE`. A change of mode never does, and
-    /// appends and changes under a lock conflict only with the file's replacement.
+    /// appends and changes under a lock conflict only with a save that replaces or moves the file.
     fn has_conflict(&self, operation: &Operation) -> bool {
         let has_unknown_base = operation.conditions == Conditions::SharedProcess;
         match operation.call {
@@ -92,6 +92,7 @@ impl Model {
                 let depends_on_contents =
                     matches!(change, Change::Write(..) | Change::Truncate(_) | Change::Rewrite(_));
                 replacer.is_some()
+                    || descriptor.is_displaced && !matches!(change, Change::SetMode(_))
                     || depends_on_contents
                         && (descriptor.may_conflict || has_unknown_base || is_backup)
             }
