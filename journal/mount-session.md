@@ -21,6 +21,10 @@ and a lost lock that restricts its holder's children. For the last I considered 
 One idle program would then block all saves of an artist, so I did not. The locked file itself is protected from every process, which covers
 `flock f cmd` where `cmd` saves `f`. It is matched by path as well as by ID, since the new holder may save by a rename.
 
+That left `flock lock cmd`, with a separate lock file, overwriting the new holder's save in silence. So the choice was reversed for write locks:
+a visible refusal is better than a loss, and it needs another client to have taken the lock meanwhile. Viewers keep read locks for hours, so those
+still restrict only their holder.
+
 Requests had been limited to 255 pages and one byte, so that a short one marked the end of nearly every call. Now that the request is the
 unit, a 1 MiB append must be one, so the limit is 1 MiB. `dd bs=1M` then never sends a short request, which is why the wait for one is bounded.
 

@@ -98,8 +98,9 @@ impl WriteBack {
 
     /// Checks a change by `process` to `files`, each given by its path and, if known, its ID.
     ///
-    /// Fails with `ESTALE` if any process holds a lost lock on one of `files`, or if `process` holds one
-    /// on any file. Paths are compared too, because the current holder may have replaced the locked file.
+    /// Fails with `ESTALE` while any write lock is lost, since it may have protected `files` for a child of
+    /// its holder. A lost read lock restricts only its holder and its file. Paths are compared too, because
+    /// the current holder may have replaced the locked file.
     pub(crate) async fn check_lost_locks(
         &self,
         process: ProcessId,
@@ -111,9 +112,9 @@ impl WriteBack {
         for (session, holders) in sessions.iter().zip(holder_lists) {
             let Some(holder) = holders.first() else { continue };
             let (locked_path, locked_id) = session.get_path_and_file_id();
-            let is_holder = holders.contains(&process.pid);
+            let is_restricted = holders.contains(&process.pid) || session.has_write_lock();
             for &(path, file_id) in files {
-                if is_holder || path == locked_path || file_id == Some(locked_id) {
+                if is_restricted || path == locked_path || file_id == Some(locked_id) {
                     tracing::error!(
                         "cannot change {path}: process {holder} has lost a lock on {locked_path}"
                     );

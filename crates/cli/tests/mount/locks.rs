@@ -179,7 +179,7 @@ fn paused_holder_loses_its_lock_and_overwrites_nothing() {
 }
 
 #[test]
-fn lost_lock_protects_its_file_from_every_process() {
+fn lost_write_lock_protects_every_file_from_every_process() {
     let (grid, root) = start_grid();
     let paused = Mount::start_in_shared_namespace(&grid, &root);
     let other = Mount::start(&grid, &root, &[]);
@@ -215,7 +215,13 @@ fn lost_lock_protects_its_file_from_every_process() {
             assert_eq!(fs::read_to_string(other.get_path("file")).unwrap(), saved_name);
         }
     }
-    assert!(run_child("echo new > copy && mv copy unrelated").status.success());
+    // The lock may protect another file, so only a new one can be written.
+    assert!(run_child("echo new > unrelated").status.success());
+    fs::write(other.get_path("data"), "saved").unwrap();
+    for script in ["echo bad > data", "mv unrelated data", "rm data"] {
+        assert!(!run_child(script).status.success(), "{script}");
+        assert_eq!(fs::read(other.get_path("data")).unwrap(), b"saved");
+    }
     assert_errno(stale.unlock(), Errno::STALE);
     assert!(run_child("mv unrelated file").status.success());
     assert_eq!(fs::read(other.get_path("file")).unwrap(), b"new\n");

@@ -307,6 +307,11 @@ impl Session {
         })
     }
 
+    pub(crate) fn has_write_lock(&self) -> bool {
+        let is_write_lock = |held: &HeldLock| held.lock.lock_type == LockType::Write;
+        self.inspect_state(|state| state.locks.list_locks().iter().any(is_write_lock))
+    }
+
     pub(crate) fn has_locks(&self) -> bool {
         self.inspect_state(|state| !state.locks.list_locks().is_empty())
     }
