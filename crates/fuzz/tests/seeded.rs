@@ -19,6 +19,9 @@ fn run_seeds(name: &str, seed_count: u64) {
         }
     }
     assert!((1..seed_count).contains(&accepted_count), "all inputs have the same verdict");
+    if name == "directory_pages" {
+        assert!(accepted_count >= seed_count / 60, "only {accepted_count} inputs are accepted");
+    }
 }
 
 macro_rules! define_tests {

@@ -142,14 +142,16 @@ fn append_to_a_replaced_file_fails_in_its_call() {
 fn vectored_appends_stay_whole() {
     let (grid, root) = start_grid();
     let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
-    let buffer_count = 100;
+    let buffer_count = 256;
     std::thread::scope(|scope| {
         for (value, mount) in (1..).zip(&mounts) {
             let mut file =
                 File::options().create(true).append(true).open(mount.get_path("log")).unwrap();
             scope.spawn(move || {
-                let buffer = [value; 100];
-                let buffers = vec![IoSlice::new(&buffer); buffer_count];
+                // Linux counts a buffer that crosses a page boundary twice.
+                let memory = [value; 256];
+                let buffer = &memory[memory.as_ptr().align_offset(128)..][..100];
+                let buffers = vec![IoSlice::new(buffer); buffer_count];
                 (0..10).for_each(|_| {
                     assert_eq!(file.write_vectored(&buffers).unwrap(), 100 * buffer_count)
                 });

@@ -15,7 +15,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use truckee_format::{FileId, PublicKey, SigningKey};
-use truckee_protocol::{Request, Role};
+use truckee_protocol::{FileRequest, Reply, Request, Role};
 use truckee_transport::{Caller, Handler, Link, Outcome, Pool};
 use wire::LyingStream;
 
@@ -165,6 +165,13 @@ impl Interceptor for Liar {
             return handler.handle_request(caller, request);
         };
         self.coalition.observe_request(file_id, &request);
+        // A liar can read its own share's placement, even if no caller asks for it.
+        if self.coalition.lock_memory().files[&file_id].placement.is_none()
+            && let Outcome::Ready(Ok(Reply::Placement(placement))) =
+                handler.handle_request(caller, Request::File(file_id, FileRequest::Locate))
+        {
+            self.coalition.observe_request(file_id, &FileRequest::Create(placement));
+        }
         let (lie, mut random) = self.choose_lie(caller.key);
         let (server_key, pool) = self.server.lock().clone().unzip();
         if let (Some(Lie::CoordinateRecoveries), Role::Client, Some(pool)) =

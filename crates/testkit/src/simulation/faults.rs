@@ -259,12 +259,13 @@ impl Injection {
         let blocked = self.list_nodes(&blocked);
         let start_time = world.advance_clock();
         network.block_direction(&blocked, &[self.client.1]);
-        // An earlier cache lease answers reads until it expires.
+        // Reads are exempt only up to the last one that began under an earlier cache lease.
         let (mut lease_duration, mut lease_end_time) = (Duration::ZERO, start_time);
         if world.plan.uses_cache_leases {
             lease_duration = duration.min(CACHE_LEASE_TERM);
             sleep(lease_duration).await;
-            lease_end_time = world.advance_clock();
+            let read_time = world.state.lock().leased_read_times.get(&(self.client.0, 0)).copied();
+            lease_end_time = start_time.max(read_time.unwrap_or(0));
         }
         sleep(duration - lease_duration).await;
         network.unblock_direction(&blocked, &[self.client.1]);

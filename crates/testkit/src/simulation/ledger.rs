@@ -8,13 +8,15 @@ use std::iter::successors;
 
 use tokio::time::Instant;
 use truckee_format::{FileId, Hash, Root, SignedProposal, SignedRoot, Version};
-use truckee_protocol::{Epoch, Placement, Rank, ServerId, VoteSubject};
+use truckee_protocol::{AcceptorReport, Epoch, Placement, Rank, ServerId, VoteSubject};
 
 /// The honest servers that have voted on one body under one ballot in one epoch.
 #[derive(Debug, Default)]
 pub(super) struct Tally {
     is_fast: bool,
     pub(super) acceptors: BTreeSet<ServerId>,
+    /// The acceptors that were asked to store the blocks, and not only the hashes.
+    pub(super) block_holders: BTreeSet<ServerId>,
     pub(super) confirmers: BTreeSet<ServerId>,
 }
 
@@ -26,6 +28,8 @@ struct VersionRecord {
     root_recipients: BTreeMap<ServerId, Instant>,
     /// When the first proposal arrived.
     proposal_time: Option<Instant>,
+    /// The servers that have reported its blocks, which they may have fetched from their peers.
+    reported_holders: BTreeSet<ServerId>,
     is_acknowledged: bool,
 }
 
@@ -135,8 +139,35 @@ impl Ledger {
         }
     }
 
+    pub(super) fn record_report(&mut self, report: &AcceptorReport, server: ServerId) {
+        let accepted = report.accepted.iter().filter(|_| !report.lacks_blocks);
+        let applied = report.latest_root.iter().map(|root| (root.file_id, root.version));
+        for key in accepted.map(|it| (it.body.file_id, it.body.version)).chain(applied) {
+            self.versions.entry(key).or_default().reported_holders.insert(server);
+        }
+    }
+
+    /// Checks that W servers have stored the blocks of `version`, or have applied it or a successor.
+    fn check_storage(&mut self, file_id: FileId, version: Version) {
+        let Some(record) = self.versions.get(&(file_id, version)) else { return };
+        let roots = self.list_durable_roots(file_id).filter(|(_, root)| root.version >= version);
+        let mut holders: BTreeSet<_> = roots.map(|(server, _)| server).collect();
+        holders.extend(record.tallies.values().flat_map(|tally| &tally.block_holders));
+        holders.extend(&record.reported_holders);
+        let is_stored = self.list_placements().any(|placement| {
+            placement.file_id == file_id
+                && self.count_votes(placement, &holders) >= placement.quorums.write.into()
+        });
+        if !is_stored {
+            self.record_violation(format!(
+                "version {version} is acknowledged with blocks only on {holders:?}"
+            ));
+        }
+    }
+
     pub(super) fn record_acknowledgement(&mut self, file_id: FileId, version: Version) {
         self.check_decision(file_id, version, None);
+        self.check_storage(file_id, version);
         self.versions.entry((file_id, version)).or_default().is_acknowledged = true;
     }
 

@@ -9,8 +9,8 @@ use tokio::time::Instant;
 use truckee_checker::Level;
 use truckee_format::{FileId, ProposalBody, PublicKey, SignedRoot, Version, View, WriteId};
 use truckee_protocol::{
-    FileRequest, Placement, Rank, Refusal, Reply, Request, Response, Role, ServerId, ServerVote,
-    VerifiedRoster, VotePhase, VoteSubject,
+    FileRequest, Placement, Rank, RecoveryStep, Refusal, Reply, Request, Response, Role, ServerId,
+    ServerVote, VerifiedRoster, VotePhase, VoteSubject,
 };
 use truckee_transport::{Caller, Handler, Link, Outcome};
 
@@ -237,12 +237,19 @@ impl Observer {
     }
 
     /// Counts `vote` if the honest `server` has granted it.
-    fn observe_vote(&self, server: ServerId, vote: ServerVote, response: &Response) {
+    fn observe_vote(
+        &self,
+        server: ServerId,
+        vote: ServerVote,
+        has_blocks: bool,
+        response: &Response,
+    ) {
         let ledger = &mut self.observations.lock().ledger;
         match (response, vote.phase) {
             (Ok(_), VotePhase::Accept) => {
                 ledger.vote_times.insert(server, Instant::now());
                 ledger.get_tally(&vote.subject).acceptors.insert(server);
+                ledger.get_tally(&vote.subject).block_holders.extend(has_blocks.then_some(server));
             }
             (Ok(_), VotePhase::Confirm) => {
                 ledger.check_confirmation(&vote.subject);
@@ -294,6 +301,12 @@ impl Interceptor for ObservedServer {
             Request::File(file_id, FileRequest::Create(_)) => Some(*file_id),
             _ => None,
         };
+        let has_blocks = match &request {
+            Request::File(_, FileRequest::Recover(request)) => {
+                matches!(request.step, RecoveryStep::Accept(_))
+            }
+            request => matches!(request, Request::File(_, FileRequest::Propose { .. })),
+        };
         let outcome = handler.handle_request(caller, request);
         if let Outcome::Ready(Err(refusal)) = &outcome {
             tracing::trace!(%refusal);
@@ -302,10 +315,13 @@ impl Interceptor for ObservedServer {
         let (observer, id) = (self.observer.clone(), self.id);
         let observe_response = move |response: &Response| {
             if let Some(vote) = vote {
-                observer.observe_vote(id, vote, response);
+                observer.observe_vote(id, vote, has_blocks, response);
             }
             if let (Some(file_id), Ok(_)) = (created_file_id, response) {
                 observer.observations.lock().created_shares.insert((file_id, id));
+            }
+            if let Ok(Reply::Share(report) | Reply::PeerShare { report, .. }) = response {
+                observer.observations.lock().ledger.record_report(&report.acceptor, id);
             }
             let durable_root = match response {
                 Ok(Reply::PeerShare { report, .. }) => report.acceptor.latest_root.as_ref(),

@@ -100,7 +100,8 @@ impl Actor {
     pub(super) async fn open_file(&self, index: usize) -> Result<RecordedFile<'_>, Error> {
         let file = self.client.open_file(&self.world.files[index].capability).await?;
         // Classic and fast proposals meet in one file after a move or a migration.
-        file.force_classic_proposals(self.number.is_multiple_of(8));
+        let client_interval = if self.world.plan.grid.seed.is_multiple_of(8) { 2 } else { 8 };
+        file.force_classic_proposals(self.number.is_multiple_of(client_interval));
         Ok(RecordedFile { actor: self, index, file })
     }
 
@@ -423,6 +424,9 @@ impl RecordedFile<'_> {
         let (start_time, pinned) = (world.advance_clock(), pinned.map(|version| version.0));
         tracing::info!(client, file, start_time, offset, length, ?pinned, "reading");
         let handle = world.recorder.begin_read(client, file, start_time, offset, length, pinned);
+        if self.file.get_cached_view().is_some() {
+            world.state.lock().leased_read_times.insert((client, file), start_time);
+        }
         let result = read.await;
         tracing::info!(client, start_time, result = ?result.as_ref().map(|read| read.version).map_err(Error::to_string));
         let (event, outcome) = match &result {

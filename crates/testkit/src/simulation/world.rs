@@ -70,6 +70,8 @@ pub(super) struct State {
     pub(super) open_writes: Vec<OpenWrite>,
     /// The handles that use cache leases, by file index and client number.
     pub(super) cached_files: BTreeMap<(usize, u64), File>,
+    /// The start time of the last read under a valid cache lease, by client number and file index.
+    pub(super) leased_read_times: BTreeMap<(u64, u64), u64>,
     /// The client key and file of each operation that uses a lease, while it runs.
     pub(super) lease_holders: Vec<Weak<(PublicKey, FileId)>>,
     /// The end time of each acknowledged write that another party has decided, by its client, file and

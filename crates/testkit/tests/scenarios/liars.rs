@@ -112,7 +112,7 @@ async fn run_with_many_liars(
     let (file, contents) = create_filled_file(&grid, FILE_BYTES).await;
     let (other_file, _) = create_filled_file(&grid, FILE_BYTES).await;
     install_liars(&grid, &grid.list_holders(&file)[..liar_count], strategy);
-    let _ = other_file.read(0, FILE_BYTES).await;
+    let _ = other_file.read(0, 512 * KIB).await;
     let mut candidates = BTreeMap::from([(Version(1), vec![contents])]);
     let (mut success_count, mut failure_count) = (0, 0);
     for _ in 0..4 {
@@ -122,9 +122,11 @@ async fn run_with_many_liars(
         candidates.entry(base.get_next()).or_default().push(data.clone());
         let _ = file.commit(Edit::new().write(0, data).if_version(base)).await;
         let reopened = grid.create_client().open_file(file.get_capability()).await;
-        for handle in reopened.iter().chain([&file]) {
+        // Only the longer read bypasses the writer's cache.
+        let reads = reopened.iter().chain([&file]).map(|handle| (handle, FILE_BYTES));
+        for (handle, length) in reads.chain([(&file, 512 * KIB)]) {
             let offset = random.generate_index(FILE_BYTES as usize);
-            match handle.read(offset as u64, FILE_BYTES).await {
+            match handle.read(offset as u64, length).await {
                 Ok(read) => {
                     let is_written = |data: &Vec<u8>| read.data == data[offset..];
                     assert!(candidates[&read.version].iter().any(is_written), "forged bytes");
@@ -159,7 +161,7 @@ fn any_number_of_liars_forge_no_byte() {
             }
         }
     }
-    assert!(success_count > 400 && failure_count > 400, "{success_count}, {failure_count}");
+    assert!(success_count > 600 && failure_count > 600, "{success_count}, {failure_count}");
 }
 
 #[test]

@@ -54,7 +54,7 @@ fn excess_reads_of_overloaded_servers_are_refused_at_once_until_they_recover() {
         // Four are admitted for each round trip in a third of the 7 s timeout.
         let count_before = client.get_pool().get_traffic().request_count;
         let (success_count, _) = offer_reads(&file).await;
-        assert!((20..=64).contains(&success_count), "{success_count} reads succeeded");
+        assert!((20..=24).contains(&success_count), "{success_count} reads succeeded");
         let request_count = client.get_pool().get_traffic().request_count - count_before;
         assert!(request_count <= 10 * success_count as u64, "{request_count} requests");
 
@@ -105,6 +105,7 @@ fn long_queue_of_reads_is_refused_if_the_servers_slow_down_further() {
         let start_time = Instant::now();
         let results = join_all((0..READ_COUNT).map(|_| file.read(0, 4096))).await;
         assert!(results[..20].iter().all(Result::is_ok));
+        assert!(matches!(results.last(), Some(Err(Error::Unavailable(_)))));
         assert!(start_time.elapsed() < Duration::from_secs(7), "{:?}", start_time.elapsed());
     });
 }

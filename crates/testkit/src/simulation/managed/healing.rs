@@ -59,11 +59,13 @@ impl Operator {
         }
     }
 
-    /// Waits until `check` succeeds for the file `file_index`, or that file is deleted.
+    /// Waits until `check` succeeds for the file `file_index`, or that file is deleted. Quarantined
+    /// servers are replaced only if `needs_all_shares`.
     async fn wait_for_file(
         &mut self,
         file_index: usize,
         start_time: Instant,
+        needs_all_shares: bool,
         check: impl AsyncFn() -> Result<()>,
     ) -> Result<()> {
         let file_id = self.world.files[file_index].capability.get_file_id();
@@ -78,7 +80,7 @@ impl Operator {
             {
                 self.recover_files().await;
             }
-            if elapsed >= RECOVERY_DELAY {
+            if needs_all_shares && elapsed >= RECOVERY_DELAY {
                 self.replace_quarantined_servers();
             }
             sleep(Duration::from_secs(4)).await;
@@ -103,7 +105,7 @@ impl Operator {
             // It needs a write quorum, also to learn that the file is deleted.
             let check_writable =
                 async || Ok(actor.open_file(index).await?.file.settle_writes().await.map(drop)?);
-            self.wait_for_file(index, start_time, check_writable).await?;
+            self.wait_for_file(index, start_time, false, check_writable).await?;
         }
         remove_liars(&world);
         self.check_quarantines()?;
@@ -124,7 +126,7 @@ impl Operator {
                 ensure!(holders.is_empty(), "the draining servers {holders:?} still have shares");
                 Ok(())
             };
-            self.wait_for_file(index, start_time, check_healthy).await?;
+            self.wait_for_file(index, start_time, true, check_healthy).await?;
             let file = actor.open_file(index).await?;
             let _ = file.read_range(0, 2 * world.plan.hot_bytes).await?;
             check_progress(&world, index, &file).await?;

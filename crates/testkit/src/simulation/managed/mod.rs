@@ -89,7 +89,6 @@ impl Operator {
         }
     }
 
-    /// Marks `server` lost, and adds an empty server to its rack.
     /// Adds a server to the rack of `server`, and gives `server` the `state`.
     fn replace_server(&mut self, server: usize, state: ServerState) {
         let rack = self.world.grid.get_rack(server);
