@@ -68,3 +68,9 @@ mount asks for it, but the 7.3 test kernel does not offer it, so that path has n
 | Commit every write in its call | Two synced rounds for each `write` of every program |
 | A local journal | Survives the process but not the machine, and other clients would not see the data |
 | Commit when the `sync` command opens its operand | Chosen. It makes `sync -f PATH` durable, but not a bare `sync` or another program's `syncfs` |
+
+## `O_TRUNC` of an empty file
+
+It takes no lease, so that a lock file can be opened while another mount locks it. It therefore started no rewrite either, and a killed
+saver left a prefix. Now the descriptor's first change, which takes the lease anyway, starts the rewrite. An earlier acknowledgement
+cancels that, so a shell's `cmd > log`, which closes the original descriptor, stays visible while it is written. Appends never start one.

@@ -162,6 +162,7 @@ impl Volume {
         // An empty file needs no lease, so a lock file can be opened while another client locks it.
         let is_empty = node.file.get_newest_view().is_some_and(|view| view.get_status().size == 0);
         let change = if is_empty && session.get_size() == 0 {
+            session.defer_rewrite(handle);
             Change::Attributes(AttributeChange::from_write(false))
         } else {
             session.apply_change((handle, caller), Change::Claim(None)).await?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 
-use crate::common::{Grid, generate_data};
+use crate::common::{Grid, generate_data, wait_until};
 use crate::harness::{Mount, close_file, read_range, start_grid};
 use crate::shell::run_script;
 
@@ -88,6 +88,29 @@ fn mount_that_ends_during_a_rewrite_leaves_the_old_contents() {
         }
         grid.run(&["lock", "break", &format!("{root}/scene")]).expect_text();
     }
+}
+
+#[test]
+fn rewrite_of_an_empty_file_is_invisible_unless_an_early_close_acknowledged_it() {
+    let (grid, root) = start_grid();
+    let mut mount = Mount::start(&grid, &root, &[]);
+    let reader = Mount::start(&grid, &root, &[]);
+    let [mut scene, mut log] = ["scene", "log"].map(|name| {
+        fs::write(mount.get_path(name), "").unwrap();
+        File::create(mount.get_path(name)).unwrap()
+    });
+    // A shell's redirection duplicates the descriptor and closes the original.
+    close_file(log.try_clone().unwrap()).unwrap();
+    scene.write_all(b"half").unwrap();
+    // The second background commit of `log` starts a full interval after that of `scene` would.
+    for expected in ["a", "aa"] {
+        log.write_all(b"a").unwrap();
+        wait_until("the background commit is visible", || {
+            fs::read(reader.get_path("log")).unwrap() == expected.as_bytes()
+        });
+    }
+    mount.stop_process(Signal::KILL);
+    grid.assert_contents(&format!("{root}/scene"), b"");
 }
 
 #[test]

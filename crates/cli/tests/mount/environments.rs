@@ -14,9 +14,11 @@ const SHORT_RUN_FILTERS: &[&str] =
 const PER_PROCESS_FILTERS: &[&str] = &[
     "atomicity::large_sparse_rewrite",
     "atomicity::mount_that_ends_during_a_rewrite",
+    "atomicity::rewrite_of_an_empty_file",
     "atomicity::sync_command",
     "locks::paused_holder",
     "paths::every_call_finds_a_replaced_directory",
+    "renames::buffered_writes_go_to_recovery",
     "saves::base_follows_attribute_changes",
     "saves::saves_by_a_process_that_never_read",
     "saves::script_is_refused",

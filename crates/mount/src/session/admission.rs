@@ -207,7 +207,7 @@ impl State {
             Change::Claim(_) => return Ok(()),
             Change::Truncate(0) => size > 0,
             Change::Rewrite => size > 0 || self.queue.find_rewrite().is_none(),
-            _ => false,
+            _ => size == 0 && has_lease && change.needs_lease() && descriptor.has_deferred_rewrite,
         };
         if !matches!(change, Change::Write(_) | Change::Attributes(_)) {
             self.queue.end_partial_write();
@@ -243,6 +243,7 @@ impl State {
         batch.kind = batch.kind.max(kind);
         if starts_rewrite {
             (batch.kind, batch.rewriter) = (BatchKind::Replacement, Some(handle));
+            batch.pattern = WritePattern::Consecutive(0..0, None);
         }
         match change {
             // Without the lease, an append may still move.
@@ -252,7 +253,7 @@ impl State {
                 batch.pattern.feed_upload(&self.file, &batch.changes, MAX_REQUEST_BYTES as u64);
             }
             Change::Attributes(_) => {}
-            _ if starts_rewrite => batch.pattern = WritePattern::Consecutive(0..0, None),
+            Change::Truncate(0) | Change::Rewrite if starts_rewrite => {}
             _ => batch.pattern = WritePattern::Other,
         }
         if may_continue {

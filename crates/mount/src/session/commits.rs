@@ -52,6 +52,17 @@ impl CommitState {
 
 impl State {
     pub(super) fn begin_flush(&mut self, scope: FlushScope, reply: Reply<Result<()>>) {
+        for (other_handle, descriptor) in &mut self.descriptors {
+            descriptor.has_deferred_rewrite = descriptor.has_deferred_rewrite
+                && match scope {
+                    FlushScope::Ready => true,
+                    FlushScope::All => false,
+                    FlushScope::Process(pid) => !descriptor.is_used_by(pid),
+                    FlushScope::Descriptor { handle, pid } => {
+                        handle != *other_handle || !descriptor.is_used_by(pid)
+                    }
+                };
+        }
         let mut ends_partial_write = true;
         match scope {
             FlushScope::Ready => {}

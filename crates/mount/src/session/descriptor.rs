@@ -65,6 +65,9 @@ pub(crate) struct Descriptor {
     /// Whether it has written outside any lock, and keeps the exclusive lease until it is closed.
     pub(super) holds_lease: bool,
     pub(super) has_locked: bool,
+    /// Whether its `O_TRUNC` found the file empty and is not acknowledged yet. Its first change then
+    /// starts the rewrite.
+    pub(super) has_deferred_rewrite: bool,
     pub(super) is_closed_by_opener: bool,
     /// When a process last closed it. The kernel reports the last close only some time afterwards.
     pub(super) close_time: Option<Instant>,
@@ -97,6 +100,7 @@ impl Descriptor {
             failure: None,
             holds_lease: false,
             has_locked: false,
+            has_deferred_rewrite: false,
             is_closed_by_opener: false,
             close_time: None,
             mapped_base: None,

@@ -112,6 +112,8 @@ pub(super) enum Event {
         process: Option<ProcessId>,
     },
     Release(FileHandle),
+    /// The descriptor has opened an empty file with `O_TRUNC`.
+    DeferRewrite(FileHandle),
 
     // Changes and commits.
     Change(WaitingChange),

@@ -164,6 +164,11 @@ impl State {
                 });
             }
             Event::Release(handle) => self.remove_descriptor(handle),
+            Event::DeferRewrite(handle) => {
+                self.descriptors
+                    .entry(handle)
+                    .and_modify(|writer| writer.has_deferred_rewrite = true);
+            }
 
             Event::Change(change) => self.waiting_changes.push_back(change),
             Event::Flush(scope, reply) => self.begin_flush(scope, reply),

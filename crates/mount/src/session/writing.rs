@@ -150,6 +150,11 @@ impl Session {
         }
     }
 
+    /// Makes the first change through `handle` start a rewrite, unless an acknowledgement precedes it.
+    pub(crate) fn defer_rewrite(self: &Arc<Self>, handle: FileHandle) {
+        self.send_event(Event::DeferRewrite(handle));
+    }
+
     /// Serves a write, and commits it if its success acknowledges it.
     pub(crate) async fn write_data(
         self: &Arc<Self>,
