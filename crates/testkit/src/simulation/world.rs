@@ -164,6 +164,7 @@ impl World {
     pub(super) fn record_cached_reads(&self, file_index: usize) {
         for (client, view) in self.list_cached_views(file_index) {
             let (status, start_time) = (view.get_status(), self.advance_clock());
+            self.state.lock().leased_read_times.insert((client, file_index as u64), start_time);
             let handle =
                 self.recorder.begin_read(client, file_index as u64, start_time, 0, 0, None);
             let outcome = ReadOutcome::from_bytes(status.version.0, status.size, &[]);
