@@ -50,6 +50,13 @@ A renamer that has not read the file sets no mark, so a log's writers follow a r
 the log before it renames it cannot be told from an editor, and other mounts' writers get `ESTALE`. The mark does not say which name
 was lost, so a descriptor of a former backup is also refused if another client moves that file before the node's first commit.
 
+### Between the two renames
+
+While `f` was missing, a stale save's rename to `f` succeeded, in about 1 of 2,500 racing saves. Refusing every save to a missing name
+would be permanent, because the saver cannot read the file again. So the refusal needs a marked file among the first 64 names that
+extend `f`, and a base that was written, replaced or marked. A stale saver that creates `f` with `open` in that interval still
+succeeds. The backup save then fails, and the newer version stays in the backup.
+
 ## Equal renames
 
 The guess was right: `vfs_rename` returns 0 if its two lookups give one inode, and sends no request. A file now gets a new node id when

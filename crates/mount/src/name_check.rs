@@ -1,13 +1,68 @@
-//! Refuses writes to a file that another client's save has moved to a backup name.
+//! Refuses writes to, and stale saves of, a file that another client's save has moved to a backup name.
 
 use std::sync::Arc;
 
 use fuser::Errno;
 use truckee_client::{Edit, Error, File, FileStatus, WriteReceipt};
-use truckee_directory::{Directories, is_rename_source};
+use truckee_directory::{Directories, FileKind, is_rename_source};
 
+use crate::base_versions::SaveBase;
 use crate::errno::Result;
 use crate::nodes::Node;
+use crate::volume::Volume;
+
+/// The entries after a missing name that are searched for its backup.
+const MAX_BACKUP_CANDIDATE_COUNT: usize = 64;
+
+impl Volume {
+    /// Returns whether the missing entry `name` of `parent` has a backup, so that a save may be between
+    /// its two renames, and `save_base` is stale. A file that was only removed can be saved again.
+    pub(crate) async fn is_superseded_by_backup(
+        &self,
+        parent: &Node,
+        name: &[u8],
+        save_base: &SaveBase,
+    ) -> Result<bool> {
+        let key = parent.locate_child(name).entry;
+        if self.write_back.base_versions.lock_table().is_removed_locally(&key, save_base) {
+            return Ok(false);
+        }
+        let directory = parent.get_directory()?;
+        for entry in directory.list_entries(name, MAX_BACKUP_CANDIDATE_COUNT).await? {
+            if entry.kind != FileKind::File || !entry.name.starts_with(name) {
+                continue;
+            }
+            let status: truckee_directory::Result<_> =
+                async { Ok(directory.open_file(&entry).await?.get_status().await?) }.await;
+            match status {
+                Ok(status) if is_rename_source(&status) => {
+                    return self.is_base_stale(save_base).await;
+                }
+                Err(error) if !error.is_deleted() => return Err(error.into()),
+                _ => {}
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether the file of `save_base` may have been written, replaced or made a backup.
+    async fn is_base_stale(&self, save_base: &SaveBase) -> Result<bool> {
+        let (file_id, content_id) = save_base.get_contents();
+        let capability =
+            self.write_back.base_versions.lock_table().capabilities.peek(&file_id).cloned();
+        let Some(capability) = capability else { return Ok(true) };
+        let comparison = async {
+            let file = self.directories.get_client().open_file(&capability).await?;
+            let status = file.get_status().await?;
+            self.directories.check_writable(&file, &status).await?;
+            Ok(status.content_id != content_id || is_rename_source(&status))
+        };
+        match comparison.await {
+            Err(Error::Replaced | Error::Deleted) => Ok(true),
+            result => Ok(result?),
+        }
+    }
+}
 
 impl Node {
     /// Returns whether the file has the name under which this mount knows it, or was unlinked by this

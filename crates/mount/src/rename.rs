@@ -194,21 +194,30 @@ impl Rename<'_> {
             (&volume.write_back.base_versions, new_parent.locate_child(new_name));
         let path = volume.build_base_path(&location);
         let save_base = base_versions.lock_table().find_base(self.caller, &path);
+        let refuse_save = |save_base| {
+            let outcome = format!("unsaved data is in {}", parent.locate_child(name).path);
+            base_versions.refuse_save(save_base, &location.path, &outcome)
+        };
         let precondition = match (&save_base, target) {
             _ if !self.may_replace => Precondition::Absent,
             (None, _) => Precondition::Any,
-            (Some(_), None) => Precondition::Absent,
-            (Some(save_base), Some(target)) => {
-                compare_with_base(new_parent, target, save_base).await?.ok_or_else(|| {
-                    let outcome = format!("unsaved data is in {}", parent.locate_child(name).path);
-                    base_versions.refuse_save(save_base, &location.path, &outcome)
-                })?
+            (Some(save_base), None) => {
+                if Box::pin(volume.is_superseded_by_backup(new_parent, new_name, save_base)).await?
+                {
+                    return Err(refuse_save(save_base));
+                }
+                Precondition::Absent
             }
+            (Some(save_base), Some(target)) => compare_with_base(new_parent, target, save_base)
+                .await?
+                .ok_or_else(|| refuse_save(save_base))?,
         };
         if !self.commit_rename(source_contents, precondition).await? {
             return Ok(false);
         }
+        let source_key = parent.locate_child(name).entry;
         self.record_rename(source, target, save_base);
+        base_versions.lock_table().record_name_removal(&source_key, source_contents);
         Ok(true)
     }
 

@@ -173,6 +173,35 @@ fn open_descriptors_follow_a_log_rotation_but_not_a_backup_save() {
 }
 
 #[test]
+fn stale_save_by_rename_fails_between_the_renames_of_a_backup_save() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let save_by_rename = |path: &Path, data: &str| {
+        fs::write(path.with_file_name("temporary"), data).unwrap();
+        fs::rename(path.with_file_name("temporary"), path)
+    };
+    for name in ["unchanged", "rewritten", "replaced"] {
+        let [first_path, second_path] = mounts.each_ref().map(|mount| mount.get_path(name));
+        fs::write(&first_path, "base").unwrap();
+        assert_eq!(fs::read(&first_path).unwrap(), b"base");
+        match name {
+            "rewritten" => fs::write(&second_path, "second").unwrap(),
+            "replaced" => save_by_rename(&second_path, "second").unwrap(),
+            _ => {}
+        }
+        fs::read(&second_path).unwrap();
+        move_to_backup(&second_path).unwrap();
+        assert_errno(save_by_rename(&first_path, "stale"), Errno::STALE);
+        save_by_rename(&second_path, "third").unwrap();
+
+        // An old backup does not turn the removal of an unchanged file into a conflict.
+        assert_eq!(fs::read(&first_path).unwrap(), b"third");
+        fs::remove_file(&second_path).unwrap();
+        save_by_rename(&first_path, "fourth").unwrap();
+    }
+}
+
+#[test]
 fn renames_do_not_wait_for_a_reader_who_keeps_the_old_file() {
     let (grid, root) = start_grid();
     let publisher = Mount::start(&grid, &root, &[]);

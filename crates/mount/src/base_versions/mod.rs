@@ -152,6 +152,7 @@ impl Volume {
         let (location, (read_pass, has_written)) = (node.get_location(), Default::default());
         let (path, display_path) = (self.build_base_path(&location), location.path);
         let mut table = base_versions.lock_table();
+        table.capabilities.insert(file_id, node.file.get_capability().clone());
         if flags.acc_mode() == OpenAccMode::O_RDONLY
             && let Some(view) = node.file.get_newest_view()
             && view.get_status().size == 0

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use hashlink::{LinkedHashMap, LruCache};
 use parking_lot::Mutex;
-use truckee_client::{ContentId, FileId};
+use truckee_client::{Capability, ContentId, FileId};
 
 use super::path::BasePath;
 use crate::kernel::ProcessId;
@@ -58,7 +58,12 @@ pub(crate) struct BaseTable {
     by_file: BTreeMap<FileId, Vec<Weak<Base>>>,
     /// The bases that were current when this mount removed their name.
     by_removed_entry: LruCache<EntryKey, Vec<Weak<Base>>>,
-    /// How often this mount has created or renamed a directory.
+    /// `placement_count` after this mount's last removal of each name, and the contents that it moved
+    /// if it was a backup rename.
+    removals: LruCache<EntryKey, (u64, Option<Contents>)>,
+    /// The most recently opened files, so that a base can be checked after it has lost its name.
+    pub(crate) capabilities: LruCache<FileId, Capability>,
+    /// How often this mount has created or renamed a directory, or removed a name.
     placement_count: u64,
     /// That count after the last such change to each directory.
     placements: LruCache<FileId, u64>,
@@ -69,6 +74,8 @@ impl BaseTable {
         Self {
             records: BTreeMap::new(),
             record_count: 0,
+            removals: LruCache::new(MAX_REMOVED_ENTRY_COUNT),
+            capabilities: LruCache::new(MAX_RECORD_COUNT),
             placement_count: 0,
             placements: LruCache::new(MAX_RECORD_COUNT),
             by_file: BTreeMap::new(),
@@ -137,6 +144,28 @@ impl BaseTable {
         let bases = self.list_bases(contents).filter(|base| base.entry == *entry);
         let bases: Vec<_> = bases.map(|base| Arc::downgrade(&base)).collect();
         self.by_removed_entry.insert(entry.clone(), bases);
+        self.record_name_removal(entry, None);
+    }
+
+    /// Records that this mount has removed the name `entry`, by a backup rename of `backup_contents`
+    /// if they are given.
+    pub(crate) fn record_name_removal(
+        &mut self,
+        entry: &EntryKey,
+        backup_contents: Option<Contents>,
+    ) {
+        self.placement_count += 1;
+        self.removals.insert(entry.clone(), (self.placement_count, backup_contents));
+    }
+
+    /// Returns whether this mount has removed `entry` since the read of `save_base`, except by a
+    /// backup rename of other contents.
+    pub(crate) fn is_removed_locally(&mut self, entry: &EntryKey, save_base: &SaveBase) -> bool {
+        let read_count = self.find_record(save_base).map_or(0, |record| record.placement_count);
+        self.removals.peek(entry).is_some_and(|(count, backup_contents)| {
+            *count > read_count
+                && backup_contents.is_none_or(|moved| moved == save_base.get_contents())
+        })
     }
 
     /// Records that this mount has put `contents` under `entry`, in a save that `save_base` applied to.
