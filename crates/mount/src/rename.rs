@@ -21,7 +21,7 @@ const MAX_ATTEMPT_COUNT: usize = 16;
 
 const MAX_BACKUP_RENAME_COUNT: usize = 4096;
 
-/// The process and the source of each recent rename to a backup name.
+/// The process and the source of each recent rename to a backup name that has not succeeded.
 ///
 /// When such a save is refused, vim and Python's `shutil.move` fall back on a copy and an `unlink`,
 /// which would remove the other client's version.
@@ -80,12 +80,13 @@ impl Volume {
             may_replace: flags.is_empty(),
             caller: self.kernel.get_process_id(caller),
         };
+        let key = (self.kernel.get_process_id(caller), rename.parent.locate_child(name).entry);
         if rename.is_backup() {
-            let key = (self.kernel.get_process_id(caller), rename.parent.locate_child(name).entry);
-            self.backup_renames.0.lock().insert(key, ());
+            self.backup_renames.0.lock().insert(key.clone(), ());
         }
         for _ in 0..MAX_ATTEMPT_COUNT {
             if rename.try_rename().await? {
+                self.backup_renames.0.lock().remove(&key);
                 return Ok(());
             }
         }
