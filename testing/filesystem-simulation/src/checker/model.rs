@@ -55,6 +55,9 @@ pub(super) struct Descriptor {
     pub(super) may_conflict: bool,
     /// Whether another client's save has since made the last change to the file's only name.
     pub(super) is_displaced: bool,
+    /// Whether another client has since renamed the file within its directory. In a shared process,
+    /// another thread's read can make that a backup rename.
+    pub(super) is_renamed: bool,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -100,6 +103,7 @@ impl Model {
             is_outdated: false,
             may_conflict: false,
             is_displaced: false,
+            is_renamed: false,
         };
         self.descriptors.insert(id, descriptor);
     }
@@ -316,6 +320,12 @@ impl Model {
             }
         }
         self.replace_entry(target, Entry { author: client, ..moved })?;
+        if self.resolve_location(source).0 == self.resolve_location(target).0 {
+            for descriptor in self.descriptors.values_mut() {
+                descriptor.is_renamed |=
+                    descriptor.object == moved.object && descriptor.client != client;
+            }
+        }
         if let Replacement::Backup(base) = replacement {
             require_condition(
                 moved.object == self.resolve_descriptor(base) || moved.author == client,
