@@ -1,0 +1,61 @@
+# Buffers, TLS records and the allocator
+
+## Problem
+
+At the studio's load the profile is flat. The kernel takes 42%, `memmove` 4% and the allocator 7%, and only one function of our own exceeds 1%.
+Each process sleeps between requests, so our guess is that the cost follows the memory that a request touches. A received byte was copied
+into a read-ahead buffer, rustls's deframer, a vector for its record, the frame buffer and its `Blob`. All but the deframer were newly allocated.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A buffer for each connection | Not built. A server has thousands of connections, so each buffer would be cold |
+| A few spare buffers for each thread | Kept. An idle connection still holds none |
+| rustls's unbuffered API, or its kernel-TLS hand-over | In 0.23 neither has the exporter that writer proofs need |
+| Extracting rustls's keys | It gives no way to update them after 2^24 records, so a busy connection would have to close |
+| rustls's handshake, and our own records from its traffic secrets | Kept. AWS-LC does the AES-GCM and HKDF, and tests run it against rustls |
+| `Blob`s that are slices of the frame | Not built. Borsh decodes through `Read`, and a retained record would pin its whole frame |
+
+A received byte is now copied twice, and a sent byte once.
+
+## Measurements
+
+Both kept changes together, through NBD on ten local servers, in three alternating runs of 3 s jobs. They were not timed apart.
+The host took CPUs away in four of the six runs, so all ranges but the first overlap.
+
+| CPU for each operation, us | Before | After |
+|---|---|---|
+| 4 MiB writes | 94,375; 103,438; 106,015 | 85,546; 92,969; 83,047 |
+| Lone 4 KiB read | 999; 1,334; 1,091 | 928; 1,102; 773 |
+| Lone 4 KiB edit | 3,796; 4,429; 4,039 | 3,578; 3,881; 3,441 |
+| Closed-loop mix | 1,212; 1,458; 1,428 | 1,289; 1,367; 1,127 |
+| 1 MiB reads | 7,609; 8,929; 8,697 | 7,531; 7,623; 6,719 |
+| The studio's load, whole machine | 2,294; 2,496; 2,338 | 2,617; 2,413; 2,068 |
+
+## What gained nothing
+
+We expected glibc's allocator to win at low load, because it reuses the block that was freed last. Two grids ran at the same time on a busy
+machine. At 1,000 operations a second the servers took 1,242, 1,291 and 1,147 us with it, and 1,223, 1,281 and 1,163 with mimalloc. In a closed loop it took 12% more.
+
+Earlier trials had found no gain from sockets on io_uring or from more NBD threads. Huge pages cost 5%, and a commit that blocks the event
+loop took read p99 from 3 to 45 ms. None was built again.
+
+## The generator's timer
+
+Tokio rounds a deadline up to a millisecond, and so does its `epoll_wait`. That put 1.2 ms into every open-loop latency. A `timerfd` for each
+client leaves about 0.1 ms. This corrects the measurement: older figures are that much too high, and the difference is no gain.
+
+## The transport alone, with rustls's records
+
+The `loopback` example gave these microseconds for both sides, as medians of five 0.5 s samples. It has not been rerun.
+
+| Request | Two cores, depth 1 | Two cores, depth 32 | One core (`taskset`), depth 1 | One core, depth 32 |
+|---|---|---|---|---|
+| Empty | 85 | 4.0 | 26 | 1.7 |
+| Read 1.5 KiB | 93 | 5.3 | 28 | 2.5 |
+| Write 1.5 KiB | 89 | 5.2 | 29 | 3.1 |
+| Read 384 KiB | 440 | 416 | 313 | 715 |
+| Write 384 KiB | 879 | 415 | 675 | 442 |
+
+Opening a connection costs 0.75 ms of CPU and an idle one holds 22 KiB, again for both sides together.
