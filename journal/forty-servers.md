@@ -50,3 +50,23 @@ Commit 8209e68 adds storage format 2.
 The last row was meant as the warm reference. It was only partly warm and had the worst tail of this build, for a reason
 that we did not find, so it gives no cold-to-warm ratio. The device counts include what the machine's other programs read
 again after each drop of the cache.
+
+## After upload pacing, flow control and the new checkpoint
+
+Two clusters ran the same load. docs/separate-machines.md has the second, on commit 4586a64, which is the slower one. The first, on 869cd4e:
+
+| State | Edit p50 / p99 | Read p50 / p99 | Bare TCP edit / read p99 |
+|---|---|---|---|
+| The 120 s after the uploads, in parts of 20 s | 4.6-5.1 / 12.0-14.7 | 3.6-4.0 / 9.9-12.3 | 6.5 / 12.6 |
+| Repair of two racks, uncapped | 6.2-7.5 / 20-24 | 4.5-5.2 / 12-14 | |
+
+Commit 38dc9cb had 144 ms after uploads and 17.4 ms later, each with 1.2 ms of timer delay. So the tail after uploads is gone: no byte was rebuilt.
+The steady tail has not clearly moved, and is twice bare TCP's on both clusters. Server CPU fell from 2.6 to 1.8 ms. About half of it is the kernel's,
+and the same code takes 0.57 ms at saturation, so wake-ups are what separates it from the target of 1.0.
+
+We blamed the repair's tail on catch-up, which read five times the bytes that it changed. Fixing that cut the extra reads by about a quarter and left
+edit p99 at 23 to 27 ms. Two silent racks alone cost nothing. The tail stays as high while only a few targets copy, and is highest at the
+end, so the next suspects are the handover and the targets' own commits.
+
+On the first cluster every client of the closed loop hung. Two changes that each passed their tests had merged into a second lock of one mutex.
+The loop ran once that was fixed.
