@@ -88,3 +88,76 @@ Both come from reading the code, and neither loses data or gives a wrong answer.
   signatures. A liar can so make an honest share store roots that clients reject. `resolve` then needs another share's copy.
 - The manager checks that a handover is decidable before it decides the move. A writer that dies between the two can still
   leave a file with W voters unreadable until an absent holder returns or is marked lost.
+
+## Second check: cache leases and the rewritten mount
+
+This check followed the new mount session and rename rules, cache leases, the segment cache, deferred roots, flow control and the
+new log and TLS record layer. Its author wrote none of them. It ran the long form above, the mount's long histories, and a new
+recorder and checker, which are not in the repository. The first two repeat with:
+
+    TRUCKEE_PROMISE_DURATION=170s TRUCKEE_LONG_TESTS=1 cargo test --workspace --all-features \
+        --test promises --test mount --test lying_process -- promises_hold linearizability:: history::
+
+### Method
+
+The grid had 12 servers in 12 racks and a manager. Its clients were three mounts with default options, one with `read_leases`, four NBD
+exports (three with `read_leases`) and the command line. Each had its own proxy, which added a round trip of 2 to 9 ms. All ran as
+`nobody` in a user namespace, like the mount's own unprivileged tests.
+
+| Promise | Workload | Check |
+|---|---|---|
+| Every call sees acknowledged changes of names and attributes | 32 registers whose value is a time, a size, a link's target, or a name that is created, removed, replaced, renamed or moved | No `stat`, lookup, missing name, listing or `readlink` is behind an acknowledgement or an earlier read |
+| Cached bytes are fresh and of one version | Five unaligned ranges of 12,000 bytes, reread through open descriptors and NBD | The same, and every byte is verified |
+| Appends land once; locks exclude | Five processes add unique lines by `O_APPEND`, under `flock`, and under a separate lock file | Each accepted line is in the final file once and in real-time order, no refused line is, and each read is a prefix |
+| Of two saves of one version, one fails | Saves by rename, `O_TRUNC`, a write at offset 0, and two kinds of backup rename | The same |
+| A rename claims a job | Three mounts rename one file or directory | At most one succeeds, and only its name remains |
+| A `put` is atomic | 64 MiB over 16 s or more; every fourth is killed near its commit | `get` returns one whole version, and no refused one |
+| Faults cost only time | All of these | No call takes 60 s, and none gets `EIO` while its client reaches a quorum |
+
+Servers grant no cache lease on a busy file, so a register's writer mostly waits 2 to 6.5 s, and every client reads as soon as it is acknowledged.
+The programs that add lines ignore the result of `close`. A line may be missing only if `close` failed and its own mount was killed,
+paused or cut off. Each run ends with SIGKILL of all servers and clients, two wiped servers, and reads through a new mount.
+
+The 19 faults are killed, paused, isolated, wiped and lying servers; rolling and simultaneous restarts; an outage; resets and one-way partitions;
+killed and paused mounts and programs; killed exports; and lease holders that are paused, miss their recalls, or are cut off while servers lie or restart.
+
+To test the checker, one reader kept its answers for 0.5 s, the programs skipped `flock`, and one lost claim was recorded as won. It
+reported over 400 violations in 25 s, among them every kind of stale answer, lost lines and the double claim.
+
+### Result
+
+No wrong answer, lost write or hang on `a41d271`, on a busy 32-core machine. Operations include refused and failed ones.
+
+| Check | Faults | Operations |
+|---|---|---|
+| The long form, on both grids | 56 | Library 108,855; NBD 78,498; HTTP 28,116; command line 8,065 |
+| The mount's long histories | Killed mounts; killed and paused servers | 31,138 |
+| The new recorder, 310 s | 39 | Mount 192,470; NBD 34,026; command line 75 |
+
+The caches were in use: 21,611 answers took less than the shortest round trip, 233 came from a holder that was cut off, and 432 calls waited at a paused one.
+
+### Defects found
+
+All are fixed. None was a stale cached answer.
+
+| Commit | Trigger | Result |
+|---|---|---|
+| `235f95b` | A mount's lease lapses between `write` and `close` of a rewrite, and another mount saves with a backup rename | Both saves succeeded, and the first went into the backup file |
+| `4586a64` | A stale save by rename arrives between the two steps of a backup save. It needs no fault | It succeeded because the name was missing, and the current save was refused |
+| `235f95b` | One mount moves a directory to another parent, and a second looks it up during any rename of its own between directories | `ESTALE` in 21 of 1,398 lookups, because Linux's `__d_unalias` only tries the rename mutex |
+| `235f95b` | About 45 threads of a mount walk one directory during a slow round | `EIO` from the client's limit on waiting reads, although a quorum answered |
+| `0fbddee` | A program is killed during a rewrite | Its exit closes the file and commits the part that it wrote. The manual had promised the old contents after any crash, and was corrected |
+| `235f95b` | The long form kills two of 12 servers in 6 racks, where files have 11 shares | The test waited for a repair that had no target |
+| `0fbddee` | In the mount's long history, one thread's read makes another's rename a backup rename | The model rejected the refusal of another mount's append |
+
+### What remains
+
+- A `put` fails with exit code 4, and applies nothing, if all its servers restart together or all its connections are reset at once:
+  no server then holds its staged blocks. The checker excused the one such reset, because that `put` began within 1 s of a restart.
+- After one run, `status` showed three running servers as waiting for minutes, for a file that only they held, probably from an abandoned creation.
+- A file that was created during a rolling restart lacked two shares, and lost two more to wiped disks before its repair. It stayed readable, but renames over it
+  failed with `EIO` for 110 s.
+- Five processes that append to one file during these faults took a median of 0.2 s for an append, and up to 26 s.
+
+Not covered: full disks and their hash-only votes; power loss, so neither the log's syncs nor the loss of a deferred root; migration; a stopped or
+drifting clock; mappings, `fcntl` locks and `--pin` under faults; `read_leases` through HTTP; separate kernels; and a set-user-ID `fusermount3`.
