@@ -18,7 +18,6 @@ const PER_PROCESS_FILTERS: &[&str] = &[
     "atomicity::sync_command",
     "locks::paused_holder",
     "paths::every_call_finds_a_replaced_directory",
-    "renames::buffered_writes_go_to_recovery",
     "saves::base_follows_attribute_changes",
     "saves::saves_by_a_process_that_never_read",
     "saves::script_is_refused",
@@ -28,10 +27,13 @@ const PER_PROCESS_FILTERS: &[&str] = &[
     "versions::read_only_mapping",
 ];
 
+/// In another PID namespace this test runs alone: a concurrent test's child would end its rewrite.
+const SERIAL_FILTER: &str = "renames::buffered_writes_go_to_recovery";
+
 /// Returns a command that runs this test binary as the user `nobody` of a new user namespace.
 ///
 /// Its one capability, which is void outside that namespace, replaces a set-user-ID `fusermount3`.
-fn build_unprivileged_run() -> Command {
+fn build_unprivileged_run(filters: &[&str]) -> Command {
     let mut command = Command::new("unshare");
     command.args(["--map-user=65534", "--map-group=65534", "--mount", "--keep-caps", "setpriv"]);
     command.args(
@@ -39,8 +41,12 @@ fn build_unprivileged_run() -> Command {
     );
     command.arg(std::env::current_exe().unwrap());
     command.args(["--test-threads=2", "--skip=environments::"]);
-    command.args(if is_long_run() { &[] } else { SHORT_RUN_FILTERS });
+    command.args(filters);
     command
+}
+
+fn get_run_filters() -> &'static [&'static str] {
+    if is_long_run() { &[] } else { SHORT_RUN_FILTERS }
 }
 
 #[track_caller]
@@ -53,12 +59,13 @@ fn assert_tests_pass(command: &mut Command) {
 
 #[test]
 fn guarantees_hold_for_an_unprivileged_user() {
-    assert_tests_pass(&mut build_unprivileged_run());
+    assert_tests_pass(&mut build_unprivileged_run(get_run_filters()));
 }
 
 #[test]
 fn guarantees_hold_for_callers_in_another_pid_namespace() {
-    let mut command = build_unprivileged_run();
+    let mut command = build_unprivileged_run(get_run_filters());
     command.args(PER_PROCESS_FILTERS.iter().map(|filter| format!("--skip={filter}")));
-    assert_tests_pass(command.env(PID_NAMESPACE_VARIABLE, "1"));
+    assert_tests_pass(command.args(["--skip", SERIAL_FILTER]).env(PID_NAMESPACE_VARIABLE, "1"));
+    assert_tests_pass(build_unprivileged_run(&[SERIAL_FILTER]).env(PID_NAMESPACE_VARIABLE, "1"));
 }

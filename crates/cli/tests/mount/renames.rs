@@ -4,11 +4,13 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
 use rustix::io::Errno;
 
+use crate::common::Outcome;
 use crate::harness::{Mount, assert_errno, close_file, open_read_write, read_range, start_grid};
 
 /// Runs `operation` on all mounts, each `round * 100` µs after the previous, and returns the indexes
@@ -115,6 +117,15 @@ fn save_through_a_descriptor_fails_after_another_mount_made_the_file_its_backup(
     fs::write(first_path.with_extension("1"), "the backup stays writable").unwrap();
 }
 
+/// Spawns a shell that executes `command` once its standard input is closed.
+fn spawn_deferred_command(command: &Command) -> Child {
+    let mut shell = Command::new("/bin/sh");
+    shell.args(["-c", r#"read -r line; exec "$0" "$@""#]);
+    shell.arg(command.get_program()).args(command.get_args());
+    shell.envs(command.get_envs().filter_map(|(key, value)| Some((key, value?))));
+    shell.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
 #[test]
 fn buffered_writes_go_to_recovery_after_a_lost_lease_and_a_backup_save() {
     let (grid, root) = start_grid();
@@ -123,13 +134,21 @@ fn buffered_writes_go_to_recovery_after_a_lost_lease_and_a_backup_save() {
         let writer = Mount::start(&grid, &root, &[]);
         let path = saver.get_path(name);
         fs::write(writer.get_path(name), "base").unwrap();
+        // The child starts first, so that it does not inherit `file`. Outside the mount's PID
+        // namespace, its close at `exec` would count as this process's, and commit the rewrite.
+        let mut lock_break = spawn_deferred_command(&grid.build_command(&[
+            "lock",
+            "break",
+            &format!("{root}/{name}"),
+        ]));
         let mut file =
             File::options().write(true).truncate(truncates).open(writer.get_path(name)).unwrap();
         file.write_all(b"first").unwrap();
         if !truncates {
             file.sync_all().unwrap();
         }
-        grid.run(&["lock", "break", &format!("{root}/{name}")]).expect_text();
+        drop(lock_break.stdin.take());
+        Outcome::wait_for_child(lock_break).expect_text();
         let expected = fs::read(&path).unwrap();
         move_to_backup(&path).unwrap();
         fs::write(&path, "second").unwrap();
