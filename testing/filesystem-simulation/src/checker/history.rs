@@ -245,7 +245,8 @@ pub enum Conditions {
     /// Other clients, so [`Refusal::Busy`] needs none.
     Concurrent,
     /// Also other threads of its process. Their earlier reads may cause [`Refusal::Stale`] for a
-    /// rename, an unlink or an overwrite, so that needs no cause either.
+    /// rename, an unlink or an overwrite, so that needs no cause either. They may also turn a
+    /// rename that extends a name into a backup rename.
     SharedProcess,
     /// Faults, so only the refusals that describe a directory's entries need one.
     Faulty,

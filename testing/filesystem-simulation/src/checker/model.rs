@@ -55,9 +55,9 @@ pub(super) struct Descriptor {
     pub(super) may_conflict: bool,
     /// Whether another client's save has since made the last change to the file's only name.
     pub(super) is_displaced: bool,
-    /// Whether another client has since renamed the file within its directory. In a shared process,
-    /// another thread's read can make that a backup rename.
-    pub(super) is_renamed: bool,
+    /// Whether another client has since extended the file's name in its directory. In a shared
+    /// process, another thread's read can make that a backup rename.
+    pub(super) has_extended_name: bool,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -103,7 +103,7 @@ impl Model {
             is_outdated: false,
             may_conflict: false,
             is_displaced: false,
-            is_renamed: false,
+            has_extended_name: false,
         };
         self.descriptors.insert(id, descriptor);
     }
@@ -320,9 +320,11 @@ impl Model {
             }
         }
         self.replace_entry(target, Entry { author: client, ..moved })?;
-        if self.resolve_location(source).0 == self.resolve_location(target).0 {
+        if self.resolve_location(source).0 == self.resolve_location(target).0
+            && target.1.to_bytes().starts_with(&source.1.to_bytes())
+        {
             for descriptor in self.descriptors.values_mut() {
-                descriptor.is_renamed |=
+                descriptor.has_extended_name |=
                     descriptor.object == moved.object && descriptor.client != client;
             }
         }

@@ -92,7 +92,7 @@ impl Model {
                 let depends_on_contents =
                     matches!(change, Change::Write(..) | Change::Truncate(_) | Change::Rewrite(_));
                 replacer.is_some()
-                    || (descriptor.is_displaced || has_unknown_base && descriptor.is_renamed)
+                    || (descriptor.is_displaced || has_unknown_base && descriptor.has_extended_name)
                         && !matches!(change, Change::SetMode(_))
                     || depends_on_contents
                         && (descriptor.may_conflict || has_unknown_base || is_backup)

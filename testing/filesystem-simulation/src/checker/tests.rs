@@ -185,6 +185,33 @@ fn save_and_append_exclude_each_other() {
 }
 
 #[test]
+fn append_conflicts_only_with_another_clients_possible_backup_rename() {
+    use Conditions::{Concurrent, SharedProcess};
+    for (conditions, client, name_index, is_same_directory, is_valid) in [
+        (SharedProcess, 2, 10, true, true),
+        (Concurrent, 2, 10, true, false),
+        (SharedProcess, 1, 10, true, false),
+        (SharedProcess, 2, 2, true, false),
+        (SharedProcess, 2, 10, false, false),
+    ] {
+        let mut history = History { conditions, ..History::default() };
+        let file = history.add_call(1, Create(OTHER_FILE, Kind::File), Done);
+        let directory = history.add_call(1, Create(DIRECTORY, Kind::Directory), Done);
+        let target = (if is_same_directory { ROOT } else { directory }, Name('f', name_index));
+        history.add_call(client, Rename(OTHER_FILE, target, Replacement::Anything), Done);
+        let set_mode = Update(file, Change::SetMode(0o711));
+        history.assert_outcomes(1, set_mode, Done, Refused(Refusal::Stale));
+        history.add_call(1, Update(file, Change::Append(1)), Refused(Refusal::Stale));
+        assert_eq!(
+            check_history(&history.operations).is_ok(),
+            is_valid,
+            "{:?}",
+            history.operations
+        );
+    }
+}
+
+#[test]
 fn two_increments_of_one_value_are_rejected() {
     let (mut history, file) = History::create_with_file(Conditions::Faulty);
     history.add_call(1, Update(file, Change::Write(0, 1)), Done);
