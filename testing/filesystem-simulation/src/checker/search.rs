@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use super::footprint::Footprint;
 use super::model::Model;
-use super::{Call, Conditions, Id, Operation, Outcome};
+use super::{Call, Change, Conditions, Id, Operation, Outcome};
 
 /// The search fails after visiting this many configurations.
 const MAX_CONFIGURATION_COUNT: usize = 400_000;
@@ -50,6 +50,26 @@ struct Search<'a> {
     operations: Vec<&'a Operation>,
     /// The indexes of the operations that use each descriptor.
     users: BTreeMap<Id, Vec<usize>>,
+    /// The result of [`find_append_predecessors`].
+    append_predecessors: BTreeMap<usize, usize>,
+}
+
+/// Maps the index of an append to that of the append whose block precedes its own in a read. Without
+/// this constraint, the search is exponential in the number of concurrent appends between two reads.
+fn find_append_predecessors(operations: &[&Operation]) -> BTreeMap<usize, usize> {
+    let (mut append_indexes, mut predecessors) = (BTreeMap::new(), BTreeMap::new());
+    for (index, operation) in operations.iter().enumerate() {
+        if let Call::Update(_, Change::Append(block)) = operation.call {
+            append_indexes.insert(block, index);
+        }
+    }
+    for operation in operations {
+        if let Outcome::Blocks(blocks) = &operation.outcome {
+            let indexes = blocks.iter().filter_map(|block| append_indexes.get(block).copied());
+            predecessors.extend(indexes.clone().skip(1).zip(indexes));
+        }
+    }
+    predecessors
 }
 
 /// Returns whether applying `operation` as early as possible excludes no valid order.
@@ -125,6 +145,12 @@ impl Search<'_> {
         }
         let mut indexes: Vec<_> = candidates.into_iter().map(|(index, _)| index).collect();
         indexes.retain(|index| !is_pure_observation(self.operations[*index]));
+        indexes.retain(|index| {
+            self.append_predecessors.get(index).is_none_or(|predecessor| {
+                *predecessor < configuration.next_index
+                    && !configuration.pending.contains(predecessor)
+            })
+        });
         indexes.sort_by_key(|index| std::cmp::Reverse(self.operations[*index].end_time));
         indexes
     }
@@ -188,5 +214,6 @@ pub fn check_history(history: &[Operation]) -> Result<(), Violation> {
             users.entry(descriptor).or_default().push(index);
         }
     }
-    Search { operations, users }.find_order()
+    let append_predecessors = find_append_predecessors(&operations);
+    Search { operations, users, append_predecessors }.find_order()
 }

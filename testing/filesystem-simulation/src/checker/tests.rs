@@ -212,6 +212,17 @@ fn append_conflicts_only_with_another_clients_possible_backup_rename() {
 }
 
 #[test]
+fn order_of_many_concurrent_appends_is_found() {
+    let (mut history, file) = History::create_with_file(Conditions::Concurrent);
+    for block in 1..=20 {
+        history.add_slow_call(block, Update(file, Change::Append(block)), Done);
+    }
+    let descending = Blocks((1..=20).rev().collect());
+    history.add_call(1, Read(file), descending);
+    check_history(&history.operations).unwrap();
+}
+
+#[test]
 fn two_increments_of_one_value_are_rejected() {
     let (mut history, file) = History::create_with_file(Conditions::Faulty);
     history.add_call(1, Update(file, Change::Write(0, 1)), Done);
