@@ -20,6 +20,9 @@ pub struct Client {
     pub(super) recorder: Recorder,
     /// In a shared process a save holds it exclusively, so that no other thread renews its base.
     pub(super) base_lock: tokio::sync::RwLock<()>,
+    /// A rename commits its process's unfinished rewrite of the source. So in a shared process, a
+    /// rewrite holds this lock shared, and the rename of a file that may have one holds it exclusively.
+    pub(super) rewrite_lock: tokio::sync::RwLock<()>,
     root: Id,
     files: Mutex<BTreeMap<u64, Arc<LocalFile>>>,
 }
@@ -32,6 +35,7 @@ impl Client {
             id,
             recorder,
             base_lock: Default::default(),
+            rewrite_lock: Default::default(),
             root,
             files: Mutex::default(),
         })
@@ -127,6 +131,9 @@ impl<F: FileSystem> Process<F> {
         (new_parent, new_name): (&Descriptor<F>, Name),
         replacement: Replacement,
     ) -> Result<()> {
+        let may_commit_rewrite = F::IS_SHARED_PROCESS && name.0 == 'f';
+        let _guard =
+            if may_commit_rewrite { Some(self.client.rewrite_lock.write().await) } else { None };
         let call = Call::Rename((parent.id, name), (new_parent.id, new_name), replacement);
         let (source, target) = ((&parent.path, name), (&new_parent.path, new_name));
         let may_replace = replacement != Replacement::Nothing;

@@ -113,6 +113,9 @@ impl<F: FileSystem> Process<F> {
     }
 
     pub(super) async fn update_file(&mut self, target: &Descriptor<F>, change: Change) {
+        let client = self.client.clone();
+        let excludes_renames = F::IS_SHARED_PROCESS && matches!(change, Change::Rewrite(_));
+        let _guard = if excludes_renames { Some(client.rewrite_lock.read().await) } else { None };
         let local_file = self.client.get_local_file(target.inode.number);
         let mut state = local_file.0.lock().await;
         let id = self.begin_update(target.id, &change);
