@@ -2,7 +2,8 @@
 
 ## Every run
 
-Commits `d553b42` (0.1.0) and `f344e74` alternated three times, with the method in [Performance](../docs/performance.md#method).
+Commits `d553b42` (0.1.0) and `f344e74` alternated three times, on the machine in [Performance](../docs/performance.md#method).
+NBD jobs lasted 5 s on eight files of 512 MiB. The open loop ran 1,500 operations a second for 7 s, on twelve servers and 60 files of 4 MiB.
 A cell lists the runs in order. The new build's first NBD run failed, and its figures were lost, so its NBD cells have runs 2 and 3.
 Times are in ms. The jobs are in the order in which they ran.
 
