@@ -126,15 +126,15 @@ reported over 400 violations in 25 s, among them every kind of stale answer, los
 
 ### Result
 
-No wrong answer, lost write or hang on `a41d271`, on a busy 32-core machine. Operations include refused and failed ones.
+No wrong answer, lost write or hang in two passes with the product code of `a41d271`, on a busy 32-core machine. Operations include refused and failed ones.
 
 | Check | Faults | Operations |
 |---|---|---|
-| The long form, on both grids | 56 | Library 108,855; NBD 78,498; HTTP 28,116; command line 8,065 |
-| The mount's long histories | Killed mounts; killed and paused servers | 31,138 |
-| The new recorder, 310 s | 39 | Mount 192,470; NBD 34,026; command line 75 |
+| The long form, on both grids | 101 | Library 183,611; NBD 141,857; HTTP 47,937; command line 13,570 |
+| The mount's long histories | Killed mounts; killed and paused servers | 58,694 |
+| The new recorder, 620 s | 75 | Mount 347,029; NBD 63,885; command line 157 |
 
-The caches were in use: 21,611 answers took less than the shortest round trip, 233 came from a holder that was cut off, and 432 calls waited at a paused one.
+The caches were in use: 39,721 answers took less than the shortest round trip, 308 came from a holder that was cut off, and 851 calls waited at a paused one.
 
 ### Defects found
 
@@ -152,12 +152,15 @@ All are fixed. None was a stale cached answer.
 
 ### What remains
 
+- One listing failed with `EIO` although 8 of its servers answered. It had waited 7 s for an unfinished write, 30 s after two disks were wiped
+  and while two other servers synced after a restart, at a load average of over 100. The cause was not found.
 - A `put` fails with exit code 4, and applies nothing, if all its servers restart together or all its connections are reset at once:
   no server then holds its staged blocks. The checker excused the one such reset, because that `put` began within 1 s of a restart.
 - After one run, `status` showed three running servers as waiting for minutes, for a file that only they held, probably from an abandoned creation.
 - A file that was created during a rolling restart lacked two shares, and lost two more to wiped disks before its repair. It stayed readable, but renames over it
   failed with `EIO` for 110 s.
 - Five processes that append to one file during these faults took a median of 0.2 s for an append, and up to 26 s.
+  The longest operation, a save across an outage and a rolling restart, took 45 s.
 
 Not covered: full disks and their hash-only votes; power loss, so neither the log's syncs nor the loss of a deferred root; migration; a stopped or
 drifting clock; mappings, `fcntl` locks and `--pin` under faults; `read_leases` through HTTP; separate kernels; and a set-user-ID `fusermount3`.
