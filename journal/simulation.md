@@ -231,3 +231,31 @@ with five of six shares, as it may when one server is slow. Installing a liar re
 which dropped its `Create` request. The client never resends that, and only a manager refills the share. The harness assumed N
 shares when `create_file` returns. Excusing a share that was never created would hide a client that skips a server. So the
 faults now start once all N shares exist, and a seed fails if that takes 5 s.
+
+## Five failures in 203,280 seeds
+
+Of 200,400 plain and 2,880 managed seeds on commit 1658d94, five failed. None reported a lost write or a wrong read. Two
+were product faults, which are fixed and have their seeds as tests. The other three seeds still fail.
+
+**Seed 3434008, a product fault, fixed.** Two servers stopped answering writes for good after their disks had been full for
+19 ms. A direct write that fails is logged inline, and only then charged to the overlay. A checkpoint releases only what was
+charged at its snapshot, and the snapshot clears the schedule. So direct writes that failed after a snapshot left the overlay
+full with no checkpoint scheduled. Only a mutation would schedule one, and mutations wait for room in the overlay. A failed
+direct write now schedules a checkpoint.
+
+**Seed 3323334, a product fault, fixed.** A write failed as unavailable although seven servers had refused it with a lease.
+Its first ballot stalled for 6.5 s, polling two servers, whose refusals alone are not credible. Its second ballot got seven refusals,
+and began the 500 ms wait for a release. The deadline came first, and that path ignored the refusals. It now reports the lease,
+unless a proposal of the write is undecided. The stall of the first ballot remains.
+
+**Seeds 3052238 and 3271664, a harness fault, not fixed.** Both report `ConditionIgnored` for a write of an exclusive handle
+that skipped one version, 2 and 4 respectively. In both traces that client itself proposed the skipped version, with no changes,
+while it decided the handle's write. A writer does so after a lease refusal or a full disk, to make the failure definite.
+`is_gapless` in the workload expects it only of full disks. Dropping the condition in every plan with leases would loosen the
+check. A check as strict must accept only skipped versions that are the handle's own empty ones, which needs their authors in the history.
+
+**Managed seed 3460004, a documented product limit that the harness does not expect, not fixed.** Two holders were marked lost, a
+third was wiped, and a writer died during its proposal. That left exactly W voters, which could not decide the proposal.
+The manager refuses to move such a file until the wiped holder is [marked lost](../docs/manager.md#recovery), and its log
+named that holder for 400 s. The simulated operator recovers only files with fewer than W undamaged members, so it never acted.
+Letting it act here would weaken the check that files heal without an operator, and this file does need one.

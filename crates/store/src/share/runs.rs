@@ -148,6 +148,8 @@ impl DirectWrite {
         for write in &writes {
             if result.is_err() {
                 charge_inline_run(context, write.geometry, &write.inline);
+                // A checkpoint that has already taken its snapshot does not release this charge.
+                context.schedule_checkpoint(context.options.checkpoint_interval);
                 continue;
             }
             write.is_written.store(true, Ordering::Release);

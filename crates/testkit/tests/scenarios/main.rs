@@ -34,6 +34,7 @@ mod power_loss;
 mod racing_writers;
 mod raw_writer;
 mod read_cache;
+mod regression_seeds;
 mod regressions;
 mod repair_cost;
 mod restarts;

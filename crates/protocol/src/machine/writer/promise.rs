@@ -151,7 +151,7 @@ impl<H: WriterHost> Transition<'_, H> {
                     round.recovery_wait == Wait::Running || self.has_moved(&round.placement);
                 return self.abandon_ballot(&round, is_preempted);
             }
-            Event::Abort => return self.abandon_ballot(&round, false),
+            Event::Abort => return self.abort_ballot(&round),
             _ => {}
         }
         self.advance_takeover(round)
@@ -184,6 +184,17 @@ impl<H: WriterHost> Transition<'_, H> {
             self.set_timer(Timer::PromisePoll);
         }
         round.polled_shares = round.polled_shares.union(shares);
+    }
+
+    /// Ends `round` at the operation's deadline, which may precede [`Timer::LeaseRelease`].
+    fn abort_ballot(&mut self, round: &PromiseRound) -> Phase {
+        let awaits_release = round.lease_wait == Wait::Running
+            && self.machine.operation.lease_policy == LeasePolicy::Respect
+            && !self.machine.has_undecided_write();
+        match self.machine.lease_refusals.find_holder(&round.placement.encoding).cloned() {
+            Some(claim) if awaits_release => self.finish_operation(None, Outcome::Leased(claim)),
+            _ => self.abandon_ballot(round, false),
+        }
     }
 
     fn abandon_ballot(&mut self, round: &PromiseRound, is_preempted: bool) -> Phase {

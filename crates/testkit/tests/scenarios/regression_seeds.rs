@@ -1,0 +1,15 @@
+//! Simulation seeds that exposed product faults.
+
+use truckee_testkit::run_seed;
+
+/// Direct writes fail on a full disk after a checkpoint's snapshot, and their records fill the overlay.
+#[test]
+fn failed_direct_write_schedules_a_checkpoint() {
+    run_seed(3_434_008).unwrap();
+}
+
+/// Seven servers refuse a ballot with a lease less than 500 ms before the write's deadline.
+#[test]
+fn deadline_during_the_wait_for_a_lease_release_reports_the_lease() {
+    run_seed(3_323_334).unwrap();
+}
