@@ -72,3 +72,11 @@ fn planner_does_not_count_stopped_holders_towards_the_rollback_bound() {
 fn faults_start_after_all_initial_shares_exist() {
     run_seed(2_350_636).unwrap();
 }
+
+/// Two shares at version 9 have no root of version 5, which is forked, in their history. A third is
+/// stopped during every fork report.
+#[test]
+fn syncing_share_receives_the_fork_proof_from_its_peers() {
+    let report = run_unbounded_old_disk_seed(3_470_084).unwrap();
+    assert!(report.coverage.list_counts().any(|entry| entry == (Event::ForkAlarm, 1)));
+}

@@ -200,7 +200,13 @@ impl Server {
             FileRequest::Locate => {
                 Ok(Reply::Placement(share.get_control().placement.clone()).into())
             }
-            FileRequest::Inspect => Ok(share.answer_inspection(caller)),
+            FileRequest::Inspect => match share.check_fork() {
+                // A peer that missed the fork report cannot detect the fork from the latest root.
+                Err(Refusal::Forked(fork)) if caller.role == Role::Server && fork.is_proven() => {
+                    Err(Refusal::Forked(fork))
+                }
+                _ => Ok(share.answer_inspection(caller)),
+            },
             FileRequest::InstallPlacement { placement, previous } => {
                 share
                     .offer_placement(&placement, previous.as_ref())
