@@ -1,5 +1,6 @@
 //! Repeats the other tests without privileges, and with callers outside the mount's PID namespace.
 
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use crate::common::Outcome;
@@ -30,6 +31,21 @@ const PER_PROCESS_FILTERS: &[&str] = &[
 /// In another PID namespace this test runs alone: a concurrent test's child would end its rewrite.
 const SERIAL_FILTER: &str = "renames::buffered_writes_go_to_recovery";
 
+/// Returns a `TMPDIR` in which the user `nobody` finds this user's port reservations. With its own
+/// registry it would take ports that concurrent tests have reserved.
+fn create_temporary_directory() -> PathBuf {
+    let user_id = rustix::process::getuid().as_raw();
+    let [registry, directory] = ["ports", "unprivileged"].map(|name| {
+        let path = std::env::temp_dir().join(format!("truckee-{name}-{user_id}"));
+        std::fs::create_dir_all(&path).map(|()| path).unwrap()
+    });
+    let link = directory.join("truckee-ports-65534");
+    // An earlier or concurrent test may have created the link.
+    drop(std::os::unix::fs::symlink(&registry, &link));
+    assert_eq!(link.read_link().unwrap(), registry);
+    directory
+}
+
 /// Returns a command that runs this test binary as the user `nobody` of a new user namespace.
 ///
 /// Its one capability, which is void outside that namespace, replaces a set-user-ID `fusermount3`.
@@ -41,7 +57,7 @@ fn build_unprivileged_run(filters: &[&str]) -> Command {
     );
     command.arg(std::env::current_exe().unwrap());
     command.args(["--test-threads=2", "--skip=environments::"]);
-    command.args(filters);
+    command.args(filters).env("TMPDIR", create_temporary_directory());
     command
 }
 
