@@ -164,3 +164,10 @@ All are fixed. None was a stale cached answer.
 
 Not covered: full disks and their hash-only votes; power loss, so neither the log's syncs nor the loss of a deferred root; migration; a stopped or
 drifting clock; mappings, `fcntl` locks and `--pin` under faults; `read_leases` through HTTP; separate kernels; and a set-user-ID `fusermount3`.
+
+## A pass on a saturated disk
+
+One more pass ran on 8925d4a beside the whole test suite. It found no wrong answer, and both long tests passed. But the recorder counted 30 calls
+that failed although a quorum should have answered, and three files had no final read. Two servers had not finished restarting after 37 s,
+when two more were wiped; the others had taken up to 14 s. Restarts beside the suite then took from 0.5 s to over 20 s, and two stack samples showed
+a sync and a blocking direct read. So the likely cause is a start that issues its disk requests one at a time. The two stores were not kept.
