@@ -5,7 +5,7 @@ panic, so one such input would stop a server.
 
 ## Design
 
-Random bytes stop at a checksum or a signature, so `crates/fuzz` mutates valid data, and then recomputes the
+Random bytes stop at a checksum or a signature, so `testing/fuzz` mutates valid data, and then recomputes the
 checksum or signs again. Each target is a function of bytes. Most run the production code on the simulated
 2-of-6 grid, because every defect in the store and the server was in code that used a decoded value.
 
@@ -18,8 +18,8 @@ cargo run -p truckee-fuzz -- run --seconds 600 requests replies   # long mode; a
 cargo run -p truckee-fuzz -- replay requests 38                   # a seed, or a file
 
 cargo install cargo-fuzz                                          # coverage-guided; needs a C++ compiler
-cargo run -p truckee-fuzz -- corpus http crates/fuzz/guided/corpus/http
-cd crates/fuzz && cp ../../Cargo.lock guided/
+cargo run -p truckee-fuzz -- corpus http testing/fuzz/guided/corpus/http
+cd testing/fuzz && cp ../../Cargo.lock guided/
 TRUCKEE_FUZZ_TARGET=http cargo fuzz run --fuzz-dir guided -s none guided guided/corpus/http
 ```
 
@@ -49,7 +49,7 @@ The peak is the highest heap growth of a seeded input.
 
 ## Findings
 
-Each fix has a test in `crates/fuzz/tests/regressions.rs`. The first five need a valid checksum on wrong data, so
+Each fix has a test in `testing/fuzz/tests/regressions.rs`. The first five need a valid checksum on wrong data, so
 bit rot does not cause them.
 
 | Input | Effect | Fix |

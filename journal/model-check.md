@@ -11,7 +11,7 @@ servers had the blocks, which hid two stale reads (below).
 
 ## The model
 
-`crates/model` now stores the product's machines and `MemoryShare` values in its states. Its drivers turn
+`testing/model` now stores the product's machines and `MemoryShare` values in its states. Its drivers turn
 responses into events and actions into requests. It supplies the network, the disks, block transfers and faults.
 
 - A request and its reply are one step. Any request with a signed record may also reach any server later,
@@ -164,7 +164,7 @@ Deciding another writer's fast body at W acceptances, as a classic ballot would,
 
 ## The history checker
 
-`crates/checker` replays writes on a map of extents whose bytes come from seeds, so the file size costs
+`testing/checker` replays writes on a map of extents whose bytes come from seeds, so the file size costs
 nothing. The hard part is a write with no outcome, which may hold any later version that nobody claims.
 Keeping every possible file would double the work with each such write, so the checker searches
 depth-first and decides an in-place write only when a read covers it. Extents carry their position in the

@@ -1,6 +1,6 @@
 # The deterministic simulation
 
-`crates/testkit` runs the production client, server, framing and store on one thread, with tokio's paused
+`testing/testkit` runs the production client, server, framing and store on one thread, with tokio's paused
 clock, a seeded network and memory disks. Only TLS and the file system are replaced.
 
     cargo run -p truckee-testkit --bin truckee-simulate -- --first 0 --count 1000000
