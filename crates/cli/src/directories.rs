@@ -24,11 +24,14 @@ pub struct TrashOptions {
 }
 
 impl TrashOptions {
+    /// Returns the default settings with this retention.
+    pub fn to_directory_options(&self) -> DirectoryOptions {
+        DirectoryOptions { trash_retention: self.trash_retention, ..Default::default() }
+    }
+
     /// Returns the directory layer with this retention.
     pub fn build_directories(&self, client: &Client) -> Directories {
-        let options =
-            DirectoryOptions { trash_retention: self.trash_retention, ..Default::default() };
-        Directories::new(client.clone(), options)
+        Directories::new(client.clone(), self.to_directory_options())
     }
 }
 

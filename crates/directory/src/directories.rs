@@ -25,11 +25,17 @@ pub struct DirectoryOptions {
     pub encoding: Encoding,
     /// How long a file that this client removes or replaces stays in the trash.
     pub trash_retention: Duration,
+    /// How long a rename, or a write through a mount, waits for another client's lease.
+    pub busy_timeout: Duration,
 }
 
 impl Default for DirectoryOptions {
     fn default() -> Self {
-        Self { encoding: Encoding::default(), trash_retention: Duration::from_secs(7 * 24 * 3600) }
+        Self {
+            encoding: Encoding::default(),
+            trash_retention: Duration::from_secs(7 * 24 * 3600),
+            busy_timeout: Duration::from_secs(5),
+        }
     }
 }
 

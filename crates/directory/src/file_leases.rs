@@ -8,31 +8,30 @@ use truckee_client::{Edit, Error as ClientError, File, LeaseMode, WriteReceipt};
 
 use crate::{Directory, Entry, Error, FileKind, Result};
 
-/// How long a rename waits for another client's exclusive lease.
-const EXCLUSIVE_LEASE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Paces the attempts of an operation that meets an exclusive lease.
 pub(crate) struct LeaseWait {
-    deadline: Option<Instant>,
+    timeout: Duration,
+    start_time: Option<Instant>,
     interval: Duration,
 }
 
 impl LeaseWait {
-    pub(crate) fn new() -> Self {
-        Self { deadline: None, interval: MIN_POLL_INTERVAL }
+    pub(crate) fn new(directory: &Directory) -> Self {
+        let timeout = directory.get_directories().get_options().busy_timeout;
+        Self { timeout, start_time: None, interval: MIN_POLL_INTERVAL }
     }
 
     pub(crate) fn has_started(&self) -> bool {
-        self.deadline.is_some()
+        self.start_time.is_some()
     }
 
     /// Sleeps if `error` reports a lease and the timeout has not passed. Otherwise returns `error`.
     pub(crate) async fn wait_for_retry(&mut self, error: Error) -> Result<()> {
-        let deadline = *self.deadline.get_or_insert(Instant::now() + EXCLUSIVE_LEASE_TIMEOUT);
-        if !matches!(error, Error::Client(ClientError::Leased { .. })) || Instant::now() >= deadline
-        {
+        let is_expired = self.start_time.get_or_insert_with(Instant::now).elapsed() >= self.timeout;
+        if !matches!(error, Error::Client(ClientError::Leased { .. })) || is_expired {
             return Err(error);
         }
         sleep(self.interval).await;

@@ -20,7 +20,7 @@ impl Directory {
     /// # Errors
     ///
     /// [`truckee_client::Error::Leased`] if another client holds an exclusive lease on either file
-    /// for 5 s.
+    /// for [`crate::DirectoryOptions::busy_timeout`].
     pub async fn rename_entry(
         &self,
         name: &[u8],
@@ -43,7 +43,8 @@ impl Directory {
         self.get_sealer()?;
         let purpose = Purpose::Replace(FileKind::File);
         let mut displacement = Displacement::new(destination, new_name, precondition, purpose)?;
-        let (mut backoff, mut lease_wait) = (Backoff::new(self.get_entropy()), LeaseWait::new());
+        let (mut backoff, mut lease_wait) =
+            (Backoff::new(self.get_entropy()), LeaseWait::new(self));
         loop {
             let check_source = |entry| async move {
                 Ok::<_, Error>((Box::pin(self.check_exclusive_lease(&entry)).await, entry))

@@ -6,7 +6,6 @@ use std::sync::{Arc, Weak};
 
 use fuser::{Errno, FileAttr, FileType, INodeNo};
 use parking_lot::Mutex;
-use tokio::time::Instant;
 use truckee_client::{File, FileId, PinnedReader};
 use truckee_directory::{Attributes, Directory, Entry, FileKind, RenameId, escape_name};
 
@@ -78,7 +77,6 @@ pub(crate) struct NodeState {
     pub(crate) recent_sizes: VecDeque<u64>,
     /// The largest size to which a write or a notification has raised the kernel's.
     pub(crate) extended_size: u64,
-    pub(crate) lookup_time: Instant,
     pub(crate) recent_lookup: Option<RecentLookup>,
     pub(crate) directory_lookups: Vec<DirectoryLookup>,
     pub(crate) scan: Option<Scan>,
@@ -270,7 +268,6 @@ impl NodeTable {
             if number != INodeNo::ROOT {
                 let mut state = node.state.lock();
                 (state.location, state.is_unlinked) = (location, false);
-                state.lookup_time = Instant::now();
             }
             return node.clone();
         }
@@ -286,7 +283,6 @@ impl NodeTable {
             attributes: Attributes::default(),
             recent_sizes: VecDeque::new(),
             extended_size: 0,
-            lookup_time: Instant::now(),
             recent_lookup: None,
             directory_lookups: Vec::new(),
             scan: None,

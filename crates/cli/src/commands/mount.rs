@@ -1,8 +1,10 @@
 //! `truckee mount`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use truckee_directory::Directories;
 use truckee_mount::{Mount, MountOptions};
 
 use crate::directories::TrashOptions;
@@ -12,6 +14,7 @@ use crate::runtime::{Threading, run_future};
 use crate::session::connect_client;
 use crate::signals::listen_for_shutdown;
 use crate::target::Target;
+use crate::units::parse_timeout;
 
 /// Mounts a directory through FUSE, in the foreground. SIGTERM flushes and unmounts
 #[derive(clap::Args)]
@@ -29,6 +32,10 @@ pub struct Arguments {
     /// Gives other local users access, subject to the files' modes
     #[arg(long)]
     allow_other: bool,
+    /// How long a write or a rename waits for another machine to close or unlock the file, before
+    /// it fails with EBUSY [default: 5s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_timeout)]
+    busy_timeout: Option<Duration>,
     /// Where changes that cannot be committed are kept [default: truckee/unsaved in the user's
     /// local data directory]
     #[arg(long, value_name = "DIRECTORY")]
@@ -53,7 +60,9 @@ impl Arguments {
         run_future(Threading::Multiple, async {
             let (client, shutdown) = (connect_client(options)?, listen_for_shutdown()?);
             self.metrics.start_listener(&client).await?;
-            let directories = self.trash.build_directories(&client);
+            let mut settings = self.trash.to_directory_options();
+            settings.busy_timeout = self.busy_timeout.unwrap_or(settings.busy_timeout);
+            let directories = Directories::new(client.clone(), settings);
             let root = self.target.open_directory(&directories).await?;
             let mount = Mount::start(root.clone(), &self.mount_point, mount_options).await?;
             tracing::info!("mounted at {}", self.mount_point.display());

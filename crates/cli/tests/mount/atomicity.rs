@@ -9,13 +9,15 @@ use std::time::Duration;
 use rustix::process::Signal;
 
 use crate::common::{Grid, generate_data, wait_until};
-use crate::harness::{Mount, close_file, read_range, start_grid};
+use crate::harness::{Mount, close_file, measure_duration, read_range, start_grid};
 use crate::shell::run_script;
 
 /// It exceeds the data that one batch keeps in memory.
 const LARGE_BYTES: usize = 52 << 20;
 /// It exceeds the delay of a background commit.
 const COMMIT_WAIT: Duration = Duration::from_millis(1500);
+/// How long a series of maximal requests delays a background commit.
+const PARTIAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn get_version(grid: &Grid, target: &str) -> u64 {
     grid.run(&["stat", "--json", target]).expect_json::<serde_json::Value>()["version"]
@@ -60,15 +62,23 @@ fn one_large_write_becomes_one_version() {
     fs::write(mount.get_path("file"), "old").unwrap();
     // The second length ends with a maximal request, and must still be durable at once.
     for (length, flags) in [(1020 << 10, libc::O_SYNC), (1 << 20, libc::O_SYNC), (20 << 20, 0)] {
-        let (old_version, data) = (get_version(&grid, &target), generate_data(length));
-        let file =
-            File::options().write(true).custom_flags(flags).open(mount.get_path("file")).unwrap();
-        assert_eq!(file.write_at(&data, 1).unwrap(), length);
-        let _open_file = (flags == libc::O_SYNC).then_some(file);
-        if length != 1 << 20 {
-            assert_eq!(get_version(&grid, &target), old_version + 1, "length {length}");
-        }
-        grid.assert_contents(&target, &[b"o", &data[..]].concat());
+        wait_until("the call ends within PARTIAL_WRITE_TIMEOUT", || {
+            let (old_version, data) = (get_version(&grid, &target), generate_data(length));
+            let file = File::options()
+                .write(true)
+                .custom_flags(flags)
+                .open(mount.get_path("file"))
+                .unwrap();
+            let (byte_count, duration) = measure_duration(|| file.write_at(&data, 1).unwrap());
+            assert_eq!(byte_count, length);
+            let _open_file = (flags == libc::O_SYNC).then_some(file);
+            let may_be_split = flags == 0 && duration >= PARTIAL_WRITE_TIMEOUT;
+            if length != 1 << 20 && !may_be_split {
+                assert_eq!(get_version(&grid, &target), old_version + 1, "length {length}");
+            }
+            grid.assert_contents(&target, &[b"o", &data[..]].concat());
+            !may_be_split
+        });
     }
 }
 

@@ -1,15 +1,12 @@
 //! Measures a directory that is too large for `scripts/benchmark-interfaces`.
 
 use std::fs;
-use std::time::Instant;
 
 use crate::common::generate_data;
-use crate::harness::{Mount, start_grid};
+use crate::harness::{Mount, measure_duration, start_grid};
 
 fn measure_seconds(operation: impl FnOnce()) -> f64 {
-    let start_time = Instant::now();
-    operation();
-    start_time.elapsed().as_secs_f64()
+    measure_duration(operation).1.as_secs_f64()
 }
 
 #[test]

@@ -5,8 +5,9 @@ use std::io::Write;
 
 use rustix::fs::statvfs;
 use rustix::io::Errno;
+use truckee_client::Encoding;
 
-use crate::common::{Grid, generate_data};
+use crate::common::{Grid, generate_data, wait_until};
 use crate::harness::{Mount, assert_errno};
 
 #[test]
@@ -14,8 +15,18 @@ fn full_grid_reports_its_capacity_and_no_free_space() {
     let grid =
         Grid::start_with_options(&["--servers", "10", "--racks", "10", "--capacity", "90MiB"]);
     let mount = Mount::start(&grid, &grid.run(&["mkdir"]).expect_text(), &[]);
-    let empty = statvfs(mount.get_path("")).unwrap();
-    assert!(empty.f_bavail > 0);
+    let encoding = Encoding::default();
+    let segment_count = (900 << 20) / encoding.stored_segment_bytes();
+    let block_count = (segment_count * encoding.segment_bytes() / 4096) as u64;
+    // `statfs` counts only the servers that answer promptly.
+    let wait_for_capacity = |is_full: bool| {
+        wait_until("statfs reports the capacity of all servers", || {
+            statvfs(mount.get_path("")).is_ok_and(|status| {
+                status.f_blocks == block_count && (status.f_bavail == 0) == is_full
+            })
+        });
+    };
+    wait_for_capacity(false);
     let mut data = generate_data(8 << 20);
     for index in 0..1000 {
         let mut file = match File::create(mount.get_path(&index.to_string())) {
@@ -30,6 +41,5 @@ fn full_grid_reports_its_capacity_and_no_free_space() {
             data.truncate(data.len().div_ceil(4));
         }
     }
-    let full = statvfs(mount.get_path("")).unwrap();
-    assert_eq!((full.f_blocks, full.f_bavail), (empty.f_blocks, 0));
+    wait_for_capacity(true);
 }

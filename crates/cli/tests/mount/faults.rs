@@ -7,19 +7,26 @@ use rustix::io::Errno;
 use rustix::process::Signal;
 
 use crate::common::wait_until;
-use crate::harness::{Mount, assert_errno, close_file, open_read_write, read_range, start_grid};
+use crate::harness::{Mount, assert_errno, close_file, read_range, retry_on_errno, start_grid};
+
+/// Opens or creates `name`, and returns it with a lock.
+fn open_locked_file(mount: &Mount, name: &str) -> File {
+    let file = mount.open_despite_timeouts(name);
+    retry_on_errno(Errno::IO, || file.lock()).unwrap();
+    file
+}
 
 #[test]
 fn calls_fail_during_an_outage_and_succeed_after_it() {
     let (grid, root) = start_grid();
     let mount = Mount::start(&grid, &root, &["--timeout", "3s"]);
-    fs::write(mount.get_path("file"), "before").unwrap();
-    let [file, other] = [(); 2].map(|()| open_read_write(&mount.get_path("file")));
-    fs::write(mount.get_path("idle"), "").unwrap();
-    let idle = open_read_write(&mount.get_path("idle"));
-    file.write_all_at(b"leased", 0).unwrap();
-    // This ends the lease that came with the creation.
-    idle.lock().and_then(|()| idle.unlock()).unwrap();
+    for (name, contents) in [("file", "before"), ("idle", "")] {
+        grid.run_with_input(&["put", "-", &format!("{root}/{name}")], contents.as_bytes())
+            .expect_text();
+    }
+    let [file, other, idle] =
+        ["file", "file", "idle"].map(|name| mount.open_despite_timeouts(name));
+    retry_on_errno(Errno::IO, || file.write_all_at(b"leased", 0)).unwrap();
     grid.kill_servers(&grid.list_servers()[..8]);
 
     assert_errno(read_range(&file, 0, 100), Errno::IO);
@@ -41,8 +48,7 @@ fn calls_fail_during_an_outage_and_succeed_after_it() {
 fn indeterminate_commit_is_resolved_without_a_conflict() {
     let (grid, root) = start_grid();
     let mount = Mount::start(&grid, &root, &["--timeout", "3s"]);
-    let file = File::create_new(mount.get_path("file")).unwrap();
-    file.lock().unwrap();
+    let file = open_locked_file(&mount, "file");
     // Paused servers keep their connections, so the proposal is sent and gets too few replies.
     let servers = grid.list_servers();
     grid.signal_servers(&servers[..7], Signal::STOP);
@@ -61,8 +67,7 @@ fn indeterminate_commit_is_resolved_without_a_conflict() {
 fn sigterm_during_an_outage_keeps_the_data_and_fails() {
     let (grid, root) = start_grid();
     let mut mount = Mount::start(&grid, &root, &["--timeout", "3s"]);
-    let file = File::create_new(mount.get_path("file")).unwrap();
-    file.lock().unwrap();
+    let file = open_locked_file(&mount, "file");
     grid.stop_servers();
     file.write_all_at(b"unsaved", 0).unwrap();
     assert_eq!(mount.stop_process(Signal::TERM), Some(1));

@@ -38,8 +38,10 @@ fn names_modes_times_and_links_reach_another_mount() {
     assert_eq!(metadata.ino(), path.metadata().unwrap().ino());
     assert_errno(fs::remove_dir(second.get_path("shots")), Errno::NOTEMPTY);
     assert_errno(fs::hard_link(&path, first.get_path("other")), Errno::PERM);
-    let capacity = statvfs(first.get_path("")).unwrap();
-    assert!(0 < capacity.f_bavail && capacity.f_bavail <= capacity.f_blocks);
+    wait_until("enough servers answer statfs promptly", || {
+        statvfs(first.get_path(""))
+            .is_ok_and(|status| (1..=status.f_blocks).contains(&status.f_bavail))
+    });
 }
 
 #[test]

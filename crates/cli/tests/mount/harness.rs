@@ -1,10 +1,14 @@
 //! Starts and stops mounts.
+//!
+//! Commands and mounts have timeouts that no stall reaches. A test of a timeout sets a short one, and
+//! repeats the calls that must succeed with [`retry_on_errno`]. Simulated tests check the defaults.
 
 use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::time::{Duration, Instant};
 
 use nix::sched::{CloneFlags, unshare};
 use rustix::io::Errno;
@@ -12,6 +16,8 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 
 use crate::common::{Grid, send_signal, wait_until};
+
+const UNAVAILABLE_EXIT_CODE: i32 = 4;
 
 /// Returns whether `TRUCKEE_LONG_TESTS` asks for the full sizes.
 pub fn is_long_run() -> bool {
@@ -42,6 +48,34 @@ pub fn assert_errno<T: std::fmt::Debug>(result: io::Result<T>, expected: Errno) 
     assert_eq!(Errno::from_io_error(&result.unwrap_err()), Some(expected));
 }
 
+/// Returns the first result of `operation` that is not the error `errno`.
+#[track_caller]
+pub fn retry_on_errno<T>(
+    errno: Errno,
+    mut operation: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    let mut result = Err(errno.into());
+    wait_until(&format!("a call no longer fails with {errno}"), || {
+        result = operation();
+        result.as_ref().err().and_then(Errno::from_io_error) != Some(errno)
+    });
+    result
+}
+
+/// Waits until `target` has no lease. A mount releases its lease only after `close` has returned.
+pub fn wait_for_release(grid: &Grid, target: &str) {
+    wait_until("the lease is released", || {
+        let outcome = grid.run(&["lock", "list", "--json", target]);
+        outcome.expect_json::<serde_json::Value>()["holders"].as_array().unwrap().is_empty()
+    });
+}
+
+/// Returns the result of `operation` and its duration.
+pub fn measure_duration<T>(operation: impl FnOnce() -> T) -> (T, Duration) {
+    let start_time = Instant::now();
+    (operation(), start_time.elapsed())
+}
+
 /// Closes `file`, and returns the result that dropping it would discard.
 #[expect(unsafe_code, reason = "the standard library has no fallible close")]
 pub fn close_file(file: File) -> io::Result<()> {
@@ -61,6 +95,10 @@ fn spawn_mount_process(mut command: Command, has_pid_namespace: bool) -> Child {
         command.spawn().unwrap()
     };
     std::thread::spawn(spawn_process).join().unwrap()
+}
+
+fn is_mount_point(path: &Path) -> bool {
+    fs::read_to_string("/proc/self/mountinfo").unwrap().contains(&format!(" {} ", path.display()))
 }
 
 /// A `truckee mount` process. Dropping it unmounts.
@@ -90,16 +128,28 @@ impl Mount {
         fs::set_permissions(&directory, Permissions::from_mode(0o755)).unwrap();
         let mount_point = directory.path().join("root");
         fs::create_dir(&mount_point).unwrap();
-        let mut command = grid.build_command(&["mount", target]);
-        command.arg(mount_point).args(options).env("XDG_DATA_HOME", directory.path());
-        command.stderr(File::create(directory.path().join("log")).unwrap());
-        let mut mount =
-            Self { directory, process: spawn_mount_process(command, has_pid_namespace) };
+        let start_mount = || {
+            let mut command = grid.build_command(&[&["mount", target], options].concat());
+            for name in
+                ["--timeout", "--busy-timeout"].into_iter().filter(|name| !options.contains(name))
+            {
+                command.args([name, "300s"]);
+            }
+            command.arg(&mount_point).env("XDG_DATA_HOME", directory.path());
+            command.stderr(File::create(directory.path().join("log")).unwrap());
+            spawn_mount_process(command, has_pid_namespace)
+        };
+        let mut process = start_mount();
         wait_until("the directory is mounted", || {
-            assert_eq!(mount.process.try_wait().unwrap(), None, "the mount has exited");
-            mount.is_mounted()
+            if let Some(status) = process.try_wait().unwrap() {
+                let log = fs::read_to_string(directory.path().join("log")).unwrap();
+                let is_unavailable = status.code() == Some(UNAVAILABLE_EXIT_CODE);
+                assert!(is_unavailable && options.contains(&"--timeout"), "{status}: {log}");
+                process = start_mount();
+            }
+            is_mount_point(&mount_point)
         });
-        mount
+        Self { directory, process }
     }
 
     /// Returns the path of `name` in the mount.
@@ -107,9 +157,15 @@ impl Mount {
         self.directory.path().join("root").join(name)
     }
 
+    /// Opens or creates `name` for reading and writing, on a mount with a short `--timeout`.
+    pub fn open_despite_timeouts(&self, name: &str) -> File {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false);
+        retry_on_errno(Errno::IO, || options.open(self.get_path(name))).unwrap()
+    }
+
     pub fn is_mounted(&self) -> bool {
-        let mount_point = format!(" {}/root ", self.directory.path().display());
-        fs::read_to_string("/proc/self/mountinfo").unwrap().contains(&mount_point)
+        is_mount_point(&self.directory.path().join("root"))
     }
 
     pub fn read_log(&self) -> String {

@@ -3,7 +3,7 @@
 //! Each mount appends to one file and follows the other's. A mount hides version numbers, so the
 //! history counts a version for each record: a file of `n` records has version `n + 1`.
 
-use std::fs::File;
+use std::fs::{File, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -11,7 +11,6 @@ use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
-use rustix::fs::OFlags;
 use rustix::io::Errno;
 use rustix::process::Signal;
 use truckee_checker::{
@@ -19,7 +18,7 @@ use truckee_checker::{
 };
 
 use crate::common::{Grid, wait_until};
-use crate::harness::{Mount, assert_errno, is_long_run, read_range, start_grid};
+use crate::harness::{Mount, assert_errno, is_long_run, read_range, retry_on_errno, start_grid};
 
 /// Not a multiple of the segment size, so each append also rewrites old bytes.
 const RECORD_BYTES: u64 = 1500;
@@ -115,12 +114,15 @@ fn two_mounts_under_faults_are_linearizable() {
     let descriptors = [0, 1].map(|index| {
         let name = format!("log-{index}");
         let creation = run.recorder.begin_write(index, index, run.get_time_ns(), Vec::new(), None);
-        let mut options = File::options();
-        options.create_new(true).append(true).custom_flags(OFlags::SYNC.bits() as i32);
-        let appender = options.open(mounts[index as usize].get_path(&name)).unwrap();
+        grid.run(&["put", "-", &format!("{root}/{name}")]).expect_text();
         let outcome = WriteOutcome::Acknowledged { version: 1, size: 0 };
         run.recorder.finish_write(creation, run.get_time_ns(), outcome);
-        (index, appender, File::open(mounts[1 - index as usize].get_path(&name)).unwrap())
+        let open_file = |mount_index: u64, options: &OpenOptions| {
+            let path = mounts[mount_index as usize].get_path(&name);
+            retry_on_errno(Errno::IO, || options.open(&path)).unwrap()
+        };
+        let appender = open_file(index, File::options().append(true).custom_flags(libc::O_SYNC));
+        (index, appender, open_file(1 - index, File::options().read(true)))
     });
     scope(|scope| {
         for (index, appender, follower) in descriptors {

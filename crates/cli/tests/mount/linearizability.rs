@@ -27,7 +27,8 @@ struct Machine {
 
 impl Machine {
     fn start(grid: &Grid, recorder: &Recorder, capabilities: &[String], root_id: Id) -> Self {
-        let mount = Mount::start(grid, &capabilities[root_id as usize], &[]);
+        // The checker accepts `EBUSY`, which ends the waits of two programs for each other.
+        let mount = Mount::start(grid, &capabilities[root_id as usize], &["--busy-timeout", "5s"]);
         let root = Arc::new(File::open(mount.get_path("")).unwrap().into());
         Self { root, client: Client::new(recorder, root_id), mount }
     }

@@ -13,8 +13,10 @@ use memmap2::MmapMut;
 use rustix::io::Errno;
 use rustix::process::Signal;
 
-use crate::common::Outcome;
-use crate::harness::{Mount, assert_errno, open_read_write, read_range, start_grid};
+use crate::common::{Outcome, wait_until};
+use crate::harness::{
+    Mount, assert_errno, open_read_write, read_range, start_grid, wait_for_release,
+};
 
 #[expect(unsafe_code, reason = "rustix has no byte-range locks")]
 fn call_fcntl(
@@ -94,12 +96,13 @@ fn other_mount_is_refused_and_learns_the_holder() {
     let get_lock_type = || i32::from(call_fcntl(&writer, F_GETLK, F_WRLCK, 9, 1).unwrap().l_type);
 
     // HDF5 takes these locks when it opens a file for reading and for writing.
+    wait_for_release(&grid, &format!("{root}/file"));
     reader.try_lock_shared().unwrap();
     other_reader.try_lock_shared().unwrap();
     other_reader.unlock().unwrap();
     assert!(matches!(writer.try_lock(), Err(TryLockError::WouldBlock)));
     assert_eq!(get_lock_type(), F_RDLCK);
-    reader.try_lock().unwrap();
+    wait_until("the shared lease is released", || reader.try_lock().is_ok());
     assert!(matches!(other_reader.try_lock_shared(), Err(TryLockError::WouldBlock)));
     assert_errno(call_fcntl(&writer, F_SETLK, F_RDLCK, 9, 1).map(drop), Errno::AGAIN);
     assert_eq!(get_lock_type(), F_WRLCK);
@@ -115,7 +118,7 @@ fn other_mount_is_refused_and_learns_the_holder() {
     assert_eq!(command.status().unwrap().code(), Some(9));
 
     reader.unlock().unwrap();
-    assert_eq!(get_lock_type(), F_UNLCK);
+    wait_until("the exclusive lease is released", || get_lock_type() == F_UNLCK);
     reader.lock().unwrap();
     drop(reader);
     writer.lock().unwrap();
@@ -258,6 +261,7 @@ fn sqlite_in_wal_mode_refuses_the_second_mount() {
     // SQLite reports this once it has failed to lock the `-shm` file for 10 s.
     assert!(String::from_utf8_lossy(&refused.stderr).contains("locking protocol"), "{refused:?}");
     finish_program(holder, "INSERT INTO t VALUES (2);");
+    wait_for_release(&grid, &format!("{root}/assets.db"));
     let input = ".timeout 60000\nINSERT INTO t VALUES (3); SELECT group_concat(n) FROM t;";
     let output = build_sqlite(&second).args(input.lines()).output().unwrap();
     assert_eq!(output.stdout, b"1,2,3\n");
@@ -288,6 +292,9 @@ fn readers_of_a_database_or_an_image_do_not_exclude_each_other() {
     let mut setup = Command::new("sqlite3");
     setup.arg(mounts[0].get_path("assets.db")).arg("CREATE TABLE t AS SELECT 'ready' AS n");
     assert!(setup.status().unwrap().success());
+    ["disk", "assets.db"]
+        .into_iter()
+        .for_each(|name| wait_for_release(&grid, &format!("{root}/{name}")));
     let start_readers = |mount: &Mount| {
         let (mut sqlite, mut qemu) = (Command::new("sqlite3"), Command::new("qemu-io"));
         sqlite.arg("-bail").arg(mount.get_path("assets.db"));

@@ -11,7 +11,9 @@ use std::time::Duration;
 use rustix::io::Errno;
 
 use crate::common::Outcome;
-use crate::harness::{Mount, assert_errno, close_file, open_read_write, read_range, start_grid};
+use crate::harness::{
+    Mount, assert_errno, close_file, open_read_write, read_range, retry_on_errno, start_grid,
+};
 
 /// Runs `operation` on all mounts, each `round * 100` µs after the previous, and returns the indexes
 /// of those that succeed.
@@ -87,7 +89,7 @@ fn racing_backup_saves_of_one_version_have_at_most_one_winner() {
 #[test]
 fn backup_rename_and_its_fallback_leave_a_file_that_another_mount_rewrites() {
     let (grid, root) = start_grid();
-    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &["--busy-timeout", "1s"]));
     let [first_path, second_path] = mounts.each_ref().map(|mount| mount.get_path("scene"));
     fs::write(&first_path, "base").unwrap();
     assert_eq!(fs::read(&second_path).unwrap(), b"base");
@@ -97,10 +99,10 @@ fn backup_rename_and_its_fallback_leave_a_file_that_another_mount_rewrites() {
     assert_errno(fs::remove_file(&second_path), Errno::BUSY);
 
     close_file(file).unwrap();
-    assert_errno(move_to_backup(&second_path), Errno::STALE);
+    assert_errno(retry_on_errno(Errno::BUSY, || move_to_backup(&second_path)), Errno::STALE);
     assert!(fs::remove_file(&second_path).is_err());
     assert_eq!(fs::read(&second_path).unwrap(), b"first");
-    move_to_backup(&second_path).unwrap();
+    retry_on_errno(Errno::BUSY, || move_to_backup(&second_path)).unwrap();
 }
 
 #[test]

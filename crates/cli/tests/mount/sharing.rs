@@ -8,7 +8,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use rustix::io::Errno;
 
 use crate::common::Outcome;
-use crate::harness::{Mount, assert_errno, close_file, open_read_write, read_range, start_grid};
+use crate::harness::{
+    Mount, assert_errno, close_file, open_read_write, read_range, retry_on_errno, start_grid,
+};
 use crate::shell::build_script;
 
 #[test]
@@ -38,7 +40,7 @@ fn write_on_a_stale_base_fails_until_the_file_is_read_again() {
 #[test]
 fn writer_excludes_other_mounts_until_it_closes() {
     let (grid, root) = start_grid();
-    let mounts = [(); 3].map(|()| Mount::start(&grid, &root, &[]));
+    let mounts = [(); 3].map(|()| Mount::start(&grid, &root, &["--busy-timeout", "1s"]));
     let paths = mounts.each_ref().map(|mount| mount.get_path("scene"));
     let mut holder = File::create(&paths[0]).unwrap();
     holder.write_all(b"first").unwrap();
@@ -52,7 +54,7 @@ fn writer_excludes_other_mounts_until_it_closes() {
     assert!(mounts[1..].iter().all(|mount| mount.read_log().contains("locked by credential")));
     holder.write_all(b" half").unwrap();
     close_file(holder).unwrap();
-    appender.write_all(b" appended").unwrap();
+    retry_on_errno(Errno::BUSY, || appender.write_all(b" appended")).unwrap();
     assert_eq!(fs::read(&paths[1]).unwrap(), b"first half appended");
 }
 

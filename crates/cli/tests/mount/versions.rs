@@ -5,16 +5,21 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
-use memmap2::{Mmap, MmapMut};
+use memmap2::{Advice, Mmap, MmapMut};
 use rustix::io::Errno;
 use rustix::process::Signal;
 
 use crate::common::wait_until;
-use crate::harness::{Mount, assert_errno, open_read_write, read_range, start_grid};
+use crate::harness::{
+    Mount, assert_errno, measure_duration, open_read_write, read_range, retry_on_errno, start_grid,
+};
 use crate::shell::run_script;
 
 const MIB: usize = 1 << 20;
+/// After this gap between two requests, a large read no longer continues in a replaced version.
+const MAX_REQUEST_GAP: Duration = Duration::from_secs(1);
 
 /// Each version has one byte value, which also determines its size.
 fn build_version(value: u8) -> Vec<u8> {
@@ -52,8 +57,20 @@ fn each_way_to_copy_a_file_gives_one_version() {
         });
         let readers = ["read", "sendfile", "cp", "cat"].map(|method| {
             scope.spawn(move || {
-                for data in (0..15).map(|_| copy_file(method)) {
-                    assert!(data == build_version(data[0]), "{method} mixed {} bytes", data.len());
+                for (data, duration) in (0..15).map(|_| measure_duration(|| copy_file(method))) {
+                    let (expected, may_have_gap) =
+                        (build_version(data[0]), duration >= MAX_REQUEST_GAP);
+                    // After a gap, one call returns a short count, and the next gets the new version.
+                    let is_interrupted = may_have_gap
+                        && match method {
+                            "read" => expected.starts_with(&data),
+                            method => method != "sendfile",
+                        };
+                    assert!(
+                        data == expected || is_interrupted,
+                        "{method} mixed {} bytes",
+                        data.len()
+                    );
                 }
             })
         });
@@ -77,15 +94,23 @@ fn sequential_reader_advances_only_to_a_version_that_keeps_what_it_read() {
     // Like `cat`, the reader has a page-aligned buffer.
     let mut buffer = MmapMut::map_anon(MIB).unwrap();
     let mut read_value = |index: usize| {
-        reader.read_exact_at(&mut buffer, (index * MIB) as u64).unwrap();
-        buffer[0]
+        assert_eq!(rustix::io::pread(&reader, &mut buffer[..], (index * MIB) as u64)?, MIB);
+        Ok(buffer[0])
     };
-    assert_eq!(read_value(0), 1);
+    assert_eq!(read_value(0), Ok(1));
     fill_from(1, 2);
-    assert_eq!(read_value(1), 2);
-    fill_from(0, 3);
-    assert_eq!(read_value(2), 2);
-    assert_eq!(read_value(2), 3);
+    let (result, duration) = measure_duration(|| {
+        assert_eq!(read_value(1), Ok(2));
+        fill_from(0, 3);
+        read_value(2)
+    });
+    let is_interrupted = result == Err(Errno::INTR) && duration >= MAX_REQUEST_GAP;
+    assert!(result == Ok(2) || is_interrupted, "{result:?} after {duration:?}");
+    assert_eq!(read_value(2), Ok(3));
+
+    fill_from(0, 4);
+    std::thread::sleep(MAX_REQUEST_GAP);
+    assert_eq!([read_value(3), read_value(3)], [Err(Errno::INTR), Ok(4)]);
 }
 
 #[test]
@@ -154,10 +179,16 @@ fn mapped_writes_during_an_outage_are_kept() {
     let mount = Mount::start(&grid, &root, &["--timeout", "3s"]);
     // Every other page is dirtied, which takes three versions.
     let (size, servers) = (32 * MIB, grid.list_servers());
-    File::create(mount.get_path("file")).unwrap().set_len(size as u64).unwrap();
-    let file = open_read_write(&mount.get_path("file"));
+    let file = mount.open_despite_timeouts("file");
+    retry_on_errno(Errno::IO, || {
+        nix::unistd::truncate(&mount.get_path("file"), size as i64).map_err(Into::into)
+    })
+    .unwrap();
+    retry_on_errno(Errno::IO, || file.sync_all()).unwrap();
     // SAFETY: nothing else changes the file.
-    let mut mapping = unsafe { MmapMut::map_mut(&file) }.unwrap();
+    let mut mapping = retry_on_errno(Errno::IO, || unsafe { MmapMut::map_mut(&file) }).unwrap();
+    // A page read that times out gives `EFAULT` here, and would raise `SIGBUS` in a load.
+    retry_on_errno(Errno::FAULT, || mapping.advise(Advice::PopulateRead)).unwrap();
     assert!(mapping.iter().all(|byte| *byte == 0));
     grid.signal_servers(&servers, Signal::STOP);
     (0..size).step_by(8192).for_each(|offset| mapping[offset] = 1);

@@ -1,8 +1,6 @@
 //! Names a file relative to each of its ancestors, so that a base still applies after another client
 //! has replaced a directory on the path.
 
-use std::time::Duration;
-
 use fuser::INodeNo;
 use truckee_client::FileId;
 
@@ -10,9 +8,6 @@ use crate::nodes::{EntryKey, Location};
 use crate::volume::Volume;
 
 const MAX_ANCESTOR_COUNT: usize = 64;
-/// A directory counts as a component of a call's path if it was looked up this recently. Otherwise
-/// the call began below it, and it may have been renamed long ago.
-const PATH_WALK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A path from an ancestor above the file's parent.
 pub(super) struct AncestorPath {
@@ -20,7 +15,6 @@ pub(super) struct AncestorPath {
     pub(super) key: EntryKey,
     /// The directory that the first of those names leads to.
     pub(super) child_id: FileId,
-    is_walked: bool,
 }
 
 /// The keys under which a base of one name may be recorded.
@@ -31,10 +25,9 @@ pub(crate) struct BasePath {
 }
 
 impl BasePath {
-    /// Iterates over the keys that a read is recorded under: the entry, and the path of the call.
+    /// Iterates over the keys that a read is recorded under: the entry, and the longest path.
     pub(super) fn list_read_keys(&self) -> impl Iterator<Item = &EntryKey> {
-        let walked = self.ancestors.iter().take_while(|path| path.is_walked).last();
-        std::iter::once(&self.entry).chain(walked.map(|path| &path.key))
+        std::iter::once(&self.entry).chain(self.ancestors.last().map(|path| &path.key))
     }
 }
 
@@ -51,7 +44,6 @@ impl Volume {
             ancestors.push(AncestorPath {
                 key: (*ancestor_id, [name, &b"/"[..], &below.1].concat()),
                 child_id: directory.get_file_id(),
-                is_walked: state.lookup_time.elapsed() < PATH_WALK_TIMEOUT,
             });
             number = state.location.parent;
         }

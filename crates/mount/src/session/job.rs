@@ -23,8 +23,6 @@ use crate::recovery::{RecoveryFiles, RecoveryOrigin};
 
 /// How long changes wait for a background commit, and the pause between failed attempts.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a write waits for another client's lease before it fails with `EBUSY`.
-pub(super) const WRITE_LEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) enum Job {
     Sleep,
@@ -88,7 +86,7 @@ impl Save {
 
 async fn acquire_write_lease(session: &Arc<Session>) -> Result<Arc<Lease>> {
     let file = session.inspect_state(|state| state.file.clone());
-    let deadline = Instant::now() + WRITE_LEASE_TIMEOUT;
+    let deadline = Instant::now() + session.get_busy_timeout();
     let lease = file.wait_for_lease(LeaseMode::Exclusive, Some(deadline)).await?;
     session.observe_status(lease.get_status()).await?;
     session.write_back.directories.check_writable(&file, lease.get_status()).await?;

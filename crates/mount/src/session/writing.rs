@@ -10,7 +10,6 @@ use truckee_client::{Error, FileStatus, Lease, LeaseMode};
 use super::Session;
 use super::admission::WaitingChange;
 use super::event::{Change, ChangeOutcome, Event, FlushScope, WriteRequest};
-use super::job::WRITE_LEASE_TIMEOUT;
 use super::state::State;
 use crate::attribute_change::AttributeChange;
 use crate::errno::Result;
@@ -21,15 +20,20 @@ const CREATION_LEASE_DURATION: Duration = Duration::from_millis(50);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Paces an append that has met another client's lease. Returns `false` at once after the timeout.
-async fn wait_for_retry(start_time: Instant) -> bool {
-    let (now, deadline) = (Instant::now(), start_time + WRITE_LEASE_TIMEOUT);
-    let interval = ((now - start_time) / 2).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
-    sleep_until(deadline.min(now + interval)).await;
-    now < deadline
-}
-
 impl Session {
+    /// Returns how long a write waits for another client's lease before it fails with `EBUSY`.
+    pub(super) fn get_busy_timeout(&self) -> Duration {
+        self.write_back.directories.get_options().busy_timeout
+    }
+
+    /// Paces an append that has met another client's lease. Returns `false` at once after the timeout.
+    async fn wait_for_retry(&self, start_time: Instant) -> bool {
+        let (now, deadline) = (Instant::now(), start_time + self.get_busy_timeout());
+        let interval = ((now - start_time) / 2).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+        sleep_until(deadline.min(now + interval)).await;
+        now < deadline
+    }
+
     /// Takes note of `status`, which a quorum has reported.
     pub(super) async fn observe_status(self: &Arc<Self>, status: &FileStatus) -> Result<(), Error> {
         if self.inspect_state(|state| status.version <= state.base.version) {
@@ -140,7 +144,7 @@ impl Session {
                 ChangeOutcome::Buffered => return Ok(false),
                 ChangeOutcome::Committed => return Ok(true),
                 ChangeOutcome::Refused(Error::Leased { .. })
-                    if wait_for_retry(start_time).await => {}
+                    if self.wait_for_retry(start_time).await => {}
                 ChangeOutcome::Refused(error) => {
                     return Err(
                         self.inspect_state(|state| state.report_refusal("append to", error))
@@ -223,7 +227,7 @@ impl Session {
         loop {
             let result = self.send_request(|reply| Event::Flush(scope, reply)).await;
             if !(result.is_err_and(|failure| failure.0 == Errno::EBUSY)
-                && wait_for_retry(start_time).await
+                && self.wait_for_retry(start_time).await
                 && self.inspect_state(|state| state.queue.drop_count == drop_count))
             {
                 return result;
