@@ -94,6 +94,7 @@ impl Store {
     pub fn run(&self) -> impl Future<Output = StoreError> + Send + use<> {
         let maintenance = self.0.clone();
         async move {
+            let context = &maintenance.registry.context;
             // Each loop is polled only when it is woken, since group commit wakes very often.
             let mut loops = FuturesUnordered::from_iter([
                 maintenance.run_group_commit().boxed(),
@@ -101,9 +102,10 @@ impl Store {
                 maintenance.run_ticks().boxed(),
                 maintenance.run_leak_searches().boxed(),
                 maintenance.run_log_growth().boxed(),
+                context.log.run_zero_fill(&*context.disk).boxed(),
             ]);
-            let Err(error) = loops.next().await.expect("there are five loops");
-            let error = maintenance.registry.context.log.record_failure(error);
+            let Err(error) = loops.next().await.expect("the set of loops is not empty");
+            let error = context.log.record_failure(error);
             maintenance.checkpoint_finished.notify_waiters();
             error
         }

@@ -110,10 +110,6 @@ impl DiskFile for Fenced<dyn DiskFile> {
         self.get_inner()?.punch_hole(offset, length)
     }
 
-    fn preallocate_zeros(&self, length: u64) -> io::Result<()> {
-        self.get_inner()?.preallocate_zeros(length)
-    }
-
     fn resize_allocation(&self, length: u64) -> io::Result<()> {
         self.get_inner()?.resize_allocation(length)
     }

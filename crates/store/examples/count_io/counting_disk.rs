@@ -107,10 +107,6 @@ impl DiskFile for CountingFile {
         self.inner.punch_hole(offset, length)
     }
 
-    fn preallocate_zeros(&self, length: u64) -> io::Result<()> {
-        self.inner.preallocate_zeros(length)
-    }
-
     fn resize_allocation(&self, length: u64) -> io::Result<()> {
         self.inner.resize_allocation(length)
     }

@@ -543,13 +543,6 @@ impl DiskFile for MemoryFile {
         Ok(())
     }
 
-    fn preallocate_zeros(&self, length: u64) -> io::Result<()> {
-        let mut state = self.begin_operation()?;
-        state.allocate_space(length.next_multiple_of(PAGE_BYTES as u64))?;
-        state.get_file(self.inode).preallocate_zeros(length);
-        Ok(())
-    }
-
     fn resize_allocation(&self, length: u64) -> io::Result<()> {
         let mut state = self.begin_operation()?;
         let old_bytes = state.get_file(self.inode).get_allocated_bytes();

@@ -158,9 +158,7 @@ pub trait DiskFile: Any + Send + Sync {
     fn sync_data(&self) -> io::Result<()>;
     /// Zeroes a range and frees its whole pages. The length does not change.
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()>;
-    /// Fills an empty file with `length` zeros, so that overwriting them allocates nothing.
-    fn preallocate_zeros(&self, length: u64) -> io::Result<()>;
-    /// Sets the length of a file without data, and allocates all of it without writing.
+    /// Sets the length of the file, and allocates all of it without writing.
     fn resize_allocation(&self, length: u64) -> io::Result<()>;
     /// Returns when the file was created, if the file system records it.
     fn get_creation_time(&self) -> Option<SystemTime> {

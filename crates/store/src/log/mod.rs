@@ -6,6 +6,7 @@ mod growth;
 mod recovery;
 mod scanner;
 mod superblock;
+mod zero_fill;
 
 use std::collections::VecDeque;
 use std::io;
@@ -68,7 +69,11 @@ struct LogState {
     /// No write that has started ends after this stream offset.
     claimed_offset: u64,
     /// The length of ring for which the file has been extended since the store was opened.
-    zeroed_ring_bytes: u64,
+    allocated_ring_bytes: u64,
+    /// The ring's space before this stream offset needs no zeros.
+    zeroed_offset: u64,
+    /// The stream offset of the write of zeros that is in flight.
+    zero_fill_offset: Option<u64>,
     /// No write may end after this stream offset, because the ring is being lengthened.
     lap_end_offset: Option<u64>,
     written: VecDeque<WrittenBatch>,
@@ -88,7 +93,9 @@ impl LogState {
             pending: VecDeque::new(),
             end_offset: superblock.start_offset,
             claimed_offset: 0,
-            zeroed_ring_bytes: 0,
+            allocated_ring_bytes: 0,
+            zeroed_offset: 0,
+            zero_fill_offset: None,
             lap_end_offset: None,
             written: VecDeque::new(),
             earlier_files: EarlierFiles::new(superblock.start_offset),
@@ -104,6 +111,11 @@ impl LogState {
     fn get_free_bytes(&self) -> u64 {
         let end_offset = self.superblock.start_offset + self.superblock.ring_bytes;
         end_offset.min(self.lap_end_offset.unwrap_or(u64::MAX)) - self.end_offset
+    }
+
+    /// Records the start of a write of `byte_count` bytes at the end offset.
+    fn claim_bytes(&mut self, byte_count: usize) {
+        self.claimed_offset = self.claimed_offset.max(self.end_offset + byte_count as u64);
     }
 
     /// Returns whether the ring has room for `batch` and the shortest end mark.
@@ -136,6 +148,8 @@ pub(crate) struct Log {
     pub work_added: Notify,
     /// Wakes all waiters when the durable position advances, an end mark is durable or the log fails.
     durability_changed: Notify,
+    zero_fill_requested: Notify,
+    zero_fill_finished: Notify,
     pub written_bytes: AtomicU64,
     pub commit_count: AtomicU64,
 }
@@ -154,6 +168,8 @@ impl Log {
             failure: OnceLock::new(),
             work_added: Notify::new(),
             durability_changed: Notify::new(),
+            zero_fill_requested: Notify::new(),
+            zero_fill_finished: Notify::new(),
             written_bytes: AtomicU64::new(0),
             commit_count: AtomicU64::new(0),
         }
@@ -239,7 +255,7 @@ impl Log {
         }
         let (batch, file_list) = (state.pending.pop_front()?, encode_to_vec(&state.earlier_files));
         let max_bytes = (batch.get_max_bytes() + file_list.len()).next_multiple_of(SECTOR_BYTES);
-        state.claimed_offset = state.end_offset + max_bytes as u64;
+        state.claim_bytes(max_bytes);
         Some((batch, state.end_offset, file_list, self.build_ring(&state)))
     }
 
@@ -252,6 +268,9 @@ impl Log {
         state.written.push_back(batch);
         state.lacks_mark = true;
         state.is_mark_requested = false;
+        if state.plan_zero_fill().is_some() {
+            self.zero_fill_requested.notify_one();
+        }
     }
 
     /// Returns the stream offset and the bytes of the end mark, and the ring, if one is requested.
@@ -262,7 +281,7 @@ impl Log {
         }
         let ring = self.build_ring(&state);
         let end_mark = state.encode_end_mark(&ring);
-        state.claimed_offset = state.end_offset + end_mark.len() as u64;
+        state.claim_bytes(end_mark.len());
         Some((state.end_offset, end_mark, ring))
     }
 
@@ -281,6 +300,7 @@ impl Log {
             let (header, bytes) = batch.encode_at(offset, &file_list, ring.salt);
             let (end_offset, end_position) =
                 (offset + bytes.len() as u64, header.get_end_position());
+            self.wait_for_zero_fill().await;
             self.require_success(ring.commit_bytes(disk, offset, bytes.into(), mode).await)?;
             self.record_commit(WrittenBatch { end_offset, end_position }, batch.list_file_ids());
             self.check_health()?;
@@ -288,6 +308,7 @@ impl Log {
             on_commit();
         }
         let Some((offset, end_mark, ring)) = self.take_mark_request() else { return Ok(()) };
+        self.wait_for_zero_fill().await;
         self.require_success(ring.commit_bytes(disk, offset, end_mark, mode).await)?;
         self.state.lock().lacks_mark = false;
         self.durability_changed.notify_waiters();

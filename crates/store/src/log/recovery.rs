@@ -55,7 +55,7 @@ fn create_files(disk: &dyn Disk, options: &StoreOptions, first_position: u64) ->
     create_first_file(disk, METADATA_VOLUME_NAME)?;
     disk.sync_directory("")?;
     let file = disk.create_file(NEW_LOG_PATH)?;
-    file.preallocate_zeros(SUPERBLOCK_BYTES + superblock.ring_bytes)?;
+    file.resize_allocation(SUPERBLOCK_BYTES + superblock.ring_bytes)?;
     superblock.write_to(&*file)?;
     Ok(disk.rename_file(NEW_LOG_PATH, LOG_PATH)?)
 }
@@ -99,13 +99,14 @@ impl Log {
         if was_opened {
             state.replay_batches(&ring, &mut apply_entry)?;
         }
-        self.file.sync_data()?;
         state.next_position.0 += POSITION_GAP;
         state.open_position = state.next_position;
         state.superblock.min_next_position = state.next_position;
         // The end mark may overwrite an unreadable sector, so `lost_before` becomes durable first.
         state.superblock.write_to(&*self.file)?;
-        ring.write_at(state.end_offset, &state.encode_end_mark(&ring))?;
+        let end_mark = state.encode_end_mark(&ring);
+        state.claim_bytes(end_mark.len());
+        ring.write_at(state.end_offset, &end_mark)?;
         self.file.sync_data()?;
         self.publish_durable(state.next_position.get_previous());
         *self.state.lock() = state;

@@ -10,7 +10,11 @@ use crate::checksum::{compute_checksum, decode_frame};
 use crate::disk::SECTOR_BYTES;
 use crate::error::is_data_loss;
 
-const SCAN_CHUNK_BYTES: u64 = 256 << 10;
+/// The length of each read. On a busy disk, a start takes time in proportion to its number of requests.
+const READ_BYTES: u64 = 4 << 20;
+/// The log ends where no valid header follows within this distance, which exceeds a whole batch and
+/// the most unreadable sectors together.
+const MAX_GAP_BYTES: u64 = 12 << 20;
 /// With more unreadable sectors than this the device is failing, and the store does not open.
 const MAX_UNREADABLE_SECTOR_COUNT: usize = 8192;
 
@@ -42,12 +46,21 @@ pub(super) struct Scanner<'a> {
     /// The stream offset at which the ring wraps onto its first live batch.
     end_offset: u64,
     unreadable_offsets: BTreeSet<u64>,
+    /// The result of the last read, which started at the stream offset `buffer_offset`.
+    buffer: Vec<u8>,
+    buffer_offset: u64,
 }
 
 impl<'a> Scanner<'a> {
     pub fn new(ring: &'a Ring, start_offset: u64) -> Self {
         let end_offset = start_offset + ring.capacity_bytes;
-        Self { ring, end_offset, unreadable_offsets: BTreeSet::new() }
+        Self {
+            ring,
+            end_offset,
+            unreadable_offsets: BTreeSet::new(),
+            buffer: Vec::new(),
+            buffer_offset: 0,
+        }
     }
 
     /// Returns whether a read of a sector in the stream offsets `range` has failed.
@@ -58,9 +71,9 @@ impl<'a> Scanner<'a> {
     fn read_bytes(&mut self, start: u64, buffer: &mut [u8]) -> Result<()> {
         match self.ring.read_at(start, buffer) {
             Err(error) if is_data_loss(&error) && buffer.len() > SECTOR_BYTES => {
-                let offsets = (start..).step_by(SECTOR_BYTES);
-                let mut sectors = offsets.zip(buffer.chunks_mut(SECTOR_BYTES));
-                sectors.try_for_each(|(offset, sector)| self.read_bytes(offset, sector))
+                let middle = (buffer.len() / 2).next_multiple_of(SECTOR_BYTES);
+                self.read_bytes(start, &mut buffer[..middle])?;
+                self.read_bytes(start + middle as u64, &mut buffer[middle..])
             }
             Err(error)
                 if is_data_loss(&error)
@@ -77,24 +90,30 @@ impl<'a> Scanner<'a> {
         }
     }
 
+    /// Returns `length` bytes from the stream offset `offset`, and reads ahead.
+    fn read_buffered(&mut self, offset: u64, length: usize) -> Result<&[u8]> {
+        let buffer_end = self.buffer_offset + self.buffer.len() as u64;
+        if offset < self.buffer_offset || offset + length as u64 > buffer_end {
+            let mut buffer = std::mem::take(&mut self.buffer);
+            buffer.resize(length.max(READ_BYTES.min(self.end_offset - offset) as usize), 0);
+            self.read_bytes(offset, &mut buffer)?;
+            (self.buffer, self.buffer_offset) = (buffer, offset);
+        }
+        Ok(&self.buffer[(offset - self.buffer_offset) as usize..][..length])
+    }
+
     /// Returns the first batch or end mark with a valid header from the stream offset `start` on.
     pub fn find_batch(&mut self, start: u64) -> Result<Option<ScannedBatch>> {
-        // The header is usually in the first sector.
-        let (mut chunk, mut offset, salt) = (vec![0; SECTOR_BYTES], start, self.ring.salt);
-        while offset < self.end_offset {
-            self.read_bytes(offset, &mut chunk)?;
-            for sector in chunk.chunks(SECTOR_BYTES) {
-                if let Some(header) = decode_frame::<BatchHeader>(sector, salt, "a log batch")?
-                    && header.offset >= start
-                    && header.is_valid_at(offset, self.end_offset)
-                {
-                    let mut bytes = vec![0; header.get_padded_bytes()];
-                    self.read_bytes(offset, &mut bytes)?;
-                    return Ok(Some(ScannedBatch { header, bytes, salt }));
-                }
-                offset += SECTOR_BYTES as u64;
+        let salt = self.ring.salt;
+        for offset in (start..self.end_offset.min(start + MAX_GAP_BYTES)).step_by(SECTOR_BYTES) {
+            let sector = self.read_buffered(offset, SECTOR_BYTES)?;
+            if let Some(header) = decode_frame::<BatchHeader>(sector, salt, "a log batch")?
+                && header.offset >= start
+                && header.is_valid_at(offset, self.end_offset)
+            {
+                let bytes = self.read_buffered(offset, header.get_padded_bytes())?.to_vec();
+                return Ok(Some(ScannedBatch { header, bytes, salt }));
             }
-            chunk.resize(SCAN_CHUNK_BYTES.min(self.end_offset - offset) as usize, 0);
         }
         Ok(None)
     }

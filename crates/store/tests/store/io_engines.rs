@@ -116,7 +116,7 @@ async fn dropped_requests_return_their_permits() {
 #[tokio::test]
 async fn durable_writes_replace_cached_log_pages_and_keep_the_length() {
     for Fixture { disk, directory, .. } in &list_fixtures() {
-        disk.create_file("log").unwrap().preallocate_zeros(8192).unwrap();
+        disk.create_file("log").unwrap().resize_allocation(8192).unwrap();
         let log = disk.open_log_file("log").unwrap();
         disk.submit_durable_write(log, 3584, vec![7; 1024].into()).await.unwrap();
         let expected = [vec![0; 3584], vec![7; 1024], vec![0; 3584]].concat();

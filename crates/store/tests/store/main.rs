@@ -14,4 +14,5 @@ mod overwrites;
 mod saturation;
 mod slot_reads;
 mod space;
+mod start_up;
 mod unknown_formats;

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::fs::{FallocateFlags, fallocate};
 
 use super::STAT_BLOCK_BYTES;
 use crate::disk::{DiskDirectory, DiskFile, PAGE_BYTES};
@@ -47,19 +47,6 @@ impl DiskFile for File {
             fallocate(self, flags, offset, length)?;
         }
         Ok(())
-    }
-
-    fn preallocate_zeros(&self, length: u64) -> io::Result<()> {
-        // fallocate would leave unwritten extents, whose first write needs a metadata commit.
-        // Page-sized writes keep the page cache from using large folios, which a later small write
-        // would dirty whole.
-        let zeros = [0; PAGE_BYTES];
-        (0..length).step_by(PAGE_BYTES).try_for_each(|offset| {
-            self.write_all_at(&zeros[..PAGE_BYTES.min((length - offset) as usize)], offset)
-        })?;
-        // A direct write over a cached page would need a thread.
-        self.sync_data()?;
-        Ok(fadvise(self, 0, None, Advice::DontNeed)?)
     }
 
     fn get_creation_time(&self) -> Option<std::time::SystemTime> {

@@ -163,10 +163,6 @@ impl DiskFile for SectorFile {
         self.writer.punch_hole(offset, length)
     }
 
-    fn preallocate_zeros(&self, _length: u64) -> io::Result<()> {
-        Err(io::Error::new(io::ErrorKind::Unsupported, "only a new file can be preallocated"))
-    }
-
     fn get_creation_time(&self) -> Option<SystemTime> {
         self.writer.get_creation_time()
     }
