@@ -72,7 +72,7 @@ pub(crate) struct Context {
     pub checkpoint_progress: Mutex<CheckpointProgress>,
     /// The memory of recently replaced versions.
     pub retained_bytes: Counter,
-    /// The records of direct writes that the group commit has not written yet.
+    /// The records of direct writes whose entries are not committed yet.
     pub unwritten_bytes: Counter,
     pub share_cache_bytes: Counter,
     pub blocking_read_count: Counter,

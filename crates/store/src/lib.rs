@@ -12,6 +12,7 @@ mod checkpoint;
 mod checksum;
 mod context;
 mod counter;
+mod direct_writer;
 mod disk;
 mod error;
 mod fill;

@@ -12,10 +12,10 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::checkpoint::{CheckpointSnapshot, Pacing};
 use crate::context::Context;
 use crate::counter::Counter;
+use crate::direct_writer::flush_direct_writes;
 use crate::log::Log;
 use crate::reader::{IoMode, run_inline};
 use crate::registry::Registry;
-use crate::share::DirectWrite;
 use crate::{IoPriority, LogPosition, Result, StoreError};
 
 /// How often active shares are checked for expiry, and the log is flushed.
@@ -68,10 +68,9 @@ impl Maintenance {
         }
     }
 
-    /// Makes the next batches durable, after their direct writes.
+    /// Makes the next batches durable.
     async fn commit_batches(&self, mode: IoMode) -> Result<()> {
         let context = &self.registry.context;
-        DirectWrite::write_all(context, context.log.take_direct_writes(), mode).await?;
         context
             .log
             .commit_batches(&*context.disk, mode, || request_checkpoint_if_needed(context))
@@ -199,6 +198,7 @@ impl Maintenance {
     pub fn flush_blocking(&self) -> Result<()> {
         let context = &self.registry.context;
         while context.schedule.lock().is_some() {
+            flush_direct_writes(context)?;
             context.log.request_commit(context.log.get_last_position());
             while context.log.has_commit_work() {
                 run_inline(self.commit_batches(IoMode::Blocking))?;

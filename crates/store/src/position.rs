@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use crate::{Store, StoreError};
 
 impl Store {
-    /// Returns the position of the last durable mutation. It never falls while the store is open.
+    /// Returns the position up to which all mutations are durable. It never falls while the store is open.
     pub fn get_durable_position(&self) -> u64 {
         self.get_context().log.get_durable_position().0
     }

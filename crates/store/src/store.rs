@@ -10,6 +10,7 @@ use truckee_format::{Blob, Encoding, FileId, ShareIndex};
 
 use crate::checkpoint::{punch_abandoned_writes, restore_checkpoint};
 use crate::context::Context;
+use crate::direct_writer::run_direct_writes;
 use crate::disk::PAGE_BYTES;
 use crate::error::check_limit;
 use crate::log::Log;
@@ -98,6 +99,7 @@ impl Store {
             // Each loop is polled only when it is woken, since group commit wakes very often.
             let mut loops = FuturesUnordered::from_iter([
                 maintenance.run_group_commit().boxed(),
+                run_direct_writes(context).boxed(),
                 maintenance.run_checkpoints().boxed(),
                 maintenance.run_ticks().boxed(),
                 maintenance.run_leak_searches().boxed(),
@@ -111,7 +113,7 @@ impl Store {
         }
     }
 
-    /// Waits until every mutation up to `position` is durable.
+    /// Waits until the mutation at `position`, and every earlier one of its share, is durable.
     pub async fn wait_until_durable(&self, position: LogPosition) -> Result<()> {
         self.get_context().log.wait_until_durable(position).await
     }
@@ -119,7 +121,7 @@ impl Store {
     /// Returns whether [`Store::wait_until_durable`] would succeed at once.
     pub fn is_durable(&self, position: LogPosition) -> bool {
         let log = &self.get_context().log;
-        position <= log.get_durable_position() && log.check_health().is_ok()
+        log.is_durable(position) && log.check_health().is_ok()
     }
 
     /// Waits for checkpoints until `is_done`, or fails with the error that stalls them.

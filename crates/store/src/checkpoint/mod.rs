@@ -95,8 +95,7 @@ impl CheckpointSnapshot {
         self.snapshots.iter_mut().for_each(Snapshot::end_retention);
         // Overwriting is safe only if replay reaches this moment. If the ring is too full for that,
         // the checkpoint writes only to free extents, and itself makes the entries durable.
-        let may_overwrite =
-            context.log.wait_for_commit(context.log.get_last_position(), true).await?;
+        let may_overwrite = context.log.wait_for_all_entries().await?;
         drain_readers(context, mode).await;
         let position = self.position;
         let build_plan = move |context: &Arc<Context>| {

@@ -434,17 +434,23 @@ impl Disk for MemoryDisk {
         writes: Vec<(u64, Bytes)>,
         _priority: IoPriority,
     ) -> BoxFuture<'static, io::Result<()>> {
+        let capacity = self.wait_for_write_capacity(writes.len());
+        let write = submit_job(self, move || write_ranges(&*file, &writes));
+        Box::pin(async move {
+            capacity.await;
+            write.await
+        })
+    }
+
+    fn wait_for_write_capacity(&self, write_count: usize) -> BoxFuture<'static, ()> {
         let (mut state, now) = (self.0.lock(), Instant::now());
         let end_time = state.write_end_time.unwrap_or(now).max(now)
-            + state.write_interval * writes.len() as u32;
+            + state.write_interval * write_count as u32;
         state.write_end_time = Some(end_time);
-        drop(state);
-        let write = submit_job(self, move || write_ranges(&*file, &writes));
         Box::pin(async move {
             if end_time > now {
                 tokio::time::sleep_until(end_time).await;
             }
-            write.await
         })
     }
 

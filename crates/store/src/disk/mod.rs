@@ -103,6 +103,10 @@ pub trait Disk: Send + Sync + 'static {
             file.read_at(offset, &mut buffer).map(|()| buffer.into())
         })
     }
+    /// Resolves when a job may make `write_count` writes. Only a simulated disk delays that.
+    fn wait_for_write_capacity(&self, _write_count: usize) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
     /// Makes `writes`, the offsets and bytes of disjoint ranges of `file`, without blocking the caller.
     /// None is in flight when the future resolves, even with an error.
     fn submit_writes(

@@ -14,16 +14,17 @@ use crate::block::MIRROR_GAP_BYTES;
 use crate::checksum::{FRAME_OVERHEAD_BYTES, compute_checksum, encode_frame};
 use crate::disk::{Disk, DiskFile, SECTOR_BYTES};
 use crate::reader::IoMode;
-use crate::share::{DirectWrite, LoggedEntry};
+use crate::share::LoggedEntry;
 
 pub(super) const HEADER_BYTES: usize = FRAME_OVERHEAD_BYTES + 44;
-pub(super) const FILE_ID_BYTES: usize = 32;
 
 /// A header with no entries is an end mark: it proves that the batch before it was synced.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct BatchHeader {
     /// The stream offset, which tells this batch from those of the ring's earlier laps.
     pub offset: u64,
+    /// The end position minus `entry_count`. It is that of the first entry, unless the entries are
+    /// followed by a list of their positions.
     pub first_position: LogPosition,
     pub entry_count: u32,
     pub entry_bytes: u32,
@@ -48,59 +49,78 @@ impl BatchHeader {
             && offset + length <= end_offset
     }
 
-    /// Returns the position after the last entry.
+    /// Returns the position after the highest in this batch and all earlier ones.
     pub fn get_end_position(&self) -> LogPosition {
         LogPosition(self.first_position.0 + u64::from(self.entry_count))
     }
 }
 
+pub(super) struct PendingEntry {
+    pub position: LogPosition,
+    pub file_id: FileId,
+    pub logged: LoggedEntry,
+}
+
+impl PendingEntry {
+    /// Returns the encoded length. A direct write counts with its records until it has succeeded.
+    pub fn measure_bytes(&self) -> usize {
+        borsh::object_length(&(self.file_id, &self.logged)).expect("an entry is shorter than 4 GiB")
+    }
+}
+
 /// Entries that are not written yet.
+#[derive(Default)]
 pub(super) struct Batch {
-    pub first_position: LogPosition,
-    /// They are encoded last, because a direct write that fails is logged with its records.
-    entries: Vec<(FileId, LoggedEntry)>,
-    /// An upper bound on the length of the entries.
+    /// A position above those of all entries.
+    pub end_position: LogPosition,
+    entries: Vec<PendingEntry>,
     content_bytes: usize,
-    /// The direct writes that must be attempted before the batch is encoded.
-    pub direct_writes: Vec<Arc<DirectWrite>>,
     /// Whether the batch takes no further entry.
     pub is_closed: bool,
 }
 
 impl Batch {
-    pub fn new(first_position: LogPosition) -> Self {
-        let (entries, content_bytes, direct_writes, is_closed) = Default::default();
-        Self { first_position, entries, content_bytes, direct_writes, is_closed }
-    }
-
-    pub fn push_entry(&mut self, file_id: FileId, logged: LoggedEntry, entry_bytes: usize) {
-        self.direct_writes.extend(logged.entry.list_direct_writes().cloned());
-        self.entries.push((file_id, logged));
+    pub fn push_entry(&mut self, entry: PendingEntry, entry_bytes: usize) {
+        self.end_position.0 = self.end_position.0.max(entry.position.0 + 1);
+        self.entries.push(entry);
         self.content_bytes += entry_bytes;
     }
 
     /// Returns an upper bound on the length of the encoded batch, without its file list.
     pub fn get_max_bytes(&self) -> usize {
-        (HEADER_BYTES + self.content_bytes).next_multiple_of(SECTOR_BYTES)
+        let position_bytes = size_of::<u32>() + self.entries.len() * size_of::<LogPosition>();
+        (HEADER_BYTES + self.content_bytes + position_bytes).next_multiple_of(SECTOR_BYTES)
     }
 
     pub fn list_file_ids(&self) -> impl Iterator<Item = FileId> {
-        self.entries.iter().map(|entry| entry.0)
+        self.entries.iter().map(|entry| entry.file_id)
+    }
+
+    pub fn list_positions(&self) -> impl Iterator<Item = LogPosition> {
+        self.entries.iter().map(|entry| entry.position)
+    }
+
+    pub fn contains_position(&self, position: LogPosition) -> bool {
+        self.list_positions().any(|next| next == position)
     }
 
     /// `file_list` is an encoded [`EarlierFiles`].
     pub fn encode_at(&self, offset: u64, file_list: &[u8], salt: u64) -> (BatchHeader, Vec<u8>) {
         let mut bytes = Vec::with_capacity(self.get_max_bytes() + file_list.len() + SECTOR_BYTES);
         bytes.resize(HEADER_BYTES, 0);
-        for entry in &self.entries {
-            entry.serialize(&mut bytes).expect("serializing into a Vec cannot fail");
+        for PendingEntry { file_id, logged, .. } in &self.entries {
+            (file_id, logged).serialize(&mut bytes).expect("serializing into a Vec cannot fail");
+        }
+        let first_position = LogPosition(self.end_position.0 - self.entries.len() as u64);
+        if !self.list_positions().eq((first_position.0..self.end_position.0).map(LogPosition)) {
+            bytes.extend(encode_to_vec(&Vec::from_iter(self.list_positions())));
         }
         let entry_bytes = bytes.len() - HEADER_BYTES;
         bytes.extend_from_slice(file_list);
         let entries = &bytes[HEADER_BYTES..][..entry_bytes];
         let header = BatchHeader {
             offset,
-            first_position: self.first_position,
+            first_position,
             entry_count: self.entries.len() as u32,
             entry_bytes: entries.len() as u32,
             file_list_bytes: file_list.len() as u32,
@@ -172,7 +192,8 @@ impl Ring {
         free_bytes: u64,
     ) -> Bytes {
         let encode_copy = |files: &EarlierFiles| {
-            Batch::new(next_position).encode_at(offset, &encode_to_vec(files), self.salt).1
+            let batch = Batch { end_position: next_position, ..Batch::default() };
+            batch.encode_at(offset, &encode_to_vec(files), self.salt).1
         };
         let copy = encode_copy(earlier_files);
         let bytes = [&copy[..], &[0; MIRROR_GAP_BYTES as usize], &copy].concat();

@@ -1,6 +1,8 @@
 //! The write-ahead log: a preallocated ring of checksummed batches, with group commit.
 
 mod batch;
+mod deferred;
+mod durability;
 mod file_list;
 mod growth;
 mod recovery;
@@ -9,13 +11,14 @@ mod superblock;
 mod zero_fill;
 
 use std::collections::VecDeque;
-use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use batch::{Batch, FILE_ID_BYTES, Ring};
+use batch::{Batch, PendingEntry, Ring};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use deferred::DeferredEntries;
+pub(crate) use deferred::EntryWrites;
 use file_list::EarlierFiles;
 use parking_lot::Mutex;
 pub(crate) use recovery::Replayed;
@@ -24,10 +27,11 @@ use tokio::sync::Notify;
 use truckee_format::{FileId, encode_to_vec};
 
 use crate::block::BlockPointer;
+use crate::direct_writer::ForegroundActivity;
 use crate::disk::{Disk, DiskFile, SECTOR_BYTES};
 use crate::error::check_limit;
 use crate::reader::IoMode;
-use crate::share::{DirectWrite, LoggedEntry};
+use crate::share::{Entry, LoggedEntry};
 use crate::{Result, StoreError};
 
 /// A batch takes no further entry once that would grow it past this size.
@@ -36,7 +40,7 @@ const TARGET_BATCH_BYTES: usize = 4 << 20;
 /// No log reaches this offset or position. Recovery rejects more, so that no sum overflows.
 const MAX_STORED_COUNTER: u64 = 1 << 63;
 
-/// The sequence number of a mutation. Mutations become durable in ascending order.
+/// The sequence number of a mutation. The mutations of one share become durable in ascending order.
 ///
 /// The default position is always durable.
 #[derive(
@@ -52,7 +56,7 @@ impl LogPosition {
 
 struct WrittenBatch {
     end_offset: u64,
-    /// The position after the batch's last entry.
+    /// The position after the highest in this batch and all earlier ones.
     end_position: LogPosition,
 }
 
@@ -63,7 +67,11 @@ struct LogState {
     next_position: LogPosition,
     /// No commit starts for the entries after this position alone.
     requested_position: LogPosition,
+    deferred: DeferredEntries,
     pending: VecDeque<Batch>,
+    is_writing_batch: bool,
+    /// The position after the highest durable one.
+    end_position: LogPosition,
     /// The stream offset of the next batch.
     end_offset: u64,
     /// No write that has started ends after this stream offset.
@@ -90,7 +98,10 @@ impl LogState {
             open_position: superblock.min_next_position,
             next_position: superblock.min_next_position,
             requested_position: LogPosition::default(),
+            deferred: DeferredEntries::default(),
             pending: VecDeque::new(),
+            is_writing_batch: false,
+            end_position: superblock.min_next_position,
             end_offset: superblock.start_offset,
             claimed_offset: 0,
             allocated_ring_bytes: 0,
@@ -125,13 +136,25 @@ impl LogState {
     }
 
     fn encode_end_mark(&self, ring: &Ring) -> Bytes {
-        let position = self.pending.front().map_or(self.next_position, |next| next.first_position);
-        ring.encode_end_mark(self.end_offset, position, &self.earlier_files, self.get_free_bytes())
+        let (offset, position) = (self.end_offset, self.end_position);
+        ring.encode_end_mark(offset, position, &self.earlier_files, self.get_free_bytes())
+    }
+
+    /// Adds `entry`, which takes `entry_bytes`, to the last pending batch or to a new one.
+    fn push_pending(&mut self, entry_bytes: usize, entry: PendingEntry) {
+        let max_bytes = TARGET_BATCH_BYTES.min(self.superblock.ring_bytes as usize / 2);
+        let has_room =
+            |batch: &Batch| !batch.is_closed && batch.get_max_bytes() + entry_bytes <= max_bytes;
+        if !self.pending.back().is_some_and(has_room) {
+            self.pending.push_back(Batch::default());
+        }
+        self.pending.back_mut().expect("a batch is pending").push_entry(entry, entry_bytes);
     }
 
     fn can_write_batch(&self) -> bool {
         self.pending.front().is_some_and(|batch| {
-            batch.first_position <= self.requested_position && self.has_room_for(batch)
+            batch.list_positions().next() <= Some(self.requested_position)
+                && self.has_room_for(batch)
         })
     }
 }
@@ -146,6 +169,10 @@ pub(crate) struct Log {
     failure: OnceLock<StoreError>,
     /// Wakes the group commit loop.
     pub work_added: Notify,
+    /// Wakes the loop of direct writes.
+    pub entry_deferred: Notify,
+    /// Proposals whose records are all in the log.
+    pub small_edits: ForegroundActivity,
     /// Wakes all waiters when the durable position advances, an end mark is durable or the log fails.
     durability_changed: Notify,
     zero_fill_requested: Notify,
@@ -167,6 +194,8 @@ impl Log {
             durable_position: AtomicU64::new(0),
             failure: OnceLock::new(),
             work_added: Notify::new(),
+            entry_deferred: Notify::new(),
+            small_edits: ForegroundActivity::default(),
             durability_changed: Notify::new(),
             zero_fill_requested: Notify::new(),
             zero_fill_finished: Notify::new(),
@@ -183,22 +212,21 @@ impl Log {
     /// Queues `logged` for the next group commit. Returns its position.
     pub fn append_entry(&self, file_id: FileId, logged: LoggedEntry) -> Result<LogPosition> {
         self.check_health()?;
-        let entry_bytes = borsh::object_length(&logged)? + FILE_ID_BYTES;
-        let max_batch_bytes = self.get_capacity_bytes() as usize / 2;
-        check_limit("the log entry's byte count", entry_bytes as u64, max_batch_bytes)?;
-        let starts_commit = logged.entry.starts_commit();
+        let mut entry = PendingEntry { position: LogPosition::default(), file_id, logged };
+        let (entry_bytes, starts_commit) =
+            (entry.measure_bytes(), entry.logged.entry.starts_commit());
         let mut state = self.state.lock();
-        let position = state.next_position;
-        state.next_position.0 += 1;
-        let has_room = |batch: &Batch| {
-            !batch.is_closed
-                && batch.get_max_bytes() + entry_bytes <= TARGET_BATCH_BYTES.min(max_batch_bytes)
+        let (position, max_bytes) = (state.next_position, state.superblock.ring_bytes as usize / 2);
+        check_limit("the log entry's byte count", entry_bytes as u64, max_bytes)?;
+        (entry.position, state.next_position.0) = (position, position.0 + 1);
+        let Some(entry) = state.deferred.defer_entry(entry) else {
+            self.entry_deferred.notify_one();
+            return Ok(position);
         };
-        if !state.pending.back().is_some_and(has_room) {
-            state.pending.push_back(Batch::new(position));
+        if matches!(entry.logged.entry, Entry::Accept { staging_id: None, .. }) {
+            self.small_edits.record_request();
         }
-        let batch = state.pending.back_mut().expect("a batch is pending");
-        batch.push_entry(file_id, logged, entry_bytes);
+        state.push_pending(entry_bytes, entry);
         drop(state);
         if starts_commit {
             self.request_commit(position);
@@ -230,17 +258,6 @@ impl Log {
         state.next_position.get_previous()
     }
 
-    /// Returns the direct writes of the next batch. Attempt them before `commit_batches`.
-    pub fn take_direct_writes(&self) -> Vec<Arc<DirectWrite>> {
-        let mut state = self.state.lock();
-        if !state.can_write_batch() {
-            return Vec::new();
-        }
-        let batch = &mut state.pending[0];
-        batch.is_closed |= !batch.direct_writes.is_empty();
-        std::mem::take(&mut batch.direct_writes)
-    }
-
     pub fn has_commit_work(&self) -> bool {
         let state = self.state.lock();
         state.can_write_batch() || state.is_mark_requested
@@ -250,10 +267,13 @@ impl Log {
     /// file list and the ring.
     fn take_batch(&self) -> Option<(Batch, u64, Vec<u8>, Ring)> {
         let mut state = self.state.lock();
-        if !state.can_write_batch() || !state.pending[0].direct_writes.is_empty() {
+        if !state.can_write_batch() {
             return None;
         }
-        let (batch, file_list) = (state.pending.pop_front()?, encode_to_vec(&state.earlier_files));
+        let (mut batch, file_list) =
+            (state.pending.pop_front()?, encode_to_vec(&state.earlier_files));
+        batch.end_position = batch.end_position.max(state.end_position);
+        state.is_writing_batch = true;
         let max_bytes = (batch.get_max_bytes() + file_list.len()).next_multiple_of(SECTOR_BYTES);
         state.claim_bytes(max_bytes);
         Some((batch, state.end_offset, file_list, self.build_ring(&state)))
@@ -266,6 +286,7 @@ impl Log {
         self.commit_count.fetch_add(1, Ordering::Relaxed);
         state.end_offset = batch.end_offset;
         state.written.push_back(batch);
+        state.is_writing_batch = false;
         state.lacks_mark = true;
         state.is_mark_requested = false;
         if state.plan_zero_fill().is_some() {
@@ -285,8 +306,7 @@ impl Log {
         Some((state.end_offset, end_mark, ring))
     }
 
-    /// Writes and syncs batches until none is requested, the ring is full or the next has direct
-    /// writes.
+    /// Writes and syncs batches until none is requested or the ring is full.
     ///
     /// Only one call runs at a time. `on_commit` runs after each batch has become durable.
     pub async fn commit_batches(
@@ -304,7 +324,7 @@ impl Log {
             self.require_success(ring.commit_bytes(disk, offset, bytes.into(), mode).await)?;
             self.record_commit(WrittenBatch { end_offset, end_position }, batch.list_file_ids());
             self.check_health()?;
-            self.publish_durable(end_position.get_previous());
+            self.publish_durable(end_position, |position| batch.contains_position(position));
             on_commit();
         }
         let Some((offset, end_mark, ring)) = self.take_mark_request() else { return Ok(()) };
@@ -339,9 +359,10 @@ impl Log {
         is_needed
     }
 
-    /// Durably makes `checkpoint` replace the entries up to `position`, where a batch ends. Blocks.
+    /// Durably makes `checkpoint` replace the entries up to `position`. Blocks.
     ///
-    /// Entries that are still pending are dropped, and become durable through the checkpoint.
+    /// Those that are still pending become durable through the checkpoint. A batch that also has a later
+    /// entry stays in the log, and replay skips the replaced ones.
     pub fn install_checkpoint(
         &self,
         position: LogPosition,
@@ -366,9 +387,9 @@ impl Log {
         let mut state = self.state.lock();
         (state.superblock, state.lap_end_offset) = (superblock, None);
         state.written.drain(..count);
-        state.pending.retain(|batch| batch.first_position > position);
+        state.pending.retain(|batch| batch.end_position.get_previous() > position);
         drop(state);
-        self.publish_durable(position);
+        self.publish_durable(LogPosition(position.0 + 1), |deferred| deferred <= position);
         self.work_added.notify_one();
         Ok(())
     }
@@ -405,64 +426,5 @@ impl Log {
     /// Returns the position before which every created share has lost state.
     pub fn get_lost_before(&self) -> LogPosition {
         self.state.lock().superblock.lost_before
-    }
-
-    pub fn get_durable_position(&self) -> LogPosition {
-        LogPosition(self.durable_position.load(Ordering::Acquire))
-    }
-
-    fn publish_durable(&self, position: LogPosition) {
-        self.durable_position.fetch_max(position.0, Ordering::Release);
-        self.durability_changed.notify_waiters();
-    }
-
-    /// Returns whether no batch is being written, and none can be until a checkpoint frees the ring.
-    fn is_stalled(&self) -> bool {
-        let state = self.state.lock();
-        state.pending.front().is_some_and(|batch| {
-            !state.has_room_for(batch)
-                && batch.first_position.get_previous() <= self.get_durable_position()
-        })
-    }
-
-    /// Returns true once `position` is durable, or false if `stops_at_stall` and the ring is full.
-    pub async fn wait_for_commit(
-        &self,
-        position: LogPosition,
-        stops_at_stall: bool,
-    ) -> Result<bool> {
-        loop {
-            let changed = self.durability_changed.notified();
-            self.check_health()?;
-            if position <= self.get_durable_position() {
-                return Ok(true);
-            }
-            if stops_at_stall && self.is_stalled() {
-                return Ok(false);
-            }
-            self.request_commit(position);
-            changed.await;
-        }
-    }
-
-    pub async fn wait_until_durable(&self, position: LogPosition) -> Result<()> {
-        self.wait_for_commit(position, false).await.map(drop)
-    }
-
-    pub fn check_health(&self) -> Result<()> {
-        self.failure.get().cloned().map_or(Ok(()), Err)
-    }
-
-    /// Stops the store if `result`, of a sync or a log write, is an error.
-    pub fn require_success(&self, result: io::Result<()>) -> Result<()> {
-        result.map_err(|error| self.record_failure(StoreError::Failed(Arc::new(error))))
-    }
-
-    /// Stops the store. Returns the first failure.
-    pub fn record_failure(&self, error: StoreError) -> StoreError {
-        let failure = self.failure.get_or_init(|| error).clone();
-        self.durability_changed.notify_waiters();
-        self.work_added.notify_one();
-        failure
     }
 }

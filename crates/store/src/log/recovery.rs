@@ -100,7 +100,7 @@ impl Log {
             state.replay_batches(&ring, &mut apply_entry)?;
         }
         state.next_position.0 += POSITION_GAP;
-        state.open_position = state.next_position;
+        (state.open_position, state.end_position) = (state.next_position, state.next_position);
         state.superblock.min_next_position = state.next_position;
         // The end mark may overwrite an unreadable sector, so `lost_before` becomes durable first.
         state.superblock.write_to(&*self.file)?;
@@ -108,7 +108,7 @@ impl Log {
         state.claim_bytes(end_mark.len());
         ring.write_at(state.end_offset, &end_mark)?;
         self.file.sync_data()?;
-        self.publish_durable(state.next_position.get_previous());
+        self.publish_durable(state.end_position, |_| true);
         *self.state.lock() = state;
         Ok(())
     }
@@ -149,7 +149,13 @@ impl LogState {
                 (offset + batch.bytes.len() as u64, batch.header.get_end_position());
             next = scanner.find_batch(end_offset)?;
             if let Some(entries) = batch.verify_entries() {
-                let file_ids = decode_entries(&batch.header, entries, apply_entry)?;
+                let mut file_ids = Vec::new();
+                for (position, (file_id, entry)) in decode_entries(&batch.header, entries)? {
+                    if self.superblock.checkpoint.is_none_or(|pointer| pointer.stamp < position.0) {
+                        apply_entry(file_id, position, Replayed::Entry(entry))?;
+                    }
+                    file_ids.push(file_id);
+                }
                 self.push_written(end_offset, end_position, file_ids);
                 if next.is_none() {
                     // After a failed sync, Linux keeps the pages readable but never writes them.
@@ -208,19 +214,21 @@ impl LogState {
     }
 }
 
-/// Returns the file of each entry.
+/// Returns the position, the file and the content of each entry.
 fn decode_entries<T: BorshDeserialize>(
     header: &BatchHeader,
-    mut entries: &[u8],
-    apply_entry: &mut impl FnMut(FileId, LogPosition, Replayed<T>) -> Result<()>,
-) -> Result<Vec<FileId>> {
+    mut bytes: &[u8],
+) -> Result<impl Iterator<Item = (LogPosition, (FileId, T))>> {
     let convert_error = |cause| StoreError::from_decode_error("a log entry", cause);
-    let mut file_ids = Vec::new();
-    for position in header.first_position.0..header.get_end_position().0 {
-        let (file_id, entry) = <(FileId, T)>::deserialize(&mut entries).map_err(convert_error)?;
-        apply_entry(file_id, LogPosition(position), Replayed::Entry(entry))?;
-        file_ids.push(file_id);
+    let entries = (0..header.entry_count).map(|_| <(FileId, T)>::deserialize(&mut bytes));
+    let entries = entries.collect::<io::Result<Vec<_>>>().map_err(convert_error)?;
+    let positions: Vec<_> = match bytes {
+        [] => (header.first_position.0..header.get_end_position().0).map(LogPosition).collect(),
+        _ => borsh::from_slice(bytes).map_err(convert_error)?,
+    };
+    let is_valid = |position: &LogPosition| (1..header.get_end_position().0).contains(&position.0);
+    if positions.len() != entries.len() || !positions.iter().all(is_valid) {
+        return Err(StoreError::Corrupt("a log batch has invalid positions"));
     }
-    // Trailing bytes are fields that this release does not know.
-    borsh::from_slice(entries).map(|()| file_ids).map_err(convert_error)
+    Ok(positions.into_iter().zip(entries))
 }

@@ -15,7 +15,6 @@ use super::Share;
 use crate::context::Context;
 use crate::counter::Charge;
 use crate::disk::{AlignedBuffer, PAGE_BYTES};
-use crate::reader::IoMode;
 use crate::space::{Allocator, Extent};
 use crate::tree::{DirtyGroup, GROUP_MEMORY_BYTES, Geometry, Link, Location, MemoryRecords, Slot};
 use crate::{Result, StoreError};
@@ -36,7 +35,7 @@ pub(crate) struct StoredRun {
     group_hashes: Vec<Hash>,
 }
 
-/// Whole groups that the group commit writes and syncs before their log entry.
+/// Whole groups that are written and synced before their log entry.
 pub(crate) struct DirectWrite {
     geometry: Geometry,
     inline: RecordRun,
@@ -116,9 +115,12 @@ fn charge_inline_run(context: &Context, geometry: Geometry, run: &RecordRun) {
 }
 
 impl DirectWrite {
-    fn encode_groups(&self) -> (u64, Bytes) {
-        let length = self.groups.len() * self.geometry.get_group_bytes();
-        let buffer = AlignedBuffer::build_with(length, |output| {
+    pub fn get_length(&self) -> usize {
+        self.groups.len() * self.geometry.get_group_bytes()
+    }
+
+    pub fn encode_groups(&self) -> (u64, Bytes) {
+        let buffer = AlignedBuffer::build_with(self.get_length(), |output| {
             for (_, link) in &self.groups {
                 for (index, slot) in link.resolve_slots(self.geometry).iter().flatten().enumerate()
                 {
@@ -129,35 +131,17 @@ impl DirectWrite {
         (self.stored.address, buffer.into_bytes())
     }
 
-    /// Writes and syncs `writes`. If that fails they go to the log instead, so that a full file system
-    /// cannot stop the entries that free space.
-    pub async fn write_all(
-        context: &Arc<Context>,
-        writes: Vec<Arc<Self>>,
-        mode: IoMode,
-    ) -> Result<()> {
-        if writes.is_empty() {
-            return Ok(());
+    /// Makes the groups refer to their extent if `is_written`. Otherwise the log takes the records.
+    pub fn record_result(&self, context: &Context, is_written: bool) {
+        if !is_written {
+            charge_inline_run(context, self.geometry, &self.inline);
+            // A checkpoint that has already taken its snapshot does not release this charge.
+            return context.schedule_checkpoint(context.options.checkpoint_interval);
         }
-        if context.records.lacks_file() {
-            drop(mode.run_job(context, |context| context.records.create_files(&context.log)).await);
+        self.is_written.store(true, Ordering::Release);
+        for (index, (_, link)) in self.groups.iter().enumerate() {
+            link.mark_written(self.stored.locate_group(self.geometry, index));
         }
-        let extents = writes.iter().map(|write| write.encode_groups()).collect();
-        let result = context.records.write_extents(extents, mode).await;
-        mode.run_job(context, |context| context.records.sync_files(&context.log)).await?;
-        for write in &writes {
-            if result.is_err() {
-                charge_inline_run(context, write.geometry, &write.inline);
-                // A checkpoint that has already taken its snapshot does not release this charge.
-                context.schedule_checkpoint(context.options.checkpoint_interval);
-                continue;
-            }
-            write.is_written.store(true, Ordering::Release);
-            for (index, (_, link)) in write.groups.iter().enumerate() {
-                link.mark_written(write.stored.locate_group(write.geometry, index));
-            }
-        }
-        Ok(())
     }
 }
 

@@ -9,10 +9,11 @@ use parking_lot::{Mutex, RwLock};
 use super::{Allocator, Extent, MAX_FILE_COUNT, SavedAllocator};
 use crate::cache::Cache;
 use crate::counter::Counter;
+use crate::direct_writer::ForegroundActivity;
 use crate::disk::{Disk, DiskFile, PAGE_BYTES, write_ranges};
 use crate::log::Log;
 use crate::reader::IoMode;
-use crate::{Result, StoreError};
+use crate::{IoPriority, Result, StoreError};
 
 const PAGE: u64 = PAGE_BYTES as u64;
 
@@ -49,6 +50,7 @@ pub(crate) struct Volume<V> {
     pub allocator: Mutex<Allocator>,
     pub cache: Cache<V>,
     pub written_bytes: Counter,
+    pub foreground_reads: ForegroundActivity,
 }
 
 impl<V: Clone> Volume<V> {
@@ -74,6 +76,7 @@ impl<V: Clone> Volume<V> {
             allocator: Mutex::new(Allocator::new(file_bytes)),
             cache,
             written_bytes: Counter::default(),
+            foreground_reads: ForegroundActivity::default(),
         })
     }
 
@@ -115,6 +118,9 @@ impl<V: Clone> Volume<V> {
         let (file, offset) = self.locate_address(extent.address)?;
         match mode {
             IoMode::Async(priority) => {
+                if priority == IoPriority::Foreground {
+                    self.foreground_reads.record_request();
+                }
                 self.disk.submit_read(file, offset, extent.length as usize, priority).await
             }
             IoMode::Blocking => {

@@ -5,6 +5,7 @@ mod basics;
 mod cold_data;
 mod corruption;
 mod descriptors;
+mod direct_writes;
 mod file_system;
 mod fixture;
 mod io_engines;

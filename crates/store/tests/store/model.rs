@@ -1,6 +1,6 @@
 //! Random operations against a plain model, with crashes, full disks and failed syncs.
 //!
-//! After each crash the store must equal the model at some log position that is at least the last
+//! After each crash every share must equal its model at some log position that is at least its last
 //! one reported durable. `STORE_SEED_COUNT` and `STORE_SEED_OFFSET` select other seeds.
 
 use std::collections::BTreeMap;
@@ -85,8 +85,8 @@ struct Simulation {
     options: StoreOptions,
     running: RunningStore,
     models: Models,
-    /// The models after each mutation, from the last one known to be durable.
-    snapshots: Vec<(LogPosition, Models)>,
+    /// The model of each share after each of its mutations, from the last one known to be durable.
+    snapshots: [Vec<(LogPosition, Option<ShareModel>)>; SHARE_COUNT],
     old_versions: Vec<OldVersion>,
     /// It runs beside the other steps.
     leak_search: Option<JoinHandle<Result<bool>>>,
@@ -102,6 +102,7 @@ impl Simulation {
         let disk = MemoryDisk::new(seed);
         disk.set_max_delay(Duration::from_millis(random.random_range(0..3) * 2));
         disk.set_read_latency(Duration::from_millis(seed % 2 * 50));
+        disk.set_write_interval(Duration::from_millis(seed / 4 % 2 * 20));
         let options = StoreOptions {
             log_bytes: 1 << random.random_range(20..22),
             overlay_bytes: 1 << random.random_range(15..23),
@@ -122,7 +123,7 @@ impl Simulation {
             options,
             running,
             models: Models::default(),
-            snapshots: vec![Default::default()],
+            snapshots: std::array::from_fn(|_| vec![Default::default()]),
             old_versions: Vec::new(),
             leak_search: None,
             has_fault: false,
@@ -159,9 +160,10 @@ impl Simulation {
             pin_deadline: None,
             pin_position: LogPosition::default(),
         });
-        self.models[number] = Some(model);
-        let position = share.lock().get_log_position().max(self.snapshots.last().unwrap().0);
-        self.snapshots.push((position, self.models.clone()));
+        self.models[number] = Some(model.clone());
+        let snapshots = &mut self.snapshots[number];
+        let position = share.lock().get_log_position().max(snapshots.last().unwrap().0);
+        snapshots.push((position, Some(model)));
     }
 
     async fn accept_candidate(
@@ -237,7 +239,7 @@ impl Simulation {
                 let position = store.remove_share(file_id)?;
                 self.models[number] = None;
                 self.old_versions.retain(|old| old.share_number != number);
-                self.snapshots.push((position, self.models.clone()));
+                self.snapshots[number].push((position, None));
                 return Ok(());
             }
             (1..8, _) => {
@@ -306,9 +308,18 @@ impl Simulation {
 
     fn forget_durable_snapshots(&mut self) {
         let store = &self.running.store;
-        let durable_count =
-            self.snapshots.partition_point(|(position, _)| store.is_durable(*position));
-        self.snapshots.drain(..durable_count.saturating_sub(1));
+        for snapshots in &mut self.snapshots {
+            let index = snapshots.iter().rposition(|(position, _)| store.is_durable(*position));
+            snapshots.drain(..index.unwrap_or(0));
+        }
+    }
+
+    /// Returns whether a mutation is durable while an earlier one is not.
+    fn has_overtaken_entry(&self) -> bool {
+        let positions = self.snapshots.iter().flatten().map(|snapshot| snapshot.0);
+        let (durable, volatile): (Vec<_>, Vec<_>) =
+            positions.partition(|position| self.running.store.is_durable(*position));
+        volatile.iter().any(|position| Some(position) < durable.iter().max())
     }
 
     /// Cancels the search for leaks. One that has finished must have found none.
@@ -355,14 +366,21 @@ impl Simulation {
         let shares: [_; SHARE_COUNT] =
             std::array::from_fn(|number| store.get_share(build_file_id(number as u8)).unwrap());
         let summaries = shares.each_ref().map(|share| share.as_deref().map(read_summary));
-        let index = self.snapshots.iter().rposition(|(_, models)| {
-            models.each_ref().map(|model| model.as_ref().map(ShareModel::build_summary))
-                == summaries
-        });
-        let index = index.expect("the recovered state is no prefix that includes the durable one");
-        *coverage.entry("lost tail").or_default() += u64::from(index + 1 < self.snapshots.len());
-        self.models = self.snapshots[index].1.clone();
-        self.snapshots = vec![(LogPosition::default(), self.models.clone())];
+        let (mut kept_positions, mut lost_positions) = (Vec::new(), Vec::new());
+        for (number, snapshots) in self.snapshots.iter_mut().enumerate() {
+            let index = snapshots.iter().rposition(|(_, model)| {
+                model.as_ref().map(ShareModel::build_summary) == summaries[number]
+            });
+            let index =
+                index.expect("the recovered state is no prefix that includes the durable one");
+            kept_positions.push(snapshots[index].0);
+            lost_positions.extend(snapshots.get(index + 1).map(|snapshot| snapshot.0));
+            self.models[number] = snapshots[index].1.clone();
+            *snapshots = vec![(LogPosition::default(), self.models[number].clone())];
+        }
+        *coverage.entry("lost tail").or_default() += lost_positions.len() as u64;
+        lost_positions.retain(|position| Some(position) < kept_positions.iter().max());
+        *coverage.entry("overtaken entry").or_default() += lost_positions.len() as u64;
         self.old_versions.retain(|old| self.models[old.share_number].is_some());
         self.verify_store();
         self
@@ -398,7 +416,8 @@ impl Simulation {
             }
             5..8 => self.disk.set_capacity(1 << 40),
             8..18 => {
-                let position = self.snapshots.last().unwrap().0;
+                let position =
+                    self.snapshots[self.random.random_range(0..SHARE_COUNT)].last().unwrap().0;
                 // A log that is full stays so while checkpoints fail.
                 let wait = self.running.store.wait_until_durable(position);
                 if let Ok(result) = tokio::time::timeout(Duration::from_secs(5), wait).await {
@@ -469,6 +488,7 @@ async fn run_seed(seed: u64, coverage: &mut Coverage) {
     let mut simulation = Simulation::new(seed);
     for _ in 0..STEP_COUNT {
         let must_crash = match simulation.run_step(coverage).await {
+            Ok(()) if simulation.has_overtaken_entry() => simulation.random.random_bool(0.3),
             Ok(()) => simulation.random.random_bool(0.02),
             Err(StoreError::Io(_) | StoreError::Failed(_)) if simulation.has_fault => true,
             Err(StoreError::DiskFull) if simulation.was_disk_limited => {
@@ -497,9 +517,12 @@ async fn run_seeds(first_seed: u64) {
     }
     println!("{coverage:?}");
     let branches = ["commit", "install", "pinned read", "retained read", "lost tail", "full disk"];
-    for branch in
-        branches.into_iter().chain(["crash in recovery", "pin across a crash", "leak search"])
-    {
+    for branch in branches.into_iter().chain([
+        "crash in recovery",
+        "pin across a crash",
+        "leak search",
+        "overtaken entry",
+    ]) {
         assert!(coverage.get(branch).is_some_and(|count| *count > 0), "never reached: {branch}");
     }
 }

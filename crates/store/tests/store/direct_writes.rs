@@ -1,0 +1,90 @@
+//! Commits that overtake the direct writes of other shares.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use truckee_format::{FileId, SegmentRange};
+use truckee_store::{MemoryDisk, PowerLoss, StoreOptions};
+
+use crate::fixture::*;
+
+const SMALL_FILE_ID: FileId = build_file_id(8);
+
+fn build_small_edit(parent: &Content) -> Candidate {
+    parent.build_edit(SMALL_FILE_ID, SegmentRange::new(0, 4), 0..4, parent.get_version().0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_edit_waits_neither_for_direct_writes_nor_for_their_checkpoint() {
+    let (disk, running, large_share) = start_store();
+    let (small_share, mut content) = (running.create_share(SMALL_FILE_ID), Content::default());
+    disk.set_write_interval(Duration::from_secs(3600));
+    apply_candidate(&large_share, Content::default().build_write(0, 256));
+    for _ in 0..2 * StoreOptions::build_small().checkpoint_interval.as_secs() {
+        sleep(Duration::from_secs(1)).await;
+        let start_time = Instant::now();
+        content = apply_candidate(&small_share, build_small_edit(&content));
+        running.sync_share(&small_share).await;
+        assert_eq!(start_time.elapsed(), Duration::ZERO);
+        assert!(!running.store.is_durable(large_share.lock().get_log_position()));
+    }
+    let running = running.cycle_power(&disk).await;
+    content.verify_version(&running.store.get_share(SMALL_FILE_ID).unwrap().unwrap()).unwrap();
+    assert_eq!(running.get_share().lock().get_latest_root(), None);
+}
+
+/// Checkpoints cut between overtaken and overtaking entries. Bursts also fill the ring.
+#[tokio::test(start_paused = true)]
+async fn reordered_entries_survive_a_power_loss_at_every_operation() {
+    const EDIT_COUNT: u64 = 48;
+    let options =
+        StoreOptions { log_bytes: 64 << 10, direct_write_bytes: 1, ..StoreOptions::build_small() };
+    for burst_length in [1, 12] {
+        for operation_count in 0.. {
+            let disk = MemoryDisk::new(operation_count);
+            disk.set_max_delay(Duration::from_millis(2));
+            disk.set_write_interval(Duration::from_millis(7));
+            let running = RunningStore::open(Arc::new(disk.clone()), options.clone()).unwrap();
+            let shares = [FILE_ID, SMALL_FILE_ID].map(|file_id| running.create_share(file_id));
+            running.sync_share(&shares[1]).await;
+            disk.halt_after(operation_count);
+            let mut versions = [(); 2].map(|()| vec![(Default::default(), Content::default())]);
+            let mut edit_count = 0;
+            while edit_count < EDIT_COUNT && running.store.get_failure().is_none() {
+                let index = usize::from(edit_count % 4 > 0);
+                let parent = &versions[index].last().unwrap().1;
+                let edit =
+                    if index == 0 { parent.build_write(0, 16) } else { build_small_edit(parent) };
+                let content = apply_candidate(&shares[index], edit);
+                let position = shares[index].lock().get_log_position();
+                versions[index].push((position, content));
+                edit_count += 1;
+                if index == 1 && edit_count % burst_length == 0 {
+                    drop(running.store.wait_until_durable(position).await);
+                }
+                for versions in &mut versions {
+                    let durable =
+                        versions.iter().rposition(|next| running.store.is_durable(next.0));
+                    versions.drain(..durable.unwrap_or(0));
+                }
+            }
+            let is_complete = running.store.wait_until_checkpointed().await.is_ok();
+            running.kill_process().await;
+            disk.lose_power(PowerLoss::TearUnsynced);
+            let running = RunningStore::open_small(&disk);
+            for (file_id, versions) in [FILE_ID, SMALL_FILE_ID].into_iter().zip(versions) {
+                let share = running.store.get_share(file_id).unwrap().unwrap();
+                let version = share.lock().get_applied_version();
+                let expected = versions.iter().find(|next| next.1.get_version() == version);
+                expected.expect("a durable version was lost").1.verify_version(&share).unwrap();
+            }
+            running.checkpoint_all().await;
+            assert!(!running.store.collect_leaks().await.unwrap());
+            running.kill_process().await;
+            if is_complete {
+                break;
+            }
+        }
+    }
+}
