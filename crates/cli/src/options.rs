@@ -21,6 +21,7 @@ pub struct GlobalOptions {
     pub config: Option<PathBuf>,
     /// How long one step of an operation waits for servers [default: 7s]
     #[arg(long, global = true, value_name = "DURATION", value_parser = parse_timeout)]
+    #[arg(env = "TRUCKEE_TIMEOUT")]
     pub timeout: Option<Duration>,
     /// The format of log lines on standard error. $TRUCKEE_LOG is their filter
     #[arg(long, global = true, value_name = "FORMAT", env = "TRUCKEE_LOG_FORMAT")]

@@ -2,8 +2,10 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use tokio::time::timeout;
 use truckee_client::{Client, File};
 use truckee_config::ClientConfig;
 use truckee_format::Entropy;
@@ -13,6 +15,9 @@ use crate::options::GlobalOptions;
 use crate::runtime::{Threading, run_future};
 use crate::signals::cancel_on_signal;
 use crate::target::Target;
+
+/// Keeps the report of an outage within 10 s.
+const FAILURE_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What a command asks of the grid.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,7 +45,8 @@ pub fn run_client<T>(
         let client = connect_client(options)?.with_read_leases(false);
         let result = cancel_on_signal(operation(&client)).await;
         if workload != Workload::Query {
-            client.flush_requests().await;
+            let limit = if result.is_ok() { Duration::MAX } else { FAILURE_FLUSH_TIMEOUT };
+            let _ = timeout(limit, client.flush_requests()).await;
         }
         result
     })
@@ -56,7 +62,7 @@ pub fn load_client(config_path: &Path, options: &GlobalOptions) -> Result<Client
     let config = ClientConfig::load(config_path)?;
     let client =
         Client::new(config.connect_pool()?, Entropy::from_system(), options.get_client_options());
-    Ok(client.with_read_leases(config.read_leases).with_load_shedding(false))
+    Ok(client.with_read_leases(config.read_leases))
 }
 
 /// Builds a manager from the configuration at `path`. It needs a runtime.

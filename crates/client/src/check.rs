@@ -9,12 +9,15 @@ use truckee_protocol::{
     FileRequest, MembershipState, Refusal, Reply, ShareSet, get_max_range_segments,
 };
 use truckee_quorum::{Event, Failure, RangeCollector, Round, TreeSource, TreeWalk, group_leaves};
-use truckee_transport::Lane;
+use truckee_transport::{CallError, Lane};
 
 use crate::{File, PinnedReader, Result, ShareLocation};
 
-/// How long a share may take to answer, or to apply a commit that is on its way.
-const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a share that is absent, or cannot catch up, is asked again.
+const GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// How long a share on a live connection may take to answer, catch up or join, unless the client's
+/// timeout is longer.
+const LIVE_SHARE_TIMEOUT: Duration = Duration::from_secs(30);
 const INSPECTION_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The ranges that a verification reads from all shares at once.
 const VERIFY_WINDOW: usize = 8;
@@ -73,6 +76,9 @@ fn classify_failure(failure: &Failure) -> ShareState {
 
 impl File {
     /// Asks every share for its state. It needs only a verify capability.
+    ///
+    /// A write is acknowledged before all shares have it. So this waits for a silent server up to the
+    /// client's timeout, and for a share that is slow or catching up for at least 30 s.
     pub async fn check(&self) -> Result<CheckReport> {
         let root = self.fetch_latest_root().await?;
         let states = self.inspect_shares(root.version).await?;
@@ -131,13 +137,25 @@ impl File {
         let remote = &self.shared.remote;
         remote.publish_root();
         'placement: loop {
-            let mut round =
-                Round::new(remote, Lane::Interactive, Instant::now() + INSPECTION_TIMEOUT);
+            let (start_time, timeout) = (Instant::now(), self.shared.timeout);
+            let live_deadline = start_time + LIVE_SHARE_TIMEOUT.max(timeout);
+            let mut round = Round::new(remote, Lane::Interactive, live_deadline);
             let placement = round.get_placement();
             let mut states = vec![classify_failure(&Failure::Silent); placement.members.len()];
+            let mut deadlines = vec![live_deadline; states.len()];
             round.send_to_shares(placement.get_all_shares(), &FileRequest::Inspect);
             loop {
-                let (index, state) = match round.receive_event(None).await {
+                let event = round.receive_event(None).await;
+                let deadline = match &event {
+                    Event::Reply(_, Reply::Share(report))
+                        if !report.acceptor.is_catch_up_blocked =>
+                    {
+                        live_deadline
+                    }
+                    Event::Failed(_, Failure::Call(CallError::TimedOut)) => start_time + timeout,
+                    _ => start_time + GRACE_PERIOD,
+                };
+                let (index, state) = match event {
                     Event::Reply(_, Reply::Share(report))
                         if remote.adopt_placement(&report.placement) =>
                     {
@@ -180,13 +198,21 @@ impl File {
                         (index, state)
                     }
                     Event::Reply(index, _) => (index, ShareState::Corrupt),
+                    // The request that creates the share may still wait for its turn.
+                    Event::Failed(index, Failure::Refused(Refusal::NoSuchShare)) => {
+                        round.schedule_request(index, FileRequest::Inspect, INSPECTION_RETRY_DELAY);
+                        (index, ShareState::Missing)
+                    }
                     Event::Failed(index, failure) => (index, classify_failure(&failure)),
                     Event::Moved => continue 'placement,
                     Event::Timer | Event::Ended => {
                         return Ok(remote.check_fork().map(|()| states)?);
                     }
                 };
-                states[index.as_usize()] = state;
+                (states[index.as_usize()], deadlines[index.as_usize()]) = (state, deadline);
+                let outstanding_shares = round.get_outstanding_shares().iter();
+                let last_deadline = outstanding_shares.map(|it| deadlines[it.as_usize()]).max();
+                round.set_deadline(last_deadline.unwrap_or(start_time));
             }
         }
     }
@@ -201,17 +227,17 @@ impl File {
     ) -> (SegmentRange, Vec<(ShareIndex, ShareState)>) {
         let remote = &self.shared.remote;
         let placement = remote.get_placement();
+        let retry_deadline = self.get_deadline();
+        let live_deadline = retry_deadline.max(Instant::now() + LIVE_SHARE_TIMEOUT);
         let mut round =
-            Round::new(remote, Lane::Bulk, self.get_deadline()).with_single_attempt(&placement);
-        round.send_to_shares(
-            shares,
-            &FileRequest::ReadRange {
-                view: source.view,
-                root: source.root.clone(),
-                range,
-                omissions: Default::default(),
-            },
-        );
+            Round::new(remote, Lane::Bulk, live_deadline).with_single_attempt(&placement);
+        let request = FileRequest::ReadRange {
+            view: source.view,
+            root: source.root.clone(),
+            range,
+            omissions: Default::default(),
+        };
+        round.send_to_shares(shares, &request);
         let mut problems = Vec::new();
         loop {
             match round.receive_event(None).await {
@@ -229,6 +255,12 @@ impl File {
                         );
                         problems.push((index, ShareState::Corrupt));
                     }
+                }
+                Event::Failed(
+                    index,
+                    Failure::Call(CallError::TimedOut | CallError::ConnectionLost),
+                ) if Instant::now() < retry_deadline => {
+                    round.schedule_request(index, request.clone(), INSPECTION_RETRY_DELAY)
                 }
                 Event::Failed(index, failure) => problems.push((index, classify_failure(&failure))),
                 Event::Moved | Event::Timer | Event::Ended => break,

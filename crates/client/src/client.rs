@@ -50,7 +50,7 @@ pub(crate) struct ClientState {
     pub(crate) options: ClientOptions,
     pub(crate) host_name: Arc<str>,
     uses_read_leases: AtomicBool,
-    sheds_load: AtomicBool,
+    pub(crate) start_time: Instant,
     pub(crate) observer: ObserverCell,
     files: Mutex<FileCache>,
     cache: Arc<ReadCache>,
@@ -115,7 +115,7 @@ impl Client {
             options,
             host_name: host_name.into(),
             uses_read_leases: AtomicBool::new(false),
-            sheds_load: AtomicBool::new(true),
+            start_time: Instant::now(),
             observer,
             files,
             cache,
@@ -134,14 +134,6 @@ impl Client {
     /// paused in that way, and that read the same files repeatedly. See `journal/cache-leases.md`.
     pub fn with_read_leases(self, is_enabled: bool) -> Self {
         self.0.uses_read_leases.store(is_enabled, Ordering::Relaxed);
-        self
-    }
-
-    /// Sets whether the client refuses reads that would wait long behind earlier ones, which is the
-    /// default. Turn it off if the callers are limited in number and cannot retry, as those of a mount
-    /// are. Call it before opening any file.
-    pub fn with_load_shedding(self, is_enabled: bool) -> Self {
-        self.0.sheds_load.store(is_enabled, Ordering::Relaxed);
         self
     }
 
@@ -218,7 +210,6 @@ impl Client {
         let entry = cache.entries.entry(remote.get_file_id());
         entry
             .or_insert_with(|| {
-                remote.set_load_shedding(self.0.sheds_load.load(Ordering::Relaxed));
                 Arc::new(SharedFile {
                     remote,
                     timeout,

@@ -12,7 +12,8 @@ use crate::client::SharedFile;
 const BASE_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(150);
 /// Enough for TCP, TLS, admission and one request.
 const STRAGGLER_ROUND_TRIPS: u32 = 4;
-const MAX_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A server that keeps a request waiting says that it is busy within this time.
+const MAX_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(1500);
 
 impl Drop for SharedFile {
     /// Queues the last root, so that a program that returns from `main` normally still sends it.
@@ -24,8 +25,11 @@ impl Drop for SharedFile {
 }
 
 impl Client {
-    /// Gives requests that no operation waited for up to a second to reach their servers: the root of
-    /// each file's last write, staging discards and unpins. Call it before the process exits.
+    /// Delivers the requests that no operation waited for: writes to the shares beyond a quorum, the root
+    /// of each file's last write, staging discards and unpins. Call it before the process exits.
+    ///
+    /// A silent server may double the client's lifetime, by up to 1.5 s. One that says that it is busy
+    /// is waited for up to the client's timeout.
     ///
     /// An acknowledged write is durable without it. But if its root is never sent, the servers must
     /// recover it, which delays the file's next read by up to about a second.
@@ -42,12 +46,19 @@ impl Client {
             .collect();
         latencies.sort();
         let Some(&(median, _)) = latencies.get(latencies.len() / 2) else { return };
-        let limit =
-            MAX_STRAGGLER_TIMEOUT.min(BASE_STRAGGLER_TIMEOUT + STRAGGLER_ROUND_TRIPS * median);
+        let silence_timeout = (BASE_STRAGGLER_TIMEOUT + STRAGGLER_ROUND_TRIPS * median)
+            .max(self.0.start_time.elapsed())
+            .min(MAX_STRAGGLER_TIMEOUT);
         // A connection keeps its order, so the answer to a probe shows that earlier requests arrived.
-        // The time for which a server has already been silent counts against its limit.
-        let probe_server =
-            |(latency, server)| timeout(limit.saturating_sub(latency), pool.probe(server));
-        join_all(latencies.into_iter().map(probe_server)).await;
+        let probe_server = async |(latency, server)| {
+            // The time for which a server has already been silent counts against its limit.
+            let (mut probe, mut limit) =
+                (pool.probe(server), silence_timeout.saturating_sub(latency));
+            while timeout(limit, &mut probe).await.is_err() && pool.is_busy(server) {
+                limit = BASE_STRAGGLER_TIMEOUT;
+            }
+        };
+        let probes = join_all(latencies.into_iter().map(probe_server));
+        let _ = timeout(self.0.options.timeout, probes).await;
     }
 }

@@ -19,6 +19,8 @@ const STATUS_LIFETIME: Duration = Duration::from_secs(5);
 const AMPLE_FREE_BYTES: u64 = 4 << 30;
 /// How long a creation waits for one server before it picks another.
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A client with a long timeout waits for this fraction of it instead.
+const PROBE_TIMEOUT_DIVISOR: u32 = 7;
 /// The pause before a probe is sent again on a new connection.
 pub(crate) const RESEND_DELAY: Duration = Duration::from_millis(10);
 
@@ -64,16 +66,20 @@ impl Client {
         {
             return;
         }
+        let probe_timeout = PROBE_TIMEOUT.max(self.0.options.timeout / PROBE_TIMEOUT_DIVISOR);
         let response = async {
             loop {
                 match self.0.pool.send(server, Lane::Interactive, Request::GetStatus, None).await {
                     // Unlike a refused connection, a lost one does not show that the server is down.
                     Err(CallError::ConnectionLost) => sleep(RESEND_DELAY).await,
+                    Err(CallError::TimedOut) if probe_timeout > PROBE_TIMEOUT => {
+                        sleep(RESEND_DELAY).await
+                    }
                     result => return result,
                 }
             }
         };
-        let deadline = deadline.min(now + PROBE_TIMEOUT);
+        let deadline = deadline.min(now + probe_timeout);
         let Ok(Ok(Ok(Reply::Status(status)))) = timeout_at(deadline, response).await else {
             return self.remember_status(server, None);
         };

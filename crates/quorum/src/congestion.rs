@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 use truckee_protocol::{Member, Refusal};
 
-use crate::busy::MAX_BUSY_WAIT;
+use crate::busy::{MAX_BUSY_WAIT, STALL_TIMEOUT};
 use crate::{Failure, RemoteFile, Unavailable};
 
 const MIN_WINDOW_READS: usize = 4;
@@ -22,14 +22,17 @@ const QUEUEING_ALLOWANCE: Duration = Duration::from_millis(50);
 const MAX_UNQUEUED_DURATION: Duration = Duration::from_secs(1);
 /// The window opens fully after this time without a queued read.
 const RECOVERY_TIME: Duration = Duration::from_secs(2);
-/// This many reads may wait however slow the servers are, which covers the kernel's readahead.
-const MIN_WAITING_READS: usize = 16;
+/// This many reads may wait however slow the servers are. That covers the threads and the readahead of
+/// a mount, whose programs do not retry.
+const MIN_WAITING_READS: usize = 512;
+/// This many reads that have waited for a third of their timeout may be in flight beside the window.
+const MAX_OVERDUE_READS: usize = 32;
 
 struct WindowState {
-    refuses_excess_reads: bool,
     size: usize,
     waiting_count: usize,
     success_count: u64,
+    last_success_time: Option<Instant>,
     min_duration: Duration,
     smoothed_duration: Duration,
     last_queueing_time: Option<Instant>,
@@ -38,7 +41,13 @@ struct WindowState {
 /// Limits the reads in flight. It halves in a round trip of queued reads, and doubles in any other.
 pub(crate) struct ReadWindow {
     permits: Semaphore,
+    overdue_permits: Semaphore,
     state: Mutex<WindowState>,
+}
+
+enum ReadPermit<'a> {
+    Window(SemaphorePermit<'a>),
+    Overdue { _permit: SemaphorePermit<'a> },
 }
 
 /// Counts a read as waiting until it is dropped.
@@ -53,21 +62,27 @@ impl Drop for WaitingRead<'_> {
 impl Default for ReadWindow {
     fn default() -> Self {
         let state = WindowState {
-            refuses_excess_reads: true,
             size: MAX_WINDOW_READS,
             waiting_count: 0,
             success_count: 0,
+            last_success_time: None,
             min_duration: MAX_UNQUEUED_DURATION,
             smoothed_duration: Duration::ZERO,
             last_queueing_time: None,
         };
-        Self { permits: Semaphore::new(state.size), state: Mutex::new(state) }
+        Self {
+            permits: Semaphore::new(state.size),
+            overdue_permits: Semaphore::new(MAX_OVERDUE_READS),
+            state: Mutex::new(state),
+        }
     }
 }
 
 impl ReadWindow {
-    fn record_success(&self, permit: SemaphorePermit<'_>, start_time: Instant) {
+    fn record_success(&self, permit: ReadPermit<'_>, start_time: Instant) {
         let (now, mut state) = (Instant::now(), self.state.lock());
+        state.last_success_time = Some(now);
+        let ReadPermit::Window(permit) = permit else { return };
         let duration = now - start_time;
         state.success_count += 1;
         state.min_duration = state.min_duration.min(duration);
@@ -88,6 +103,19 @@ impl ReadWindow {
         }
     }
 
+    async fn acquire_permit(&self, overdue_delay: Duration) -> ReadPermit<'_> {
+        let acquire_overdue = async {
+            sleep(overdue_delay).await;
+            self.overdue_permits.acquire().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = self.permits.acquire() => result.map(ReadPermit::Window),
+            result = acquire_overdue => result.map(|_permit| ReadPermit::Overdue { _permit }),
+        };
+        result.expect("the semaphores are never closed")
+    }
+
     /// Returns `None` if a further read would wait for over `max_wait`.
     fn join_queue(&self, max_wait: Duration) -> Option<WaitingRead<'_>> {
         let mut state = self.state.lock();
@@ -101,64 +129,49 @@ impl ReadWindow {
 }
 
 impl RemoteFile {
-    /// Sets whether a read that cannot enter the window in time is refused, or is sent anyway.
-    pub fn set_load_shedding(&self, is_enabled: bool) {
-        self.0.read_window.state.lock().refuses_excess_reads = is_enabled;
-    }
-
-    /// Runs `read` once the window admits it. The wait does not count against the deadline that it gets.
+    /// Runs `read` once the window admits it. Its timeout counts from the last progress of earlier reads.
     pub(crate) async fn run_in_window<T, F: Future<Output = Result<T, Unavailable>>>(
         &self,
         deadline: Instant,
         read: impl FnOnce(Instant) -> F,
     ) -> Result<T, Unavailable> {
-        let (window, arrival_time) = (&self.0.read_window, Instant::now());
-        let (permit, start_time) = match window.permits.try_acquire() {
-            Ok(permit) => (permit, arrival_time),
-            Err(_) if !window.state.lock().refuses_excess_reads => {
-                let acquisition = timeout((deadline - arrival_time) / 3, window.permits.acquire());
-                let Ok(Ok(permit)) = Box::pin(acquisition).await else {
-                    return Box::pin(read(deadline + arrival_time.elapsed())).await;
-                };
-                (permit, Instant::now())
-            }
-            Err(_) => {
-                (Box::pin(self.wait_for_window(deadline - arrival_time)).await?, Instant::now())
-            }
+        let window = &self.0.read_window;
+        let (permit, deadline) = match window.permits.try_acquire() {
+            Ok(permit) => (ReadPermit::Window(permit), deadline),
+            Err(_) => Box::pin(self.wait_for_window(deadline)).await?,
         };
-        let output = read(deadline + (start_time - arrival_time)).await?;
+        let start_time = Instant::now();
+        let output = read(deadline).await?;
         window.record_success(permit, start_time);
         Ok(output)
     }
 
-    /// Fails at once if the queue is too long, and after half of `read_timeout` in a long queue or an outage.
+    /// Returns a permit and the read's new deadline. It fails at once if the queue is too long, and
+    /// otherwise once neither earlier reads nor busy servers have made progress for a whole timeout.
     async fn wait_for_window(
         &self,
-        read_timeout: Duration,
-    ) -> Result<SemaphorePermit<'_>, Unavailable> {
-        let (window, start_time) = (&self.0.read_window, Instant::now());
-        let waiting_count = window.state.lock().waiting_count;
-        let build_refusal = || {
-            let limit = format!("{waiting_count} reads of one file waiting in this client");
+        mut deadline: Instant,
+    ) -> Result<(ReadPermit<'_>, Instant), Unavailable> {
+        let (window, read_timeout) = (&self.0.read_window, deadline - Instant::now());
+        let _waiting_read = window.join_queue(read_timeout / 3).ok_or_else(|| {
+            let limit = format!("{MIN_WAITING_READS} reads of one file waiting in this client");
             self.build_window_error(Failure::Refused(Refusal::Overloaded(limit)))
-        };
-        let _waiting_read = window.join_queue(read_timeout / 3).ok_or_else(build_refusal)?;
-        let mut acquisition = std::pin::pin!(window.permits.acquire());
+        })?;
+        let max_deadline = deadline + MAX_BUSY_WAIT;
+        let mut acquisition = std::pin::pin!(window.acquire_permit(read_timeout / 3));
         loop {
-            let success_count = window.state.lock().success_count;
-            if let Ok(permit) = timeout(read_timeout / 2, &mut acquisition).await {
-                return Ok(permit.expect("the semaphore is never closed"));
-            }
-            // The servers have slowed down since the read's wait was estimated.
-            if waiting_count >= MIN_WAITING_READS {
-                return Err(build_refusal());
-            }
-            let has_progress = window.state.lock().success_count > success_count;
-            if !(has_progress || self.are_servers_busy())
-                || read_timeout.is_zero()
-                || start_time.elapsed() > MAX_BUSY_WAIT
-            {
-                return Err(self.build_window_error(Failure::Silent));
+            let result = timeout_at(deadline, &mut acquisition).await;
+            let (placement, success_time) =
+                (self.get_placement(), window.state.lock().last_success_time);
+            let shares = self.get_reachable_shares(&placement);
+            let busy_deadline = (self.get_last_busy_deadline(&placement, shares, STALL_TIMEOUT))
+                .filter(|_| placement.quorums.is_read_quorum(shares));
+            let extensions = [success_time.map(|time| time + read_timeout), busy_deadline];
+            deadline = extensions.into_iter().flatten().fold(deadline, Ord::max).min(max_deadline);
+            match result {
+                Ok(permit) => return Ok((permit, deadline)),
+                Err(_) if Instant::now() < deadline => {}
+                Err(_) => return Err(self.build_window_error(Failure::Silent)),
             }
         }
     }

@@ -29,7 +29,7 @@ mod unavailable;
 mod walk;
 mod write_back;
 
-pub use busy::MAX_BUSY_WAIT;
+pub use busy::{MAX_BUSY_WAIT, PROPOSAL_STALL_TIMEOUT, STALL_TIMEOUT};
 pub use collector::{RangeCollector, VerifiedRange, VerifiedRun};
 pub use corroboration::{corroborate_fork, corroborate_root};
 pub use fetch::{FetchError, TreeSource, apply_changes};

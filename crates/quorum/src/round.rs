@@ -17,7 +17,7 @@ use truckee_protocol::{
 use truckee_transport::{Lane, PendingResponse};
 
 use crate::ranking::{INVALID_REPLY_PENALTY, LATE_REPLY_PENALTY};
-use crate::{Failure, MAX_BUSY_WAIT, RemoteFile, Unavailable, corroborate_root};
+use crate::{Failure, MAX_BUSY_WAIT, RemoteFile, STALL_TIMEOUT, Unavailable, corroborate_root};
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(4);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -25,7 +25,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 const RELOCATION_DELAY: Duration = Duration::from_secs(1);
 
 /// The step by which a busy server extends a deadline.
-const BUSY_EXTENSION: Duration = Duration::from_secs(4);
+const BUSY_EXTENSION: Duration = Duration::from_secs(2);
 
 /// What happened next in a [`Round`].
 #[derive(Debug)]
@@ -71,6 +71,7 @@ pub struct Round {
     deadline: Instant,
     /// The shares that the round needs, and the time until which busy servers may extend its deadline.
     busy_wait: Option<(usize, Instant)>,
+    stall_timeout: Duration,
     calls: Vec<Call>,
     failures: BTreeMap<ShareIndex, Failure>,
     timer: Pin<Box<Sleep>>,
@@ -93,6 +94,7 @@ impl Round {
             retries_enabled: true,
             deadline,
             busy_wait: None,
+            stall_timeout: STALL_TIMEOUT,
             calls: Vec::with_capacity(file.get_encoding().total_shares()),
             failures: BTreeMap::new(),
             timer: Box::pin(sleep_until(deadline)),
@@ -122,6 +124,12 @@ impl Round {
         self
     }
 
+    /// Replaces [`STALL_TIMEOUT`] in [`Self::wait_for_busy_servers`].
+    pub fn with_stall_timeout(mut self, stall_timeout: Duration) -> Self {
+        self.stall_timeout = stall_timeout;
+        self
+    }
+
     /// Returns the placement that the round addresses.
     pub fn get_placement(&self) -> Arc<SignedPlacement> {
         self.placement.clone()
@@ -137,8 +145,9 @@ impl Round {
         self.deadline
     }
 
-    /// Extends the deadline by up to [`MAX_BUSY_WAIT`] while the round waits for a busy server and
-    /// `needed_count` shares can still answer. Use it only where the deadline means failure.
+    /// Extends the deadline by up to [`MAX_BUSY_WAIT`] while the round waits for a busy server that
+    /// makes progress, and `needed_count` shares can still answer. Use it only where the
+    /// deadline means failure.
     pub fn wait_for_busy_servers(&mut self, needed_count: usize) {
         self.busy_wait = Some((needed_count, self.deadline + MAX_BUSY_WAIT));
     }
@@ -149,13 +158,11 @@ impl Round {
         let failed = self.failures.keys().copied().collect::<ShareSet>().difference(outstanding);
         let candidates = self.file.get_reachable_shares(&self.placement).difference(failed);
         if candidates.count_shares() >= needed_count
-            && !self
-                .file
-                .get_corroborated_busy_shares(&self.placement)
-                .intersection(outstanding)
-                .is_empty()
+            && let Some(busy_deadline) =
+                self.file.get_last_busy_deadline(&self.placement, outstanding, self.stall_timeout)
         {
-            self.deadline = max_deadline.min(now + BUSY_EXTENSION);
+            self.deadline =
+                busy_deadline.min(max_deadline).min(now + BUSY_EXTENSION).max(self.deadline);
         }
     }
 

@@ -8,7 +8,7 @@ use truckee_format::{SignedRoot, Version};
 use truckee_protocol::machine::reader::{WriteBack, WriteBackAction, WriteBackEvent};
 use truckee_protocol::{Epoch, FileRequest, Refusal, ShareSet, get_root_version};
 
-use crate::{Event, Failure, RemoteFile, Unavailable};
+use crate::{Event, Failure, PROPOSAL_STALL_TIMEOUT, RemoteFile, Unavailable};
 
 impl RemoteFile {
     /// Returns the highest root that this handle's readers may return with no write-back.
@@ -106,6 +106,9 @@ impl RemoteFile {
     ) -> Result<(), Unavailable> {
         'placement: loop {
             let mut round = self.start_root_round(deadline);
+            if reader_holders.is_none() {
+                round = round.with_stall_timeout(PROPOSAL_STALL_TIMEOUT);
+            }
             let placement = round.get_placement();
             let (epoch, quorums) = (placement.epoch, placement.quorums);
             round.wait_for_busy_servers(quorums.write.into());

@@ -17,8 +17,8 @@ pub use link::{Link, Network, Stream};
 #[cfg(feature = "memory-network")]
 pub use memory::MemoryNetwork;
 pub use pool::{
-    CallError, Lane, NoticeSubscription, PendingResponse, Pool, PoolOptions, ServerPenalties,
-    Traffic,
+    BusyReport, CallError, Lane, NoticeSubscription, PendingResponse, Pool, PoolOptions,
+    ServerPenalties, Traffic,
 };
 pub use roster_cell::RosterCell;
 pub use serve::{

@@ -1,6 +1,7 @@
 //! The hook through which a test changes what one server receives and answers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -126,5 +127,9 @@ impl Handler for InterceptedHandler {
 
     fn is_busy(&self) -> bool {
         self.inner.is_busy()
+    }
+
+    fn get_stall_duration(&self) -> Duration {
+        self.inner.get_stall_duration()
     }
 }

@@ -19,7 +19,7 @@ use truckee_protocol::{ServerEntry, ServerState};
 
 pub use process::{Daemon, stop_daemons};
 
-const START_TIMEOUT: Duration = Duration::from_secs(60);
+const START_TIMEOUT: Duration = Duration::from_secs(180);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 

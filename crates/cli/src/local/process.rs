@@ -15,8 +15,10 @@ use anyhow::{Context, Result, bail};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
-/// How long processes may take to exit after SIGTERM, and again after SIGKILL.
+/// How long processes may take to exit after SIGTERM.
 const STOP_TIMEOUT: Duration = Duration::from_secs(15);
+/// The same after SIGKILL, which waits for the disk requests in progress.
+const KILL_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// `truckee SUBCOMMAND --config FILE`, with a pid file and a log beside `FILE`.
@@ -147,7 +149,7 @@ pub fn stop_daemons(daemons: &[Daemon]) -> Result<()> {
             daemon.send_signal(Signal::KILL)?;
         }
     }
-    let deadline = Instant::now() + STOP_TIMEOUT;
+    let deadline = Instant::now() + KILL_TIMEOUT;
     for daemon in daemons {
         if !daemon.wait_for_exit(deadline)? {
             bail!("the process in {} survived SIGKILL", daemon.get_pid_path().display());

@@ -40,12 +40,14 @@ impl Exchange {
         context: &WriteContext,
         placement: Arc<SignedPlacement>,
         deadline: Instant,
+        stall_timeout: Duration,
     ) -> Self {
         let remote = context.remote.clone();
         let hedge_delay = remote.estimate_hedge_delay(&placement);
         let write_quorum = placement.quorums.write;
         let mut round = Round::new(&remote, Lane::Interactive, deadline)
             .with_writer_key(context.key.get_signing_key())
+            .with_stall_timeout(stall_timeout)
             .with_placement(placement);
         round.wait_for_busy_servers(write_quorum.into());
         Self { remote, round, hedge_delay, ballot: None, unproved: None, cached_tree_root: None }

@@ -23,8 +23,8 @@ const SEAL_TIME_PER_RUN: Duration = Duration::from_millis(15);
 const DELETION_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause between two attempts to reach a quorum.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// How often an upload compares the stagings. A server can restart unnoticed between two steps.
-const COMPARISON_INTERVAL: Duration = Duration::from_secs(4);
+/// After a step has timed out, refills have this fraction of the timeout to restore the quorum.
+const REFILL_TIMEOUT_DIVISOR: u32 = 5;
 /// How often an upload asks the shares that it has dropped. A shorter upload never does.
 const REJOIN_INTERVAL: Duration = Duration::from_secs(1);
 /// How long it waits for them, besides a hedge delay.
@@ -65,7 +65,6 @@ pub(crate) struct Stager {
     gap_count: u32,
     start_time: Instant,
     next_rejoin_time: Instant,
-    next_comparison_time: Instant,
     /// One for each share index.
     refill_histories: Vec<RefillHistory>,
 }
@@ -107,7 +106,6 @@ impl Stager {
                 sent_bytes: 0,
                 gap_count: 0,
                 start_time,
-                next_comparison_time: start_time + COMPARISON_INTERVAL,
                 next_rejoin_time: start_time + REJOIN_INTERVAL,
                 refill_histories: vec![
                     RefillHistory::default();
@@ -168,7 +166,7 @@ impl Stager {
         let sync_time = self.start_time.elapsed() + self.gap_count * SEAL_TIME_PER_RUN;
         self.window.timeout = self.window.timeout.max(SEAL_TIMEOUT.min(sync_time));
         // A share that has every record is worth its whole credit, however slow its sync.
-        self.window.stall_timeout = self.window.timeout;
+        self.window.straggler_timeout = self.window.timeout;
         self.send_step(0, |_| StagingStep::Seal);
         self.window.wait_for_all_steps().await;
         self.check_quorum().await?;
@@ -180,7 +178,7 @@ impl Stager {
         self.window.send_step(byte_count, Reply::Done, build_request);
     }
 
-    /// Drops the shares that have lost appends in a restart. An append is answered before its sync.
+    /// Drops the shares that lack appends which they have answered, as one with an old disk does.
     async fn drop_incomplete_shares(&mut self) {
         self.window.wait_for_all_steps().await;
         let expected_reply = Reply::Nodes(vec![self.tree.compute_tree_root()]);
@@ -189,26 +187,29 @@ impl Stager {
         self.window.send_step(0, expected_reply, build_request);
         self.window.wait_for_all_steps().await;
         self.window.has_resent_step = false;
-        self.next_comparison_time = Instant::now() + COMPARISON_INTERVAL;
     }
 
     fn has_quorum(&self) -> bool {
         self.window.is_quorum(self.window.get_live_shares())
     }
 
+    fn get_refill_deadline(&self) -> Instant {
+        let StagingWindow { progress_time, timeout, .. } = self.window;
+        progress_time + timeout + timeout / REFILL_TIMEOUT_DIVISOR
+    }
+
     /// From `rejoin_time` on, refills the dropped shares that answer. Without a quorum, it does so
-    /// at once, and waits up to the timeout for them.
+    /// at once, and waits for them until the refill deadline.
     async fn restore_shares(&mut self, rejoin_time: Instant) -> Result<()> {
-        if self.window.has_resent_step || Instant::now() >= self.next_comparison_time {
+        if self.window.has_resent_step && self.has_quorum() {
             self.drop_incomplete_shares().await;
         }
         if self.has_quorum() && (self.window.failures.is_empty() || Instant::now() < rejoin_time) {
             return Ok(());
         }
-        let deadline = Instant::now() + self.window.timeout;
         while Box::pin(self.refill_shares()).await
             && !self.has_quorum()
-            && Instant::now() < deadline
+            && Instant::now() + RETRY_DELAY < self.get_refill_deadline()
         {
             sleep(RETRY_DELAY).await;
         }
@@ -235,7 +236,7 @@ impl Stager {
                     probe_timeout + MAX_BASE_REFILL_TIMEOUT.min(elapsed / 4),
                     self.sent_bytes as f64 / elapsed.as_secs_f64() / MAX_REFILL_SLOWDOWN,
                 ),
-                false => (self.window.timeout, 0.0),
+                false => (self.get_refill_deadline() - Instant::now(), 0.0),
             };
             let mut refill = Refill {
                 index,
@@ -249,6 +250,9 @@ impl Stager {
             let history = &mut self.refill_histories[index.as_usize()];
             history.sent_bytes += refill.sent_bytes;
             history.failure_count += u32::from(result.is_err());
+            if result.is_ok() && refill.sent_bytes > 0 {
+                self.window.progress_time = Instant::now();
+            }
             match result {
                 Ok(()) => self.window.failures.remove(&index),
                 Err(failure) => self.window.failures.insert(index, failure),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use truckee_format::ShareIndex;
 use truckee_protocol::{FileRequest, Refusal, Reply, ShareSet};
-use truckee_quorum::{Event, Failure, MAX_BUSY_WAIT, Round};
+use truckee_quorum::{Event, Failure, MAX_BUSY_WAIT, Round, STALL_TIMEOUT};
 use truckee_transport::{CallError, Lane};
 
 use super::staged_blocks::{INCOMPLETE_STAGING, StagedBlocks};
@@ -18,7 +18,7 @@ const WINDOW_BYTES: usize = 4 << 20;
 const MAX_WINDOW_REQUESTS: usize = 256;
 /// A share that keeps an idle quorum waiting this long for one step has stalled, unless it says that
 /// it is busy.
-const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
 const BUSY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause before a step is sent again on a new connection.
 const RESEND_DELAY: Duration = Duration::from_millis(10);
@@ -39,14 +39,19 @@ pub(super) struct StagingWindow {
     quorum: StagingQuorum,
     /// How long a step may take to reach a quorum.
     pub(super) timeout: Duration,
-    pub(super) stall_timeout: Duration,
+    pub(super) straggler_timeout: Duration,
     /// Why each of the shares that get no steps was dropped.
     pub(super) failures: BTreeMap<ShareIndex, Failure>,
     /// Whether a step was sent again, so that its server may have restarted.
     pub(super) has_resent_step: bool,
     /// For each share index, how often it was dropped with no credit left.
     pub(super) slow_drop_counts: Vec<u32>,
+    /// When a quorum last completed a step, or the upload last resumed waiting for one.
+    pub(super) progress_time: Instant,
     answered_shares: ShareSet,
+    /// The live shares whose servers refuse connections. They get their steps again until a quorum has
+    /// them, because the window may hold the only copy.
+    connection_errors: BTreeMap<ShareIndex, CallError>,
     steps: VecDeque<PendingStep>,
     budget: StragglerBudget,
 }
@@ -59,10 +64,12 @@ impl StagingWindow {
             staged,
             quorum,
             timeout,
-            stall_timeout: STALL_TIMEOUT,
+            straggler_timeout: STRAGGLER_TIMEOUT,
             failures: BTreeMap::new(),
             has_resent_step: false,
+            progress_time: Instant::now(),
             answered_shares: ShareSet::default(),
+            connection_errors: BTreeMap::new(),
             steps: VecDeque::new(),
         }
     }
@@ -98,6 +105,7 @@ impl StagingWindow {
         expected_reply: Reply,
         build_request: impl Fn(&StagedBlocks, ShareIndex) -> FileRequest,
     ) {
+        self.connection_errors.retain(|index, _| !self.failures.contains_key(index));
         let mut round = self.start_round(Instant::now() + self.timeout);
         let indexes = self.staged.placement.encoding.list_share_indexes();
         let requests: Vec<_> = indexes.map(|index| build_request(&self.staged, index)).collect();
@@ -138,43 +146,56 @@ impl StagingWindow {
         self.is_quorum(done_shares.fold(self.get_live_shares(), ShareSet::intersection))
     }
 
+    fn record_progress(&mut self) {
+        if self.is_quorum(self.get_live_shares()) {
+            self.progress_time = Instant::now();
+        }
+    }
+
     /// Completes steps, oldest first, until `is_done` holds or none is left.
     async fn wait_until(&mut self, is_done: impl Fn(&Self) -> bool) {
-        let (mut start_time, mut stall_time) = (Instant::now(), None);
+        let mut straggler_deadline = None;
+        self.record_progress();
         while let Some(oldest) = self.steps.front().filter(|_| !is_done(self)) {
             let late_shares = self.get_live_shares().difference(oldest.done_shares);
             let now = Instant::now();
             if late_shares.is_empty() {
                 self.steps.pop_front();
-                (start_time, stall_time) = (now, None);
+                straggler_deadline = None;
+                self.record_progress();
+                continue;
+            }
+            let may_succeed = self.is_quorum(self.get_live_shares());
+            if (!may_succeed || self.is_quorum(self.get_live_shares().difference(late_shares)))
+                && let Some((index, error)) =
+                    late_shares.iter().find_map(|it| self.connection_errors.remove_entry(&it))
+            {
+                self.failures.insert(index, Failure::Call(error));
                 continue;
             }
             let stragglers = if self.is_quorum_idle() { late_shares } else { ShareSet::default() };
             self.budget.set_stragglers(stragglers);
             if !stragglers.is_empty() {
-                stall_time.get_or_insert(now + self.stall_timeout);
+                straggler_deadline.get_or_insert(now + self.straggler_timeout);
             }
-            let busy_shares =
-                self.staged.remote.get_corroborated_busy_shares(&self.staged.placement);
-            let may_succeed = self.is_quorum(self.get_live_shares());
-            let get_drop_time =
-                |index| match (stragglers.contains(index), busy_shares.contains(index)) {
-                    (true, is_busy) => {
-                        let credit_time = now + self.budget.get_credit(index);
-                        stall_time
-                            .filter(|_| !is_busy)
-                            .map_or(credit_time, |time| credit_time.min(time))
-                    }
-                    (false, true) if may_succeed => start_time + self.timeout + MAX_BUSY_WAIT,
-                    (false, _) => start_time + self.timeout,
-                };
+            let StagedBlocks { remote, placement, .. } = &self.staged;
+            let step_deadline = self.progress_time + self.timeout;
+            let get_drop_time = |index| {
+                let busy_deadline = remote.get_busy_deadline(placement, index, STALL_TIMEOUT);
+                let busy_deadline = busy_deadline.filter(|_| may_succeed).unwrap_or(now);
+                match straggler_deadline.filter(|_| stragglers.contains(index)) {
+                    Some(time) => time.max(busy_deadline).min(now + self.budget.get_credit(index)),
+                    None => busy_deadline.clamp(step_deadline, step_deadline + MAX_BUSY_WAIT),
+                }
+            };
             let drop_times = late_shares.iter().map(|index| (get_drop_time(index), index));
             let (drop_time, index) = drop_times.min().expect("a share is late");
             // A server may become busy or stop being so during the wait.
             let deadline = drop_time.min(now + BUSY_CHECK_INTERVAL);
             let has_response = self.receive_response(deadline).await;
             if !has_response && (drop_time <= now || self.staged.remote.get_fork().is_some()) {
-                self.failures.insert(index, Failure::Silent);
+                let error = self.connection_errors.remove(&index);
+                self.failures.insert(index, error.map_or(Failure::Silent, Failure::Call));
                 self.slow_drop_counts[index.as_usize()] +=
                     u32::from(self.budget.get_credit(index).is_zero());
             }
@@ -200,6 +221,7 @@ impl StagingWindow {
             Event::Reply(index, reply) if reply == step.expected_reply => {
                 step.done_shares.insert(index);
                 self.answered_shares.insert(index);
+                self.connection_errors.remove(&index);
             }
             Event::Reply(index, _) | Event::Failed(index, _)
                 if self.failures.contains_key(&index) => {}
@@ -207,8 +229,12 @@ impl StagingWindow {
             // A staging outlives a connection, and takes its appends twice and in any order.
             Event::Failed(index, Failure::Call(error))
                 if error == CallError::ConnectionLost
-                    || (error == CallError::TimedOut && self.answered_shares.contains(index)) =>
+                    || (matches!(error, CallError::TimedOut | CallError::Unreachable(_))
+                        && self.answered_shares.contains(index)) =>
             {
+                if matches!(error, CallError::Unreachable(_)) {
+                    self.connection_errors.insert(index, error);
+                }
                 let request = step.requests[index.as_usize()].clone();
                 step.round.schedule_request(index, request, RESEND_DELAY);
                 self.has_resent_step = true;

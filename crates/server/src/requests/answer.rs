@@ -77,9 +77,10 @@ impl Server {
     ) -> Outcome {
         match (response, position) {
             (Ok(reply), Some(position)) if !self.store.is_durable(position) => {
-                let store = self.store.clone();
+                let (store, guard) = (self.store.clone(), self.scheduler.start_sync_wait());
                 self.defer_response(async move {
                     let result = store.wait_until_durable(position).await;
+                    drop(guard);
                     result.map(|()| reply).map_err(convert_store_error)
                 })
             }

@@ -17,7 +17,7 @@ mod uploads;
 mod votes;
 
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 pub(crate) use announcements::Announcements;
 use answer::{Answer, Answered, DelayedRequest};
@@ -129,6 +129,10 @@ impl Handler for RequestHandler {
 
     fn is_busy(&self) -> bool {
         self.0.scheduler.is_busy()
+    }
+
+    fn get_stall_duration(&self) -> Duration {
+        self.0.scheduler.get_stall_duration()
     }
 }
 

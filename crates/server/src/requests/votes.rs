@@ -119,28 +119,21 @@ impl LockedShare<'_> {
         let result = match step {
             StagingStep::Discard => {
                 self.store.discard_staging(staging_id);
-                Ok(())
+                return Ok(Reply::Done.into());
             }
             // The writer must bring the successor in while enough members have the staging.
             _ if self.get_membership_state() == MembershipState::Retired => {
                 return Err(Refusal::Moved(self.get_control().placement.clone()));
             }
-            StagingStep::Seal => {
-                self.store.close_staging(staging_id).map_err(convert_store_error)?;
-                return Ok(self.answer_durably(Reply::Done));
-            }
+            StagingStep::Seal => self.store.close_staging(staging_id),
             _ if !self.server.has_space() => Err(StoreError::DiskFull),
             StagingStep::Begin => self.store.create_staging(staging_id, StagingBase::Empty),
-            StagingStep::Append(run) if self.server.scheduler.has_foreground() => {
-                // The request keeps its turn until then, so that no edit's commit carries many appends.
-                self.store.stage_records(staging_id, &run).map_err(convert_store_error)?;
-                return Ok(self.answer_durably(Reply::Done));
-            }
             StagingStep::Append(run) => self.store.stage_records(staging_id, &run),
         };
         if matches!(result, Err(StoreError::DiskFull)) {
             self.state.space_refusals.staging_id = Some(staging_id);
         }
-        result.map(|()| Reply::Done.into()).map_err(convert_store_error)
+        // The uploader frees its copy of a step at the reply, and all servers may restart at once.
+        result.map(|()| self.answer_durably(Reply::Done)).map_err(convert_store_error)
     }
 }

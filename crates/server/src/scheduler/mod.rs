@@ -6,6 +6,7 @@
 mod class;
 mod load;
 mod queues;
+mod stall_timer;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -20,9 +21,13 @@ use truckee_format::PublicKey;
 use truckee_store::Store;
 
 use queues::{BUSY_WAIT_TIME, FairQueues};
+use stall_timer::{StallTimer, WaitGuard};
 
 /// How often waiting work is checked against the store's fill and the pauses of its class.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// A server is also busy while its disk has finished nothing for this long.
+const SLOW_DISK_TIME: Duration = Duration::from_secs(3);
 
 /// Clones refer to the same scheduler.
 #[derive(Clone)]
@@ -35,6 +40,9 @@ struct Shared {
     queues: Mutex<FairQueues<oneshot::Sender<Permit>>>,
     work_queued: Notify,
     is_busy: AtomicBool,
+    /// These cover the requests that need no permit.
+    log_space_timer: StallTimer,
+    sync_timer: StallTimer,
 }
 
 /// The right to use the disk. Drop it when the work is durable.
@@ -47,7 +55,7 @@ pub(crate) struct Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         let mut queues = self.scheduler.0.queues.lock();
-        queues.finish_work(&self.work, self.start_time, Instant::now);
+        queues.finish_work(&self.work, self.start_time, Instant::now());
         if queues.has_waiters(self.work.class) {
             drop(queues);
             self.scheduler.start_waiting_work(self.work.class);
@@ -57,8 +65,16 @@ impl Drop for Permit {
 
 impl Scheduler {
     pub(crate) fn new(store: Store, server_key: PublicKey) -> Self {
-        let (queues, work_queued, is_busy) = Default::default();
-        Self(Arc::new(Shared { store, server_key, queues, work_queued, is_busy }))
+        let (queues, work_queued, is_busy, log_space_timer, sync_timer) = Default::default();
+        Self(Arc::new(Shared {
+            store,
+            server_key,
+            queues,
+            work_queued,
+            is_busy,
+            log_space_timer,
+            sync_timer,
+        }))
     }
 
     /// While checkpoints fail, waiting for them is useless, and the work itself reports the error.
@@ -123,6 +139,7 @@ impl Scheduler {
 
     /// Waits while the store is full. If checkpoints are failing, the next mutation reports the error.
     pub(crate) async fn wait_for_log_space(&self) {
+        let _guard = self.0.log_space_timer.start_wait();
         let mut wait = std::pin::pin!(self.0.store.wait_for_log_space());
         while timeout(BUSY_WAIT_TIME, &mut wait).await.is_err() {
             self.0.queues.lock().mark_busy(Instant::now());
@@ -131,9 +148,24 @@ impl Scheduler {
         }
     }
 
+    /// Records that a reply waits for a sync, until the result is dropped.
+    pub(crate) fn start_sync_wait(&self) -> WaitGuard {
+        self.0.sync_timer.start_wait()
+    }
+
+    /// Returns how long some kind of work has been waiting without any of it finishing.
+    pub(crate) fn get_stall_duration(&self) -> Duration {
+        let progress_times = [
+            self.0.queues.lock().get_progress_time(),
+            self.0.log_space_timer.get_progress_time(),
+            self.0.sync_timer.get_progress_time(),
+        ];
+        progress_times.into_iter().flatten().min().map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
     /// Returns whether work has recently waited for long, for its turn or for the disk.
     pub(crate) fn is_busy(&self) -> bool {
-        self.0.is_busy.load(Ordering::Relaxed) || self.0.queues.lock().is_disk_slow(Instant::now)
+        self.0.is_busy.load(Ordering::Relaxed) || self.get_stall_duration() >= SLOW_DISK_TIME
     }
 
     /// Returns whether any client has recently sent a small read or edit.

@@ -1,7 +1,6 @@
 //! Start-time fair queueing of each class by credential, behind a window and the store's fill.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -17,8 +16,6 @@ const FOREGROUND_DURATION: Duration = Duration::from_secs(3);
 pub(super) const BUSY_WAIT_TIME: Duration = Duration::from_millis(250);
 /// It stays busy for this long, so that callers do not flip between their two modes.
 const BUSY_DURATION: Duration = Duration::from_secs(2);
-/// A server is also busy while its disk holds a request for this long. After that the disk counts as hung.
-const SLOW_DISK_TIMES: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(30);
 /// A class that has started nothing for this long is behind its share.
 const STARVATION_TIME: Duration = Duration::from_millis(250);
 /// The accounts that may be added before those without a connection or a recent load are dropped.
@@ -58,8 +55,16 @@ struct ClassQueue {
     waiting_flows: BTreeSet<(u64, PublicKey)>,
     resume_time: Option<Instant>,
     last_start_time: Option<Instant>,
-    /// The start of the last finished work, or of the first after an idle time. It is `None` while idle.
+    /// The queued work that a caller waits for.
+    waiting_request_count: usize,
+    /// When work last finished, or first arrived after an idle time. It is `None` while idle.
     progress_time: Option<Instant>,
+}
+
+impl ClassQueue {
+    fn is_idle(&self) -> bool {
+        self.active_cost == 0 && self.waiting_request_count == 0
+    }
 }
 
 /// Remembers enough of the foreground's senders to tell whether any differs from a given one.
@@ -136,10 +141,9 @@ impl<T> FairQueues<T> {
         self.busy_until = Some(now + BUSY_DURATION);
     }
 
-    /// Returns whether started work has waited long for the disk, which may still recover.
-    pub(super) fn is_disk_slow(&self, get_time: impl FnOnce() -> Instant) -> bool {
-        let oldest_time = self.classes.iter().filter_map(|queue| queue.progress_time).min();
-        oldest_time.is_some_and(|time| SLOW_DISK_TIMES.contains(&(get_time() - time)))
+    /// Returns the earliest time since which a class has had work and finished none.
+    pub(super) fn get_progress_time(&self) -> Option<Instant> {
+        self.classes.iter().filter_map(|queue| queue.progress_time).min()
     }
 
     pub(super) fn is_busy(&self, now: Instant) -> bool {
@@ -204,6 +208,11 @@ impl<T> FairQueues<T> {
     }
 
     pub(super) fn queue_work(&mut self, work: Work, waiter: T, now: Instant) {
+        if work.connection_id.is_some() {
+            let queue = &mut self.classes[work.class as usize];
+            queue.waiting_request_count += 1;
+            queue.progress_time.get_or_insert(now);
+        }
         let waiters = &mut self.get_flow(work.key, work.class).waiters;
         waiters.push_back((work, waiter, now));
         if waiters.len() == 1 {
@@ -242,6 +251,9 @@ impl<T> FairQueues<T> {
                 blocked_flows.push((start_tag, key));
                 if class.is_small() { continue } else { break }
             }
+            let queue = &mut self.classes[class as usize];
+            queue.waiting_request_count -= usize::from(work.connection_id.is_some());
+            queue.progress_time = queue.progress_time.filter(|_| !queue.is_idle());
             if !self.get_flow(key, class).waiters.is_empty() {
                 self.queue_flow(key, class);
             }
@@ -250,21 +262,13 @@ impl<T> FairQueues<T> {
         started
     }
 
-    /// Ends `work`. Only a class with pauses reads the clock.
-    pub(super) fn finish_work(
-        &mut self,
-        work: &Work,
-        start_time: Instant,
-        get_time: impl FnOnce() -> Instant,
-    ) {
+    pub(super) fn finish_work(&mut self, work: &Work, start_time: Instant, now: Instant) {
         let (class, cost) = (work.class, work.class.compute_cost(work.byte_count));
         self.get_flow(work.key, class).active_cost -= cost;
         let queue = &mut self.classes[class as usize];
         queue.active_cost -= cost;
-        queue.progress_time =
-            queue.progress_time.max(Some(start_time)).filter(|_| queue.active_cost > 0);
+        queue.progress_time = (!queue.is_idle()).then_some(now);
         if !class.is_small() {
-            let now = get_time();
             let resume_time =
                 self.is_contended(work, now).then(|| now + class.compute_pause(now - start_time));
             self.classes[class as usize].resume_time = resume_time;

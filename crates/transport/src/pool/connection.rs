@@ -143,7 +143,7 @@ impl Connection {
                 Frame::RosterSerial(serial) => self.channel.receive_serial(serial),
                 Frame::Notice(file_id, notice) => self.guard.peer.deliver_notice(file_id, notice),
                 Frame::Heartbeat => {}
-                Frame::Busy => self.guard.peer.state.lock().busy_time = Some(Instant::now()),
+                Frame::Busy(stall_ms) => self.guard.peer.record_busy_report(stall_ms),
                 Frame::Rejected(rejection) => return Err(CallError::Rejected(rejection)),
                 _ => return Err(CallError::MalformedReply),
             }

@@ -8,6 +8,7 @@ mod penalties;
 
 pub use error::CallError;
 pub use notices::NoticeSubscription;
+pub use peer::BusyReport;
 pub use penalties::ServerPenalties;
 
 use std::collections::BTreeMap;
@@ -201,9 +202,9 @@ impl Pool {
         self.find_peer(server).is_some_and(|peer| peer.is_busy())
     }
 
-    /// Returns when `server` last said that it is busy. It may lie.
-    pub fn get_busy_time(&self, server: ServerId) -> Option<Instant> {
-        self.find_peer(server).and_then(|peer| peer.state.lock().busy_time)
+    /// Returns the last report in which `server` said that it is busy. It may lie.
+    pub fn get_busy_report(&self, server: ServerId) -> Option<BusyReport> {
+        self.find_peer(server).and_then(|peer| peer.state.lock().busy_report)
     }
 
     /// Returns the totals over all connections.

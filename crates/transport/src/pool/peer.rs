@@ -27,6 +27,15 @@ const SMOOTHING_DIVISOR: u32 = 8;
 /// How long a server counts as busy after it has said so. It repeats that every second.
 const BUSY_LIFETIME: Duration = Duration::from_secs(3);
 
+/// A server's statement that requests are waiting for their turn or for its disk.
+#[derive(Clone, Copy, Debug)]
+pub struct BusyReport {
+    /// When it arrived.
+    pub time: Instant,
+    /// How long the disk had then finished none of them.
+    pub stall_duration: Duration,
+}
+
 /// A caller that waits for a response.
 pub(super) struct Call {
     pub(super) sender: oneshot::Sender<Result<Response, CallError>>,
@@ -102,8 +111,7 @@ pub(super) struct PeerState {
     /// The serial of the last roster in which the server was live.
     live_serial: Option<u64>,
     pub(super) is_pool_dropped: bool,
-    /// When the server last said that it is busy.
-    pub(super) busy_time: Option<Instant>,
+    pub(super) busy_report: Option<BusyReport>,
 }
 
 impl PeerState {
@@ -124,7 +132,12 @@ impl Peer {
     }
 
     pub(super) fn is_busy(&self) -> bool {
-        self.state.lock().busy_time.is_some_and(|time| time.elapsed() < BUSY_LIFETIME)
+        self.state.lock().busy_report.is_some_and(|report| report.time.elapsed() < BUSY_LIFETIME)
+    }
+
+    pub(super) fn record_busy_report(&self, stall_ms: u32) {
+        let stall_duration = Duration::from_millis(stall_ms.into());
+        self.state.lock().busy_report = Some(BusyReport { time: Instant::now(), stall_duration });
     }
 
     pub(super) fn check_roster(&self, state: &mut PeerState) -> Result<(), CallError> {

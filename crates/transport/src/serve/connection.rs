@@ -193,6 +193,10 @@ impl Connection {
         self.blocked_request.is_some() || self.awaited_reservation.is_some()
     }
 
+    fn build_busy_frame(&self) -> Frame {
+        Frame::Busy(self.handler.get_stall_duration().as_millis().try_into().unwrap_or(u32::MAX))
+    }
+
     /// Receives and handles one frame.
     fn poll_next_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<(), CloseReason>> {
         if self.blocked_request.is_none() {
@@ -266,7 +270,7 @@ impl Connection {
         self.time_slice_bytes += estimated_reply_bytes;
         if !self.has_sent_busy && self.handler.is_busy() {
             self.has_sent_busy = true;
-            self.channel.writer.push_frame(&Frame::Busy);
+            self.channel.writer.push_frame(&self.build_busy_frame());
         }
         let expects_response = request.expects_response();
         match self.handler.handle_request(&Caller { is_writer, ..self.caller }, request) {
@@ -342,7 +346,7 @@ impl Connection {
                 self.has_sent_busy = false;
                 if has_unanswered_requests && self.channel.writer.is_flushed() {
                     let frame = if self.is_waiting_for_turn() || self.handler.is_busy() {
-                        Frame::Busy
+                        self.build_busy_frame()
                     } else {
                         Frame::Heartbeat
                     };

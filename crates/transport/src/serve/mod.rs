@@ -11,6 +11,7 @@ pub use budget::ServeBudget;
 pub use notices::NoticeSender;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use truckee_format::PublicKey;
@@ -78,6 +79,11 @@ pub trait Handler: Send + Sync + 'static {
     /// Returns whether requests are waiting for long. Every active caller is then told.
     fn is_busy(&self) -> bool {
         false
+    }
+
+    /// Returns how long requests have been waiting without any of them finishing.
+    fn get_stall_duration(&self) -> Duration {
+        Duration::ZERO
     }
 }
 

@@ -71,8 +71,9 @@ pub(crate) enum Frame {
     RosterSerial(u64),
     /// A server's message that answers no request.
     Notice(FileId, Notice),
-    /// A heartbeat which adds that requests are waiting for their turn.
-    Busy,
+    /// A heartbeat which adds that requests are waiting for their turn. It has the milliseconds for
+    /// which the disk has finished none of them.
+    Busy(u32),
 }
 
 /// Returns the largest frame, header included, with variant `tag`.

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep};
-use truckee_client::{Encoding, File};
+use truckee_client::{Encoding, Error, File};
 use truckee_testkit::{GridOptions, SimulatedGrid, run_simulation};
 
-use crate::support::{KIB, MIB, assert_contents, create_filled_file};
+use crate::support::{KIB, MIB, assert_contents, create_filled_file, reopen_file};
 
 /// Creates files with one client each, and then lets every disk job take up to `max_disk_delay`.
 async fn create_files(
@@ -114,8 +114,8 @@ fn single_write_waits_for_slow_syncs_but_not_for_hung_disks() {
 
 #[test]
 fn at_most_f_busy_servers_do_not_extend_a_deadline() {
-    // A staged upload that loses its quorum spends a second timeout of 7 s on refills.
-    for (write_bytes, max_seconds) in [(4 * KIB, 8), (16 * MIB, 15)] {
+    // A staged upload that loses its quorum spends a fifth of its timeout on refills.
+    for (write_bytes, max_seconds) in [(4 * KIB, 8), (16 * MIB, 9)] {
         run_simulation(async {
             let grid = SimulatedGrid::start(GridOptions::from_rack_count(10));
             let file = &create_files(&grid, 1, Duration::ZERO).await[0];
@@ -131,4 +131,22 @@ fn at_most_f_busy_servers_do_not_extend_a_deadline() {
             assert!(duration.as_secs() < max_seconds, "{write_bytes} bytes: {duration:?}");
         });
     }
+}
+
+#[test]
+fn busy_servers_with_hung_disks_are_unavailable_within_ten_seconds() {
+    run_simulation(async {
+        let grid = SimulatedGrid::start(GridOptions::from_rack_count(10));
+        let files = create_files(&grid, 20, Duration::from_secs(100_000)).await;
+        // These are proposed at once. Each server starts some, and keeps the others waiting.
+        let load = join_all(files[2..].iter().map(|it| it.write(0, vec![1; 2 * MIB as usize])));
+        let write_later = async |file, write_bytes| {
+            sleep(Duration::from_secs(1)).await;
+            let (start_time, file) = (Instant::now(), reopen_file(&grid, file).await);
+            let result = file.write(0, vec![1; write_bytes as usize]).await;
+            assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+            assert!(start_time.elapsed().as_secs() < 9, "{:?}", start_time.elapsed());
+        };
+        join(load, join(write_later(&files[0], 4 * KIB), write_later(&files[1], 16 * MIB))).await;
+    });
 }

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
-use truckee_client::{Client, Encoding, Error, File};
+use truckee_client::{Encoding, Error, File};
 use truckee_testkit::{GridOptions, Latency, SimulatedClient, SimulatedGrid, run_simulation};
 
-const READ_COUNT: usize = 200;
+const READ_COUNT: usize = 1000;
+/// The smallest window, and the reads that may always wait for it.
+const ADMITTED_READ_COUNT: usize = 4 + 512;
 
 /// Issues many reads at once. Returns how many succeeded, and the time that all took.
 async fn offer_reads(file: &File) -> (usize, Duration) {
@@ -51,10 +53,9 @@ fn excess_reads_of_overloaded_servers_are_refused_at_once_until_they_recover() {
             |delay| grid.get_network().set_extra_delay(client.process.get_node(), delay);
         set_delay(Duration::from_millis(250));
         assert_eq!(offer_reads(&file).await.0, READ_COUNT);
-        // Four are admitted for each round trip in a third of the 7 s timeout.
         let count_before = client.get_pool().get_traffic().request_count;
         let (success_count, _) = offer_reads(&file).await;
-        assert!((20..=24).contains(&success_count), "{success_count} reads succeeded");
+        assert_eq!(success_count, ADMITTED_READ_COUNT);
         let request_count = client.get_pool().get_traffic().request_count - count_before;
         assert!(request_count <= 10 * success_count as u64, "{request_count} requests");
 
@@ -67,16 +68,12 @@ fn excess_reads_of_overloaded_servers_are_refused_at_once_until_they_recover() {
 
 /// One slow round made a mount return `EIO` to all but 20 of its threads.
 #[test]
-fn reads_without_load_shedding_wait_and_succeed() {
+fn reads_of_hundreds_of_threads_wait_and_succeed() {
     run_simulation(async {
-        let (grid, _writer, file) = create_file(Duration::from_millis(2)).await;
-        let client = grid.create_client();
-        let reader = Client::clone(&client).with_load_shedding(false);
-        let file = reader.open_file(file.get_capability()).await.unwrap();
-        file.read(0, 4096).await.unwrap();
+        let (grid, client, file) = create_file(Duration::from_millis(2)).await;
         grid.get_network().set_extra_delay(client.process.get_node(), Duration::from_millis(250));
         for _ in 0..3 {
-            assert_eq!(offer_reads(&file).await.0, READ_COUNT);
+            try_join_all((0..500).map(|_| file.read(0, 4096))).await.unwrap();
         }
     });
 }
@@ -94,18 +91,15 @@ fn distant_servers_get_every_read_at_once() {
 }
 
 #[test]
-fn long_queue_of_reads_is_refused_if_the_servers_slow_down_further() {
+fn long_queue_of_reads_fails_within_the_timeout_in_an_outage() {
     run_simulation(async {
         let (grid, client, file) = create_file(Duration::from_millis(2)).await;
-        let set_delay =
-            |delay| grid.get_network().set_extra_delay(client.process.get_node(), delay);
-        set_delay(Duration::from_millis(60));
+        grid.get_network().set_extra_delay(client.process.get_node(), Duration::from_millis(60));
         assert_eq!(offer_reads(&file).await.0, READ_COUNT);
-        set_delay(Duration::from_millis(400));
+        grid.get_network().isolate_nodes(&[client.process.get_node()]);
         let start_time = Instant::now();
         let results = join_all((0..READ_COUNT).map(|_| file.read(0, 4096))).await;
-        assert!(results[..20].iter().all(Result::is_ok));
-        assert!(matches!(results.last(), Some(Err(Error::Unavailable(_)))));
-        assert!(start_time.elapsed() < Duration::from_secs(7), "{:?}", start_time.elapsed());
+        assert!(results.iter().all(|result| matches!(result, Err(Error::Unavailable(_)))));
+        assert!(start_time.elapsed() < Duration::from_secs(8), "{:?}", start_time.elapsed());
     });
 }

@@ -13,7 +13,7 @@ use truckee_protocol::{FileRequest, Request, StagingStep};
 use truckee_testkit::{PowerLoss, SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler, Outcome};
 
-use crate::support::{MIB, assert_contents, assert_shares_sound, start_grid};
+use crate::support::{MIB, assert_contents, assert_shares_sound, reopen_file, start_grid};
 
 /// Makes `server` take `duration` for each append.
 fn set_append_duration(grid: &SimulatedGrid, server: usize, duration: Duration) {
@@ -164,5 +164,78 @@ fn one_slow_server_of_twelve_at_most_doubles_small_uploads() {
         let duration = measure_uploads(Duration::from_millis(400), is_disk);
         println!("is_disk {is_disk}: {duration:?} against {base_duration:?}");
         assert!(duration <= 2 * base_duration, "{duration:?} against {base_duration:?}");
+    }
+}
+
+/// Calls `inject_fault` three times while appends are in flight and the disks lag behind them.
+fn assert_upload_survives_grid_fault(inject_fault: impl AsyncFn(&SimulatedGrid)) {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        (0..10).for_each(|server| grid.get_disk(server).set_max_delay(Duration::from_millis(200)));
+        let contents = grid.fork_generator().generate_bytes(64 << 20);
+        let (mut sender, receiver) = tokio::io::duplex(MIB as usize);
+        let send_contents = async {
+            for (index, chunk) in contents.chunks(16 * MIB as usize).enumerate() {
+                if index > 0 {
+                    join(inject_fault(&grid), sender.write_all(chunk)).await.1.unwrap();
+                } else {
+                    sender.write_all(chunk).await.unwrap();
+                }
+            }
+            drop(sender);
+        };
+        let (file, ()) = join(upload_file(&grid, receiver), send_contents).await;
+        assert_shares_sound(&file).await;
+        assert_contents(&file, &contents).await;
+    });
+}
+
+#[test]
+fn upload_survives_power_losses_of_the_whole_grid() {
+    for outage_ms in [0, 4000] {
+        assert_upload_survives_grid_fault(async |grid| {
+            (0..10).for_each(|server| grid.cut_power(server, PowerLoss::DropUnsynced));
+            sleep(Duration::from_millis(outage_ms)).await;
+            for server in 0..10 {
+                grid.start_server(server);
+                sleep(Duration::from_millis(outage_ms / 40)).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn upload_survives_resets_of_all_connections() {
+    assert_upload_survives_grid_fault(async |grid| {
+        for _ in 0..20 {
+            (0..10).for_each(|it| grid.get_network().reset_connections(grid.get_node(it), 100));
+            sleep(Duration::from_millis(11)).await;
+        }
+    });
+}
+
+#[test]
+fn check_directly_after_a_write_waits_for_shares_with_slow_disks() {
+    for size in [4096, 9 * MIB] {
+        run_simulation(async {
+            let grid = start_grid(10, 0);
+            let file = upload_file(&grid, &[1; 4096][..]).await;
+            (0..2).for_each(|server| grid.get_disk(server).set_max_delay(Duration::from_secs(2)));
+            file.write(0, vec![2; size as usize]).await.unwrap();
+            let report = reopen_file(&grid, &file).await.verify(|_, _| {}).await.unwrap();
+            assert!(report.is_healthy(), "{size} bytes: {report:?}");
+        });
+    }
+}
+
+#[test]
+fn upload_to_disks_with_uneven_syncs_ends_with_every_share() {
+    for seed in 0..8 {
+        run_simulation(async {
+            let grid = start_grid(10, seed);
+            (0..10).for_each(|it| grid.get_disk(it).set_max_delay(Duration::from_millis(200)));
+            let file = upload_file(&grid, &vec![1; (5 + 4 * seed as usize) << 20][..]).await;
+            assert_eq!(list_rebuilding_servers(&grid, &file).await, [0; 0], "seed {seed}");
+        });
     }
 }

@@ -162,7 +162,9 @@ impl Driver {
         let exchange = &mut operation.exchange;
         match action {
             Action::StartRound(placement) => {
-                *exchange = Some(Box::new(Exchange::new(context, placement, operation.deadline)));
+                let (deadline, stall_timeout) = (operation.deadline, operation.stall_timeout);
+                *exchange =
+                    Some(Box::new(Exchange::new(context, placement, deadline, stall_timeout)));
                 operation.timers.clear();
             }
             Action::Send(shares, request) => get_exchange(exchange).send_request(shares, request),
@@ -226,7 +228,21 @@ impl Driver {
         }
     }
 
+    /// Gives the next step time of its own, if the earlier ones have waited for busy servers.
+    fn extend_deadline_for_busy_servers(&mut self) {
+        let (remote, operation) = (&self.host.context.remote, &mut self.operation);
+        let placement = remote.get_placement();
+        let shares = remote.get_reachable_shares(&placement);
+        if placement.quorums.is_write_quorum(shares)
+            && let Some(time) =
+                remote.get_last_busy_deadline(&placement, shares, operation.stall_timeout)
+        {
+            operation.deadline = operation.deadline.max(time.min(operation.max_busy_deadline));
+        }
+    }
+
     fn start_job(&mut self, job: Job) {
+        self.extend_deadline_for_busy_servers();
         let (context, deadline) = (self.host.context.clone(), self.operation.deadline);
         self.operation.job = Some(match job {
             Job::BackOff => match self.contention.check_duration(context.timeout) {

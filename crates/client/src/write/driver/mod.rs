@@ -4,6 +4,7 @@ mod event_loop;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tokio::time::Instant;
@@ -13,7 +14,7 @@ use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::writer::{
     Action, Event, LeasePolicy, Outcome, Write, WriterMachine,
 };
-use truckee_quorum::{MAX_BUSY_WAIT, Unavailable};
+use truckee_quorum::{MAX_BUSY_WAIT, PROPOSAL_STALL_TIMEOUT, STALL_TIMEOUT, Unavailable};
 
 use self::event_loop::JobOutput;
 use super::VersionPrecondition;
@@ -49,6 +50,8 @@ struct OperationState {
     deadline: Instant,
     /// The time until which busy servers may extend `deadline`.
     max_busy_deadline: Instant,
+    /// How long a busy server may finish nothing.
+    stall_timeout: Duration,
     /// Whether `deadline` was extended so that a lease could expire.
     has_awaited_lease: bool,
     exchange: Option<Box<Exchange>>,
@@ -71,6 +74,7 @@ impl OperationState {
         Self {
             deadline,
             max_busy_deadline: deadline + MAX_BUSY_WAIT,
+            stall_timeout: STALL_TIMEOUT,
             has_awaited_lease: false,
             exchange: None,
             timers: Vec::new(),
@@ -112,6 +116,9 @@ impl Driver {
     async fn run_operation(&mut self, event: Event, records: Records) -> (Outcome, OperationState) {
         let deadline = self.compute_deadline();
         self.operation = OperationState::new(deadline, records);
+        if matches!(event, Event::Propose(_)) {
+            self.operation.stall_timeout = PROPOSAL_STALL_TIMEOUT;
+        }
         self.apply_event(event);
         loop {
             if let Some(outcome) = self.operation.outcome.take() {

@@ -45,7 +45,7 @@ fn credentials_get_equal_bytes_whatever_their_backlog_and_request_size() {
     for _ in 0..50 {
         for (work, index) in queues.start_waiting_work(BulkWrite, 0.0, now, |_| false) {
             start_counts[index] += 1;
-            queues.finish_work(&work, now, || now);
+            queues.finish_work(&work, now, now);
         }
     }
     assert_eq!(start_counts, [10, 40]);
@@ -80,7 +80,7 @@ fn background_work_pauses_by_its_class_only_beside_a_foreground() {
         let read = Work { is_foreground: has_foreground, ..build_work(SmallRead, 1) };
         let work = Work { connection_id: None, ..build_work(class, 0) };
         assert!([read, work].iter().all(|work| queues.try_start_work(work, 0.0, start_time)));
-        queues.finish_work(&work, start_time, || end_time);
+        queues.finish_work(&work, start_time, end_time);
         let pause_ms = (0..)
             .find(|ms| queues.try_start_work(&work, 0.0, end_time + Duration::from_millis(*ms)));
         assert_eq!(pause_ms, Some(expected_pause_ms), "{class:?}");
