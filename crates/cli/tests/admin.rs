@@ -21,10 +21,6 @@ fn find_server(grid: &Grid, name: &str) -> Option<Value> {
     get_listing(grid)["servers"].as_array()?.iter().find(|server| server["name"] == name).cloned()
 }
 
-fn wait_until_healthy(grid: &Grid, target: &str) {
-    wait_until("all shares are current", || grid.run(&["check", target]).exit_code == Some(0));
-}
-
 fn find_free_address() -> String {
     TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
 }
@@ -191,7 +187,7 @@ fn needed_server_is_only_revoked_with_force() {
     run_admin(&grid, &["drain", "--rack", "rack-01"]).expect_text();
     let data = generate_data(50_000);
     let target = grid.put_data(&data);
-    wait_until_healthy(&grid, &target);
+    grid.wait_until_current(&target);
     let names: Vec<_> =
         grid.list_share_servers(&target).into_iter().map(|server| server.id).collect();
     assert!(!names.contains(&"server-01".into()));
@@ -247,7 +243,7 @@ fn recovery_needs_absent_servers_marked_lost_and_keeps_every_write() {
     let grid = Grid::start_with_options(&["--servers", "14", "--racks", "14", "--no-manager"]);
     let mut data = generate_data(100_000);
     let target = grid.put_data(&data);
-    wait_until_healthy(&grid, &target);
+    grid.wait_until_current(&target);
     let servers = grid.list_share_servers(&target);
     // One of the six survivors misses the last write.
     grid.kill_servers(&servers[9..]);
@@ -262,7 +258,7 @@ fn recovery_needs_absent_servers_marked_lost_and_keeps_every_write() {
     run_admin(&grid, &["mark-lost", "--force"].into_iter().chain(names).collect::<Vec<_>>())
         .expect_text();
     run_admin(&grid, &["recover"]).expect_failure(0, "Recovered 1 files");
-    wait_until_healthy(&grid, &target);
+    grid.wait_until_current(&target);
     grid.assert_contents(&target, &data);
     grid.run_with_input(&["write", &target, "--offset", "0"], b"next").expect_text();
     run_admin(&grid, &["recover"]).expect_failure(0, "Recovered 0 files");
@@ -283,7 +279,7 @@ fn file_that_a_revoked_manager_moved_stays_usable() {
     // A restart of the servers clears the announcement.
     grid.stop_servers();
     grid.run(&["local", "up", ".", "--no-manager"]).expect_text();
-    wait_until_healthy(&grid, &target);
+    grid.wait_until_current(&target);
     run_admin(&grid, &["credential", "revoke", "manager"])
         .expect_failure(0, "placements of 1 files");
     grid.assert_contents(&target, &data);

@@ -125,12 +125,15 @@ impl<F: Fn(Operation, Option<&Error>) + Send + Sync + 'static> Observer for Call
 #[test]
 fn closed_loop_verifies_every_byte_that_it_reports() {
     let grid = Grid::start();
-    let arguments = "--files 3 --file-size 5MiB --depth 16 --read-percent 50 --duration 1s \
-                     --warmup 0s --threads 2 --history history --json";
-    let report: Value = run_bench(&grid, arguments).expect_json();
-    let (read_bytes, write_bytes) =
-        (get_number(&report, "/read/bytes"), get_number(&report, "/write/bytes"));
-    assert!(read_bytes > 0 && write_bytes > 0);
+    let options = "--files 3 --file-size 5MiB --depth 16 --read-percent 50 --warmup 0s \
+                   --threads 2 --history history --json";
+    let (mut report, mut read_bytes, mut write_bytes) = (Value::Null, 0, 0);
+    double_duration_until("there were reads and writes", |seconds| {
+        report = run_bench(&grid, &format!("{options} --duration {seconds}s")).expect_json();
+        (read_bytes, write_bytes) =
+            (get_number(&report, "/read/bytes"), get_number(&report, "/write/bytes"));
+        read_bytes > 0 && write_bytes > 0
+    });
     assert_eq!(get_number(&report, "/verification/verified_bytes"), read_bytes + (15 << 20));
     assert_eq!(get_number(&report, "/verification/rechecked_file_count"), 3);
     assert!(get_number(&report, "/usage/bytes_sent") > 2 * write_bytes);

@@ -5,7 +5,7 @@ mod common;
 use std::fs;
 use std::net::TcpStream;
 
-use common::{Grid, generate_data};
+use common::{Grid, Server, generate_data, wait_until};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 const DESCRIPTOR_LIMIT: u64 = 200;
@@ -29,13 +29,18 @@ async fn excess_connections_leave_descriptors_to_the_store() {
             .extend((0..DESCRIPTOR_LIMIT).map(|_| TcpStream::connect(&server.address).unwrap()));
     }
     file.write(0, data.clone()).await.unwrap();
+    let read_log = |server: &Server| {
+        fs::read_to_string(server.data_directory.with_file_name("server.log")).unwrap()
+    };
+    for server in &servers[..LIMITED_SERVER_COUNT] {
+        wait_until("the server refuses", || read_log(server).contains("too many connections"));
+    }
     drop(connections);
 
     grid.assert_contents(&capability, &data);
     assert_eq!(grid.list_servers(), servers);
     for server in &servers[..LIMITED_SERVER_COUNT] {
-        let log = fs::read_to_string(server.data_directory.with_file_name("server.log")).unwrap();
+        let log = read_log(server);
         assert!(!log.contains("Too many open files"), "{log}");
-        assert!(log.contains("too many connections"), "{log}");
     }
 }

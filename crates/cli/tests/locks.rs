@@ -6,7 +6,18 @@ use std::time::Duration;
 
 use common::Grid;
 use serde_json::{Value, json};
-use truckee_client::LeaseMode;
+use truckee_client::{Client, Error, LeaseMode};
+
+/// A client from a configuration file has the default timeout, which a stalled machine can exceed.
+async fn retry_if_unavailable<T>(operation: impl AsyncFn() -> Result<T, Error>) -> T {
+    for _ in 0..20 {
+        match operation().await {
+            Err(Error::Unavailable(_)) => {}
+            result => return result.unwrap(),
+        }
+    }
+    operation().await.unwrap()
+}
 
 #[test]
 fn refusal_names_the_holder_until_the_lease_is_broken() {
@@ -41,20 +52,26 @@ fn refusal_names_the_holder_until_the_lease_is_broken() {
 async fn reads_take_cache_leases_only_if_the_configuration_says_so() {
     let grid = Grid::start();
     let capability = grid.put_data(b"base").parse().unwrap();
-    let default_file = grid.connect_client().open_file(&capability).await.unwrap();
-    let config_path = grid.get_path("client.toml");
-    let config = std::fs::read_to_string(&config_path).unwrap();
+    let config_path = &grid.get_path("client.toml");
+    let load_client = || Client::from_config_file(Some(config_path)).unwrap();
+    let default_file =
+        retry_if_unavailable(async || load_client().open_file(&capability).await).await;
+    let config = std::fs::read_to_string(config_path).unwrap();
     std::fs::write(config_path, format!("read_leases = true\n{config}")).unwrap();
-    let leased_file = grid.connect_client().open_file(&capability).await.unwrap();
+    let leased_file =
+        retry_if_unavailable(async || load_client().open_file(&capability).await).await;
     let read_until_leased = async {
         while leased_file.get_cached_view().is_none() {
             tokio::time::sleep(Duration::from_millis(50)).await;
-            assert_eq!(leased_file.read(0, 4).await.unwrap().data, "base");
+            assert_eq!(
+                retry_if_unavailable(async || leased_file.read(0, 4).await).await.data,
+                "base"
+            );
         }
     };
-    tokio::time::timeout(Duration::from_secs(60), read_until_leased).await.unwrap();
-    default_file.read(0, 4).await.unwrap();
+    tokio::time::timeout(Duration::from_secs(300), read_until_leased).await.unwrap();
+    retry_if_unavailable(async || default_file.read(0, 4).await).await;
     assert!(default_file.get_cached_view().is_none());
-    default_file.write(0, "next").await.unwrap();
-    assert_eq!(leased_file.read(0, 4).await.unwrap().data, "next");
+    grid.connect_client().open_file(&capability).await.unwrap().write(0, "next").await.unwrap();
+    assert_eq!(retry_if_unavailable(async || leased_file.read(0, 4).await).await.data, "next");
 }

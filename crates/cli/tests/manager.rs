@@ -41,7 +41,7 @@ fn local_grid_outlives_every_original_holder() {
         wait_until_repaired(&grid, &target);
     }
     grid.assert_contents(&target, &data);
-    assert!(grid.run(&["status"]).expect_text().contains("Yes: every file"));
+    assert!(grid.run_until(&["status"], 0, "").expect_text().contains("Yes: every file"));
 }
 
 #[test]
@@ -49,16 +49,20 @@ fn local_up_restarts_the_manager_and_a_wiped_server_is_refilled() {
     let grid = Grid::start_with_options(&["--servers=10", "--repair-delay=1s"]);
     let data = generate_data(300_000);
     let (target, old_pid) = (grid.put_data(&data), get_manager(&grid)["pid"].take());
+    grid.wait_until_current(&target);
     send_signal(old_pid.as_u64().unwrap() as u32, Signal::KILL);
     wait_until("the manager has exited", || get_manager(&grid)["pid"].is_null());
     let servers = &grid.list_servers()[..2];
     grid.kill_servers(servers);
     servers.iter().for_each(|server| fs::remove_dir_all(&server.data_directory).unwrap());
 
-    let outcome = grid.run(&["status", "--json"]);
-    let status: Value = serde_json::from_slice(&outcome.stdout).unwrap();
-    outcome.expect_failure(1, "cannot lose two racks");
-    assert_eq!(status["files"]["by_survivable_failures"], json!({ "5": 1 }));
+    let mut status = Value::Null;
+    wait_until("all running servers answer", || {
+        let outcome = grid.run(&["status", "--json"]);
+        status = serde_json::from_slice(&outcome.stdout).unwrap();
+        outcome.expect_failure(1, "cannot lose two racks");
+        status["files"]["by_survivable_failures"] == json!({ "5": 1 })
+    });
     assert_eq!([&status["can_lose_two_racks"], &status["data_survives_two_racks"]], [false, true]);
 
     grid.restart_servers();
@@ -84,7 +88,7 @@ fn names_stay_text_on_the_status_page_and_in_metrics() {
     (roster.serial, roster.servers[0].rack) = (roster.serial + 1, rack.into());
     truckee_config::save_roster(&layout.get_roster_path(), &authority.sign_roster(roster).unwrap())
         .unwrap();
-    grid.run(&["status"]).expect_text();
+    grid.run_until(&["status"], 0, "").expect_text();
 
     let escaped = "&lt;script&gt;&quot;a&quot;&lt;/script&gt;";
     wait_until("the page shows the new rack", || fetch_page(&grid, "/").contains(escaped));

@@ -99,7 +99,7 @@ fn corrupt_record(server: &Server) {
 fn configured_scrubber_heals_damage_and_counts_it() {
     let grid = Grid::start();
     let target = grid.put_data(&generate_data(8 << 20));
-    wait_until("all shares are current", || grid.run(&["check", &target]).exit_code == Some(0));
+    grid.wait_until_current(&target);
     let servers = grid.list_share_servers(&target);
     grid.kill_servers(&servers[..1]);
     corrupt_record(&servers[0]);
@@ -117,15 +117,17 @@ fn configured_scrubber_heals_damage_and_counts_it() {
 fn stalled_catch_up_appears_in_the_log_the_metrics_and_the_status() {
     let grid = Grid::start_with_options(&["--servers", "10", "--no-manager"]);
     let (target, servers) = (grid.put_data(b"first"), grid.list_servers());
-    wait_until("all shares are current", || grid.run(&["check", &target]).exit_code == Some(0));
+    grid.wait_until_current(&target);
     grid.kill_servers(&servers[..1]);
     grid.run_with_input(&["put", "-", &target], &generate_data(8 << 20)).expect_text();
     // The log takes 64 MiB.
     let server = Daemon::start_server(&grid, &servers[0], "capacity = \"65 MiB\"");
     server.wait_for_metric("truckee_server_stalled_shares", 1.0);
     assert!(server.read_log().contains("a share cannot catch up"));
-    let status = String::from_utf8(grid.run(&["status"]).stdout).unwrap();
-    assert!(status.contains("1 shares cannot catch up: the disk or the storage quota"), "{status}");
+    wait_until("the status names the cause", || {
+        let status = String::from_utf8(grid.run(&["status"]).stdout).unwrap();
+        status.contains("1 shares cannot catch up: the disk or the storage quota")
+    });
 }
 
 #[test]
@@ -136,13 +138,13 @@ fn alert_rules_use_only_metrics_that_a_healthy_grid_serves() {
     let server = Daemon::start_server(&grid, &servers[0], "");
     let status: Value = grid.run(&["local", "status", ".", "--json"]).expect_json();
     let manager_address = status["managers"][0]["address"].as_str().unwrap();
-    let metrics = server.fetch_metrics() + &fetch_page(manager_address, "/metrics");
+    let fetch_metrics = || server.fetch_metrics() + &fetch_page(manager_address, "/metrics");
     let rules = include_str!("../../../packaging/prometheus/alerts.yml");
     let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
     let names: Vec<_> = words.filter(|word| word.starts_with("truckee_")).collect();
     assert!(names.len() >= 10);
     for name in names {
-        assert!(metrics.contains(&format!("\n{name}")), "{name} is not served");
+        wait_until(&format!("{name} is served"), || fetch_metrics().contains(&format!("\n{name}")));
     }
 }
 
@@ -150,7 +152,7 @@ fn alert_rules_use_only_metrics_that_a_healthy_grid_serves() {
 fn metrics_count_operations_and_nothing_reveals_a_key() {
     let grid = Grid::start();
     let target = grid.put_data(&generate_data(1 << 16));
-    wait_until("all shares are current", || grid.run(&["check", &target]).exit_code == Some(0));
+    grid.wait_until_current(&target);
     let servers = grid.list_share_servers(&target);
     grid.kill_servers(&servers[..1]);
     grid.run_with_input(&["write", &target, "--offset", "0"], b"missed").expect_text();
@@ -242,15 +244,18 @@ fn metrics_count_operations_and_nothing_reveals_a_key() {
 #[test]
 fn metrics_name_only_the_ten_busiest_credentials() {
     let grid = Grid::start_with_options(&["--servers", "10", "--no-manager"]);
-    let servers = grid.list_servers();
+    let (target, servers) = (grid.put_data(b"first"), grid.list_servers());
+    grid.wait_until_current(&target);
     grid.kill_servers(&servers[..1]);
     let server = Daemon::start_server(&grid, &servers[0], "");
+    // With three others stopped, every quorum includes this server.
+    grid.kill_servers(&servers[1..4]);
     for index in 0..12 {
         let name = format!("machine-{index}");
         let config =
             grid.run(&["admin", "--grid", ".", "credential", "issue", &name]).expect_text();
         let data = generate_data(if index == 0 { 4 << 20 } else { 100 });
-        grid.run_with_input(&["--config", config.trim(), "put", "-"], &data).expect_text();
+        grid.run_with_input(&["--config", config.trim(), "put", "-", &target], &data).expect_text();
     }
     let prefix = "truckee_server_credential_written_bytes_total{credential=\"machine-";
     wait_until("ten credentials are listed", || {

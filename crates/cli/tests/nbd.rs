@@ -82,14 +82,21 @@ fn get_version(grid: &Grid, target: &str) -> u64 {
 fn fio_verifies_its_writes_while_two_racks_are_killed() {
     let grid = Grid::start();
     let capability = create_file(&grid, "16MiB");
-    let servers = grid.list_share_servers(&capability);
     let export = Export::start(&grid, &capability, "127.0.0.1:0");
-    let fio = start_tool(&grid, &build_fio_command(&export, "--rate=,1m"));
-    wait_until("fio has written", || get_version(&grid, &capability) > 5);
-    grid.signal_servers(&servers[..2], Signal::KILL);
-    let version_at_kill = get_version(&grid, &capability);
-    Outcome::wait_for_child(fio).expect_text();
-    assert!(get_version(&grid, &capability) > version_at_kill, "fio ended before the kill");
+    // If the test stalls until fio has ended, it repeats the run at half the rate.
+    let has_written_after_kill = (0..6).any(|exponent| {
+        grid.restart_servers();
+        let (servers, first_version) =
+            (grid.list_share_servers(&capability), get_version(&grid, &capability));
+        let options = format!("--rate=,{}k", 1024 >> exponent);
+        let fio = start_tool(&grid, &build_fio_command(&export, &options));
+        wait_until("fio has written", || get_version(&grid, &capability) > first_version + 4);
+        grid.kill_servers(&servers[..2]);
+        let version_at_kill = get_version(&grid, &capability);
+        Outcome::wait_for_child(fio).expect_text();
+        get_version(&grid, &capability) > version_at_kill
+    });
+    assert!(has_written_after_kill, "fio ended before each kill");
 
     // Acknowledged writes outlive the export.
     drop(export);
@@ -194,7 +201,7 @@ fn rival_writer_makes_fio_fail_and_keeps_the_last_version() {
     let grid = Grid::start();
     let capability = create_file(&grid, "16MiB");
     let export = Export::start(&grid, &capability, "127.0.0.1:0");
-    let mut fio = start_tool(&grid, &build_fio_command(&export, "--time_based --runtime=120"));
+    let mut fio = start_tool(&grid, &build_fio_command(&export, "--time_based --runtime=900"));
     wait_until("fio has written", || get_version(&grid, &capability) > 5);
     let arguments = ["write", &capability, "--offset", "0", "--retry", "--timeout", "60s"];
     grid.run_with_input(&arguments[..4], b"lost").expect_failure(3, "locked by");

@@ -33,13 +33,13 @@ fn restore_disks(servers: &[Server]) {
 fn restored_servers_detect_the_rollback_and_wait_for_the_operator() {
     let grid = Grid::start_with_options(&["--servers", "10", "--racks", "10", "--no-manager"]);
     let target = grid.put_data(b"original");
-    wait_until("all shares are current", || grid.run(&["check", &target]).exit_code == Some(0));
+    grid.wait_until_current(&target);
     let old_servers = &grid.list_servers()[..6];
     grid.kill_servers(old_servers);
     back_up_disks(old_servers);
     grid.restart_servers();
     grid.run_with_input(&["put", "-", &target], b"replaced").expect_text();
-    wait_until("all shares are current", || grid.run(&["check", &target]).exit_code == Some(0));
+    grid.wait_until_current(&target);
     grid.kill_servers(&grid.list_servers()[..6]);
     restore_disks(old_servers);
     grid.restart_servers();
@@ -47,7 +47,10 @@ fn restored_servers_detect_the_rollback_and_wait_for_the_operator() {
     wait_until("status shows the rollbacks", || count_servers(&grid, "rolled_back") == 6);
     let log = fs::read_to_string(old_servers[0].data_directory.with_file_name("server.log"));
     assert!(log.unwrap().contains("disk was rolled back"));
-    grid.run(&["get", &target, "-", "--timeout", "1s"]).expect_failure(4, "is syncing");
+    wait_until("a restored server answers within the timeout", || {
+        let outcome = grid.run(&["get", &target, "-", "--timeout", "1s"]);
+        outcome.expect_failure(4, "unavailable").contains("is syncing")
+    });
     grid.run_with_input(&["put", "-", &target, "--timeout", "1s"], b"rival")
         .expect_failure(4, "unavailable");
 

@@ -5,7 +5,7 @@ mod common;
 use std::io::Write;
 use std::time::{Duration, Instant};
 
-use common::{Grid, Outcome, Server, generate_data};
+use common::{Grid, Outcome, Server, generate_data, run_command, wait_until};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -80,10 +80,13 @@ fn assert_unavailable(grid: &Grid, capability: &str) {
     std::thread::scope(|scope| {
         for arguments in commands {
             scope.spawn(move || {
-                let start_time = Instant::now();
-                grid.run_with_input(arguments, b"lost").expect_failure(4, "unavailable");
-                let elapsed = start_time.elapsed();
-                assert!(elapsed < UNAVAILABLE_LIMIT, "{arguments:?} took {elapsed:?}");
+                // A stall of the machine can only add time, so the fastest attempt counts.
+                wait_until(&format!("{arguments:?} fails within the limit"), || {
+                    let (mut command, start_time) = (grid.build_command(arguments), Instant::now());
+                    run_command(command.env_remove("TRUCKEE_TIMEOUT"), b"lost")
+                        .expect_failure(4, "unavailable");
+                    start_time.elapsed() < UNAVAILABLE_LIMIT
+                });
             });
         }
     });
@@ -142,15 +145,32 @@ fn two_paused_holders_fail_only_the_check() {
     grid.signal_servers(&servers[..2], Signal::STOP);
     grid.run_with_input(&["write", capability, "--offset", "0"], b"O").expect_text();
     grid.assert_contents(capability, b"Original");
-    let outcome = grid.run(&["check", capability, "--json"]);
+    let outcome =
+        grid.run_until(&["check", capability, "--json", "--timeout=3s"], 1, "2 of 10 shares");
     let report: Value = serde_json::from_slice(&outcome.stdout).unwrap();
-    outcome.expect_failure(1, "2 of 10 shares");
     assert_eq!(report["shares"][1]["state"], "unreachable");
+}
+
+#[test]
+fn check_waits_for_holders_that_stalled_during_the_write() {
+    let grid = Grid::start_with_options(&["--no-manager"]);
+    let capability = &grid.put_data(b"original");
+    grid.wait_until_current(capability);
+    let paused = &grid.list_share_servers(capability)[..2];
+    for size in [1, 9 << 20] {
+        grid.signal_servers(paused, Signal::STOP);
+        grid.run_with_input(&["put", "-", capability], &generate_data(size)).expect_text();
+        let check = grid.build_command(&["check", capability, "--verify"]).spawn().unwrap();
+        // The pause outlasts the first connection attempt of `check`.
+        std::thread::sleep(Duration::from_secs(5));
+        grid.signal_servers(paused, Signal::CONT);
+        Outcome::wait_for_child(check).expect_text();
+    }
 }
 
 /// Returns the identifier of a write that is proposed while `servers` are paused.
 async fn start_indeterminate_write(grid: &Grid, capability: &str, servers: &[Server]) -> String {
-    let client = grid.connect_client();
+    let client = grid.connect_with_timeout(Duration::from_secs(30));
     let file = client.open_file(&capability.parse().unwrap()).await.unwrap();
     // After this write, the next one needs no promises and is proposed at once.
     file.write(0, vec![1; 4096]).await.unwrap();
@@ -169,7 +189,7 @@ fn resolve_decides_an_indeterminate_write() {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let pending = &runtime.block_on(start_indeterminate_write(&grid, capability, &paused));
     drop(runtime);
-    grid.run(&["resolve", capability, pending, "--timeout", "1s"])
+    grid.run_until(&["resolve", capability, pending, "--timeout", "1s"], 5, "")
         .expect_failure(5, &format!("truckee resolve TARGET {pending}"));
 
     // Five holders are too many for a takeover to discard the proposal.

@@ -4,7 +4,7 @@ mod common;
 
 use std::fs;
 use std::io::{self, PipeReader, Write};
-use std::process::Child;
+use std::process::{Child, Command};
 use std::time::UNIX_EPOCH;
 
 use common::{Grid, Outcome, generate_data, wait_until};
@@ -71,7 +71,12 @@ fn next_put_repeats_a_deletion_that_an_outage_prevented() {
     outcome.expect_failure(1, "cannot print the capability");
     wait_until("the space is free", || grid.run(&["put", "large"]).exit_code == Some(0));
     let mut grids = fs::read_dir(grid.get_path("user-config/truckee/abandoned")).unwrap();
-    assert_eq!(fs::read_dir(grids.next().unwrap().unwrap().path()).unwrap().count(), 0);
+    let directory = grids.next().unwrap().unwrap().path();
+    // A deletion can take effect after its command has stopped waiting for it.
+    wait_until("the record of the file is removed", || {
+        drop(grid.run(&["put", "large"]));
+        fs::read_dir(&directory).unwrap().count() == 0
+    });
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -81,16 +86,19 @@ async fn directory_frees_the_files_of_a_killed_put_and_a_killed_copy() {
     let directories = Directories::new(grid.connect_client(), Default::default());
     let directory = directories.open_root(&root.parse().unwrap()).await.unwrap();
     fs::create_dir(grid.get_path("tree")).unwrap();
-    fs::File::create(grid.get_path("tree/large")).unwrap().set_len(64 << 30).unwrap();
-    let target = format!("{root}/f");
-    let commands = [&["put", "-", &target][..], &["cp", "-r", "tree/.", &root]];
-    for (index, arguments) in commands.into_iter().enumerate() {
-        let mut child = grid.build_command(arguments).spawn().unwrap();
-        while directory.list_owned_files().await.unwrap().len() == index {
-            assert!(child.try_wait().unwrap().is_none(), "{} has failed", arguments[0]);
-        }
-        child.kill().and_then(|()| child.wait()).unwrap();
+    fs::write(grid.get_path("tree/source"), generate_data(1 << 16)).unwrap();
+    let mut child = grid.build_command(&["put", "-", &format!("{root}/f")]).spawn().unwrap();
+    while directory.list_owned_files().await.unwrap().is_empty() {
+        assert!(child.try_wait().unwrap().is_none(), "put has failed");
     }
+    child.kill().and_then(|()| child.wait()).unwrap();
+    // The copy is killed at the first read of its source, which follows the creation of its file.
+    let (copy, mut tracer) =
+        (grid.build_command(&["cp", "-r", "tree/.", &root]), Command::new("strace"));
+    tracer.args(["-f", "-P", "tree/source", "-e", "inject=read:signal=KILL"]);
+    tracer.arg(copy.get_program()).args(copy.get_args()).current_dir(grid.get_directory());
+    tracer.envs(copy.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    assert_eq!(tracer.output().unwrap().status.code(), None, "cp was not killed");
     let files = directory.list_owned_files().await.unwrap();
     assert_eq!(directory.reclaim_creations().await.unwrap(), 2);
     for owned in files {

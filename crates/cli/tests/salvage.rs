@@ -18,17 +18,18 @@ use truckee_transport::Lane;
 /// Two chunks and a partial segment.
 const FILE_BYTES: usize = (2 << 20) + 1000;
 
-fn wait_until_healthy(grid: &Grid, target: &str) {
-    wait_until("all shares are current", || grid.run(&["check", target]).exit_code == Some(0));
-}
-
 /// Returns a file whose first three shares are stopped at version 1, and its servers.
 fn create_file_with_stopped_shares(grid: &Grid, data: &[u8]) -> (String, Vec<Server>) {
     let target = grid.put_data(data);
-    wait_until_healthy(grid, &target);
+    grid.wait_until_current(&target);
     let servers = grid.list_share_servers(&target);
     grid.kill_servers(&servers[..3]);
     (target, servers)
+}
+
+/// Waits until the seven running shares have the last root, which follows its acknowledgement.
+fn wait_for_running_shares(grid: &Grid, target: &str) {
+    drop(grid.run_until(&["check", target], 1, "3 of 10 shares"));
 }
 
 /// Restarts the grid with `servers` wiped, so that no share can sync or be repaired.
@@ -44,6 +45,7 @@ fn newest_version_is_salvaged_from_k_unsynced_shares() {
     let (target, servers) = create_file_with_stopped_shares(&grid, &data);
     grid.run_with_input(&["write", &target, "--offset", "5"], b"edit").expect_text();
     data[5..9].copy_from_slice(b"edit");
+    wait_for_running_shares(&grid, &target);
     wipe_servers(&grid, &servers[..7]);
     for server in &servers[..7] {
         grid.run(&["admin", "mark-lost", &server.id, "--force"]).expect_text();
@@ -68,6 +70,7 @@ fn older_version_is_salvaged_when_the_newest_has_too_few_shares() {
     let (grid, data) = (Grid::start(), generate_data(FILE_BYTES));
     let (target, servers) = create_file_with_stopped_shares(&grid, &data);
     grid.run_with_input(&["write", &target, "--offset", "2000000"], b"edit").expect_text();
+    wait_for_running_shares(&grid, &target);
     wipe_servers(&grid, &servers[3..8]);
     let outcome = grid.run(&["salvage", &target, "-"]);
     assert!(outcome.stdout == data);
@@ -79,6 +82,7 @@ fn shares_at_different_versions_are_combined() {
     let (grid, data) = (Grid::start(), generate_data(FILE_BYTES));
     let (target, servers) = create_file_with_stopped_shares(&grid, &data);
     grid.run(&["truncate", &target, "--size", "1536KiB"]).expect_text();
+    wait_for_running_shares(&grid, &target);
     wipe_servers(&grid, &servers[2..9]);
     assert!(grid.run(&["salvage", &target, "-"]).expect_bytes() == data[..1536 << 10]);
 }
@@ -93,7 +97,7 @@ fn holes_of_a_sparse_file_are_skipped() {
         let arguments = ["write", &target, "--offset", &offset.to_string()];
         grid.run_with_input(&arguments, &data).expect_text();
     }
-    wait_until_healthy(&grid, &target);
+    grid.wait_until_current(&target);
     wipe_servers(&grid, &grid.list_share_servers(&target)[..7]);
     grid.run(&["salvage", &target, "copy"]).expect_failure(0, "Salvaged version 5");
     let copy = fs::File::open(grid.get_path("copy")).unwrap();
@@ -168,7 +172,7 @@ async fn tombstone_of_another_signer_or_file_is_rejected() {
     let [target, other] = [b"data", b"more"].map(|data| grid.put_data(data));
     let [file_id, other_id] =
         [&target, &other].map(|text| text.parse::<Capability>().unwrap().get_file_id());
-    wait_until_healthy(&grid, &target);
+    grid.wait_until_current(&target);
     let authority = Authority::load(&grid.get_path("authority.toml")).unwrap();
     let (client, other_key) =
         (grid.connect_client(), SigningKey::generate(&Entropy::from_system()));

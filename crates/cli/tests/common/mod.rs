@@ -11,15 +11,23 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tempfile::TempDir;
-use truckee_client::Client;
+use truckee_client::{Client, ClientOptions};
+use truckee_config::ClientConfig;
+use truckee_format::Entropy;
 
 /// Far above what any awaited condition takes on a loaded machine.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
+/// The timeout of clients, so that a stalled machine fails no operation. A test of an outage sets its own.
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Returns a command for the binary, with piped streams and no grid configured.
 pub fn build_command(arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_truckee"));
     command.args(arguments).env_remove("TRUCKEE_CONFIG").env_remove("TRUCKEE_LOG");
+    // The tests of a mount choose its timeout themselves.
+    if arguments.first() != Some(&"mount") {
+        command.env("TRUCKEE_TIMEOUT", format!("{}s", CLIENT_TIMEOUT.as_secs()));
+    }
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     command
 }
@@ -179,7 +187,38 @@ impl Grid {
 
     /// Returns a library client of this grid. It needs a tokio runtime.
     pub fn connect_client(&self) -> Client {
-        Client::from_config_file(Some(&self.get_path("client.toml"))).unwrap()
+        self.connect_with_timeout(CLIENT_TIMEOUT)
+    }
+
+    /// Like [`Grid::connect_client`], for a test that waits for `timeout` to expire.
+    pub fn connect_with_timeout(&self, timeout: Duration) -> Client {
+        let pool = ClientConfig::load(&self.get_path("client.toml")).unwrap().connect_pool();
+        Client::new(pool.unwrap(), Entropy::from_system(), ClientOptions { timeout })
+    }
+
+    /// Waits until all shares of `target` are current.
+    #[track_caller]
+    pub fn wait_until_current(&self, target: &str) {
+        self.run_until(&["check", target], 0, "").expect_text();
+    }
+
+    /// Repeats a command until it has `exit_code`, and `message` on standard error. Use it for a report
+    /// that rightly differs while a server stalls.
+    #[track_caller]
+    pub fn run_until(&self, arguments: &[&str], exit_code: i32, message: &str) -> Outcome {
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        loop {
+            let outcome = self.run(arguments);
+            if outcome.exit_code == Some(exit_code) && outcome.stderr.contains(message) {
+                return outcome;
+            }
+            let (stdout, stderr) = (String::from_utf8_lossy(&outcome.stdout), &outcome.stderr);
+            assert!(
+                Instant::now() < deadline,
+                "expected {exit_code}, {message:?}: {stdout}{stderr}"
+            );
+            std::thread::sleep(Duration::from_millis(20));
+        }
     }
 
     /// Returns all servers.

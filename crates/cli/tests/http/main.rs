@@ -218,7 +218,16 @@ fn connections_and_transfers_past_their_limits_are_refused() {
         gateway.run_curl(&path, &[], &[]).expect_status(503).parse_json()["error"],
         "overloaded"
     );
-    let idle_sockets = [gateway.open_socket(b""), gateway.open_socket(b"")];
+    // The gateway may not have released the permit of curl's connection yet.
+    let mut idle_sockets = Vec::new();
+    wait_until("two idle connections are admitted", || {
+        let mut socket = gateway
+            .open_socket(format!("HEAD {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").as_bytes());
+        if socket.read_exact(&mut status_line).is_ok() && &status_line == b"HTTP/1.1 200" {
+            idle_sockets.push(socket);
+        }
+        idle_sockets.len() == 2
+    });
     assert!(read_to_end(gateway.open_socket(b"")).starts_with("HTTP/1.1 503"));
     drop((upload, idle_sockets));
     wait_until("the permits are released", || {
@@ -229,7 +238,7 @@ fn connections_and_transfers_past_their_limits_are_refused() {
 
 #[test]
 fn transfers_continue_with_two_racks_killed_and_an_outage_is_503() {
-    let gateway = Gateway::start(&[]);
+    let gateway = Gateway::start(&["--timeout", "30s"]);
     let (path, mut data) = ("/alias/main/scene", generate_data(9 << 20));
     let token = format!("@{}", gateway.token_path);
     gateway.run_curl(path, &["-H", &token, "-T", "-"], &data).expect_status(201);
@@ -262,7 +271,7 @@ fn transfers_continue_with_two_racks_killed_and_an_outage_is_503() {
 
 #[test]
 fn an_indeterminate_write_is_504_and_can_be_resolved() {
-    let gateway = Gateway::start(&[]);
+    let gateway = Gateway::start(&["--timeout", "30s"]);
     let capability = gateway.grid.put_data(b"first");
     let (path, servers) =
         (format!("/cap/{capability}"), gateway.grid.list_share_servers(&capability));

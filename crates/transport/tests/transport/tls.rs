@@ -29,7 +29,10 @@ fn create_roster_cell(address: SocketAddr) -> RosterCell {
 fn create_pool(address: SocketAddr, credential_holder: u8) -> Pool {
     let network = Arc::new(TlsNetwork::new(create_key(CLIENT)));
     let credential = issue_credential(AUTHORITY, credential_holder, Role::Client);
-    Pool::new(network, credential, create_roster_cell(address), PoolOptions::default())
+    let timeout = Duration::from_secs(300);
+    let options =
+        PoolOptions { connect_timeout: timeout, stall_timeout: timeout, ..PoolOptions::default() };
+    Pool::new(network, credential, create_roster_cell(address), options)
 }
 
 #[tokio::test]
