@@ -42,6 +42,8 @@ pub(super) struct Ledger {
     durable_roots: BTreeSet<(FileId, ServerId, Hash)>,
     /// When each honest server last accepted a proposal.
     pub(super) vote_times: BTreeMap<ServerId, Instant>,
+    /// When each honest server last sent its report to a peer, by sender and peer.
+    pub(super) report_times: BTreeMap<(ServerId, ServerId), Instant>,
     /// Each counts as a voter for everything.
     pub(super) liars: BTreeSet<ServerId>,
     /// The first broken invariant that holds with at most f liars.
@@ -248,6 +250,27 @@ impl Ledger {
                 && !running_servers.iter().any(|id| record.root_recipients.contains_key(id))
                 && !roots.any(|(id, root)| root.version >= version && stopped_servers.contains(&id))
         })
+    }
+
+    /// Lists the roots of `version`, in any branch, that keep their parent's contents.
+    pub(super) fn list_empty_roots(
+        &self,
+        file_id: FileId,
+        version: Version,
+    ) -> impl Iterator<Item = &Root> {
+        let get_contents = |root: &Root| (root.size, root.tree_root, root.deleted);
+        self.roots.values().filter(move |root| {
+            (root.file_id, root.version) == (file_id, version)
+                && self.roots.get(&root.parent).map(get_contents) == Some(get_contents(root))
+        })
+    }
+
+    /// Returns whether a server has accepted a classic proposal for a version above the highest root.
+    pub(super) fn has_open_classic_proposal(&self, file_id: FileId) -> bool {
+        let records = self.versions.range((file_id, Version(0))..=(file_id, Version(u64::MAX)));
+        let open_records = records.rev().take_while(|(_, record)| record.root.is_none());
+        let mut tallies = open_records.flat_map(|(_, record)| record.tallies.values());
+        tallies.any(|tally| !tally.is_fast && !tally.acceptors.is_empty())
     }
 
     pub(super) fn has_root(&self, root: &Root) -> bool {

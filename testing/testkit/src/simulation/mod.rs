@@ -4,6 +4,7 @@
 //! disturbs them, and `recovery` heals the grid and demands that it works again.
 
 mod coverage;
+mod exclusive_writes;
 mod faults;
 mod ledger;
 mod losses;
@@ -53,7 +54,7 @@ async fn run_plan(plan: Plan) -> anyhow::Result<Report> {
         Err(error) => Err(error),
     };
     // A safety violation is reported first, because it can explain a loss of liveness.
-    check_history(&world.recorder.take_history(), world.get_level())?;
+    check_history(&world.build_history(), world.get_level())?;
     world.observer.check_invariants(world.get_level())?;
     liveness?;
     let coverage = Arc::as_ref(&world.coverage).lock().clone();

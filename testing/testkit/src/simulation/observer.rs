@@ -125,6 +125,19 @@ impl Observer {
         deciders.get(&(file_id, version)).is_some_and(|decider| *decider != Some(author))
     }
 
+    /// Returns whether `author` has proposed `version`, and its root keeps its parent's contents.
+    pub(super) fn is_empty_version_of(
+        &self,
+        file_id: FileId,
+        version: Version,
+        author: &PublicKey,
+    ) -> bool {
+        let Observations { ledger, proposers, .. } = &*self.observations.lock();
+        ledger.list_empty_roots(file_id, version).any(|root| {
+            proposers.get(&root.write_id).and_then(|proposers| proposers.first()) == Some(author)
+        })
+    }
+
     pub(super) fn inspect_ledger<T>(&self, inspect: impl FnOnce(&Ledger) -> T) -> T {
         inspect(&self.observations.lock().ledger)
     }
@@ -312,7 +325,7 @@ impl Interceptor for ObservedServer {
             tracing::trace!(%refusal);
             self.observer.observe_refusal(refusal);
         }
-        let (observer, id) = (self.observer.clone(), self.id);
+        let (observer, id, caller_key) = (self.observer.clone(), self.id, caller.key);
         let observe_response = move |response: &Response| {
             if let Some(vote) = vote {
                 observer.observe_vote(id, vote, has_blocks, response);
@@ -322,6 +335,10 @@ impl Interceptor for ObservedServer {
             }
             if let Ok(Reply::Share(report) | Reply::PeerShare { report, .. }) = response {
                 observer.observations.lock().ledger.record_report(&report.acceptor, id);
+            }
+            if let Ok(Reply::PeerShare { .. }) = response {
+                let ledger = &mut observer.observations.lock().ledger;
+                ledger.report_times.insert((id, ServerId(caller_key)), Instant::now());
             }
             let durable_root = match response {
                 Ok(Reply::PeerShare { report, .. }) => report.acceptor.latest_root.as_ref(),

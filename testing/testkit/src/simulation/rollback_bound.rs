@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep};
 use truckee_checker::check_history;
 use truckee_client::{ClientOptions, Error};
-use truckee_protocol::{Reply, Request, Role};
+use truckee_protocol::{Reply, Request, Role, ServerId};
 use truckee_transport::Lane;
 
 use super::recovery::{SETTLING_TIME, restart_stopped_servers};
@@ -45,23 +45,29 @@ pub(super) async fn watch_bound(world: &World) {
         {
             silence_times.insert(*server, Instant::now());
         }
-        servers.retain(|server| {
-            !world.unreliable_servers.contains(server)
-                && silence_times.get(server).is_none_or(|time| time.elapsed() > RECONNECTION_TIME)
-        });
-        let start_times =
-            servers.iter().map(|it| (grid.get_server_id(*it), grid.get_start_time(*it)));
-        let start_times = start_times.collect();
+        servers.retain(|server| !world.unreliable_servers.contains(server));
         let (is_exceeded, have_all_voted) = world.observer.inspect_ledger(|ledger| {
-            let is_exceeded = world.files.iter().any(|file| {
-                let counts = ledger.count_rootless_holders(
-                    file.capability.get_file_id(),
-                    rollback_time,
-                    &start_times,
-                );
-                counts.into_iter().any(|count| may_hide_version(world, file, count))
-            });
+            // A server that has just returned is silent for a peer until it has answered that peer.
+            let is_exceeded_for = |peer: Option<ServerId>| {
+                let answering_servers = servers.iter().filter(|server| {
+                    let key = peer.map(|peer| (grid.get_server_id(**server), peer));
+                    silence_times.get(server).is_none_or(|time| {
+                        time.elapsed() > RECONNECTION_TIME
+                            || key.and_then(|key| ledger.report_times.get(&key)) > Some(time)
+                    })
+                });
+                let start_times =
+                    answering_servers.map(|it| (grid.get_server_id(*it), grid.get_start_time(*it)));
+                let start_times = start_times.collect();
+                world.files.iter().any(|file| {
+                    let file_id = file.capability.get_file_id();
+                    let counts =
+                        ledger.count_rootless_holders(file_id, rollback_time, &start_times);
+                    counts.into_iter().any(|count| may_hide_version(world, file, count))
+                })
+            };
             let mut old_disks = world.unreliable_servers.iter().map(|it| grid.get_server_id(*it));
+            let is_exceeded = old_disks.clone().map(Some).chain([None]).any(is_exceeded_for);
             (is_exceeded, old_disks.all(|id| ledger.vote_times.get(&id) > Some(&rollback_time)))
         });
         if have_all_voted {
@@ -69,7 +75,7 @@ pub(super) async fn watch_bound(world: &World) {
         } else if is_exceeded {
             tracing::info!("the old disks exceed the bound");
             world.count_event(Event::RollbackBoundExceeded);
-            let verdict = check_history(&world.recorder.copy_history(), world.get_level())
+            let verdict = check_history(&world.build_history(), world.get_level())
                 .map_err(anyhow::Error::from)
                 .and_then(|_| world.observer.check_invariants(world.get_level()));
             world.state.lock().verdict_within_bound =

@@ -14,7 +14,7 @@ use truckee_client::{
 use truckee_format::FileId;
 use truckee_protocol::Role;
 
-use super::faults::{Fault, restrict_client, trigger_fault};
+use super::faults::{restrict_client, trigger_fault};
 use super::world::{OpenWrite, SimulatedFile, build_acknowledgement};
 use super::{Event, Profile, World};
 use crate::{Random, SimulatedClient};
@@ -80,6 +80,7 @@ pub(super) struct RecordedFile<'a> {
     actor: &'a Actor,
     index: usize,
     pub(super) file: File,
+    is_exclusive: bool,
 }
 
 impl Actor {
@@ -102,7 +103,7 @@ impl Actor {
         // Classic and fast proposals meet in one file after a move or a migration.
         let client_interval = if self.world.plan.grid.seed.is_multiple_of(8) { 2 } else { 8 };
         file.force_classic_proposals(self.number.is_multiple_of(client_interval));
-        Ok(RecordedFile { actor: self, index, file })
+        Ok(RecordedFile { actor: self, index, file, is_exclusive: false })
     }
 
     /// Creates a file amid the faults. The recovery reads it back.
@@ -277,20 +278,18 @@ impl RecordedFile<'_> {
 
     async fn write_exclusively(&self, random: &mut Random) -> Result<()> {
         let Ok(mut base) = self.read_version().await? else { return Ok(()) };
-        let exclusive = self.file.to_exclusive(base);
-        // When disks fill, the handle itself may commit an empty version in between.
-        let is_gapless = !self.actor.world.plan.faults.contains(&Fault::FillDisks);
+        let exclusive = Self { file: self.file.to_exclusive(base), is_exclusive: true, ..*self };
         for _ in 0..2 {
             let steps = self.generate_steps(random);
-            let commit = exclusive.commit(build_edit(&steps));
-            match self.record_write(steps, is_gapless.then_some(base), commit).await? {
+            let commit = exclusive.file.commit(build_edit(&steps));
+            match exclusive.record_write(steps, Some(base), commit).await? {
                 Ok(receipt) => base = receipt.version,
                 Err(_) => break,
             }
         }
         let [first, second] = [(); 2].map(|()| {
             let steps = self.generate_steps(random);
-            self.record_write(steps.clone(), None, exclusive.commit(build_edit(&steps)))
+            self.record_write(steps.clone(), None, exclusive.file.commit(build_edit(&steps)))
         });
         try_join(first, second).await.map(drop)
     }
@@ -328,6 +327,10 @@ impl RecordedFile<'_> {
         tracing::info!(client, file, start_time, ?steps, ?base, "writing");
         let handle =
             world.recorder.begin_write(client, file, start_time, steps, base.map(|base| base.0));
+        if self.is_exclusive {
+            let author = self.actor.client.key.get_public_key();
+            world.state.lock().exclusive_write_authors.insert(start_time, author);
+        }
         if world.list_cached_views(self.index).iter().any(|(holder, _)| *holder != client) {
             world.count_event(Event::WriteMetCacheLease);
         }

@@ -68,6 +68,8 @@ pub(super) struct State {
     /// The number and node of every client so far.
     pub(super) clients: Vec<(u64, Node)>,
     pub(super) open_writes: Vec<OpenWrite>,
+    /// The client key of each write of an exclusive handle, by its start time.
+    pub(super) exclusive_write_authors: BTreeMap<u64, PublicKey>,
     /// The handles that use cache leases, by file index and client number.
     pub(super) cached_files: BTreeMap<(usize, u64), File>,
     /// The start time of the last read under a valid cache lease, by client number and file index.

@@ -216,7 +216,7 @@ async fn run_plan(plan: Plan) -> Result<Report> {
             > placement.members.len()
     });
     let level = if is_reduced { Level::Promises } else { world.get_level() };
-    check_history(&world.recorder.take_history(), level)?;
+    check_history(&world.build_history(), level)?;
     world.observer.check_invariants(level)?;
     liveness?;
     let mut coverage = world.coverage.lock().clone();
