@@ -92,5 +92,5 @@ groups:
       - alert: TruckeeForkedFiles
         expr: truckee_server_forked_files > 0
         annotations:
-          summary: A file has two signed roots for one version
+          summary: A file has two histories
           runbook: docs/runbook.md#forked-file

@@ -126,7 +126,7 @@ pub enum Error {
     Replaced,
     /// The file has two histories, after more rollbacks or lies than its encoding tolerates. Copy one
     /// out with [`crate::Client::salvage_branch`].
-    #[error("forked: version {version} of the file has two signed roots; see `truckee salvage`")]
+    #[error("forked: the file has two histories from version {version}; see `truckee salvage`")]
     Forked {
         /// The version that was written twice.
         version: Version,

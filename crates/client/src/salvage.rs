@@ -112,13 +112,9 @@ impl Client {
             holders: Vec::new(),
         };
         survivors.find_holders().await?;
-        let roots = match branch_server {
-            Some(server) => vec![survivors.get_applied_root(server)?],
-            None => survivors.list_consistent_roots().await?,
-        };
         let candidates = match branch_server {
-            Some(_) => roots.iter().map(|root| root.content.clone()).collect(),
-            None => survivors.list_candidates(roots).await,
+            Some(server) => survivors.list_branch_candidates(server).await?,
+            None => survivors.list_candidates(survivors.list_consistent_roots().await?).await,
         };
         let highest = candidates.first().ok_or(Error::NoVersion)?;
         if highest.deleted {
@@ -205,13 +201,16 @@ impl Survivors {
         Unavailable { operation, needed_count, usable_count, failures }.into()
     }
 
-    fn get_applied_root(&self, server: ServerId) -> Result<Arc<SignedRoot>> {
+    /// Returns the root that the pending proposal of `server` would get, if any, and its applied root.
+    async fn list_branch_candidates(&self, server: ServerId) -> Result<Vec<Root>> {
         let Some(holder) = self.holders.iter().find(|holder| holder.server == server) else {
             let failures = vec![(server, Failure::Refused(Refusal::NoSuchShare))];
             return Err(self.build_error("locating the branch", 1, 0, failures));
         };
         let root = holder.roots.iter().find(|root| root.version == holder.applied_version);
-        root.cloned().ok_or(Error::NoVersion)
+        let mut candidates = self.build_pending_roots(std::slice::from_ref(holder), root).await;
+        candidates.extend(root.map(|root| root.content.clone()));
+        Ok(candidates)
     }
 
     /// Returns the roots of the holders' latest, applied and accepted versions, unless they contradict
@@ -258,18 +257,22 @@ impl Survivors {
         let mut candidates = Vec::new();
         for parent in roots.values().rev().map(Some).chain([None]) {
             if !roots.contains_key(&get_root_version(parent).get_next()) {
-                candidates.extend(self.build_pending_roots(parent).await);
+                candidates.extend(self.build_pending_roots(&self.holders, parent).await);
             }
             candidates.extend(parent.map(|root| root.content.clone()));
         }
         candidates
     }
 
-    /// Returns the roots that the fast proposals after `head` would get, highest ballot first. Such a
+    /// Returns the roots that the fast proposals of `holders` after `head` would get, highest ballot first. Such a
     /// proposal may be acknowledged. A deletion is skipped, since it has nothing to salvage.
-    async fn build_pending_roots(&self, head: Option<&Arc<SignedRoot>>) -> Vec<Root> {
+    async fn build_pending_roots(
+        &self,
+        holders: &[Holder],
+        head: Option<&Arc<SignedRoot>>,
+    ) -> Vec<Root> {
         let parent_digest = head.map_or(Hash::HOLE, |head| head.compute_digest());
-        let mut pending: Vec<_> = (self.holders.iter())
+        let mut pending: Vec<_> = (holders.iter())
             .filter_map(|holder| Some((holder, holder.accepted.as_ref()?)))
             .filter(|(_, held)| {
                 held.body.is_fast() && !held.body.deleted && held.body.parent == parent_digest

@@ -62,7 +62,7 @@ impl Collector for StatusCollector {
             ("degraded_files", "Files with fewer than N sound shares", files.degraded as f64),
             ("unreadable_files", "Files that a new client cannot read now", (files.unreadable + files.unopenable) as f64),
             ("unwritable_files", "Files that cannot store a write now", (files.unwritable + files.unopenable) as f64),
-            ("forked_files", "Files with two roots for one version", status.forked_files.len() as f64),
+            ("forked_files", "Files with two histories", status.forked_files.len() as f64),
             ("weak_files", "Files that do not survive two racks and f liars", files.weak as f64),
             ("unconfirmed_files", "Files that at most two servers list", files.unconfirmed as f64),
             ("unrepaired_bytes", "The disk space of the shares to rebuild", files.unrepaired_bytes as f64),

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use truckee_protocol::{MAX_LISTED_FORKS, Reply, Request, ServerId, SyncStatus, VerifiedRoster};
+use truckee_protocol::{
+    Fork, MAX_LISTED_FORKS, Reply, Request, ServerId, SyncStatus, VerifiedRoster,
+};
 use truckee_transport::Lane;
 
 use crate::file::FileState;
@@ -19,9 +21,9 @@ const ROLLBACK_DISPLAY_SECONDS: u64 = 3600;
 pub struct ForkedFile {
     /// Its identifier, which gives no access to its contents.
     pub file_id: String,
-    /// The version that has two signed roots.
+    /// The version at which they differ.
     pub version: u64,
-    /// The names of the servers that have proved it.
+    /// The names of the servers that report it.
     pub servers: Vec<String>,
 }
 
@@ -51,7 +53,7 @@ impl Manager {
         };
         status.forks.truncate(MAX_LISTED_FORKS);
         status.forks.retain(|it| {
-            old.forks.contains(it) || it.is_valid_for(&self.pool.get_roster(), &it.roots[0].file_id)
+            old.forks.contains(it) || it.is_valid_for(&self.pool.get_roster(), &it.get_file_id())
         });
         let name = self.pool.get_roster().get_server_name(&server);
         if let (None, Some((_, cause))) = (assess_sync_status(&old), assess_sync_status(&status)) {
@@ -70,7 +72,7 @@ impl ServerTable {
     pub(crate) fn has_reported_fork(&self, file: &FileState) -> bool {
         let forks = Vec::from_iter(file.placement.members.iter().filter_map(|member| {
             let mut forks = self.get_record(&member.server).sync_status.forks.iter();
-            forks.find(|fork| fork.roots[0].file_id == file.placement.file_id)
+            forks.find(|fork| fork.get_file_id() == file.placement.file_id)
         }));
         forks.iter().any(|fork| fork.is_proven())
             || forks.len() > file.placement.encoding.tolerated_liars()
@@ -81,14 +83,22 @@ impl ServerTable {
         let mut files = BTreeMap::new();
         for entry in roster.servers.iter().filter_map(|entry| roster.get_live_server(&entry.id)) {
             for fork in &self.get_record(&entry.id).sync_status.forks {
-                let (file_id, version) = (fork.roots[0].file_id, fork.get_version().0);
+                let encoding = match fork {
+                    Fork::Roots([root, _]) => root.encoding,
+                    Fork::OverriddenDecision { placement, .. }
+                        if placement.find_share_index(&entry.id).is_some() =>
+                    {
+                        placement.encoding
+                    }
+                    Fork::OverriddenDecision { .. } => continue,
+                };
+                let (file_id, version) = (fork.get_file_id(), fork.get_version().0);
                 let file =
                     ForkedFile { file_id: file_id.to_string(), version, servers: Vec::new() };
                 let (file, is_certain) = files.entry(file_id).or_insert((file, false));
                 file.servers.push(entry.name.clone());
                 file.servers.dedup();
-                *is_certain |= fork.is_proven()
-                    || file.servers.len() > fork.roots[0].encoding.tolerated_liars();
+                *is_certain |= fork.is_proven() || file.servers.len() > encoding.tolerated_liars();
             }
         }
         files.into_values().filter_map(|(file, is_certain)| is_certain.then_some(file)).collect()

@@ -5,13 +5,20 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{FileId, SignedRoot, Version};
 
-use crate::{RootCertificate, VerifiedRoster};
+use crate::{RootCertificate, SignedPlacement, VerifiedRoster};
 
-/// Two roots that cannot both be in one file's history.
+/// Two decisions that cannot both be in one file's history.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Fork {
+pub enum Fork {
     /// Two roots of one version, or a root and a successor that names another parent.
-    pub roots: [Arc<SignedRoot>; 2],
+    Roots([Arc<SignedRoot>; 2]),
+    /// A decided proposal without a root, which a [`crate::DecisionAudit`] has found overridden.
+    OverriddenDecision {
+        /// The reporter's placement.
+        placement: Arc<SignedPlacement>,
+        /// The proposal's version.
+        version: Version,
+    },
 }
 
 fn are_contradictory(older: &SignedRoot, newer: &SignedRoot) -> bool {
@@ -50,25 +57,50 @@ impl Fork {
         let signed_parent =
             RootCertificate::from_root(newer).and_then(|certificate| certificate.parent);
         let rival = signed_parent.filter(|parent| parent.version == older.version);
-        let fork = Self { roots: [older.clone(), rival.unwrap_or_else(|| newer.clone())] };
+        let fork = Self::Roots([older.clone(), rival.unwrap_or_else(|| newer.clone())]);
         fork.is_valid_for(roster, &first.file_id).then_some(fork)
     }
 
-    /// Returns whether both roots are authentic roots of `file_id`, and contradict each other.
+    /// Returns whether its records are authentic ones of `file_id`, and any roots contradict each other.
     pub fn is_valid_for(&self, roster: &VerifiedRoster, file_id: &FileId) -> bool {
-        let [older, newer] = &self.roots;
-        are_contradictory(older, newer)
-            && self.roots.iter().all(|root| roster.is_valid_root(file_id, root))
+        match self {
+            Self::Roots(roots) => {
+                are_contradictory(&roots[0], &roots[1])
+                    && roots.iter().all(|root| roster.is_valid_root(file_id, root))
+            }
+            Self::OverriddenDecision { placement, .. } => {
+                roster.is_past_placement(file_id, placement)
+            }
+        }
     }
 
-    /// Returns whether the writer signed both roots. The keys of former members can certify a losing
-    /// proposal, so any other fork counts only while over f members report each certified root.
+    /// Returns whether the writer signed two roots. Liars can claim any other fork, with the keys of
+    /// former members if it has a certified root. So that counts only if over f members report it.
     pub fn is_proven(&self) -> bool {
-        !self.roots.iter().any(|root| root.is_certified())
+        matches!(self, Self::Roots(roots) if !roots.iter().any(|root| root.is_certified()))
     }
 
-    /// Returns the version that has two roots.
+    /// Returns the forked file.
+    pub fn get_file_id(&self) -> FileId {
+        match self {
+            Self::Roots([root, _]) => root.file_id,
+            Self::OverriddenDecision { placement, .. } => placement.file_id,
+        }
+    }
+
+    /// Returns the version at which the histories differ.
     pub fn get_version(&self) -> Version {
-        self.roots[0].version
+        match self {
+            Self::Roots([root, _]) => root.version,
+            Self::OverriddenDecision { version, .. } => *version,
+        }
+    }
+
+    /// Returns the contradictory roots, if it has any.
+    pub fn get_roots(&self) -> &[Arc<SignedRoot>] {
+        match self {
+            Self::Roots(roots) => roots,
+            Self::OverriddenDecision { .. } => &[],
+        }
     }
 }

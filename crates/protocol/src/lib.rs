@@ -8,6 +8,7 @@ mod announcement;
 mod boot_time;
 mod corroboration;
 mod credential;
+mod decision_audit;
 mod exclusion;
 mod false_holders;
 mod fast_messages;
@@ -41,6 +42,7 @@ pub use announcement::{
 pub use boot_time::BootTime;
 pub use corroboration::{Corroboration, get_reported_root};
 pub use credential::{Credential, CredentialError, Role, SignedCredential};
+pub use decision_audit::{AuditVerdict, CastVote, DecisionAudit, VersionVotes};
 pub use exclusion::Evidence;
 pub use false_holders::FalseHolders;
 pub use fast_messages::{HeadReply, HeadRequest, RecoveryRequest, RecoveryStep};

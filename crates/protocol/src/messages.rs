@@ -14,7 +14,8 @@ use crate::{
     AcceptorReport, DurablePosition, Epoch, HeadReply, HeadRequest, HealthReport, Incarnation,
     LeaseClaim, LeaseRequest, Omissions, Placement, PlacementRegister, RecoveryRequest, Refusal,
     RelayedAnnouncement, ServerId, SignedAnnouncement, SignedManagerBallot, SignedPlacement,
-    SignedPlacementProposal, SignedPosition, SignedTombstone, SyncState, SyncStatus, VoteSubject,
+    SignedPlacementProposal, SignedPosition, SignedTombstone, SyncState, SyncStatus, VersionVotes,
+    VoteSubject,
 };
 
 /// The largest encoded request or reply.
@@ -246,6 +247,8 @@ pub enum FileRequest {
         /// The proposal.
         proposal: Arc<SignedProposal>,
     },
+    /// Asks for [`Reply::VersionVotes`].
+    GetVotes(Version),
 }
 
 /// One step in the life of a staging.
@@ -341,6 +344,8 @@ pub enum Reply {
     Head(Box<HeadReply>),
     /// The server's signature on [`RecoveryRequest::build_vote`]. The vote is durable.
     Vote(Signature),
+    /// The share's durable votes on the requested version.
+    VersionVotes(Box<VersionVotes>),
 }
 
 /// The hashes that turn a parent's tree root into that of its child.

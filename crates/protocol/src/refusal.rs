@@ -84,7 +84,7 @@ pub enum Refusal {
     #[error("is recalling the file's cache leases")]
     CacheLeased,
     /// The file has two histories, so the share no longer votes.
-    #[error("has two roots for version {}", .0.get_version())]
+    #[error("reports a fork at version {}", .0.get_version())]
     Forked(Fork),
     /// The share has a vote above the request's ballot that no writer's ballot can show. A writer
     /// preempts it with any higher ballot of its own.

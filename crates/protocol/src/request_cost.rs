@@ -81,6 +81,7 @@ impl FileRequest {
             Self::ReadHead(_)
             | Self::ReadRange { .. }
             | Self::GetNodes { .. }
+            | Self::GetVotes(_)
             | Self::GetRoots { .. } => DiskAccess::Read(self.estimate_reply_bytes()),
             Self::Scrub(range) => DiskAccess::Read(estimate_range_bytes(range)),
             Self::Propose { payload, .. } => {
@@ -116,6 +117,7 @@ impl FileRequest {
             Self::ReadRange { range, .. } => estimate_range_bytes(range),
             Self::ReadHead(request) => request.range.as_ref().map_or(0, estimate_range_bytes),
             Self::GetNodes { nodes, .. } => estimate_hash_bytes(nodes.len()),
+            Self::GetVotes(_) => ROOT_ESTIMATE_BYTES,
             Self::GetRoots { count, .. } => {
                 MAX_ROOT_COUNT.min(*count) as usize * ROOT_ESTIMATE_BYTES
             }

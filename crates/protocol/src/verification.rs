@@ -63,7 +63,7 @@ impl RootCertificate {
 impl VerifiedRoster {
     /// Like [`Self::check_placement`], and also accepts a manager that was revoked since. A certified
     /// root can be a file's head for years, and a revocation must not make that file unreadable.
-    fn is_past_placement(&self, file_id: &FileId, signed: &SignedPlacement) -> bool {
+    pub(crate) fn is_past_placement(&self, file_id: &FileId, signed: &SignedPlacement) -> bool {
         let is_signed = match (&signed.manager, signed.epoch) {
             (None, Epoch(0)) => signed.is_signed_by(&file_id.0),
             (Some(credential), Epoch(1..)) => {

@@ -1,4 +1,4 @@
-//! Asks a file's members whether they hold a certified root that its certificate does not prove.
+//! Asks a file's members about a root, a fork or a decision that no signature proves.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +8,8 @@ use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 use truckee_format::{ShareIndex, SignedRoot};
 use truckee_protocol::{
-    Corroboration, FileRequest, Fork, Placement, Refusal, Reply, Request, Response, ShareSet,
+    AuditVerdict, Corroboration, DecisionAudit, FileRequest, Fork, Placement, Refusal, Reply,
+    Request, Response, ShareSet, VersionVotes, VoteSubject, is_valid_proposal,
 };
 use truckee_transport::{Lane, Pool};
 
@@ -87,7 +88,7 @@ pub async fn corroborate_fork(pool: &Pool, placement: &Placement, fork: &Fork) -
             _ => silent_count += 1,
         }
     }
-    let certified_roots = fork.roots.iter().filter(|root| root.is_certified());
+    let certified_roots = fork.get_roots().iter().filter(|root| root.is_certified());
     let count_reports = |root: &Arc<SignedRoot>| {
         reported_roots.iter().filter(|reported| reported.content == root.content).count()
     };
@@ -97,4 +98,33 @@ pub async fn corroborate_fork(pool: &Pool, placement: &Placement, fork: &Fork) -
         Some(report_count) if report_count <= liar_count => None,
         _ => Some(true),
     }
+}
+
+/// Runs a [`DecisionAudit`] of `subject` among the members of `placement`, which is that of its epoch.
+pub async fn audit_decision(
+    pool: &Pool,
+    placement: &Placement,
+    subject: VoteSubject,
+) -> AuditVerdict {
+    let (roster, file_id) = (pool.get_roster(), &placement.file_id);
+    let live = placement.get_live_shares(&roster);
+    let mut audit = DecisionAudit::new(placement, live, subject);
+    let mut answers = ask_shares(pool, placement, live, &FileRequest::GetVotes(subject.version));
+    while let Some(answer) = answers.next().await {
+        match answer {
+            Some((index, Ok(Reply::VersionVotes(mut votes)))) => {
+                votes.proposal.take_if(|proposal| !is_valid_proposal(file_id, proposal));
+                votes.root.take_if(|root| !roster.is_valid_root(file_id, root));
+                audit.add_answer(index, &votes);
+            }
+            Some((index, Err(Refusal::NoSuchShare | Refusal::Moved(_)))) => {
+                audit.add_answer(index, &VersionVotes::default())
+            }
+            _ => {}
+        }
+        if audit.compute_verdict() != AuditVerdict::Open {
+            break;
+        }
+    }
+    audit.compute_verdict()
 }

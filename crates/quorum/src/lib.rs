@@ -31,7 +31,7 @@ mod write_back;
 
 pub use busy::{MAX_BUSY_WAIT, PROPOSAL_STALL_TIMEOUT, STALL_TIMEOUT};
 pub use collector::{RangeCollector, VerifiedRange, VerifiedRun};
-pub use corroboration::{corroborate_fork, corroborate_root};
+pub use corroboration::{audit_decision, corroborate_fork, corroborate_root};
 pub use fetch::{FetchError, TreeSource, apply_changes};
 pub use latest::LatestRead;
 pub use pin::VersionPin;

@@ -120,7 +120,7 @@ impl Unavailable {
 impl fmt::Display for Unavailable {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let Some(fork) = self.get_fork() {
-            return write!(formatter, "version {} has two roots", fork.get_version());
+            return write!(formatter, "the file is forked at version {}", fork.get_version());
         }
         let Self { operation, needed_count, usable_count, failures } = self;
         if usable_count < needed_count {

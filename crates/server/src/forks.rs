@@ -27,13 +27,14 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// The forks with a certified root that the members have not refuted, by file and root digests.
 #[derive(Default)]
 pub(crate) struct SuspectedForks {
-    forks: Mutex<BTreeMap<(FileId, [Hash; 2]), Fork>>,
+    forks: Mutex<BTreeMap<(FileId, Vec<Hash>), Fork>>,
     fork_added: Notify,
 }
 
 impl SuspectedForks {
     pub(crate) fn add_fork(&self, fork: &Fork) {
-        let key = (fork.roots[0].file_id, fork.roots.each_ref().map(|root| root.proposal_digest));
+        let digests = fork.get_roots().iter().map(|root| root.proposal_digest);
+        let key = (fork.get_file_id(), digests.collect());
         let mut forks = self.forks.lock();
         if forks.len() < MAX_SUSPECTED_FORKS && forks.insert(key, fork.clone()).is_none() {
             self.fork_added.notify_one();

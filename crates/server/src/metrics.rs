@@ -157,7 +157,7 @@ impl Server {
             (Counter, "healed_ranges", "Damaged ranges rebuilt", repairs.healed_ranges.get()),
             (Counter, "rollbacks", "Detected rollbacks of the disk", self.rollback_detector.get_rollback_count()),
             (Gauge, "waiting_shares", "Shares that lack the peers to sync", self.blocked_files.count_waiting_shares()),
-            (Gauge, "forked_files", "Files with two roots for one version", self.blocked_files.count_forks()),
+            (Gauge, "forked_files", "Files with two histories", self.blocked_files.count_forks()),
             (Counter, "certified_roots", "Roots certified for silent writers", repairs.certified_roots.get()),
             (Counter, "failed_recoveries", "Failed attempts to certify a root", repairs.failed_recoveries.get()),
             (Counter, "lost_shares", "Shares removed as corrupt", repairs.lost_shares.get()),

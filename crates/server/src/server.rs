@@ -19,7 +19,7 @@ use crate::forks::{SuspectedForks, run_fork_checks};
 use crate::health::CatchUpFailures;
 use crate::hosted_share::HostedShare;
 use crate::metrics::{RepairMetrics, RequestMetrics};
-use crate::recovery::{WatchList, run_recoveries};
+use crate::recovery::{AuditSchedule, WatchList, run_audits, run_recoveries};
 use crate::repair::{self, RepairLimits};
 use crate::requests::{Announcements, Leases, RequestHandler, RequestQueues, Uploads};
 use crate::rollback::{BlockedFiles, RollbackDetector, WitnessTable, run_rollback_detection};
@@ -41,6 +41,7 @@ pub struct Server {
     pub(crate) rollback_detector: RollbackDetector,
     pub(crate) witness_table: WitnessTable,
     pub(crate) blocked_files: BlockedFiles,
+    pub(crate) audit_schedule: AuditSchedule,
     pub(crate) suspected_forks: SuspectedForks,
     pub(crate) store: Store,
     pub(crate) pool: Pool,
@@ -106,6 +107,7 @@ impl Server {
             witness_table: WitnessTable::open(disk.clone())?,
             rollback_detector: RollbackDetector::open(key, disk, store.clone(), entropy.clone())?,
             blocked_files: BlockedFiles::default(),
+            audit_schedule: AuditSchedule::default(),
             suspected_forks: SuspectedForks::default(),
             leases: Leases::new(pool.clone(), store.get_usage().share_count > 0),
             store,
@@ -135,7 +137,7 @@ impl Server {
     pub async fn run(&self) -> ServerError {
         let receiver = self.repair_receiver.lock().take().expect("run is called once");
         let background = async {
-            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self), run_fork_checks(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves());
+            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self), run_fork_checks(self), run_audits(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves());
             std::future::pending().await
         };
         let requests = self.request_queues.run_tasks().then(|()| std::future::pending());
@@ -190,8 +192,10 @@ impl Server {
         let share = HostedShare::from_control(stored, control);
         if let Some(share) = &share {
             table.insert_share(share.clone());
+            let mut share = share.lock(self);
+            share.apply_audit_state();
             // A proposal that survived a restart may be acknowledged.
-            share.lock(self).restart_recovery_timer();
+            share.restart_recovery_timer();
         }
         Ok(share)
     }

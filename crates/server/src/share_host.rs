@@ -97,6 +97,7 @@ impl ShareHost for LockedShare<'_> {
             self.hosted.head_change.notify_waiters();
         }
         self.state.control = control;
+        self.apply_audit_state();
         Ok(())
     }
 

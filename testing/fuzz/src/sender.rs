@@ -314,6 +314,7 @@ impl<'a> Sender<'a> {
             }),
             1 => FileRequest::ReadRange { view, root, range, omissions: Default::default() },
             2 => FileRequest::GetNodes { view, root, nodes },
+            3 if self.choices.choose_one_in(2) => FileRequest::GetVotes(version),
             3 => FileRequest::GetRoots { newest: version, count: 3 },
             4 if let Some(root) = root => FileRequest::Pin { pin_id: 1, root },
             4 | 5 => FileRequest::Unpin { pin_id: 1 },

@@ -37,6 +37,8 @@ pub enum Property {
     DeletionIsFinal,
     /// An epoch has one placement.
     SinglePlacement,
+    /// No audit of a retained vote raises the fork alarm.
+    NoFalseAlarm,
     /// Once faults stop, a decided move finishes. Progress is checked at the end of a random run.
     MoveProgress,
     /// Once faults stop, a read returns without any writer.
@@ -108,6 +110,9 @@ impl Model {
             .any(|(epoch, id)| self.get_placement(*id).epoch.0 != epoch)
         {
             return Some(Property::SinglePlacement);
+        }
+        if self.has_false_alarm(state) {
+            return Some(Property::NoFalseAlarm);
         }
         history.check_roots().or_else(|| {
             let root = history.find_root(state.visibility.version)?;

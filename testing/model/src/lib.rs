@@ -13,6 +13,7 @@
 //! - A server restarts on what it has synced, or on a snapshot. It is not rolled back while a round in
 //!   progress counts its reply, since it would be one more liar in that round.
 
+mod audits;
 mod catalog;
 mod certificates;
 mod counterexample;

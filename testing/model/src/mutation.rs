@@ -141,4 +141,6 @@ pub enum Mutation {
     ParentIsNotRetained,
     /// A full share refuses every proposal whose blocks it lacks.
     NoHashVotes,
+    /// An audit takes W acceptances of a fast proposal for its decision.
+    AuditNeedsOnlyAcceptances,
 }

@@ -89,6 +89,8 @@ pub struct Scenario {
     /// If set, the keys of epoch 0 sign certificates after a move, for any body that at most this many
     /// honest servers hold.
     pub max_forged_holder_count: Option<usize>,
+    /// Whether shares retain replaced votes for audits. That multiplies the states.
+    pub has_audits: bool,
     /// One move for each manager.
     pub moves: Vec<Move>,
     /// The number of ballots for each manager.

@@ -173,3 +173,8 @@ fn full_disks_leave_a_file_readable_and_deletable() {
     let milestones = [ReadNeededRecovery, Recovery, HandoverRecovery, SyncRecovery, FinalWrite];
     check_randomly("full-disks", 4000, &milestones);
 }
+
+#[test]
+fn audits_raise_no_false_alarm() {
+    check_randomly("audits", 3000, &[Conflict, Recovery, ConfirmedDecision, SyncAfterRollback]);
+}

@@ -1,5 +1,6 @@
 //! Decides when a share coordinates the recovery of a fast proposal whose root has not arrived.
 
+mod audit;
 mod coordinator;
 mod retention;
 
@@ -21,6 +22,7 @@ use truckee_protocol::{Epoch, MembershipState, RecoveryBallot, ShareSet, get_roo
 use crate::Server;
 use crate::hosted_share::{HostedShare, LockedShare};
 use crate::prefetch::Prefetch;
+pub(crate) use audit::{AuditSchedule, run_audits};
 use coordinator::Coordinator;
 
 /// The recoveries that one server coordinates at once.
@@ -53,9 +55,7 @@ pub(crate) struct RecoveryState {
     failure_count: u32,
     /// The members of that epoch that have served invalid blocks for that proposal.
     false_holders: Option<(Epoch, Arc<SignedProposal>, ShareSet)>,
-    /// Whether a reader has started to wait since the last attempt began.
-    has_waiting_reader: bool,
-    /// The version that such a reader has asked to recover.
+    /// The version for which a reader has started to wait since the last attempt began.
     requested_version: Version,
 }
 
@@ -111,7 +111,6 @@ impl LockedShare<'_> {
 
     /// Records that a reader waits for the next version's root, so an exclusion does not end the attempt.
     pub(crate) fn request_recovery(&mut self) {
-        self.state.recovery.has_waiting_reader = true;
         self.state.recovery.requested_version =
             get_root_version(self.store.get_latest_root()).get_next();
         self.watch_share();
@@ -136,14 +135,14 @@ impl LockedShare<'_> {
             || self.hosted.store_share.is_removed()
             || self.check_fork().is_err()
         {
-            let state = &mut self.state.recovery;
-            (state.is_watched, state.has_waiting_reader) = (false, false);
+            self.state.recovery.is_watched = false;
             self.server.watch_list.shares.lock().remove(&self.hosted.get_file_id());
             return false;
         }
         let can_vote = membership_state == MembershipState::Voting && self.is_synced();
+        let is_forced = self.is_recovery_forced();
         let (index, state) = (self.get_identity().1, &mut self.state.recovery);
-        let delay = if state.has_waiting_reader {
+        let delay = if is_forced {
             Timer::RecoveryStart.get_duration(Duration::ZERO, 0)
         } else {
             let min_delay = if is_busy { BUSY_RECOVERY_DELAY } else { Duration::ZERO };
@@ -192,8 +191,7 @@ async fn run_attempt(server: &Server, hosted: Arc<HostedShare>) {
     let (coordinator, is_forced, last_writer_time) = {
         let mut share = hosted.lock(server);
         let is_forced = share.is_recovery_forced();
-        let state = &mut share.state.recovery;
-        (state.has_waiting_reader, state.requested_version) = (false, Version(0));
+        share.state.recovery.requested_version = Version(0);
         (Coordinator::new(&share), is_forced, share.state.recovery.last_writer_time)
     };
     let outcome = Box::pin(coordinator.run_machine(is_forced)).await;
@@ -203,10 +201,12 @@ async fn run_attempt(server: &Server, hosted: Arc<HostedShare>) {
     let mut share = hosted.lock(server);
     let has_failed = match &outcome {
         RecoveryOutcome::Root(root) => share.record_root(root).is_err(),
-        RecoveryOutcome::Excluded => false,
+        // This starts an audit. The share keeps the blocks if its alarm precedes the next write.
+        RecoveryOutcome::Excluded => share.get_machine().retain_current_vote().is_err(),
         RecoveryOutcome::Failed => true,
     };
     server.repair_metrics.failed_recoveries.inc_by(has_failed.into());
+    let has_new_reader = share.is_recovery_forced();
     let state = &mut share.state.recovery;
     state.finish_attempt(has_failed);
     // Any reader can force an attempt, so those are rate-limited like failures.
@@ -215,7 +215,7 @@ async fn run_attempt(server: &Server, hosted: Arc<HostedShare>) {
     }
     // A later vote that could decide the proposal makes its voter watch again.
     if outcome == RecoveryOutcome::Excluded
-        && !state.has_waiting_reader
+        && !has_new_reader
         && state.last_writer_time == last_writer_time
     {
         state.is_watched = false;

@@ -64,6 +64,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         | FileRequest::ReadRange { .. }
         | FileRequest::GetNodes { .. }
         | FileRequest::GetRoots { .. }
+        | FileRequest::GetVotes(_)
         | FileRequest::GetTime
         | FileRequest::Pin { .. }
         | FileRequest::Unpin { .. }
@@ -196,7 +197,8 @@ impl Server {
             self.admit_staging_step(caller, &hosted, *staging_id, step)?;
         }
         let mut share = hosted.lock(self);
-        if !matches!(request, FileRequest::Inspect | FileRequest::Locate) {
+        if !matches!(request, FileRequest::Inspect | FileRequest::Locate | FileRequest::GetVotes(_))
+        {
             share.state.last_request = Some(Instant::now());
         }
         share.track_root_demand(caller, &request);
@@ -270,6 +272,10 @@ impl Server {
                 share.answer_nodes_request(view, nodes)
             }
             FileRequest::GetRoots { newest, count } => share.list_roots(newest, count),
+            FileRequest::GetVotes(version) => {
+                let votes = share.read_version_votes(version);
+                Ok(share.answer_durably(Reply::VersionVotes(Box::new(votes))))
+            }
             FileRequest::GetTime => {
                 let time = self.options.wall_clock.get_time().duration_since(UNIX_EPOCH);
                 Ok(Reply::Time { unix_ms: time.unwrap_or_default().as_millis() as u64 }.into())

@@ -43,7 +43,7 @@ impl BlockedFiles {
 
     /// Records the verified `fork`, and returns whether it is new. A proven one replaces any other.
     pub(crate) fn add_fork(&self, fork: &Fork) -> bool {
-        let (mut forks, file_id) = (self.forks.lock(), fork.roots[0].file_id);
+        let (mut forks, file_id) = (self.forks.lock(), fork.get_file_id());
         let is_new = match forks.get(&file_id) {
             Some(known) => fork.is_proven() && !known.is_proven(),
             None => forks.len() < MAX_FORK_COUNT,
@@ -56,7 +56,7 @@ impl BlockedFiles {
 
     /// Forgets `fork`, and returns whether it was recorded.
     pub(crate) fn remove_fork(&self, fork: &Fork) -> bool {
-        let (mut forks, file_id) = (self.forks.lock(), &fork.roots[0].file_id);
+        let (mut forks, file_id) = (self.forks.lock(), &fork.get_file_id());
         forks.get(file_id) == Some(fork) && forks.remove(file_id).is_some()
     }
 

@@ -128,6 +128,7 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
             expected_availability: Some(Availability::Deletable),
             ..add_full_disks(4, 2, add_fast_bodies(build_grid(3, 10, 2)))
         },
+        AuditNeedsOnlyAcceptances => Scenario { has_audits: true, ..add_race(fast) },
         HashHolderReportsNothing => add_full_disks(4, 1, add_race(build_grid(3, 10, 2))),
         UnsyncedRootCounts => {
             Scenario { read_count: 8, power_loss_count: 3, ..add_creator(2, majority) }

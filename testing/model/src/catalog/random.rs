@@ -12,7 +12,7 @@ use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 pub type ScenarioBuilder = fn(u64) -> Scenario;
 
 /// The named families of random scenarios.
-pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 13] = [
+pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 14] = [
     ("small-grids", build_small_scenario),
     ("4-racks", |seed| build_default_scenario(4, seed)),
     ("5-racks", |seed| build_default_scenario(5, seed)),
@@ -24,6 +24,7 @@ pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 13] = [
     ("dead-writers", build_dead_writer_scenario),
     ("false-holders", build_false_holder_scenario),
     ("forged-certificates", |_| add_forged_certificates(1, build_grid(3, 10, 2))),
+    ("audits", build_audit_scenario),
     ("drains", build_drain_scenario),
     ("full-disks", build_full_disk_scenario),
 ];
@@ -124,6 +125,12 @@ fn draw_any_scenario(seed: u64) -> Scenario {
         2 | 3 => build_default_scenario(10, seed),
         _ => build_small_scenario(seed),
     }
+}
+
+/// Returns a scenario in which shares retain their replaced votes, with or without restarts.
+fn build_audit_scenario(seed: u64) -> Scenario {
+    let builders = [draw_any_scenario, build_power_loss_scenario, build_rollback_scenario];
+    Scenario { has_audits: true, ..builders[seed as usize % builders.len()](seed / 3) }
 }
 
 /// Returns a scenario with enough power losses for the whole grid to restart.

@@ -51,6 +51,9 @@ impl Model {
         let mut share = stored.clone();
         (share.server, share.index) = (build_server_id(server), self.servers[server].index);
         let result = update(&mut share);
+        if !self.scenario.has_audits {
+            share.control.trailer.retained_votes.clear();
+        }
         (share.server, share.index) = (stored.server, stored.index);
         (result, (share != *stored).then(|| store_share(share)))
     }

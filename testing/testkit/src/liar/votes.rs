@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use truckee_format::{SignedProposal, SigningKey, Version};
 use truckee_protocol::{
-    AcceptorReport, ClientId, Confirmation, Credential, Epoch, FastVotes, FileRequest, LeaseClaim,
-    LeaseMode, Rank, RecoveryBallot, Refusal, Reply, Response, Role, ServerVote, VoteCertificate,
-    VotePhase, VoteSubject, WaitState,
+    AcceptorReport, CastVote, ClientId, Confirmation, Credential, Epoch, FastVotes, FileRequest,
+    LeaseClaim, LeaseMode, Rank, RecoveryBallot, Refusal, Reply, Response, Role, ServerVote,
+    VoteCertificate, VotePhase, VoteSubject, WaitState,
 };
 
 use super::coalition::FileRecords;
@@ -40,6 +40,15 @@ impl Forgery {
             }
             Ok(Reply::Accepted { .. } | Reply::Done) if self.random.generate_bool(50) => {
                 *response = Err(Refusal::Recovering)
+            }
+            Ok(Reply::VersionVotes(answer)) => {
+                let epoch = records.get_epoch();
+                let proposed = (records.proposals.iter())
+                    .map(|it| VoteSubject::new(epoch, Rank::from(&it.ballot), &it.body));
+                let recovered = records.votes.iter().flat_map(FastVotes::list_subjects).copied();
+                let claim_vote = |subject| CastVote { subject, is_confirmed: true };
+                answer.votes = proposed.chain(recovered).map(claim_vote).collect();
+                answer.proposal = records.proposals.last().cloned();
             }
             Ok(reply) => {
                 if let Reply::Head(head) = reply {

@@ -86,12 +86,14 @@ pub enum Event {
     RollbackBoundExceeded,
     /// A file forked after that, and all its servers reported it.
     ForkAlarm,
+    /// A rival won the version of a decided proposal whose voters are intact, and the alarm followed.
+    DecisionOverridden,
 }
 
 impl Event {
     /// Returns whether only the simulation with unbounded old disks reaches the event.
     pub fn needs_unbounded_old_disks(self) -> bool {
-        matches!(self, Self::RollbackBoundExceeded | Self::ForkAlarm)
+        matches!(self, Self::RollbackBoundExceeded | Self::ForkAlarm | Self::DecisionOverridden)
     }
 
     /// Returns whether only the simulation with managers reaches the event.

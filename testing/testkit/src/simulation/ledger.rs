@@ -7,13 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
 use tokio::time::Instant;
-use truckee_format::{FileId, Hash, Root, SignedProposal, SignedRoot, Version};
+use truckee_format::{Ballot, FileId, Hash, Root, SignedProposal, SignedRoot, Version};
 use truckee_protocol::{AcceptorReport, Epoch, Placement, Rank, ServerId, VoteSubject};
 
 /// The honest servers that have voted on one body under one ballot in one epoch.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Tally {
     is_fast: bool,
+    /// When the first request for these votes arrived.
+    start_time: Option<Instant>,
     pub(super) acceptors: BTreeSet<ServerId>,
     /// The acceptors that were asked to store the blocks, and not only the hashes.
     pub(super) block_holders: BTreeSet<ServerId>,
@@ -44,6 +46,8 @@ pub(super) struct Ledger {
     pub(super) vote_times: BTreeMap<ServerId, Instant>,
     /// When each honest server last sent its report to a peer, by sender and peer.
     pub(super) report_times: BTreeMap<(ServerId, ServerId), Instant>,
+    /// The highest writer ballot that each honest server has reported or accepted.
+    promised_ballots: BTreeMap<(FileId, ServerId), Ballot>,
     /// Each counts as a voter for everything.
     pub(super) liars: BTreeSet<ServerId>,
     /// The first broken invariant that holds with at most f liars.
@@ -73,7 +77,11 @@ impl Ledger {
     pub(super) fn get_tally(&mut self, subject: &VoteSubject) -> &mut Tally {
         let record = self.versions.entry((subject.file_id, subject.version)).or_default();
         let tally = record.tallies.entry((subject.epoch, subject.rank, subject.digest));
-        tally.or_insert(Tally { is_fast: true, ..Tally::default() })
+        tally.or_insert(Tally {
+            is_fast: true,
+            start_time: Some(Instant::now()),
+            ..Tally::default()
+        })
     }
 
     pub(super) fn record_proposal(&mut self, subject: &VoteSubject, proposal: &SignedProposal) {
@@ -139,6 +147,55 @@ impl Ledger {
                 "version {version} {state} before its decision: {tallies:?}"
             ));
         }
+    }
+
+    pub(super) fn record_promise(&mut self, file_id: FileId, server: ServerId, ballot: Ballot) {
+        let promised = self.promised_ballots.entry((file_id, server)).or_insert(ballot);
+        *promised = ballot.max(*promised);
+    }
+
+    /// Returns whether one of `servers` has promised the highest ballot that was proposed by `time`.
+    pub(super) fn is_highest_ballot_promised<'a>(
+        &self,
+        file_id: FileId,
+        time: Instant,
+        servers: impl Iterator<Item = &'a ServerId>,
+    ) -> bool {
+        let tallies = self.list_records(file_id).flat_map(|(_, record)| &record.tallies);
+        let earlier_tallies = tallies.filter(|(_, tally)| tally.start_time <= Some(time));
+        servers.filter_map(|id| self.promised_ballots.get(&(file_id, *id))).max()
+            >= earlier_tallies.map(|((_, rank, _), _)| &rank.ballot).max()
+    }
+
+    fn list_records(
+        &self,
+        file_id: FileId,
+    ) -> impl DoubleEndedIterator<Item = (Version, &VersionRecord)> {
+        let records = self.versions.range((file_id, Version(0))..=(file_id, Version(u64::MAX)));
+        records.map(|((_, version), record)| (*version, record))
+    }
+
+    /// Returns whether a server outside `old_disks` has synced the root of a decided fast proposal's rival.
+    /// A vote counts only if it followed its server's last rollback, whose time is in `old_disks`.
+    pub(super) fn has_overridden_decision(
+        &self,
+        file_id: FileId,
+        old_disks: &BTreeMap<ServerId, Instant>,
+    ) -> bool {
+        let mut roots =
+            self.list_durable_roots(file_id).filter(|(id, _)| !old_disks.contains_key(id));
+        roots.any(|(_, root)| {
+            let tallies = &self.versions[&(file_id, root.version)].tallies;
+            tallies.iter().any(|((epoch, _, digest), tally)| {
+                let mut intact = tally.clone();
+                for voters in [&mut intact.acceptors, &mut intact.confirmers] {
+                    voters.retain(|id| old_disks.get(id) < tally.start_time.as_ref());
+                }
+                *digest != root.proposal_digest
+                    && tally.is_fast
+                    && self.is_decisive(&self.placements[&(file_id, *epoch)], &intact)
+            })
+        })
     }
 
     pub(super) fn record_report(&mut self, report: &AcceptorReport, server: ServerId) {
@@ -267,8 +324,8 @@ impl Ledger {
 
     /// Returns whether a server has accepted a classic proposal for a version above the highest root.
     pub(super) fn has_open_classic_proposal(&self, file_id: FileId) -> bool {
-        let records = self.versions.range((file_id, Version(0))..=(file_id, Version(u64::MAX)));
-        let open_records = records.rev().take_while(|(_, record)| record.root.is_none());
+        let open_records =
+            self.list_records(file_id).rev().take_while(|(_, record)| record.root.is_none());
         let mut tallies = open_records.flat_map(|(_, record)| record.tallies.values());
         tallies.any(|tally| !tally.is_fast && !tally.acceptors.is_empty())
     }

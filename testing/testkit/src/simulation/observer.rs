@@ -7,7 +7,9 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use truckee_checker::Level;
-use truckee_format::{FileId, ProposalBody, PublicKey, SignedRoot, Version, View, WriteId};
+use truckee_format::{
+    FileId, ProposalBody, PublicKey, SignedBallot, SignedRoot, Version, View, WriteId,
+};
 use truckee_protocol::{
     FileRequest, Placement, Rank, RecoveryStep, Refusal, Reply, Request, Response, Role, ServerId,
     ServerVote, VerifiedRoster, VotePhase, VoteSubject,
@@ -260,6 +262,7 @@ impl Observer {
         let ledger = &mut self.observations.lock().ledger;
         match (response, vote.phase) {
             (Ok(_), VotePhase::Accept) => {
+                ledger.record_promise(vote.subject.file_id, server, vote.subject.rank.ballot);
                 ledger.vote_times.insert(server, Instant::now());
                 ledger.get_tally(&vote.subject).acceptors.insert(server);
                 ledger.get_tally(&vote.subject).block_holders.extend(has_blocks.then_some(server));
@@ -281,6 +284,14 @@ impl Observer {
             Refusal::Damaged => Event::RefusedDamaged,
             _ => return,
         });
+    }
+}
+
+fn get_promised_ballot(response: &Response) -> Option<&SignedBallot> {
+    match response {
+        Ok(Reply::Promised { report, .. }) => report.promised.as_ref(),
+        Ok(Reply::PeerShare { report, .. }) => report.acceptor.promised.as_ref(),
+        _ => None,
     }
 }
 
@@ -310,10 +321,9 @@ impl Interceptor for ObservedServer {
             Request::File(_, FileRequest::Propose { parent, .. }) => parent.clone(),
             _ => None,
         };
-        let created_file_id = match &request {
-            Request::File(file_id, FileRequest::Create(_)) => Some(*file_id),
-            _ => None,
-        };
+        let file_id = if let Request::File(file_id, _) = &request { Some(*file_id) } else { None };
+        let created_file_id =
+            file_id.filter(|_| matches!(request, Request::File(_, FileRequest::Create(_))));
         let has_blocks = match &request {
             Request::File(_, FileRequest::Recover(request)) => {
                 matches!(request.step, RecoveryStep::Accept(_))
@@ -335,6 +345,9 @@ impl Interceptor for ObservedServer {
             }
             if let Ok(Reply::Share(report) | Reply::PeerShare { report, .. }) = response {
                 observer.observations.lock().ledger.record_report(&report.acceptor, id);
+            }
+            if let (Some(file_id), Some(ballot)) = (file_id, get_promised_ballot(response)) {
+                observer.observations.lock().ledger.record_promise(file_id, id, ballot.content);
             }
             if let Ok(Reply::PeerShare { .. }) = response {
                 let ledger = &mut observer.observations.lock().ledger;

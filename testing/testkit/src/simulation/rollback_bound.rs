@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tokio::time::{Instant, sleep};
 use truckee_checker::check_history;
 use truckee_client::{ClientOptions, Error};
@@ -63,7 +63,13 @@ pub(super) async fn watch_bound(world: &World) {
                     let file_id = file.capability.get_file_id();
                     let counts =
                         ledger.count_rootless_holders(file_id, rollback_time, &start_times);
+                    let is_promise_known = ledger.is_highest_ballot_promised(
+                        file_id,
+                        rollback_time,
+                        start_times.keys(),
+                    );
                     counts.into_iter().any(|count| may_hide_version(world, file, count))
+                        || (!is_promise_known && may_hide_version(world, file, 0))
                 })
             };
             let mut old_disks = world.unreliable_servers.iter().map(|it| grid.get_server_id(*it));
@@ -104,17 +110,41 @@ pub(super) async fn check_fork_alarms(world: &Arc<World>) -> Result<()> {
         for server in &file.holders {
             let (id, request) = (world.grid.get_server_id(*server), Request::GetSyncStatus(None));
             let reply = manager.get_pool().send(id, Lane::Interactive, request, None).await??;
-            let has_alarm = matches!(&reply, Reply::SyncStatus(status) if status.forks.iter().any(|fork| fork.roots[0].file_id == file_id));
+            let has_alarm = matches!(&reply, Reply::SyncStatus(status) if status.forks.iter().any(|fork| fork.get_file_id() == file_id));
             ensure!(has_alarm, "server {server} reports no fork of the forked file {file_id}");
         }
-        let file = actor.client.open_file(&file.capability).await?;
-        for result in [file.read(0, 1).await.map(drop), file.write(0, vec![0]).await.map(drop)] {
-            ensure!(
-                matches!(result, Err(Error::Forked { .. })),
-                "a forked file returned {result:?}"
-            );
-        }
+        check_refusals(&actor, file).await?;
         world.count_event(Event::ForkAlarm);
+    }
+    check_overridden_decisions(world, &actor).await
+}
+
+/// Writes to each file, which overrides any hidden proposal. If that was decided by servers that still
+/// have their votes, the file must then refuse reads and writes.
+async fn check_overridden_decisions(world: &World, actor: &Actor) -> Result<()> {
+    for file in &world.files {
+        let file = actor.client.open_file(&file.capability).await?;
+        tracing::info!(result = ?file.fence_writes().await, "wrote past the bound");
+    }
+    sleep(2 * SETTLING_TIME).await;
+    let old_disks = BTreeMap::from_iter(
+        (world.state.lock().restorations.iter())
+            .map(|it| (world.grid.get_server_id(it.server), it.time)),
+    );
+    for file in &world.files {
+        let file_id = file.capability.get_file_id();
+        if world.observer.inspect_ledger(|it| it.has_overridden_decision(file_id, &old_disks)) {
+            check_refusals(actor, file).await.context("a decided proposal is overridden")?;
+            world.count_event(Event::DecisionOverridden);
+        }
+    }
+    Ok(())
+}
+
+async fn check_refusals(actor: &Actor, forked_file: &SimulatedFile) -> Result<()> {
+    let file = actor.client.open_file(&forked_file.capability).await?;
+    for result in [file.read(0, 1).await.map(drop), file.write(0, vec![0]).await.map(drop)] {
+        ensure!(matches!(result, Err(Error::Forked { .. })), "a forked file returned {result:?}");
     }
     Ok(())
 }

@@ -198,7 +198,7 @@ async fn create_certified_branch(writer: &RawWriter, holder_count: usize) -> (Fo
     for index in 0..first_holder {
         commit_root(writer, index, &signed_root).await.unwrap();
     }
-    (Fork { roots: [certified_root, signed_root] }, edit.contents)
+    (Fork::Roots([certified_root, signed_root]), edit.contents)
 }
 
 #[test]

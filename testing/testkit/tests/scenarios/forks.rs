@@ -100,7 +100,7 @@ fn liar_cannot_invent_a_fork() {
         let mut forged = history[0].clone();
         Arc::make_mut(&mut forged).content.size += 1;
         for (server, other) in holders.iter().zip([forged, history[1].clone()]) {
-            let fork = Fork { roots: [other, history[0].clone()] };
+            let fork = Fork::Roots([other, history[0].clone()]);
             let refuse = move |_: &dyn Handler, _: &Caller, _: Request| {
                 Outcome::Ready(Err(Refusal::Forked(fork.clone())))
             };

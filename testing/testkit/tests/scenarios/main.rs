@@ -29,6 +29,7 @@ mod liars;
 mod old_disks;
 mod one_round;
 mod overload;
+mod overridden_decisions;
 mod pending_versions;
 mod power_loss;
 mod racing_writers;

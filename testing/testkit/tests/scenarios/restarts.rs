@@ -183,3 +183,28 @@ fn witnessed_old_disks_hide_no_write_below_2w_minus_n_and_raise_the_fork_alarm_a
         });
     }
 }
+
+/// Three shares that answer hold a proposal, five restarted ones lack it, and two are down. Its writer may
+/// have reached five shares. It may also have reached eight, three of which are on witnessed old disks.
+#[test]
+fn proposal_that_five_restarted_shares_lack_is_recovered_because_it_may_be_acknowledged() {
+    for old_count in [0, 3] {
+        run_simulation(async {
+            let grid = start_grid(10, 0);
+            let (file, holders) = create_current_file(&grid).await;
+            let snapshots = take_snapshots(&grid, &holders[5..5 + old_count]);
+            abandon_proposal(&grid, &file, &holders[5 + old_count..]).await;
+            kill_servers(&grid, &[&holders[..2], &holders[5..]].concat());
+            restore_snapshots(&grid, &snapshots);
+            start_servers(&grid, &holders[5..]);
+            assert_contents(&reopen_file(&grid, &file).await, ACKNOWLEDGED).await;
+            for server in &holders[5..] {
+                assert_eq!(
+                    fetch_sync_status(&grid, *server, None).await.rollback_age_seconds,
+                    None
+                );
+            }
+            assert_usable(&grid, &file).await;
+        });
+    }
+}

@@ -4,29 +4,44 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::{ShareIndex, SignedBallot, SignedProposal, SignedRoot, VersionByte};
+use truckee_format::{ShareIndex, SignedBallot, SignedProposal, SignedRoot, Version, VersionByte};
 
 use crate::votes::implement_extended_encoding;
 use crate::{
-    Epoch, FastVotes, Incarnation, MembershipState, PlacementRegister, ServerId, SignedPlacement,
-    SignedTombstone, get_root_version,
+    CastVote, Epoch, FastVotes, Incarnation, MembershipState, PlacementRegister, ServerId,
+    SignedPlacement, SignedTombstone, get_root_version,
 };
 
-/// The optional last field of a record. `None` has no bytes, as in the records of earlier releases.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct TrailingField<T>(pub(super) Option<T>);
+/// The last fields of [`Control`]. The default has no bytes, as in the records of earlier releases.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct ControlTrailer {
+    /// A proposal that the share holds without blocks. It replaces the one in the store.
+    pub(super) hash_only_proposal: Option<Arc<SignedProposal>>,
+    /// The replaced votes that an audit may still need, oldest first.
+    pub retained_votes: Vec<CastVote>,
+    /// The version whose decision an audit has found overridden.
+    pub forked_version: Option<Version>,
+}
 
-impl<T: BorshSerialize> BorshSerialize for TrailingField<T> {
+impl BorshSerialize for ControlTrailer {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.0.iter().try_for_each(|value| value.serialize(writer))
+        if *self == Self::default() {
+            return Ok(());
+        }
+        (&self.hash_only_proposal, &self.retained_votes, &self.forked_version).serialize(writer)
     }
 }
 
-impl<T: BorshDeserialize> BorshDeserialize for TrailingField<T> {
+impl BorshDeserialize for ControlTrailer {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut bytes = Vec::new();
-        reader.read_to_end(&mut bytes)?;
-        (!bytes.is_empty()).then(|| borsh::from_slice(&bytes)).transpose().map(Self)
+        if reader.read_to_end(&mut bytes)? == 0 {
+            return Ok(Self::default());
+        }
+        let (hash_only_proposal, retained_votes, forked_version) = borsh::from_slice(&bytes)?;
+        Some(Self { hash_only_proposal, retained_votes, forked_version })
+            .filter(|trailer| *trailer != Self::default())
+            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "the trailer has no value"))
     }
 }
 
@@ -55,8 +70,8 @@ pub struct Control {
     pub tombstone: Option<Arc<SignedTombstone>>,
     /// Logged before the proposal that they concern, so only those that match the held one count.
     pub fast_votes: FastVotes,
-    /// A proposal that the share holds without blocks. It replaces the one in the store.
-    pub(super) hash_only_proposal: TrailingField<Arc<SignedProposal>>,
+    /// The fields that most records lack.
+    pub trailer: ControlTrailer,
 }
 
 implement_extended_encoding!(Control {
@@ -70,7 +85,7 @@ implement_extended_encoding!(Control {
     register,
     synced_boot_id,
     tombstone,
-    hash_only_proposal
+    trailer
 });
 
 impl Control {
@@ -88,7 +103,7 @@ impl Control {
             synced_boot_id: boot_id,
             tombstone: None,
             fast_votes: FastVotes::default(),
-            hash_only_proposal: TrailingField(None),
+            trailer: ControlTrailer::default(),
         }
     }
 
@@ -97,7 +112,7 @@ impl Control {
         &self,
         latest_root: Option<&Arc<SignedRoot>>,
     ) -> Option<&Arc<SignedProposal>> {
-        let proposal = self.hash_only_proposal.0.as_ref();
+        let proposal = self.trailer.hash_only_proposal.as_ref();
         proposal.filter(|held| held.body.version > get_root_version(latest_root))
     }
 

@@ -119,6 +119,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         if own.covers_votes(proposal, votes) {
             return Ok(());
         }
+        self.retain_current_vote()?;
         let own_votes = own.holds_body(&proposal.body).then_some(&own.fast_votes);
         let merged = FastVotes::merge_votes(own_votes.into_iter().chain([votes]));
         self.update_control(|control| {

@@ -9,18 +9,20 @@ mod membership;
 mod memory;
 mod reads;
 mod recovery_votes;
+mod retained_votes;
 mod writer_votes;
 
 use std::sync::Arc;
 
-pub use control::Control;
+pub use control::{Control, ControlTrailer};
 pub use memory::MemoryShare;
 pub use reads::{ReadAccess, ReadGrant};
 use truckee_format::{Ballot, ShareIndex, SignedProposal, SignedRoot, Version};
 
 use crate::{
-    Acceptor, AcceptorReport, BootTime, CacheGrants, CacheLeaseId, Epoch, FastVotes,
-    MembershipState, Refusal, ServerId, ShareReport, SyncState, get_root_version,
+    Acceptor, AcceptorReport, BootTime, CacheGrants, CacheLeaseId, CastVote, Epoch, FastVotes,
+    MembershipState, Refusal, ServerId, ShareReport, SyncState, VersionVotes, VoteSubject,
+    get_root_version,
 };
 
 /// The storage and the environment of one share.
@@ -141,6 +143,28 @@ pub trait ShareHost: Sized {
         report
     }
 
+    /// Returns the share's vote on its pending proposal, unless it has only adopted that.
+    fn get_current_vote(&self) -> Option<CastVote> {
+        let body = &self.get_pending_proposal()?.body;
+        let FastVotes { acceptance, confirmation, .. } = self.build_acceptor_report().fast_votes;
+        let subject = acceptance.map(|(epoch, rank)| VoteSubject::new(epoch, rank, body))?;
+        let is_confirmed = confirmation.is_some_and(|it| *it.get_subject() == subject);
+        Some(CastVote { subject, is_confirmed })
+    }
+
+    /// Returns the answer to an audit of `version`. It has a root only if that is the latest.
+    fn build_version_votes(&self, version: Version) -> VersionVotes {
+        let Acceptor { accepted, latest_root, .. } = self.get_acceptor();
+        let mut votes = self.get_control().trailer.retained_votes.clone();
+        votes.extend(self.get_current_vote());
+        votes.retain(|vote| vote.subject.version == version);
+        VersionVotes {
+            votes,
+            proposal: accepted.filter(|held| held.body.version == version).cloned(),
+            root: latest_root.filter(|root| root.version == version).cloned(),
+        }
+    }
+
     /// Returns everything that a peer or a manager may learn of the share.
     fn build_report(&self) -> ShareReport {
         let control = self.get_control();
@@ -193,22 +217,24 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         if root.is_certified() {
             self.retain_parent(root.version)?;
         }
+        self.retain_vote_before_root(root)?;
         self.host.log_root(root)?;
         // No proposal leaves before W shares store its parent.
         if self.host.get_retained_version().is_some_and(|version| root.version > version.get_next())
         {
             self.host.log_retained_version(None)?;
         }
-        let Control { fast_votes: votes, hash_only_proposal, .. } = self.host.get_control();
+        let Control { fast_votes: votes, trailer, .. } = self.host.get_control();
         if votes.list_subjects().next().is_none()
             && votes.recovery_promise.is_none()
-            && hash_only_proposal.0.is_none()
+            && *trailer == ControlTrailer::default()
         {
             return Ok(());
         }
         // The root is logged first, so no crash loses both it and the votes that it replaces.
-        self.update_control(|Control { fast_votes: votes, hash_only_proposal, .. }| {
-            hash_only_proposal.0.take_if(|held| held.body.version <= root.version);
+        self.update_control(|Control { fast_votes: votes, trailer, .. }| {
+            trailer.retained_votes.retain(|vote| vote.subject.digest != root.proposal_digest);
+            trailer.hash_only_proposal.take_if(|held| held.body.version <= root.version);
             votes
                 .confirmation
                 .take_if(|confirmation| confirmation.get_subject().version <= root.version);

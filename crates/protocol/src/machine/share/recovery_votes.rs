@@ -94,6 +94,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
             None => check_parent_root(acceptor.latest_root, body)?,
         }
         self.check_cache_leases()?;
+        self.retain_current_vote().map_err(|error| self.host.convert_error(error))?;
         self.log_vote(|control| {
             control.raise_promised(&ballot.promised);
             control.fast_votes.recovery_promise = Some(ballot.clone());

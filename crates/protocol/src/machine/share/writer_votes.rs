@@ -73,6 +73,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         }
         self.host.admit_writer(&proposal.ballot)?;
         self.check_cache_leases()?;
+        self.retain_current_vote().map_err(|error| self.host.convert_error(error))?;
         // `acceptance` names no version, so a writer's consecutive edits do not change the record.
         let logged = self.host.get_control().fast_votes.acceptance;
         let acceptance = if proposal.body.is_fast() { Some((epoch, rank)) } else { logged };
@@ -107,11 +108,11 @@ impl<H: ShareHost> ShareMachine<'_, H> {
             None if is_stored => self.host.log_proposal(&proposal, &H::Payload::default())?,
             None => {
                 return self
-                    .update_control(|control| control.hash_only_proposal.0 = Some(proposal));
+                    .update_control(|control| control.trailer.hash_only_proposal = Some(proposal));
             }
         }
         if was_hash_only {
-            self.update_control(|control| control.hash_only_proposal.0 = None)?;
+            self.update_control(|control| control.trailer.hash_only_proposal = None)?;
         }
         Ok(())
     }
