@@ -32,10 +32,11 @@ pub(crate) struct FileState {
     is_rename_source: bool,
 }
 
-/// Returns whether [`crate::Directory::rename_entry_if`] has ever checked the file of `status`. The
-/// file may then have lost its name, which [`crate::Directory::find_settled_entry`] tells.
-pub fn is_rename_source(status: &FileStatus) -> bool {
-    FileState::split_metadata(&status.metadata).1.is_rename_source
+/// Returns the last [`crate::Directory::rename_entry_if`] that has checked the file of `status`. The
+/// file may have lost its name in it, which [`crate::Directory::find_settled_entry`] tells.
+pub fn find_rename_id(status: &FileStatus) -> Option<RenameId> {
+    let state = FileState::split_metadata(&status.metadata).1;
+    state.is_rename_source.then_some(RenameId(state.id))
 }
 
 /// Identifies the last [`crate::Directory::rename_entry_if`] that has checked a file.
@@ -121,7 +122,7 @@ impl Directories {
         self.commit_with_state(file, edit, check_state).await
     }
 
-    /// Like [`Self::commit_edit`], but on top of a version for which [`is_rename_source`] holds, it
+    /// Like [`Self::commit_edit`], but on top of a version that has a [`RenameId`], it
     /// fails with [`Error::Replaced`] unless `has_name` returns `true` for that version's rename.
     /// `checked_id` is a rename for which it already has.
     pub async fn commit_edit_if_named<F: Future<Output = crate::Result<bool>>>(
@@ -185,7 +186,7 @@ impl Directories {
         commit_despite_shared_leases(file, edit, commit).await
     }
 
-    /// Commits a version for which [`is_rename_source`] holds, as part of the transaction `id`.
+    /// Commits a version whose [`RenameId`] is the transaction `id`.
     pub(crate) async fn mark_rename_source(
         &self,
         file: &File,

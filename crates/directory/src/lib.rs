@@ -62,7 +62,7 @@ pub use directory::{Directory, MAX_LIST_ENTRIES};
 pub use displacement::Precondition;
 pub use entry::{Entry, EntrySummary, NewEntry};
 pub use error::{Error, Result};
-pub use file_intent::{RenameId, is_rename_source};
+pub use file_intent::{RenameId, find_rename_id};
 pub use grid_time::Clock;
 pub use name::{MAX_NAME_BYTES, encode_name, escape_name, split_path, validate_name};
 pub use ownership::{OwnedFile, Owner};

@@ -408,10 +408,13 @@ impl Filesystem for Dispatcher {
         data: &[u8],
         write_flags: WriteFlags,
         flags: OpenFlags,
-        _: Option<LockOwner>,
+        owner: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
         let caller = get_caller(request);
+        if let (ThreadId::UNMAPPED, Some(owner)) = (caller, owner) {
+            self.volume.record_unmapped_writer(handle, owner);
+        }
         let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
         self.run_request(async move |volume| {
             match volume.write_file(handle, offset, data, (flags, write_flags), caller).await {

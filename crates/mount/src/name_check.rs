@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use fuser::Errno;
 use truckee_client::{Edit, Error, File, FileStatus, WriteReceipt};
-use truckee_directory::{Directories, FileKind, is_rename_source};
+use truckee_directory::{Directories, FileKind, RenameId, find_rename_id};
 
 use crate::base_versions::SaveBase;
 use crate::errno::Result;
+use crate::namespace::Creation;
 use crate::nodes::Node;
 use crate::volume::Volume;
 
@@ -15,6 +16,22 @@ use crate::volume::Volume;
 const MAX_BACKUP_CANDIDATE_COUNT: usize = 64;
 
 impl Volume {
+    /// Fails with `ESTALE` if `creation` is a stale save of a file that is missing during a backup save.
+    pub(crate) async fn check_creating_save(&self, creation: &Creation) -> Result<()> {
+        let (parent, base_versions) =
+            (self.get_node(creation.parent)?, &self.write_back.base_versions);
+        let (location, saver) =
+            (parent.locate_child(&creation.name), self.kernel.get_process_id(creation.caller));
+        let path = self.build_base_path(&location);
+        let save_base = base_versions.lock_table().find_base(saver, &path);
+        match save_base {
+            Some(base) if self.is_superseded_by_backup(&parent, &creation.name, &base).await? => {
+                Err(base_versions.refuse_save(&base, &location.path, "nothing was written"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns whether the missing entry `name` of `parent` has a backup, so that a save may be between
     /// its two renames, and `save_base` is stale. A file that was only removed can be saved again.
     pub(crate) async fn is_superseded_by_backup(
@@ -35,7 +52,7 @@ impl Volume {
             let status: truckee_directory::Result<_> =
                 async { Ok(directory.open_file(&entry).await?.get_status().await?) }.await;
             match status {
-                Ok(status) if is_rename_source(&status) => {
+                Ok(status) if find_rename_id(&status).is_some() => {
                     return self.is_base_stale(save_base).await;
                 }
                 Err(error) if !error.is_deleted() => return Err(error.into()),
@@ -45,7 +62,7 @@ impl Volume {
         Ok(false)
     }
 
-    /// Returns whether the file of `save_base` may have been written, replaced or made a backup.
+    /// Returns whether the file of `save_base` may have been written or replaced.
     async fn is_base_stale(&self, save_base: &SaveBase) -> Result<bool> {
         let (file_id, content_id) = save_base.get_contents();
         let capability =
@@ -55,7 +72,7 @@ impl Volume {
             let file = self.directories.get_client().open_file(&capability).await?;
             let status = file.get_status().await?;
             self.directories.check_writable(&file, &status).await?;
-            Ok(status.content_id != content_id || is_rename_source(&status))
+            Ok(status.content_id != content_id)
         };
         match comparison.await {
             Err(Error::Replaced | Error::Deleted) => Ok(true),
@@ -87,13 +104,22 @@ impl Node {
         }
     }
 
+    /// Like [`Self::has_name`], with one lookup for each backup rename `id`.
+    async fn has_name_after(&self, id: RenameId) -> truckee_directory::Result<bool> {
+        if self.state.lock().checked_rename_id != Some(id) && !self.has_name().await? {
+            return Ok(false);
+        }
+        self.state.lock().checked_rename_id = Some(id);
+        Ok(true)
+    }
+
     /// Fails with `ESTALE` if another client's save has moved the file to a backup name by the version
     /// of `status`.
     pub(crate) async fn check_name(&self, status: &FileStatus) -> Result<()> {
-        if is_rename_source(status) && !self.has_name().await? {
-            return Err(Errno::ESTALE.into());
+        match find_rename_id(status) {
+            Some(id) if !self.has_name_after(id).await? => Err(Errno::ESTALE.into()),
+            _ => Ok(()),
         }
-        Ok(())
     }
 }
 
@@ -109,10 +135,9 @@ pub(crate) async fn commit_through_nodes(
     let checked_id = ids.reduce(|first, second| first.filter(|_| first == second)).flatten();
     let have_names = |id| async move {
         for node in nodes {
-            if node.state.lock().checked_rename_id != Some(id) && !node.has_name().await? {
+            if !node.has_name_after(id).await? {
                 return Ok(false);
             }
-            node.state.lock().checked_rename_id = Some(id);
         }
         Ok(true)
     };

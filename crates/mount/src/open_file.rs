@@ -1,9 +1,11 @@
 //! Opens, locks, syncs and closes regular files.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{Errno, FileAttr, FileHandle, INodeNo, LockOwner, LockType, OpenAccMode, OpenFlags};
+use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use tokio_util::sync::CancellationToken;
 use truckee_client::{FileId, PinnedReader};
@@ -28,6 +30,8 @@ pub(crate) struct OpenFile {
     pub(crate) runs: RunTracker,
     pub(crate) base: BaseTracker,
     pub(crate) can_write: bool,
+    /// The lock owners of the unmapped processes that have written it since their last `close`.
+    unmapped_writers: Mutex<BTreeSet<LockOwner>>,
     _hold: FileHold,
 }
 
@@ -74,6 +78,10 @@ impl Volume {
             None => node.file.fetch_latest_view().await?,
         };
         let status = view.get_status().clone();
+        if can_write {
+            // Otherwise the first commit would blame a later plain rename on an old backup rename.
+            node.check_name(&status).await?;
+        }
         let descriptor = Descriptor::new(node.clone(), opener, access, view);
         let handle = self.open_files.allocate_handle();
         Ok((handle, Session::join_file(&self.write_back, node, status, (handle, descriptor))))
@@ -103,6 +111,7 @@ impl Volume {
             runs: RunTracker::default(),
             base,
             can_write,
+            unmapped_writers: Mutex::default(),
         });
         self.open_files.assign_handle(handle, open_file.clone());
         Ok((handle, open_file))
@@ -180,6 +189,9 @@ impl Volume {
     ) -> Result<(FileAttr, FileHandle)> {
         let needs_lease =
             flags.acc_mode() != OpenAccMode::O_RDONLY && !has_flag(flags, OFlags::APPEND);
+        if needs_lease && !has_flag(flags, OFlags::EXCL) {
+            Box::pin(self.check_creating_save(creation)).await?;
+        }
         let (node, file_attr, lease) =
             match self.create_file(creation, FileKind::File, Bytes::new(), needs_lease).await {
                 // Another client has just created it. On ESTALE the kernel repeats the lookup, and
@@ -224,6 +236,14 @@ impl Volume {
         self.open_files.get_handle(handle)?.session.find_lock(request).await
     }
 
+    /// Precedes a write by a thread outside the mount's PID namespace. `owner` identifies its table of
+    /// descriptors, which tells its `close` from that of a child.
+    pub(crate) fn record_unmapped_writer(&self, handle: FileHandle, owner: LockOwner) {
+        if let Ok(open_file) = self.open_files.get_handle(handle) {
+            open_file.unmapped_writers.lock().insert(owner);
+        }
+    }
+
     /// Serves `close`, which commits only through a descriptor that can write, and removes the
     /// `fcntl` locks of `owner`.
     pub async fn flush_handle(
@@ -233,7 +253,14 @@ impl Volume {
         caller: ThreadId,
     ) -> Result<()> {
         let open_file = self.open_files.get_handle(handle)?;
-        open_file.session.close_descriptor((handle, caller), owner).await
+        // An `open` names no lock owner. So until a write, any unmapped process may be the opener.
+        let may_be_user = caller != ThreadId::UNMAPPED || {
+            let writers = &mut open_file.unmapped_writers.lock();
+            writers.is_empty() || writers.remove(&owner)
+        };
+        let process =
+            (open_file.can_write && may_be_user).then(|| self.kernel.get_process_id(caller));
+        open_file.session.close_descriptor(handle, process, owner).await
     }
 
     /// Ends `handle`. Writes from a mapping may follow the last `flush_handle`. They are committed in

@@ -8,15 +8,11 @@ use crate::harness::{PID_NAMESPACE_VARIABLE, is_long_run};
 
 /// The tests whose results depend most on what the mount knows of its callers.
 const SHORT_RUN_FILTERS: &[&str] =
-    &["atomicity::", "renames::", "saves::second_save", "versions::"];
+    &["atomicity::", "renames::", "saves::second_save", "sharing::writer_whose", "versions::"];
 
-/// These tests need a mount that tells two processes apart. For example, a child's close of an
-/// inherited descriptor otherwise ends its parent's rewrite.
+/// These tests need a mount that tells two processes apart in an `open`, a `stat` or a rename, whose
+/// requests name no lock owner.
 const PER_PROCESS_FILTERS: &[&str] = &[
-    "atomicity::large_sparse_rewrite",
-    "atomicity::mount_that_ends_during_a_rewrite",
-    "atomicity::rewrite_of_an_empty_file",
-    "atomicity::sync_command",
     "locks::paused_holder",
     "paths::every_call_finds_a_replaced_directory",
     "saves::base_follows_attribute_changes",
@@ -24,12 +20,8 @@ const PER_PROCESS_FILTERS: &[&str] = &[
     "saves::script_is_refused",
     "saves::second_save",
     "sharing::write_on_a_stale_base",
-    "sharing::writer_whose_lease_is_broken",
     "versions::read_only_mapping",
 ];
-
-/// In another PID namespace this test runs alone: a concurrent test's child would end its rewrite.
-const SERIAL_FILTER: &str = "renames::buffered_writes_go_to_recovery";
 
 /// Returns a `TMPDIR` in which the user `nobody` finds this user's port reservations. With its own
 /// registry it would take ports that concurrent tests have reserved.
@@ -56,8 +48,7 @@ fn build_unprivileged_run(filters: &[&str]) -> Command {
         ["inh-caps", "ambient-caps", "bounding-set"].map(|set| format!("--{set}=-all,+sys_admin")),
     );
     command.arg(std::env::current_exe().unwrap());
-    command.args(["--test-threads=2", "--skip=environments::"]);
-    command.args(filters).env("TMPDIR", create_temporary_directory());
+    command.arg("--skip=environments::").args(filters).env("TMPDIR", create_temporary_directory());
     command
 }
 
@@ -75,13 +66,13 @@ fn assert_tests_pass(command: &mut Command) {
 
 #[test]
 fn guarantees_hold_for_an_unprivileged_user() {
-    assert_tests_pass(&mut build_unprivileged_run(get_run_filters()));
+    assert_tests_pass(build_unprivileged_run(get_run_filters()).arg("--test-threads=2"));
 }
 
 #[test]
 fn guarantees_hold_for_callers_in_another_pid_namespace() {
     let mut command = build_unprivileged_run(get_run_filters());
     command.args(PER_PROCESS_FILTERS.iter().map(|filter| format!("--skip={filter}")));
-    assert_tests_pass(command.args(["--skip", SERIAL_FILTER]).env(PID_NAMESPACE_VARIABLE, "1"));
-    assert_tests_pass(build_unprivileged_run(&[SERIAL_FILTER]).env(PID_NAMESPACE_VARIABLE, "1"));
+    // Between an `open` and its first write, the `close` of a concurrent test's child ends a rewrite.
+    assert_tests_pass(command.arg("--test-threads=1").env(PID_NAMESPACE_VARIABLE, "1"));
 }

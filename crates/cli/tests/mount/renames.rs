@@ -4,13 +4,11 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
 use rustix::io::Errno;
 
-use crate::common::Outcome;
 use crate::harness::{
     Mount, assert_errno, close_file, open_read_write, read_range, retry_on_errno, start_grid,
 };
@@ -119,15 +117,6 @@ fn save_through_a_descriptor_fails_after_another_mount_made_the_file_its_backup(
     fs::write(first_path.with_extension("1"), "the backup stays writable").unwrap();
 }
 
-/// Spawns a shell that executes `command` once its standard input is closed.
-fn spawn_deferred_command(command: &Command) -> Child {
-    let mut shell = Command::new("/bin/sh");
-    shell.args(["-c", r#"read -r line; exec "$0" "$@""#]);
-    shell.arg(command.get_program()).args(command.get_args());
-    shell.envs(command.get_envs().filter_map(|(key, value)| Some((key, value?))));
-    shell.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
-}
-
 #[test]
 fn buffered_writes_go_to_recovery_after_a_lost_lease_and_a_backup_save() {
     let (grid, root) = start_grid();
@@ -136,21 +125,13 @@ fn buffered_writes_go_to_recovery_after_a_lost_lease_and_a_backup_save() {
         let writer = Mount::start(&grid, &root, &[]);
         let path = saver.get_path(name);
         fs::write(writer.get_path(name), "base").unwrap();
-        // The child starts first, so that it does not inherit `file`. Outside the mount's PID
-        // namespace, its close at `exec` would count as this process's, and commit the rewrite.
-        let mut lock_break = spawn_deferred_command(&grid.build_command(&[
-            "lock",
-            "break",
-            &format!("{root}/{name}"),
-        ]));
         let mut file =
             File::options().write(true).truncate(truncates).open(writer.get_path(name)).unwrap();
         file.write_all(b"first").unwrap();
         if !truncates {
             file.sync_all().unwrap();
         }
-        drop(lock_break.stdin.take());
-        Outcome::wait_for_child(lock_break).expect_text();
+        grid.run(&["lock", "break", &format!("{root}/{name}")]).expect_text();
         let expected = fs::read(&path).unwrap();
         move_to_backup(&path).unwrap();
         fs::write(&path, "second").unwrap();
@@ -194,31 +175,55 @@ fn open_descriptors_follow_a_log_rotation_but_not_a_backup_save() {
 }
 
 #[test]
-fn stale_save_by_rename_fails_between_the_renames_of_a_backup_save() {
+fn open_descriptor_of_a_restored_backup_follows_a_plain_rename() {
+    let (grid, root) = start_grid();
+    let [editor, writer, rotator] = [(); 3].map(|()| Mount::start(&grid, &root, &[]));
+    let path = editor.get_path("log");
+    fs::write(&path, "base").unwrap();
+    assert_eq!(fs::read(&path).unwrap(), b"base");
+    move_to_backup(&path).unwrap();
+    fs::rename(path.with_extension("1"), &path).unwrap();
+    let mut file = File::options().append(true).open(writer.get_path("log")).unwrap();
+    move_to_backup(&rotator.get_path("log")).unwrap();
+    file.write_all(b"+").unwrap();
+    assert_eq!(fs::read(path.with_extension("1")).unwrap(), b"base+");
+}
+
+#[test]
+fn only_a_stale_save_fails_between_the_renames_of_a_backup_save() {
     let (grid, root) = start_grid();
     let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
-    let save_by_rename = |path: &Path, data: &str| {
+    let save_by_rename: fn(&Path, &str) -> io::Result<()> = |path, data| {
         fs::write(path.with_file_name("temporary"), data).unwrap();
         fs::rename(path.with_file_name("temporary"), path)
     };
-    for name in ["unchanged", "rewritten", "replaced"] {
-        let [first_path, second_path] = mounts.each_ref().map(|mount| mount.get_path(name));
-        fs::write(&first_path, "base").unwrap();
-        assert_eq!(fs::read(&first_path).unwrap(), b"base");
-        match name {
-            "rewritten" => fs::write(&second_path, "second").unwrap(),
-            "replaced" => save_by_rename(&second_path, "second").unwrap(),
-            _ => {}
-        }
-        fs::read(&second_path).unwrap();
-        move_to_backup(&second_path).unwrap();
-        assert_errno(save_by_rename(&first_path, "stale"), Errno::STALE);
-        save_by_rename(&second_path, "third").unwrap();
+    for (method, save) in [("rename", save_by_rename), ("open", |path, data| fs::write(path, data))]
+    {
+        for state in ["unchanged", "rewritten", "replaced"] {
+            let name = format!("{method}-{state}");
+            let [first_path, second_path] = mounts.each_ref().map(|mount| mount.get_path(&name));
+            fs::write(&first_path, "base").unwrap();
+            assert_eq!(fs::read(&first_path).unwrap(), b"base");
+            match state {
+                "rewritten" => fs::write(&second_path, "newer").unwrap(),
+                "replaced" => save_by_rename(&second_path, "newer").unwrap(),
+                _ => {}
+            }
+            fs::read(&second_path).unwrap();
+            move_to_backup(&second_path).unwrap();
+            if state == "unchanged" {
+                save(&first_path, "winner").unwrap();
+                assert_errno(save(&second_path, "stale"), Errno::STALE);
+            } else {
+                assert_errno(save(&first_path, "stale"), Errno::STALE);
+                save(&second_path, "winner").unwrap();
+            }
+            assert_eq!(fs::read(&first_path).unwrap(), b"winner", "{name}");
 
-        // An old backup does not turn the removal of an unchanged file into a conflict.
-        assert_eq!(fs::read(&first_path).unwrap(), b"third");
-        fs::remove_file(&second_path).unwrap();
-        save_by_rename(&first_path, "fourth").unwrap();
+            // An old backup does not turn the removal of an unchanged file into a conflict.
+            fs::remove_file(&second_path).unwrap();
+            save(&first_path, "recreated").unwrap();
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use truckee_client::{Error as ClientError, LeaseMode};
 use truckee_directory::Precondition::Any;
-use truckee_directory::{Error, is_rename_source};
+use truckee_directory::{Error, find_rename_id};
 use truckee_testkit::run_simulation;
 
 use crate::support::*;
@@ -46,7 +46,7 @@ fn conditional_rename_fails_or_the_racing_lease_holder_learns_of_it() {
             let save_in_place = async {
                 sleep(Duration::from_millis(delay_ms)).await;
                 let lease = file.acquire_lease(LeaseMode::Exclusive).await.unwrap();
-                let is_named = !is_rename_source(lease.get_status())
+                let is_named = find_rename_id(lease.get_status()).is_none()
                     || fixture.root.find_settled_entry(source.0).await.unwrap().is_some();
                 is_named && file.write(0, "saved").await.is_ok()
             };

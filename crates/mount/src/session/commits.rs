@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::mem::take;
 
-use fuser::Errno;
+use fuser::{Errno, FileHandle};
 use truckee_client::{Error, FileStatus, Version};
 
 use super::admission::WaitingChange;
 use super::attempt::{Attempt, Commit, PendingAttempt};
 use super::batch::Batch;
+use super::descriptor::Descriptor;
 use super::event::{Change, ChangeOutcome, FlushScope, Reply};
 use super::job::{Job, Save};
 use super::state::State;
@@ -52,30 +53,19 @@ impl CommitState {
 
 impl State {
     pub(super) fn begin_flush(&mut self, scope: FlushScope, reply: Reply<Result<()>>) {
-        for (other_handle, descriptor) in &mut self.descriptors {
-            descriptor.has_deferred_rewrite = descriptor.has_deferred_rewrite
-                && match scope {
-                    FlushScope::Ready => true,
-                    FlushScope::All => false,
-                    FlushScope::Process(pid) => !descriptor.is_used_by(pid),
-                    FlushScope::Descriptor { handle, pid } => {
-                        handle != *other_handle || !descriptor.is_used_by(pid)
-                    }
-                };
-        }
-        let mut ends_partial_write = true;
-        match scope {
-            FlushScope::Ready => {}
-            FlushScope::All => self.queue.end_rewrite(|_| true),
-            FlushScope::Process(pid) => self.queue.end_rewrite(|batch| {
-                let mut writers =
-                    batch.writers.keys().filter_map(|handle| self.descriptors.get(handle));
-                writers.any(|writer| writer.is_used_by(pid))
-            }),
-            FlushScope::Descriptor { handle, pid } => {
-                let is_user = self.get_descriptor(handle).is_ok_and(|used| used.is_used_by(pid));
-                self.queue.end_rewrite(|batch| is_user && batch.writers.contains_key(&handle));
-                ends_partial_write = is_user;
+        let is_in_scope = |handle: &FileHandle, descriptor: &Descriptor| match scope {
+            FlushScope::Ready => false,
+            FlushScope::All => true,
+            FlushScope::Process(pid) => descriptor.is_used_by(pid),
+            FlushScope::Descriptor { handle: flushed, pid } => {
+                *handle == flushed && pid.is_some_and(|pid| descriptor.is_used_by(pid))
+            }
+        };
+        let mut ends_partial_write = !matches!(scope, FlushScope::Descriptor { .. });
+        for (handle, descriptor) in &mut self.descriptors {
+            if is_in_scope(handle, descriptor) {
+                (descriptor.has_deferred_rewrite, ends_partial_write) = (false, true);
+                self.queue.end_rewrite(|batch| batch.writers.contains_key(handle));
             }
         }
         if ends_partial_write {

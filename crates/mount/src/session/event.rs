@@ -84,7 +84,7 @@ pub(crate) enum FlushScope {
     /// All that is complete, and what process `pid` may have begun through `handle`.
     Descriptor {
         handle: FileHandle,
-        pid: u32,
+        pid: Option<u32>,
     },
 }
 

@@ -14,7 +14,7 @@ use super::event::Event;
 use super::state::State;
 use super::{FlushScope, Session};
 use crate::errno::Result;
-use crate::kernel::ThreadId;
+use crate::kernel::ProcessId;
 use crate::lock_table::{HeldLock, LockKind, LockRequest, LockTable, MAX_LOCK_COUNT};
 
 /// How long a request that must not block waits for a holder that may already have closed its
@@ -127,7 +127,7 @@ impl Session {
             self.remove_locks(LockSelector::Range(request)).await?;
             if !is_conversion {
                 let Some(LockRequest { pid, .. }) = held else { return Ok(()) };
-                self.flush_changes(FlushScope::Descriptor { handle, pid }).await?;
+                self.flush_changes(FlushScope::Descriptor { handle, pid: Some(pid) }).await?;
                 return self.flush_changes(FlushScope::Ready).await;
             }
         }
@@ -261,18 +261,19 @@ impl Session {
     }
 
     /// Serves a `close` of `handle`, which removes the `fcntl` locks of `owner`. It commits only if
-    /// the descriptor can write.
+    /// the descriptor can write. `process` is `None` if it has neither opened nor written it.
     pub(crate) async fn close_descriptor(
         self: &Arc<Self>,
-        (handle, caller): (FileHandle, ThreadId),
+        handle: FileHandle,
+        process: Option<ProcessId>,
         owner: LockOwner,
     ) -> Result<()> {
         let can_write = self
             .inspect_state(|state| state.get_descriptor(handle).map(|closed| closed.can_write))?;
-        let process = can_write.then(|| self.write_back.kernel.get_process_id(caller));
         let mut result = Ok(());
-        if let Some(process) = process {
-            result = self.flush_changes(FlushScope::Descriptor { handle, pid: process.pid }).await;
+        if can_write {
+            let pid = process.map(|process| process.pid);
+            result = self.flush_changes(FlushScope::Descriptor { handle, pid }).await;
             result = result
                 .and(self.inspect_state(|state| state.get_descriptor(handle)?.check_health()));
         }

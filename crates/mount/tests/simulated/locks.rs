@@ -153,28 +153,31 @@ fn upgrades_on_two_mounts_report_their_deadlock() {
     });
 }
 
-async fn open_with_truncation(volume: &Volume) -> Result<(), Errno> {
+async fn open_with_truncation(volume: &Volume, flags: i32) -> Result<(), Errno> {
     let (file_attr, _) = volume.look_up_entry(INodeNo::ROOT, b"lock", ThreadId(1)).await.unwrap();
-    let flags = OpenFlags(O_WRONLY | O_TRUNC);
+    let flags = OpenFlags(flags | O_TRUNC);
     let result =
         volume.open_file_until(file_attr.ino, flags, ThreadId(2), Default::default()).await;
     result.map(drop).map_err(|failure| failure.0)
 }
 
 #[test]
-fn truncating_open_waits_only_for_a_locked_pid_file() {
-    for (size, lock_type, expected) in
-        [(6, Write, Ok(())), (6, Unlock, Err(Errno::EBUSY)), (4096, Write, Err(Errno::EBUSY))]
-    {
+fn truncating_open_waits_without_a_timeout_only_for_a_write_lock() {
+    for (flags, lock_type, expected) in [
+        (O_WRONLY, Write, Ok(())),
+        (O_RDWR, Write, Ok(())),
+        (O_WRONLY, Unlock, Err(Errno::EBUSY)),
+        (O_WRONLY | libc::O_NONBLOCK, Write, Err(Errno::EBUSY)),
+    ] {
         run_with_two_mounts(async |_, first, second| {
             first.set_lock(1, lock_type).await.unwrap();
-            first.write_bytes(0, vec![1; size]).await.unwrap();
+            first.write_bytes(0, vec![1; 4096]).await.unwrap();
             first.sync_file().await.unwrap();
             let unlock_later = async {
                 sleep(60 * SECOND).await;
                 first.set_lock(1, Unlock).await.unwrap();
             };
-            assert_eq!(join!(open_with_truncation(second.volume), unlock_later).0, expected);
+            assert_eq!(join!(open_with_truncation(second.volume, flags), unlock_later).0, expected);
         });
     }
 }
