@@ -108,9 +108,10 @@ fn sequential_reader_advances_only_to_a_version_that_keeps_what_it_read() {
     assert!(result == Ok(2) || is_interrupted, "{result:?} after {duration:?}");
     assert_eq!(read_value(2), Ok(3));
 
+    assert_eq!(read_value(0), Ok(3));
     fill_from(0, 4);
     std::thread::sleep(MAX_REQUEST_GAP);
-    assert_eq!([read_value(3), read_value(3)], [Err(Errno::INTR), Ok(4)]);
+    assert_eq!([read_value(1), read_value(1)], [Err(Errno::INTR), Ok(4)]);
 }
 
 #[test]
