@@ -35,8 +35,10 @@ fn compute_budget(total_bytes: u64, available_bytes: u64, cached_bytes: u64) -> 
 /// Updates the budget of `store`, up to `max_bytes`, for as long as it is polled.
 pub(crate) async fn run_cache_sizing(store: Store, max_bytes: u64) {
     delay_purges();
+    // The first upload is cached too.
+    let mut is_first_update = true;
     loop {
-        if store.is_cache_budget_used() {
+        if std::mem::take(&mut is_first_update) || store.is_cache_budget_used() {
             let store = store.clone();
             let update_budget = move || {
                 let (total_bytes, available_bytes) = measure_memory().unwrap_or_default();

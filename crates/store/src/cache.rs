@@ -1,6 +1,7 @@
 //! A least-recently-used cache of disk contents, keyed by address and bounded in bytes.
 //!
-//! An evicted value may have a much smaller summary, which stays in up to a quarter of the cache.
+//! An evicted value may have a much smaller summary, which stays in up to a quarter of the cache. The
+//! values of transfers get only the room that other values leave.
 
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -8,11 +9,22 @@ use parking_lot::Mutex;
 /// The memory of an entry apart from its value.
 const ENTRY_OVERHEAD_BYTES: u64 = 96;
 const SUMMARY_CAPACITY_DIVISOR: u64 = 4;
+/// With less than this fraction of the capacity, sequential values would be evicted before any use.
+const MIN_ROOM_DIVISOR: u64 = 16;
 /// Shrinking frees at most this much each time that it holds the lock.
 const SHRINK_STEP_BYTES: u64 = 1 << 20;
 
 /// Returns a value's summary and its memory, if it has one.
 pub(crate) type Summarizer<V> = fn(&V) -> Option<(V, usize)>;
+
+/// How a value is used.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum AccessPattern {
+    #[default]
+    Random,
+    /// By an upload or a long read, which must not displace the values of short reads.
+    Sequential,
+}
 
 struct Tier<V> {
     /// Each value with its memory.
@@ -45,20 +57,61 @@ impl<V> Tier<V> {
     }
 }
 
+/// The values of transfers, evicted in the order of their insertion.
+///
+/// Consecutive values may be slices of one buffer. So a removed value stays charged until all older ones
+/// are gone.
+struct SequentialTier<V> {
+    /// Each value with the `inserted_bytes` before it.
+    values: LruCache<u64, (V, u64)>,
+    inserted_bytes: u64,
+}
+
+impl<V> SequentialTier<V> {
+    fn get_used_bytes(&self) -> u64 {
+        self.values.peek_lru().map_or(0, |(_, (_, offset))| self.inserted_bytes - offset)
+    }
+
+    fn insert_value(&mut self, address: u64, value: V, value_bytes: usize) {
+        self.values.put(address, (value, self.inserted_bytes));
+        self.inserted_bytes += value_bytes as u64 + ENTRY_OVERHEAD_BYTES;
+    }
+}
+
 /// An address is in at most one tier.
 struct Entries<V> {
     whole: Tier<V>,
     summaries: Tier<V>,
+    sequential: SequentialTier<V>,
     capacity_bytes: u64,
+    max_sequential_bytes: u64,
+    /// Whether a sequential value has found no room since the capacity was set.
+    has_refused_value: bool,
 }
 
 impl<V> Entries<V> {
     fn get_used_bytes(&self) -> u64 {
-        self.whole.total_bytes + self.summaries.total_bytes
+        self.whole.total_bytes + self.summaries.total_bytes + self.sequential.get_used_bytes()
+    }
+
+    fn has_sequential_room(&self) -> bool {
+        let other_bytes = self.whole.total_bytes + self.summaries.total_bytes;
+        let room_bytes = self.capacity_bytes.saturating_sub(other_bytes);
+        self.max_sequential_bytes > 0 && room_bytes > self.capacity_bytes / MIN_ROOM_DIVISOR
+    }
+
+    fn remove_value(&mut self, address: u64) -> Option<V> {
+        self.summaries.remove_value(address);
+        self.whole.remove_value(address).or_else(|| Some(self.sequential.values.pop(&address)?.0))
     }
 
     fn evict_excess(&mut self, summarize_value: Summarizer<V>) {
-        while self.get_used_bytes() > self.capacity_bytes {
+        while self.get_used_bytes() > self.capacity_bytes
+            || self.sequential.get_used_bytes() > self.max_sequential_bytes
+        {
+            if self.sequential.values.pop_lru().is_some() {
+                continue;
+            }
             if self.summaries.total_bytes <= self.capacity_bytes / SUMMARY_CAPACITY_DIVISOR
                 && let Some((address, value)) = self.whole.remove_oldest()
             {
@@ -79,7 +132,14 @@ pub(crate) struct Cache<V> {
 
 impl<V: Clone> Cache<V> {
     pub fn new(capacity_bytes: u64, summarize_value: Summarizer<V>) -> Self {
-        let entries = Entries { whole: Tier::new(), summaries: Tier::new(), capacity_bytes };
+        let entries = Entries {
+            whole: Tier::new(),
+            summaries: Tier::new(),
+            sequential: SequentialTier { values: LruCache::unbounded(), inserted_bytes: 0 },
+            capacity_bytes,
+            max_sequential_bytes: 0,
+            has_refused_value: false,
+        };
         Self { entries: Mutex::new(entries), summarize_value }
     }
 
@@ -88,19 +148,30 @@ impl<V: Clone> Cache<V> {
     }
 
     /// Blocks while it evicts.
-    pub fn set_capacity(&self, capacity_bytes: u64) {
+    pub fn set_capacity(&self, capacity_bytes: u64, max_sequential_bytes: u64) {
         let mut entries = self.entries.lock();
-        entries.capacity_bytes = entries.get_used_bytes().max(capacity_bytes);
-        while entries.capacity_bytes > capacity_bytes {
-            entries.capacity_bytes =
-                entries.capacity_bytes.saturating_sub(SHRINK_STEP_BYTES).max(capacity_bytes);
+        let get_next_limit = |used: u64, limit| used.saturating_sub(SHRINK_STEP_BYTES).max(limit);
+        entries.has_refused_value = false;
+        while (entries.capacity_bytes, entries.max_sequential_bytes)
+            != (capacity_bytes, max_sequential_bytes)
+        {
+            entries.capacity_bytes = get_next_limit(entries.get_used_bytes(), capacity_bytes);
+            entries.max_sequential_bytes =
+                get_next_limit(entries.sequential.get_used_bytes(), max_sequential_bytes);
             entries.evict_excess(self.summarize_value);
             parking_lot::MutexGuard::bump(&mut entries);
         }
     }
 
+    /// Returns whether a sequential value has found no room since the capacity was set.
+    pub fn has_refused_value(&self) -> bool {
+        self.entries.lock().has_refused_value
+    }
+
     pub fn get_value(&self, address: u64) -> Option<V> {
-        self.entries.lock().whole.values.get(&address).map(|(value, _)| value.clone())
+        let Entries { whole, sequential, .. } = &mut *self.entries.lock();
+        let entry = whole.values.get(&address).or_else(|| sequential.values.peek(&address));
+        entry.map(|(value, _)| value.clone())
     }
 
     pub fn get_summary(&self, address: u64) -> Option<V> {
@@ -108,26 +179,45 @@ impl<V: Clone> Cache<V> {
     }
 
     pub fn insert_value(&self, address: u64, value: V, value_bytes: usize) {
+        self.insert_by_access(address, value, value_bytes, AccessPattern::Random);
+    }
+
+    /// Only a sequential value may be a slice of a larger buffer.
+    pub fn insert_by_access(
+        &self,
+        address: u64,
+        value: V,
+        value_bytes: usize,
+        access: AccessPattern,
+    ) {
         let mut entries = self.entries.lock();
-        entries.summaries.remove_value(address);
-        entries.whole.insert_value(address, value, value_bytes);
+        entries.remove_value(address);
+        if access == AccessPattern::Random {
+            entries.whole.insert_value(address, value, value_bytes);
+        } else if entries.has_sequential_room() {
+            entries.sequential.insert_value(address, value, value_bytes);
+        } else {
+            entries.has_refused_value = true;
+        }
         entries.evict_excess(self.summarize_value);
     }
 
-    /// Returns the value without counting a use of it.
-    pub fn peek_value(&self, address: u64) -> Option<V> {
-        self.entries.lock().whole.values.peek(&address).map(|(value, _)| value.clone())
+    /// Calls `visit` on the value, without counting a use of it. It must not change the value's memory.
+    pub fn visit_value<T>(&self, address: u64, visit: impl FnOnce(&mut V) -> T) -> Option<T> {
+        let Entries { whole, sequential, .. } = &mut *self.entries.lock();
+        let entry =
+            whole.values.peek_mut(&address).or_else(|| sequential.values.peek_mut(&address));
+        entry.map(|(value, _)| visit(value))
     }
 
     pub fn list_addresses(&self) -> Vec<u64> {
-        let entries = self.entries.lock();
-        entries.whole.values.iter().chain(&entries.summaries.values).map(|entry| *entry.0).collect()
+        let Entries { whole, summaries, sequential, .. } = &*self.entries.lock();
+        let tiers = [&whole.values, &summaries.values, &sequential.values];
+        tiers.into_iter().flatten().map(|entry| *entry.0).collect()
     }
 
     /// Removes the value or its summary. Returns the value.
     pub fn remove_value(&self, address: u64) -> Option<V> {
-        let mut entries = self.entries.lock();
-        entries.summaries.remove_value(address);
-        entries.whole.remove_value(address)
+        self.entries.lock().remove_value(address)
     }
 }

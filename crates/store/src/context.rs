@@ -18,7 +18,7 @@ use crate::group_reader::GroupPart;
 use crate::log::Log;
 use crate::reader::ReadEpoch;
 use crate::space::{ReserveFile, Volume};
-use crate::tree::GroupMap;
+use crate::tree::{GroupLeaves, GroupMap};
 use crate::{Result, StoreError, StoreOptions};
 
 pub(crate) const RECORD_VOLUME_NAME: &str = "records";
@@ -42,6 +42,8 @@ pub(crate) struct Context {
     pub records: Volume<GroupPart>,
     /// Holds blocks, and caches their decoded content.
     pub metadata: Volume<Arc<dyn Any + Send + Sync>>,
+    /// The leaf hashes of groups, by address. Readers verify an entry, so it needs no invalidation.
+    pub leaf_cache: Cache<GroupLeaves>,
     /// The tables of the latest checkpoint.
     pub catalog: Mutex<Arc<Catalog>>,
     /// Every share guard holds it shared, so that a checkpoint can cut all shares at one position.
@@ -89,11 +91,13 @@ pub(crate) struct Context {
 impl Context {
     pub fn open(disk: Arc<dyn Disk>, options: StoreOptions, log: Log) -> Result<Self> {
         let file_bytes = log.get_data_file_bytes();
-        let record_cache = Cache::new(options.record_cache_bytes, |_| None);
+        let leaf_bytes = options.get_min_leaf_cache_bytes();
+        let record_cache = Cache::new(options.record_cache_bytes - leaf_bytes, |_| None);
         let metadata_cache = Cache::new(options.metadata_cache_bytes, GroupMap::summarize_block);
         Ok(Self {
             records: Volume::open(&disk, RECORD_VOLUME_NAME, file_bytes, record_cache)?,
             metadata: Volume::open(&disk, METADATA_VOLUME_NAME, file_bytes, metadata_cache)?,
+            leaf_cache: Cache::new(leaf_bytes, |_| None),
             reserve_file: ReserveFile::open(&*disk),
             disk,
             options,

@@ -66,7 +66,10 @@ fn write_records<'a>(
     if records.lacks_file() {
         records.create_files(&context.log)?;
     }
-    for (mut address, mut bytes) in writes.map(|write| write.encode_groups()) {
+    for write in writes {
+        let (mut address, mut bytes) = write.encode_groups();
+        // After a failure nothing refers to the extent, and the checkpoint that frees it evicts it.
+        write.cache_groups(context, bytes.clone());
         while !bytes.is_empty() {
             let length = bytes.len().min(limits.request_bytes);
             if unsynced_bytes + length > limits.unsynced_bytes {

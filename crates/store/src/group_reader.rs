@@ -4,12 +4,13 @@ use bytes::Bytes;
 use futures::future::join_all;
 
 use crate::Result;
+use crate::cache::AccessPattern;
 use crate::disk::SECTOR_BYTES;
 use crate::reader::Reader;
 use crate::space::Extent;
 
-/// A longer read is part of a stream, and would only displace useful groups from the cache.
-const MAX_CACHED_READ_BYTES: u64 = 256 << 10;
+/// A longer read is part of a transfer.
+const MAX_RANDOM_READ_BYTES: u64 = 256 << 10;
 
 /// A request for consecutive slots of one group.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,34 +44,43 @@ impl GroupPart {
 
 /// The result of a read, in ascending order of address. It lacks what the disk has lost.
 #[derive(Default)]
-pub(crate) struct GroupContents(Vec<GroupPart>);
+pub(crate) struct GroupContents {
+    parts: Vec<GroupPart>,
+    pub access: AccessPattern,
+}
 
 impl GroupContents {
     pub fn get_bytes(&self, extent: Extent) -> Option<&[u8]> {
-        let count = self.0.partition_point(|part| part.address <= extent.address);
-        self.0[..count].last()?.get_bytes(extent)
+        let count = self.parts.partition_point(|part| part.address <= extent.address);
+        self.parts[..count].last()?.get_bytes(extent)
     }
 }
 
 impl Reader {
-    fn cache_part(&self, group: Extent, part: &GroupPart, is_slice: bool) {
+    fn cache_part(&self, group: Extent, part: &GroupPart, is_slice: bool, access: AccessPattern) {
         let records = &self.context.records;
-        if !self.skips_cache {
-            // A cached slice would keep the whole buffer in memory.
-            let bytes =
-                if is_slice { Bytes::copy_from_slice(&part.bytes) } else { part.bytes.clone() };
-            let byte_count = part.measure_memory();
-            self.insert_cached(records, group.address, GroupPart { bytes, ..*part }, byte_count);
-        } else if let Some(cached) = records.cache.peek_value(group.address)
-            && part.get_bytes(cached.get_extent()) != Some(&cached.bytes)
-        {
+        if self.skips_cache {
             // A transient read error can leave a corrupt copy of an intact group in the cache.
-            records.cache.remove_value(group.address);
+            let cached = records.cache.visit_value(group.address, |cached| cached.clone());
+            if cached.is_some_and(|it| part.get_bytes(it.get_extent()) != Some(&it.bytes)) {
+                records.cache.remove_value(group.address);
+            }
+        } else {
+            // A cached slice keeps the whole buffer in memory.
+            let needs_copy = is_slice && access == AccessPattern::Random;
+            let bytes =
+                if needs_copy { Bytes::copy_from_slice(&part.bytes) } else { part.bytes.clone() };
+            let (part, byte_count) = (GroupPart { bytes, ..*part }, part.measure_memory());
+            self.insert_cached(records, group.address, part, byte_count, access);
         }
     }
 
     /// Reads adjacent parts with one request.
-    async fn read_adjacent_parts(&self, reads: &[GroupRead]) -> Result<Vec<GroupPart>> {
+    async fn read_adjacent_parts(
+        &self,
+        reads: &[GroupRead],
+        access: AccessPattern,
+    ) -> Result<Vec<GroupPart>> {
         let (records, address) = (&self.context.records, reads[0].part.address);
         let whole = Extent { address, length: reads.iter().map(|read| read.part.length).sum() };
         let mut parts = Vec::with_capacity(reads.len());
@@ -85,9 +95,7 @@ impl Reader {
         for &GroupRead { group, part } in reads {
             let part =
                 GroupPart { address: part.address, bytes: bytes.split_to(part.length as usize) };
-            if whole.length <= MAX_CACHED_READ_BYTES || reads.len() == 1 || self.skips_cache {
-                self.cache_part(group, &part, reads.len() > 1);
-            }
+            self.cache_part(group, &part, reads.len() > 1, access);
             parts.push(part);
         }
         Ok(parts)
@@ -108,6 +116,9 @@ impl Reader {
     pub async fn read_group_parts(&self, mut reads: Vec<GroupRead>) -> Result<GroupContents> {
         reads.sort_unstable();
         reads.dedup();
+        let byte_count: u64 = reads.iter().map(|read| read.part.length).sum();
+        let is_short = byte_count <= MAX_RANDOM_READ_BYTES || reads.len() == 1;
+        let access = if is_short { AccessPattern::Random } else { AccessPattern::Sequential };
         let (mut parts, mut missing) = (Vec::with_capacity(reads.len()), Vec::new());
         for read @ GroupRead { group, part } in reads {
             match self.get_cached(&self.context.records, group.address)? {
@@ -126,13 +137,13 @@ impl Reader {
             for adjacent in
                 missing.chunk_by(|left, right| left.part.get_end() == right.part.address)
             {
-                requests.push(self.read_adjacent_parts(adjacent));
+                requests.push(self.read_adjacent_parts(adjacent, access));
             }
             for result in join_all(requests).await {
                 parts.extend(result?);
             }
             parts.sort_unstable_by_key(|part| part.address);
         }
-        Ok(GroupContents(parts))
+        Ok(GroupContents { parts, access })
     }
 }

@@ -8,6 +8,7 @@
 mod block;
 mod btree;
 mod cache;
+mod cache_budget;
 mod checkpoint;
 mod checksum;
 mod context;

@@ -34,7 +34,7 @@ pub struct StoreOptions {
     pub overlay_bytes: u64,
     /// The least memory for cached tiles and index pages. See `Store::set_cache_budget`.
     pub metadata_cache_bytes: u64,
-    /// The least memory for cached groups of records.
+    /// The least memory for cached records and their leaf hashes.
     pub record_cache_bytes: u64,
     /// The memory for shares that are loaded but idle.
     pub share_cache_bytes: u64,
@@ -90,6 +90,11 @@ impl Default for StoreOptions {
 }
 
 impl StoreOptions {
+    /// Returns the part of `record_cache_bytes` that holds leaf hashes.
+    pub(crate) fn get_min_leaf_cache_bytes(&self) -> u64 {
+        self.record_cache_bytes / 8
+    }
+
     /// Returns options with small caches and frequent checkpoints, for tests and simulation.
     ///
     /// The log still holds a mutation of [`MAX_INLINE_BYTES`].

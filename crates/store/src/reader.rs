@@ -13,6 +13,7 @@ use futures::FutureExt;
 use tokio::time::Instant;
 
 use crate::block::{BlockKind, BlockPointer, MAX_BLOCK_BYTES};
+use crate::cache::AccessPattern;
 use crate::checksum::update_checksum;
 use crate::context::Context;
 use crate::disk::{IoPriority, SECTOR_BYTES, run_job};
@@ -110,9 +111,10 @@ impl Reader {
         address: u64,
         value: V,
         bytes: usize,
+        access: AccessPattern,
     ) {
         if !self.skips_cache && self.check_epoch().is_ok() {
-            volume.cache.insert_value(address, value, bytes);
+            volume.cache.insert_by_access(address, value, bytes, access);
             if self.check_epoch().is_err() {
                 volume.cache.remove_value(address);
             }
@@ -207,7 +209,7 @@ impl Reader {
     }
 
     pub fn cache_block<T: Send + Sync + 'static>(&self, address: u64, value: Arc<T>, bytes: usize) {
-        self.insert_cached(&self.context.metadata, address, value, bytes);
+        self.insert_cached(&self.context.metadata, address, value, bytes, AccessPattern::Random);
     }
 
     /// Like [`Reader::read_block`], through the cache.

@@ -217,30 +217,6 @@ impl Store {
         self.get_context().log.record_failure(error)
     }
 
-    /// Returns the memory of the cached metadata and records.
-    pub fn get_cached_bytes(&self) -> u64 {
-        let context = self.get_context();
-        context.metadata.cache.get_used_bytes() + context.records.cache.get_used_bytes()
-    }
-
-    /// Returns whether a cache holds over half of its least size, so that the budget matters.
-    pub fn is_cache_budget_used(&self) -> bool {
-        let Context { options, metadata, records, .. } = self.get_context();
-        metadata.cache.get_used_bytes() > options.metadata_cache_bytes / 2
-            || records.cache.get_used_bytes() > options.record_cache_bytes / 2
-    }
-
-    /// Divides `budget_bytes` between the caches, neither of which gets less than its option. Records get
-    /// a sixteenth and what the metadata does not use now, so repeat the call as that grows. Blocks.
-    pub fn set_cache_budget(&self, budget_bytes: u64) {
-        let Context { options, metadata, records, .. } = self.get_context();
-        let min_record_bytes = options.record_cache_bytes.max(budget_bytes / 16);
-        let metadata_bytes = budget_bytes.saturating_sub(min_record_bytes);
-        metadata.cache.set_capacity(metadata_bytes.max(options.metadata_cache_bytes));
-        let record_bytes = budget_bytes.saturating_sub(metadata.cache.get_used_bytes());
-        records.cache.set_capacity(record_bytes.max(options.record_cache_bytes));
-    }
-
     /// Returns the store's space and counters.
     pub fn get_usage(&self) -> StoreUsage {
         let context = self.get_context();

@@ -7,12 +7,15 @@ use bytes::{Bytes, BytesMut};
 
 use super::pacing::{Pacer, Pacing};
 use crate::Result;
+use crate::cache::AccessPattern;
 use crate::context::Context;
 use crate::disk::AlignedBuffer;
 use crate::group_reader::{GroupContents, GroupPart};
 use crate::reader::{IoMode, Reader};
 use crate::space::Extent;
-use crate::tree::{Geometry, Location, Slot, list_source_extents};
+use crate::tree::{
+    Geometry, GroupLeaves, LEAVES_MEMORY_BYTES, Location, Slot, list_source_extents,
+};
 
 /// Adjacent writes are merged until they are this long.
 const MERGED_WRITE_BYTES: usize = 256 << 10;
@@ -41,6 +44,25 @@ impl SlotWrite {
 
     fn list_sources(&self) -> impl Iterator<Item = Extent> {
         list_source_extents(self.geometry, &self.slots[self.indexes.clone()])
+    }
+
+    /// Updates the group's entry in the leaf cache. A moved group takes over that of its source.
+    fn update_cached_leaves(&self, context: &Context) {
+        let (cache, address) = (&context.leaf_cache, self.location.get_address());
+        let set_leaves = |leaves: &mut GroupLeaves| {
+            for (index, slot) in self.slots.iter().enumerate() {
+                leaves[index] = slot.get_known_leaf(index).unwrap_or(leaves[index]);
+            }
+        };
+        if self.is_in_place {
+            cache.visit_value(address, set_leaves);
+        } else if let Some(mut leaves) = match self.list_sources().next() {
+            Some(source) => cache.remove_value(source.address),
+            None => (self.slots.len() > 1).then(GroupLeaves::default),
+        } {
+            set_leaves(&mut leaves);
+            cache.insert_by_access(address, leaves, LEAVES_MEMORY_BYTES, AccessPattern::Sequential);
+        }
     }
 
     fn encode_slots(&self, contents: &GroupContents, output: &mut Vec<u8>) {
@@ -135,6 +157,7 @@ impl Writes {
 
     /// Brings the cached copies of overwritten groups up to date.
     pub fn patch_cached_groups(self, context: &Context) {
+        self.slots.iter().for_each(|write| write.update_cached_leaves(context));
         let (cache, mut slots) = (&context.records.cache, Vec::new());
         for write in self.slots.iter().filter(|write| write.is_in_place) {
             let (group_address, extent) = (write.location.get_address(), write.get_extent());

@@ -12,11 +12,16 @@ use truckee_format::{
 };
 
 use super::Share;
+use crate::cache::AccessPattern;
 use crate::context::Context;
 use crate::counter::Charge;
 use crate::disk::{AlignedBuffer, PAGE_BYTES};
+use crate::group_reader::GroupPart;
 use crate::space::{Allocator, Extent};
-use crate::tree::{DirtyGroup, GROUP_MEMORY_BYTES, Geometry, Link, Location, MemoryRecords, Slot};
+use crate::tree::{
+    DirtyGroup, GROUP_MEMORY_BYTES, Geometry, GroupLeaves, LEAVES_MEMORY_BYTES, Link, Location,
+    MemoryRecords, Slot,
+};
 use crate::{Result, StoreError};
 
 /// The memory of a slot apart from its record.
@@ -129,6 +134,28 @@ impl DirectWrite {
             }
         });
         (self.stored.address, buffer.into_bytes())
+    }
+
+    /// Offers the written groups, whose stored form is `bytes`, and their leaves to the caches.
+    pub fn cache_groups(&self, context: &Context, bytes: Bytes) {
+        let (geometry, access) = (self.geometry, AccessPattern::Sequential);
+        // With an owner, a checkpoint that patches the last slice copies it and frees the buffer.
+        let mut bytes = Bytes::from_owner(bytes);
+        for index in 0..self.groups.len() {
+            let address = self.stored.locate_group(geometry, index).get_address();
+            let part = GroupPart { address, bytes: bytes.split_to(geometry.get_group_bytes()) };
+            if geometry.get_slot_count() > 1 {
+                let mut leaves = GroupLeaves::default();
+                for (leaf, slot) in
+                    leaves.iter_mut().zip(part.bytes.chunks(geometry.get_slot_bytes()))
+                {
+                    *leaf = Hash(*slot.first_chunk().expect("a slot starts with its leaf hash"));
+                }
+                context.leaf_cache.insert_by_access(address, leaves, LEAVES_MEMORY_BYTES, access);
+            }
+            let byte_count = part.measure_memory();
+            context.records.cache.insert_by_access(address, part, byte_count, access);
+        }
     }
 
     /// Makes the groups refer to their extent if `is_written`. Otherwise the log takes the records.

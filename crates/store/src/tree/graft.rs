@@ -195,7 +195,7 @@ impl Editor {
                 }
             }
             if self.group_hashes.is_computed() && !indexes.is_empty() {
-                let loaded = run_inline(self.reader.load_groups(&[(node, link)]))?;
+                let loaded = run_inline(self.reader.load_groups(&[(node, link)], None))?;
                 let group =
                     loaded.verify_groups().next().flatten().ok_or(StoreError::Damaged { node })?;
                 for index in indexes {

@@ -1,5 +1,6 @@
 //! A group: the records of up to 16 consecutive segments, each stored beside its leaf hash.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -8,10 +9,10 @@ use truckee_format::{Hash, NodeId, hash_level};
 
 use super::{Content, Geometry, Link, Location, MAX_GROUP_LEVEL};
 use crate::context::Context;
-use crate::group_reader::GroupContents;
+use crate::group_reader::{GroupContents, GroupRead};
 use crate::space::Extent;
 
-const MAX_SLOT_COUNT: usize = 1 << MAX_GROUP_LEVEL;
+pub(super) const MAX_SLOT_COUNT: usize = 1 << MAX_GROUP_LEVEL;
 
 /// Consecutive records of one group, as they were received, and their leaf hashes.
 pub(crate) struct MemoryRecords {
@@ -41,6 +42,30 @@ pub(crate) enum Slot {
 impl Slot {
     pub fn is_hole(&self) -> bool {
         matches!(self, Self::Hole)
+    }
+
+    /// Returns the leaf hash of a resolved slot, if that needs no read.
+    pub fn get_known_leaf(&self, index: usize) -> Option<Hash> {
+        match self {
+            Self::Hole => Some(Hash::HOLE),
+            Self::Memory(records) => Some(records.get_leaf(index)),
+            Self::Stored(_) | Self::Inherited(_) => None,
+        }
+    }
+
+    /// Appends a read of the slots `indexes` of this slot's stored group, unless that is the last one.
+    pub(super) fn push_group_read(
+        &self,
+        geometry: Geometry,
+        indexes: &Range<usize>,
+        reads: &mut Vec<GroupRead>,
+    ) {
+        if let Self::Stored(location) = self
+            && reads.last().is_none_or(|read| read.group.address != location.get_address())
+        {
+            let part = location.locate_slots(geometry, indexes.clone());
+            reads.push(GroupRead { group: location.get_group_extent(geometry), part });
+        }
     }
 
     /// Returns this slot, whose index is `index`, without inheritance.
@@ -113,7 +138,7 @@ pub(crate) fn list_source_extents(
 }
 
 /// Computes the inner nodes of a tree of `height` in heap order, from its leaves.
-fn fill_heap_hashes(hashes: &mut [Hash], height: u8) {
+pub(super) fn fill_heap_hashes(hashes: &mut [Hash], height: u8) {
     for row_start in (0..height).rev().map(|depth| 1usize << depth) {
         let (upper, lower) = hashes.split_at_mut(2 * row_start);
         hash_level(&lower[..2 * row_start], &mut upper[row_start..]);
@@ -191,61 +216,5 @@ impl Link {
         let inherited = Slot::Inherited(Arc::new(self.clone()));
         let derive_slot = |slot: &Slot| if slot.is_hole() { Slot::Hole } else { inherited.clone() };
         Some(group.slots.iter().map(derive_slot).collect())
-    }
-}
-
-/// Groups that were read together.
-pub(super) struct GroupBatch {
-    pub geometry: Geometry,
-    /// The expected hash and the resolved slots of each group.
-    pub groups: Vec<(Hash, Option<Vec<Slot>>)>,
-    pub contents: GroupContents,
-}
-
-impl GroupBatch {
-    /// Checks each group's leaves. A damaged group gives `None`.
-    pub fn verify_groups(&self) -> impl Iterator<Item = Option<LoadedGroup<'_>>> {
-        self.groups.iter().map(|(hash, slots)| {
-            LoadedGroup::from_slots(self.geometry, slots.as_ref()?, &self.contents, *hash)
-        })
-    }
-}
-
-/// A group whose leaf hashes have been checked against its link.
-pub(super) struct LoadedGroup<'a> {
-    level: u8,
-    /// In heap order.
-    hashes: [Hash; 2 * MAX_SLOT_COUNT],
-    /// Empty for a hole.
-    records: [&'a [u8]; MAX_SLOT_COUNT],
-}
-
-impl<'a> LoadedGroup<'a> {
-    /// Returns `None` if a slot is unreadable, or the leaves do not hash to `expected_hash`.
-    fn from_slots(
-        geometry: Geometry,
-        slots: &'a [Slot],
-        contents: &'a GroupContents,
-        expected_hash: Hash,
-    ) -> Option<Self> {
-        let (level, (hashes, records)) = (geometry.get_group_level(), Default::default());
-        let mut group = Self { level, hashes, records };
-        for (index, slot) in slots.iter().enumerate().filter(|(_, slot)| !slot.is_hole()) {
-            let content = slot.read_content(geometry, index, contents);
-            (group.hashes[slots.len() + index], group.records[index]) =
-                content.filter(|(hash, _)| !hash.is_hole())?;
-        }
-        fill_heap_hashes(&mut group.hashes, level);
-        (group.hashes[1] == expected_hash).then_some(group)
-    }
-
-    /// Returns the hash of a node within the group.
-    pub fn get_hash(&self, node: NodeId) -> Hash {
-        let width = 1 << (self.level - node.level);
-        self.hashes[width + node.index as usize % width]
-    }
-
-    pub fn get_record(&self, segment: u64) -> &[u8] {
-        self.records[segment as usize % (1 << self.level)]
     }
 }

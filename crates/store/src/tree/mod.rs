@@ -5,6 +5,7 @@
 mod geometry;
 mod graft;
 mod group;
+mod group_batch;
 mod group_map;
 mod link;
 mod payload;
@@ -15,6 +16,7 @@ mod view;
 pub(crate) use geometry::{Geometry, Location, MAX_GROUP_LEVEL};
 pub(crate) use graft::{Editor, GROUP_MEMORY_BYTES, GroupHashes};
 pub(crate) use group::{DirtyGroup, MemoryRecords, Slot, list_source_extents};
+pub(crate) use group_batch::{GroupLeaves, LEAVES_MEMORY_BYTES};
 pub(crate) use group_map::GroupMap;
 pub(crate) use link::{Content, Link, StoredTree, Tree};
 pub(crate) use payload::PayloadTree;

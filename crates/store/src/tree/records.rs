@@ -2,7 +2,7 @@
 
 use truckee_format::{Hash, NodeId, RangeData, SegmentRange};
 
-use super::{Content, Geometry, GroupMap, Slot, Tree, TreeReader, TreeView};
+use super::{Content, Geometry, GroupMap, Tree, TreeReader, TreeView};
 use crate::error::check_limit;
 use crate::group_reader::GroupRead;
 use crate::{MAX_READ_BYTES, MAX_READ_SEGMENTS, Result, StoreError};
@@ -111,15 +111,7 @@ impl TreeView {
                 (part.start - first_segment) as usize..(part.end - first_segment) as usize;
             for index in indexes.clone() {
                 let slot = content.resolve_slot(index).ok_or(StoreError::Damaged { node })?;
-                if let Slot::Stored(location) = slot
-                    && reads.last().is_none_or(|read| read.group.address != location.get_address())
-                {
-                    let group = location.get_group_extent(geometry);
-                    reads.push(GroupRead {
-                        group,
-                        part: location.locate_slots(geometry, indexes.clone()),
-                    });
-                }
+                slot.push_group_read(geometry, &indexes, &mut reads);
                 slots.extend((!slot.is_hole()).then_some((node, index, slot)));
             }
         }

@@ -7,9 +7,8 @@ use truckee_format::{
     compute_segment_hashes,
 };
 
-use super::group::GroupBatch;
 use super::link::find_covering_level;
-use super::{Content, Geometry, Link, Location, Tile, Tree, list_source_extents};
+use super::{Content, Geometry, Link, Location, Tile, Tree};
 use crate::error::{check_limit, check_node};
 use crate::reader::Reader;
 use crate::{MAX_NODE_COUNT, MAX_READ_BYTES, MAX_READ_SEGMENTS, Result, StoreError};
@@ -68,16 +67,6 @@ impl TreeReader {
             }
             Content::Lost | Content::Group(_) => Err(StoreError::Damaged { node }),
         }
-    }
-
-    pub(super) async fn load_groups(&self, groups: &[(NodeId, Link)]) -> Result<GroupBatch> {
-        let geometry = self.geometry;
-        let groups: Vec<_> =
-            groups.iter().map(|(_, link)| (link.hash, link.resolve_slots(geometry))).collect();
-        let slots = groups.iter().flat_map(|(_, slots)| slots);
-        let extents: Vec<_> =
-            slots.flat_map(|slots| list_source_extents(geometry, slots)).collect();
-        Ok(GroupBatch { geometry, groups, contents: self.reader.read_groups(extents).await? })
     }
 
     fn get_batch_length(&self) -> usize {
@@ -139,7 +128,7 @@ impl TreeReader {
         }
         let mut members = members.into_iter();
         for batch in groups.chunks(self.get_batch_length()) {
-            let loaded = self.load_groups(batch).await?;
+            let loaded = self.load_groups(batch, None).await?;
             for ((&(node, _), group), indexes) in
                 batch.iter().zip(loaded.verify_groups()).zip(&mut members)
             {
@@ -209,7 +198,7 @@ impl TreeView {
         let mut records = Vec::with_capacity(byte_count.min(MAX_READ_BYTES));
         let mut leaves = Vec::with_capacity(segment_count as usize);
         for batch in groups.chunks(self.reader.get_batch_length()) {
-            let loaded = self.reader.load_groups(batch).await?;
+            let loaded = self.reader.load_groups(batch, include_records.then_some(range)).await?;
             for (&(node, _), group) in batch.iter().zip(loaded.verify_groups()) {
                 let group = group.as_ref().ok_or(StoreError::Damaged { node })?;
                 let whole = node.get_segments();
@@ -306,7 +295,8 @@ impl TreeView {
         groups: &[(NodeId, Link)],
         range: SegmentRange,
     ) -> Result<Vec<NodeId>> {
-        let (loaded, mut damaged) = (self.reader.load_groups(groups).await?, Vec::new());
+        let (loaded, mut damaged) =
+            (self.reader.load_groups(groups, Some(range)).await?, Vec::new());
         for (&(node, _), group) in groups.iter().zip(loaded.verify_groups()) {
             let Some(group) = group else {
                 damaged.push(node);

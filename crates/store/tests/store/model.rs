@@ -83,6 +83,7 @@ struct Simulation {
     random: ChaCha8Rng,
     disk: MemoryDisk,
     options: StoreOptions,
+    cache_budget_bytes: u64,
     running: RunningStore,
     models: Models,
     /// The model of each share after each of its mutations, from the last one known to be durable.
@@ -121,6 +122,7 @@ impl Simulation {
             random,
             disk,
             options,
+            cache_budget_bytes: [0, 0, 1 << 20, 64 << 20][seed as usize / 4 % 4],
             running,
             models: Models::default(),
             snapshots: std::array::from_fn(|_| vec![Default::default()]),
@@ -400,6 +402,7 @@ impl Simulation {
     }
 
     async fn run_step(&mut self, coverage: &mut Coverage) -> Result<()> {
+        self.running.store.set_cache_budget(self.cache_budget_bytes);
         match self.random.random_range(0..100) {
             0..3 => {
                 self.has_fault = true;

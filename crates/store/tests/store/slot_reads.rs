@@ -1,4 +1,4 @@
-//! Reads without a proof, and the sizes of the caches.
+//! Reads of single slots, and the sizes of the caches.
 
 use std::sync::Arc;
 
@@ -63,4 +63,50 @@ async fn read_needs_no_evicted_tile_and_the_budget_bounds_the_caches() {
     assert!((3 << 20..=4 << 20).contains(&running.store.get_cached_bytes()));
     running.store.set_cache_budget(0);
     assert!(running.store.get_cached_bytes() <= min_bytes);
+}
+
+/// Like [`measure_read`], with a proof.
+fn measure_proof(disk: &MemoryDisk, share: &Share, content: &Content, start: u64, end: u64) -> u64 {
+    let (initial_bytes, view) =
+        (disk.get_counters().read_bytes, View::Version(content.get_version()));
+    content.verify_range(&share.lock(), view, SegmentRange::new(start, end)).unwrap();
+    disk.get_counters().read_bytes - initial_bytes
+}
+
+#[tokio::test(start_paused = true)]
+async fn proof_reads_only_its_slots_while_the_leaves_are_cached_even_after_an_edit() {
+    let (disk, running, share) = start_store();
+    let content = apply_candidate(&share, Content::default().build_write(0, 256));
+    running.checkpoint_all().await;
+    for start in (0..256).step_by(16) {
+        assert_eq!(measure_proof(&disk, &share, &content, start, start + 1), 16 * SLOT_BYTES);
+    }
+    assert_eq!(measure_proof(&disk, &share, &content, 15, 17), 2 * SLOT_BYTES);
+    let initial_bytes = disk.get_counters().read_bytes;
+    let content = apply_candidate(&share, content.build_write(47, 49));
+    assert_eq!(disk.get_counters().read_bytes, initial_bytes);
+    assert_eq!(measure_proof(&disk, &share, &content, 40, 41), SLOT_BYTES);
+    running.checkpoint_all().await;
+    assert_eq!(measure_proof(&disk, &share, &content, 48, 50), 2 * SLOT_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn transfers_are_cached_within_the_budget_and_displace_no_short_read() {
+    const BUDGET_BYTES: u64 = 8 << 20;
+    let (disk, running, share) = start_store();
+    let mut content = apply_candidate(&share, Content::default().build_write(0, 512));
+    running.checkpoint_all().await;
+    assert!(running.store.is_cache_budget_used());
+    running.store.set_cache_budget(BUDGET_BYTES);
+    assert_eq!(measure_read(&disk, &share, &content, 3, 4).await, SLOT_BYTES);
+    assert_eq!(measure_read(&disk, &share, &content, 256, 512).await, 256 * SLOT_BYTES);
+    assert_eq!(measure_read(&disk, &share, &content, 256, 512).await, 0);
+    for start in (512..4096).step_by(512) {
+        content = apply_candidate(&share, content.build_write(start, start + 512));
+        running.checkpoint_all().await;
+        assert_eq!(measure_proof(&disk, &share, &content, start, start + 512), 0);
+    }
+    assert!(running.store.get_cached_bytes() < BUDGET_BYTES / 6);
+    assert_eq!(measure_read(&disk, &share, &content, 3, 4).await, 0);
+    assert_eq!(measure_proof(&disk, &share, &content, 600, 601), SLOT_BYTES);
 }
