@@ -75,9 +75,8 @@ impl PinnedReader {
         });
         let (reader, segment_bytes) = (self.clone(), self.file.get_encoding().segment_bytes());
         let read_chunk = move |Range { start, end }| {
-            let view = reader.to_view();
             // The read must start now, although the stream is not polled while it has results.
-            let task = tokio::spawn(async move { view.prefetch_range(start, end - start).await });
+            let task = reader.to_view().spawn_bulk_read(start, end - start);
             async move {
                 let data = task.await.expect("the read task does not panic")?;
                 Ok(stream::iter(split_at_zeros(start, &data, segment_bytes)).map(Ok))

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use truckee_format::{
     Capability, Encoding, Hash, ReadKey, ShareIndex, SignedRoot, Version, WriteKey,
 };
+use truckee_transport::Lane;
 
 use crate::client::SharedFile;
 use crate::lease::CacheScope;
@@ -219,6 +221,14 @@ impl File {
         let timer = self.shared.observer.start_timer();
         let result = self.get_writer()?.commit_edit(edit, self.precondition.clone()).await;
         timer.record_result(Operation::Write, result)
+    }
+
+    /// Spawns `task`, which codes or verifies much data, on the pool's runtime for transfers.
+    pub fn spawn_bulk_task<F>(&self, task: F) -> JoinHandle<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        self.shared.remote.get_pool().get_runtime(Lane::Bulk).spawn(task)
     }
 
     pub(crate) fn get_deadline(&self) -> Instant {

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use truckee_format::{Change, Hash, MAX_FILE_BYTES, SegmentRange, SignedRoot, Version};
 use truckee_protocol::get_max_range_segments;
@@ -260,7 +261,11 @@ impl File {
         let chunks = segments.split_into_chunks(max_segments);
         let fetch_chunk = move |chunk| {
             // A task for each chunk spreads the hashing and decryption over the runtime's threads.
-            let task = tokio::spawn(file.clone().fetch_chunk(source.clone(), chunk, bytes.clone()));
+            let task = file.spawn_bulk_task(file.clone().fetch_chunk(
+                source.clone(),
+                chunk,
+                bytes.clone(),
+            ));
             async { task.await.expect("the read task does not panic") }
         };
         stream::iter(chunks).map(fetch_chunk).buffered(READ_WINDOW).boxed()
@@ -292,6 +297,12 @@ impl VersionView {
     /// Like [`VersionView::read`], but on the bulk connections, so it delays no small request.
     pub async fn prefetch_range(&self, offset: u64, length: u64) -> Result<Bytes> {
         self.read_on_lane(offset, length, Lane::Bulk).await
+    }
+
+    /// Starts [`VersionView::prefetch_range`] as a task.
+    pub(crate) fn spawn_bulk_read(&self, offset: u64, length: u64) -> JoinHandle<Result<Bytes>> {
+        let view = self.clone();
+        self.file.spawn_bulk_task(async move { view.prefetch_range(offset, length).await })
     }
 
     /// Asks the servers to pin this version, and waits for none of them. Call it while the version
@@ -394,7 +405,8 @@ impl PinnedReader {
 
     /// Returns the first `max_count` byte ranges within the given one that are not holes.
     ///
-    /// Holes are whole segments. The ranges are ascending, not adjacent, and verified.
+    /// Holes are whole segments. The ranges are ascending and not adjacent. Each hole is verified; that
+    /// a file has none is believed if over f servers report it.
     pub async fn list_data_ranges(
         &self,
         offset: u64,
@@ -405,6 +417,10 @@ impl PinnedReader {
             (clip_range(offset, length, self.status.size), self.file.get_encoding());
         let (segments, segment_bytes) =
             (encoding.locate_bytes(bytes.start, bytes.end), encoding.segment_bytes() as u64);
+        let has_no_hole = self.file.get_data_bytes(self.status.version) >= Some(self.status.size);
+        if has_no_hole && !bytes.is_empty() {
+            return Ok([bytes].into_iter().take(max_count).collect());
+        }
         let source = self.file.build_source(self.get_root(), Lane::Interactive);
         let mut walk = TreeWalk::from_root(&self.file.shared.remote, &source);
         let is_relevant = |subtree: &Change| {

@@ -239,7 +239,7 @@ impl<'a> SegmentUploader<'a> {
         let (remote, key) = (self.file.shared.remote.clone(), self.file.get_read_key()?.clone());
         let first_segment = self.offset / self.segment_bytes as u64;
         self.offset += plaintext.len() as u64;
-        self.encoders.push_back(tokio::spawn(async move {
+        self.encoders.push_back(self.file.spawn_bulk_task(async move {
             let (codec, entropy) = (remote.get_codec(), remote.get_entropy());
             let encoded = codec.encode_segments(&key, entropy, first_segment, &plaintext);
             (compute_changes(first_segment, &encoded.leaves), encoded)

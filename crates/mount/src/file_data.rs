@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, Whence, WriteFlags};
 use rustix::fs::OFlags;
+use truckee_client::ReadSource;
 
 use crate::attributes::check_file_size;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::open_file::{OpenFile, has_flag};
-use crate::prefetch::Source;
 use crate::session::{Change, FlushScope, WriteRequest};
 use crate::volume::Volume;
 
@@ -151,14 +151,16 @@ impl Volume {
     ) -> Result<u64> {
         let open_file = self.open_files.get_handle(handle)?;
         let pin = match open_file.reader.get_source() {
-            Source::Pinned(pin) => pin.clone(),
+            ReadSource::Pinned(pin) => pin.clone(),
             // A flush would publish an unfinished rewrite, so all of it counts as data.
-            Source::Latest(_) if open_file.session.inspect_state(|state| state.has_rewrite()) => {
+            ReadSource::Latest(_)
+                if open_file.session.inspect_state(|state| state.has_rewrite()) =>
+            {
                 let size = Some(open_file.session.get_size()).filter(|size| offset < *size);
                 let size = size.ok_or(Errno::ENXIO)?;
                 return Ok(if whence == Whence::Data { offset } else { size });
             }
-            Source::Latest(file) => {
+            ReadSource::Latest(file) => {
                 open_file.session.flush_changes(FlushScope::Ready).await?;
                 file.pin_latest().await?.into()
             }

@@ -25,7 +25,6 @@ mod name_check;
 mod namespace;
 mod nodes;
 mod open_file;
-mod prefetch;
 mod read_run;
 mod recovery;
 mod rename;

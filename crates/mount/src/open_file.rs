@@ -8,7 +8,7 @@ use fuser::{Errno, FileAttr, FileHandle, INodeNo, LockOwner, LockType, OpenAccMo
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use tokio_util::sync::CancellationToken;
-use truckee_client::{FileId, PinnedReader};
+use truckee_client::{FileId, PinnedReader, Prefetcher, ReadSource};
 use truckee_directory::{FileHold, FileKind};
 
 use crate::attribute_change::AttributeChange;
@@ -18,7 +18,6 @@ use crate::kernel::{ProcessId, ThreadId};
 use crate::lock_table::LockRequest;
 use crate::namespace::Creation;
 use crate::nodes::Node;
-use crate::prefetch::{Prefetcher, Source};
 use crate::read_run::RunTracker;
 use crate::session::{Change, Descriptor, FlushScope, Session};
 use crate::volume::Volume;
@@ -95,8 +94,8 @@ impl Volume {
     ) -> Result<(FileHandle, Arc<OpenFile>)> {
         let can_write = get_access(flags) != OpenAccMode::O_RDONLY;
         let source = match self.options.pins_open_files && !can_write {
-            true => Source::Pinned(self.join_pin(&node).await?),
-            false => Source::Latest(node.file.clone()),
+            true => ReadSource::Pinned(self.join_pin(&node).await?),
+            false => ReadSource::Latest(node.file.clone()),
         };
         let process = self.kernel.get_process_id(caller);
         let base = self.track_base(&node, flags, process);

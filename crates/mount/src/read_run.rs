@@ -12,11 +12,10 @@ use bytes::Bytes;
 use fuser::Errno;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use truckee_client::VersionView;
+use truckee_client::{Prefetcher, VersionView};
 
 use crate::errno::Result;
 use crate::kernel::{ThreadId, is_maximal_request};
-use crate::prefetch::Prefetcher;
 use crate::session::Session;
 
 /// After this gap between two requests, a run no longer returns a replaced version.

@@ -13,14 +13,13 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use truckee_client::FileId;
+use truckee_client::{FileId, PrefetchBudget};
 use truckee_directory::Directories;
 
 use crate::base_versions::BaseVersions;
 use crate::errno::Result;
 use crate::kernel::{Kernel, ProcessId};
 use crate::lock_waits::LockWaits;
-use crate::prefetch::MAX_CHUNK_COUNT;
 use crate::recovery::create_directories;
 use crate::session::{FlushScope, Session};
 
@@ -39,7 +38,7 @@ pub(crate) struct WriteBack {
     pub(crate) kernel: Arc<dyn Kernel>,
     pub(crate) lock_waits: LockWaits,
     pub(crate) recovery_directory: PathBuf,
-    pub(crate) prefetch_budget: Arc<Semaphore>,
+    pub(crate) prefetch_budget: PrefetchBudget,
     /// It is cancelled before the last write-back of mapped pages, which then exceed the budget.
     pub(crate) unmounting: CancellationToken,
     pub(crate) shutdown: CancellationToken,
@@ -61,7 +60,7 @@ impl WriteBack {
             kernel,
             lock_waits: LockWaits::default(),
             recovery_directory,
-            prefetch_budget: Arc::new(Semaphore::new(MAX_CHUNK_COUNT)),
+            prefetch_budget: PrefetchBudget::default(),
             unmounting: CancellationToken::new(),
             shutdown: CancellationToken::new(),
             transient_failure: Notify::new(),

@@ -9,12 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream;
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::io::StreamReader;
 use tokio_util::task::AbortOnDropHandle;
-use truckee_client::{Client, Edit, Error, File, StreamPosition};
+use truckee_client::{
+    Client, Edit, Error, File, PrefetchBudget, Prefetcher, ReadSource, StreamPosition,
+};
 use truckee_directory::{Directories, READ_ONLY_REASON, check_modifiable, touch_metadata};
 
 use crate::lease::ExportLease;
@@ -34,6 +35,8 @@ const MAX_STATUS_BYTES: u64 = 256 << 20;
 const MAX_STATUS_RANGES: usize = 4096;
 /// A shorter read costs less than waking another thread for it.
 const MIN_TRANSFER_READ_BYTES: u64 = 128 << 10;
+/// Copying programs keep many reads in flight themselves, and `nbdcopy` seeks every 128 MiB.
+const MAX_PREFETCH_DISTANCE_BYTES: u64 = 4 << 20;
 
 /// Settings of an [`Export`].
 #[derive(Clone, Debug)]
@@ -54,8 +57,7 @@ pub struct Export {
     lease: Option<ExportLease>,
     info: ExportInfo,
     outage_timeout: Duration,
-    /// It codes and verifies large reads and writes.
-    transfer_runtime: Handle,
+    prefetch_budget: PrefetchBudget,
     pub(crate) write_order: WriteOrder,
     zero_fill_permits: Semaphore,
     /// When the next failure may be logged, and how many were left out since the last.
@@ -133,16 +135,17 @@ impl Export {
             lease,
             info: ExportInfo { size: status.size, is_read_only, preferred_block_bytes },
             outage_timeout: options.outage_timeout,
-            transfer_runtime: Handle::current(),
+            prefetch_budget: PrefetchBudget::default(),
             write_order: WriteOrder::default(),
             zero_fill_permits: Semaphore::new(MAX_ZERO_FILL_COUNT),
             log_state: Mutex::new((Instant::now(), 0)),
         })
     }
 
-    /// Moves large reads and writes to `runtime`, so that small ones can stay on one thread.
-    pub fn with_transfer_runtime(self, runtime: Handle) -> Self {
-        Self { transfer_runtime: runtime, ..self }
+    /// Returns the state for the reads of one connection.
+    pub(crate) fn create_prefetcher(&self) -> Prefetcher {
+        Prefetcher::new(ReadSource::Latest(self.file.clone()), self.prefetch_budget.clone())
+            .with_max_distance(MAX_PREFETCH_DISTANCE_BYTES)
     }
 
     /// Dropping the result cancels `transfer`.
@@ -150,7 +153,7 @@ impl Export {
         &self,
         transfer: impl Future<Output = T> + Send + 'static,
     ) -> T {
-        match AbortOnDropHandle::new(self.transfer_runtime.spawn(transfer)).await {
+        match AbortOnDropHandle::new(self.file.spawn_bulk_task(transfer)).await {
             Ok(value) => value,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             // The task is cancelled only when its runtime shuts down.
@@ -185,10 +188,11 @@ impl Export {
         command: Command,
         request: Request,
         payload: Bytes,
+        prefetcher: &Prefetcher,
     ) -> Result<Response, Failure> {
         let range = request.get_range();
         match command {
-            Command::Read => self.read_range(range).await.map(Response::Data),
+            Command::Read => self.read_range(range, prefetcher).await.map(Response::Data),
             // The rare commands are boxed, to keep this future small.
             Command::GetBlockStatus { is_single_extent } => {
                 Box::pin(self.list_extents(range, is_single_extent)).await.map(Response::Extents)
@@ -203,9 +207,18 @@ impl Export {
         }
     }
 
-    async fn read_range(&self, range: Range<u64>) -> Result<Bytes, Failure> {
+    async fn read_range(
+        &self,
+        range: Range<u64>,
+        prefetcher: &Prefetcher,
+    ) -> Result<Bytes, Failure> {
         let (offset, length) = (range.start, range.end - range.start);
         let read = || async move {
+            if let Some((view, data)) =
+                prefetcher.read_if_sequential(offset..offset + length).await?
+            {
+                return Ok((data, view.get_status().size));
+            }
             if length < MIN_TRANSFER_READ_BYTES {
                 return self.file.read_bytes(offset, length).await;
             }
@@ -224,9 +237,15 @@ impl Export {
     ) -> Result<Vec<Extent>, Failure> {
         let (start, length) = (range.start, MAX_STATUS_BYTES.min(range.end - range.start));
         let max_count = if is_single_extent { 1 } else { MAX_STATUS_RANGES };
-        let list_ranges = || async move {
-            let reader = self.file.pin_latest().await?;
-            Ok((reader.get_status().size, reader.list_data_ranges(start, length, max_count).await?))
+        let list_ranges = || {
+            let file = self.file.clone();
+            self.run_transfer(async move {
+                let reader = file.pin_latest().await?;
+                Ok((
+                    reader.get_status().size,
+                    reader.list_data_ranges(start, length, max_count).await?,
+                ))
+            })
         };
         let (size, data_ranges) = self.retry_operation(list_ranges).await?;
         check_file_size(&range, size)?;

@@ -67,6 +67,7 @@ impl Arguments {
         let transfer_runtime = build_runtime(Threading::Multiple)?;
         run_future(Threading::from_count(self.threads), async {
             let client = connect_client(options)?;
+            client.get_pool().set_bulk_runtime(transfer_runtime.handle().clone());
             self.metrics.start_listener(&client).await?;
             let file = open_target(&client, &self.target).await?;
             let listener = self.bind_listener().await;
@@ -79,7 +80,6 @@ impl Arguments {
             }
             let export =
                 Export::open(&client, file, ExportOptions { is_read_only, outage_timeout }).await?;
-            let export = export.with_transfer_runtime(transfer_runtime.handle().clone());
             let shutdown = listen_for_shutdown()?;
             if !listener.is_local()? {
                 print_message(

@@ -12,14 +12,13 @@ use bytes::Bytes;
 use fuser::{Errno, FileHandle, INodeNo};
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
-use truckee_client::{ContentId, VersionView};
+use truckee_client::{ContentId, Prefetcher, VersionView};
 
 use super::Session;
 use super::event::Event;
 use super::pages::{PageVerdict, SizeRequest};
 use crate::errno::Result;
 use crate::kernel::ThreadId;
-use crate::prefetch::Prefetcher;
 
 /// How often the first page is read while its version is replaced before the read returns.
 const MAX_FIRST_READ_COUNT: usize = 4;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use fuser::{FileHandle, INodeNo};
 use tokio::time::Instant;
-use truckee_client::{ContentId, FileStatus, VersionView};
+use truckee_client::{ContentId, FileStatus, Prefetcher, ReadSource, VersionView};
 
 use super::batch::Batch;
 use super::descriptor::{Descriptor, Revision};
@@ -19,7 +19,6 @@ use super::locking::RELEASE_DELAY;
 use super::state::State;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
-use crate::prefetch::{Prefetcher, Source};
 
 /// How long a reply may stay in flight to its thread, and then displace a newer one.
 const MAX_REPLY_DELAY: Duration = Duration::from_secs(1);
@@ -172,7 +171,7 @@ impl State {
     }
 
     fn pin_view(&self, view: &VersionView) -> Arc<Prefetcher> {
-        let source = Source::Pinned(Arc::new(view.request_pin()));
+        let source = ReadSource::Pinned(Arc::new(view.request_pin()));
         Arc::new(Prefetcher::new(source, self.write_back.prefetch_budget.clone()))
     }
 
@@ -194,7 +193,7 @@ impl State {
     /// Returns the pinned versions that are older and shorter than `status`, with their inodes.
     pub(super) fn list_shorter_pages(&self, status: &FileStatus) -> Vec<(INodeNo, VersionView)> {
         let find_view = |(inode, pages): (&INodeNo, &CachedPages)| {
-            let Source::Pinned(pin) = pages.pinned_reader.as_ref()?.get_source() else {
+            let ReadSource::Pinned(pin) = pages.pinned_reader.as_ref()?.get_source() else {
                 return None;
             };
             let is_shorter =

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::FileHandle;
-use truckee_client::{File, FileStatus, Result, VersionView};
+use truckee_client::{File, FileStatus, Prefetcher, Result, VersionView};
 use truckee_directory::Attributes;
 
 use super::Session;
@@ -15,7 +15,6 @@ use super::descriptor::Revision;
 use super::event::Event;
 use super::state::State;
 use crate::attributes::Snapshot;
-use crate::prefetch::Prefetcher;
 
 /// Returns a function that adds `batch` to a snapshot of the contents before it.
 fn capture_attributes(state: &State, batch: &Batch) -> impl Fn(&mut Snapshot) + use<> {

@@ -8,3 +8,4 @@ mod handshake;
 mod leases;
 mod parsers;
 mod reconnects;
+mod sequential_reads;

@@ -13,12 +13,13 @@ pub use penalties::ServerPenalties;
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use truckee_format::SigningKey;
@@ -88,9 +89,17 @@ struct Shared {
     roster: RosterCell,
     options: PoolOptions,
     subscribers: RwLock<notices::Subscribers>,
+    /// One for each [`Lane`]. Without them, a task runs on the runtime of its caller.
+    runtimes: OnceLock<[Handle; 2]>,
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
     request_count: AtomicU64,
+}
+
+impl Shared {
+    fn get_runtime(&self, lane: Lane) -> Handle {
+        self.runtimes.get().map_or_else(Handle::current, |runtimes| runtimes[lane as usize].clone())
+    }
 }
 
 /// Only `Pool` clones own this, so its drop marks the drop of the last one.
@@ -127,6 +136,7 @@ impl Pool {
             roster,
             options,
             subscribers: RwLock::default(),
+            runtimes: OnceLock::new(),
             bytes_sent,
             bytes_received,
             request_count,
@@ -136,6 +146,17 @@ impl Pool {
             by_id: RwLock::default(),
             penalties: ServerPenalties::default(),
         }))
+    }
+
+    /// Runs later bulk connections and transfers on `runtime`, and interactive connections on the
+    /// current one, so that a small reply never waits for a thread that codes. Only the first call counts.
+    pub fn set_bulk_runtime(&self, runtime: Handle) {
+        self.0.shared.runtimes.get_or_init(|| [Handle::current(), runtime]);
+    }
+
+    /// Returns the runtime for the tasks of `lane`.
+    pub fn get_runtime(&self, lane: Lane) -> Handle {
+        self.0.shared.get_runtime(lane)
     }
 
     /// Returns the current roster.

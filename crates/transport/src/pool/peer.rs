@@ -217,7 +217,8 @@ impl Peer {
     }
 
     fn spawn_connection(self: &Arc<Self>, lane: Lane) {
-        tokio::spawn(run_connection(LaneGuard { peer: self.clone(), lane, is_open: true }));
+        let guard = LaneGuard { peer: self.clone(), lane, is_open: true };
+        self.shared.get_runtime(lane).spawn(run_connection(guard));
     }
 
     pub(super) fn close_lanes(&self) {
