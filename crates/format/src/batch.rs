@@ -79,6 +79,10 @@ pub(crate) fn hash_pairs<'a>(
             parents[pair_count] = Some(parent);
             pair_count += 1;
         }
+        if let [Some(parent), None, ..] = &mut parents {
+            parent.0 = blake3::keyed_hash(key, &inputs[0]).into();
+            return;
+        }
         let flags = Flags { first: CHUNK_START, last: CHUNK_END | ROOT };
         let outputs = compress_lanes(key, inputs[..pair_count].iter(), 0, flags);
         for (parent, output) in parents.into_iter().flatten().zip(&outputs) {

@@ -4,7 +4,7 @@
 
 use crate::batch::{BlockInput, hash_blocks, hash_pairs};
 use crate::hash::{BLOCK_KEY, BLOCK_NODE_KEY};
-use crate::{Encoding, Hash, ShareIndex};
+use crate::{Encoding, Hash, RecordRun, ShareIndex};
 
 /// Returns the segment hash that each whole record in `records` proves for its segment.
 pub fn compute_segment_hashes(
@@ -24,11 +24,29 @@ pub fn compute_source_hashes(
     first_segment: u64,
     sources: &[(ShareIndex, &[u8])],
 ) -> Vec<Hash> {
+    hash_runs(encoding, sources.iter().map(|&(index, records)| (index, first_segment, records)))
+}
+
+/// Returns the concatenated results of [`compute_segment_hashes`] for each of `runs`.
+///
+/// The runs fill SIMD lanes together, so this is faster for short runs than separate calls.
+pub fn compute_run_hashes<'a>(
+    encoding: &Encoding,
+    share_index: ShareIndex,
+    runs: impl Iterator<Item = &'a RecordRun> + Clone,
+) -> Vec<Hash> {
+    hash_runs(encoding, runs.map(|run| (share_index, run.first_segment, &run.records[..])))
+}
+
+fn hash_runs<'a>(
+    encoding: &Encoding,
+    runs: impl Iterator<Item = (ShareIndex, u64, &'a [u8])> + Clone,
+) -> Vec<Hash> {
     let (block_bytes, record_bytes) = (encoding.block_bytes(), encoding.record_bytes());
-    let record_count = sources.iter().map(|(_, records)| records.len() / record_bytes).sum();
+    let record_count = runs.clone().map(|(.., records)| records.len() / record_bytes).sum();
     let mut inputs = Vec::with_capacity(record_count);
     let mut paths = Vec::with_capacity(record_count);
-    for &(share_index, records) in sources {
+    for (share_index, first_segment, records) in runs {
         for (record, offset) in records.chunks_exact(record_bytes).zip(0..) {
             let (block, path) = record.split_at(block_bytes);
             let segment_index = first_segment.wrapping_add(offset);

@@ -23,6 +23,7 @@ impl Hash {
     pub const HOLE: Self = Self([0; 32]);
 
     /// Returns whether this is [`Hash::HOLE`].
+    #[inline]
     pub fn is_hole(&self) -> bool {
         *self == Self::HOLE
     }

@@ -22,7 +22,7 @@ mod tree;
 mod version_byte;
 
 pub use blob::Blob;
-pub use block_tree::{compute_segment_hashes, compute_source_hashes};
+pub use block_tree::{compute_run_hashes, compute_segment_hashes, compute_source_hashes};
 pub use capability::{Capability, CapabilityError, WriteKey};
 pub use cipher::{DecryptionError, EncryptedMetadata, MAX_METADATA_BYTES, ReadKey};
 pub use encoding::{Encoding, EncodingError, MAX_FILE_BYTES, MAX_SHARE_COUNT};

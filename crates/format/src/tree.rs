@@ -34,16 +34,19 @@ impl SegmentRange {
     }
 
     /// Returns the number of segments.
+    #[inline]
     pub fn count_segments(&self) -> u64 {
         self.end - self.start
     }
 
     /// Returns whether the range has no segment.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.start >= self.end
     }
 
     /// Returns the segments that both ranges contain, if there are any.
+    #[inline]
     pub fn intersect(&self, other: Self) -> Option<Self> {
         let common = Self { start: self.start.max(other.start), end: self.end.min(other.end) };
         (!common.is_empty()).then_some(common)
@@ -51,14 +54,19 @@ impl SegmentRange {
 
     /// Returns the fewest nodes that cover exactly this range, in ascending order.
     pub fn list_covering_nodes(&self) -> Vec<NodeId> {
-        let mut nodes = Vec::new();
-        let mut start = self.start;
-        while start < self.end {
-            let level = start.trailing_zeros().min((self.end - start).ilog2()) as u8;
-            nodes.push(NodeId { level, index: start >> level });
+        self.iterate_covering_nodes().collect()
+    }
+
+    /// Like [`Self::list_covering_nodes`], without an allocation.
+    #[inline]
+    pub fn iterate_covering_nodes(self) -> impl Iterator<Item = NodeId> {
+        let Self { mut start, end } = self;
+        std::iter::from_fn(move || {
+            let level = start.trailing_zeros().min(end.checked_sub(start)?.checked_ilog2()?) as u8;
+            let node = NodeId { level, index: start >> level };
             start += 1 << level;
-        }
-        nodes
+            Some(node)
+        })
     }
 
     /// Returns the number of hashes that prove this range, which is not empty.
@@ -100,16 +108,19 @@ impl NodeId {
     pub const ROOT: Self = Self { level: TREE_HEIGHT, index: 0 };
 
     /// Returns the leaf of one segment.
+    #[inline]
     pub fn from_segment(index: u64) -> Self {
         Self { level: 0, index }
     }
 
     /// Returns the segments under this node.
+    #[inline]
     pub fn get_segments(&self) -> SegmentRange {
         SegmentRange { start: self.index << self.level, end: (self.index + 1) << self.level }
     }
 
     /// Returns the two children of a node above level 0.
+    #[inline]
     pub fn get_children(&self) -> [Self; 2] {
         [0, 1].map(|side| Self { level: self.level - 1, index: 2 * self.index + side })
     }
@@ -166,20 +177,20 @@ pub fn compute_changes(first_segment: u64, leaves: &[Hash]) -> Vec<Change> {
         let start = (node.get_segments().start - first_segment) as usize;
         Change { node, hash: compute_subtree_hash(&leaves[start..][..1 << node.level]) }
     };
-    range.list_covering_nodes().into_iter().map(compute_change).collect()
+    range.iterate_covering_nodes().map(compute_change).collect()
 }
 
 /// Returns the largest subtrees that overlap none of `nodes`, in ascending order.
 ///
 /// Their hashes prove `nodes`. `nodes` must be ascending and disjoint.
 pub fn list_siblings(nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
-    let mut siblings = Vec::new();
+    let mut siblings = Vec::with_capacity(2 * usize::from(TREE_HEIGHT));
     let mut start = 0;
     for segments in nodes.into_iter().map(|node| node.get_segments()) {
-        siblings.extend(SegmentRange { start, end: segments.start }.list_covering_nodes());
+        siblings.extend(SegmentRange { start, end: segments.start }.iterate_covering_nodes());
         start = segments.end;
     }
-    siblings.extend(SegmentRange { start, end: SEGMENT_LIMIT }.list_covering_nodes());
+    siblings.extend(SegmentRange { start, end: SEGMENT_LIMIT }.iterate_covering_nodes());
     siblings
 }
 

@@ -105,7 +105,7 @@ impl Prefetch {
             }
             match self.detail {
                 Some(Detail::History(versions)) if *versions.start() < applied_version => {
-                    history = Some(guard.prefetch_history(versions));
+                    history = Some(Box::pin(guard.prefetch_history(versions)));
                 }
                 Some(Detail::Proposal(proposal, staging_id)) => {
                     let (body, latest) =
@@ -131,8 +131,8 @@ impl Prefetch {
                 }
                 _ => {}
             }
-            if reads_accepted {
-                accepted = Some(guard.prefetch_accepted());
+            if reads_accepted && guard.needs_accepted_prefetch() {
+                accepted = Some(Box::pin(guard.prefetch_accepted()));
             }
         }
         OptionFuture::from(history).await;

@@ -56,7 +56,7 @@ impl LockedShare<'_> {
         self.record_writer_activity();
         self.state.last_writer = Some((ClientId::from_ballot(&proposal.ballot), Instant::now()));
         let read = if include_proof { self.start_proof_read(proposal) } else { None };
-        if read.is_none() {
+        if read.is_none() && !self.store.has_accepted_tiles() {
             // The request that carries the root must not wait for the disk. A proof loads the same tiles.
             self.server
                 .request_queues

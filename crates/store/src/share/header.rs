@@ -77,7 +77,8 @@ pub(crate) struct Snapshot {
 impl Snapshot {
     /// Returns `None` if the share has no mutation after `position`. The caller holds the cut lock.
     pub fn take_after(share: Arc<Share>, position: LogPosition) -> Option<Self> {
-        let core = share.core.lock();
+        let mut core = share.core.lock();
+        core.state.accepted.iter_mut().for_each(|accepted| accepted.payload.freeze_fragments());
         let (state, has_retained_versions) = (&core.state, !core.retained.is_empty());
         let (state, recent_roots) =
             (state.position > position).then(|| (state.clone(), core.recent_roots.clone()))?;

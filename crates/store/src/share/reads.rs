@@ -93,8 +93,28 @@ impl ShareGuard<'_> {
         self.build_view(tree, IoMode::Async(IoPriority::Foreground)).prefetch_nodes(nodes, true)
     }
 
-    /// Caches the tiles that applying the accepted proposal reads. If they are cached, the future is
-    /// ready at its first poll.
+    /// Returns whether the tiles that applying the accepted proposal reads in the applied tree are cached.
+    pub fn has_accepted_tiles(&self) -> bool {
+        let reader = Reader::for_store(&self.share.context, IoMode::Blocking);
+        self.get_accepted().is_none_or(|proposal| {
+            self.core.state.tree.has_cached_tiles(
+                &reader,
+                self.share.geometry,
+                &proposal.body.changes,
+            )
+        })
+    }
+
+    /// Returns false if [`Self::prefetch_accepted`] is known to have nothing to read.
+    pub fn needs_accepted_prefetch(&self) -> bool {
+        self.core.state.accepted.as_ref().is_some_and(|accepted| {
+            matches!(accepted.payload, PayloadTree::Whole(_))
+                || self.get_offered_hashes().is_none()
+                || !self.has_accepted_tiles()
+        })
+    }
+
+    /// Makes [`Self::has_accepted_tiles`] true.
     pub fn prefetch_accepted_tiles(&self) -> impl Future<Output = ()> + Send + use<> {
         let changes = self.get_accepted().into_iter().flat_map(|proposal| &proposal.body.changes);
         self.build_view(self.core.state.tree.clone(), IoMode::Async(IoPriority::Foreground))
@@ -108,7 +128,7 @@ impl ShareGuard<'_> {
             let includes_groups = self.get_offered_hashes().is_none();
             let payload = match &accepted.payload {
                 PayloadTree::Whole(tree) => Some(tree),
-                PayloadTree::Subtrees(..) => None,
+                PayloadTree::Parts(..) => None,
             };
             for tree in [&self.core.state.tree].into_iter().chain(payload) {
                 let nodes =

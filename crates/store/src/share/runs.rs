@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::MutexGuard;
 use truckee_format::{
-    Blob, Hash, MAX_FILE_BYTES, NodeId, RecordRun, SegmentRange, compute_segment_hashes,
+    Blob, Hash, MAX_FILE_BYTES, NodeId, RecordRun, SegmentRange, compute_run_hashes,
 };
 
 use super::Share;
@@ -19,8 +19,8 @@ use crate::disk::{AlignedBuffer, PAGE_BYTES};
 use crate::group_reader::GroupPart;
 use crate::space::{Allocator, Extent};
 use crate::tree::{
-    DirtyGroup, GROUP_MEMORY_BYTES, Geometry, GroupLeaves, LEAVES_MEMORY_BYTES, Link, Location,
-    MemoryRecords, Slot,
+    DirtyGroup, Fragment, GROUP_MEMORY_BYTES, Geometry, GroupLeaves, LEAVES_MEMORY_BYTES, Link,
+    Location, MemoryRecords, PayloadParts, Slot,
 };
 use crate::{Result, StoreError};
 
@@ -191,43 +191,39 @@ impl Share {
         RecordRun { first_segment: segments.start, records: Blob(run.records.0.slice(start..end)) }
     }
 
-    /// Hashes a valid `run`, and returns its groups. Their other slots are holes.
-    fn build_groups(&self, run: &RecordRun, is_direct: bool) -> Groups {
-        let hashes = compute_segment_hashes(
-            &self.encoding,
-            self.share_index,
-            run.first_segment,
-            &run.records,
-        );
-        self.build_groups_from_hashes(run, &hashes, is_direct)
-    }
-
-    pub(super) fn build_groups_from_hashes(
+    /// Adds the whole groups and the fragments of a valid `run`, whose leaves are `hashes`, to `parts`.
+    pub(super) fn index_run(
         &self,
         run: &RecordRun,
         mut hashes: &[Hash],
         is_direct: bool,
-    ) -> Groups {
+        parts: &mut PayloadParts,
+    ) {
         let (slot_count, mut segment) = (self.geometry.get_slot_count(), run.first_segment);
-        let (mut records, mut groups) = (run.records.0.clone(), Vec::new());
+        let mut records = run.records.0.clone();
         while !hashes.is_empty() {
-            let start = segment as usize % slot_count;
-            let (own, rest) = hashes.split_at(hashes.len().min(slot_count - start));
-            let records = records.split_to(own.len() * self.encoding.record_bytes());
-            let memory = MemoryRecords { first_index: start, leaves: own.into(), records };
-            let mut slots = vec![Slot::Hole; slot_count];
-            slots[start..][..own.len()].fill(Slot::Memory(Arc::new(memory)));
-            let group = DirtyGroup::new(&self.context, slots, is_direct);
+            let first_index = segment as usize % slot_count;
+            let (own, rest) = hashes.split_at(hashes.len().min(slot_count - first_index));
+            let records = records.split_to(own.len() * self.geometry.get_record_bytes());
+            let records = Arc::new(MemoryRecords { first_index, leaves: own.into(), records });
             let node = self.geometry.find_group(NodeId::from_segment(segment));
-            groups.push((node, Link::from_group(group.compute_hash(node), group)));
+            if own.len() < slot_count {
+                parts.fragments.push(Fragment { group: node, records });
+            } else {
+                let slots = vec![Slot::Memory(records); slot_count];
+                let group = DirtyGroup::new(&self.context, slots, is_direct);
+                parts.subtrees.push((node, Link::from_group(group.compute_hash(node), group)));
+            }
             (hashes, segment) = (rest, segment + own.len() as u64);
         }
-        groups
     }
 
     fn prepare_direct_write(&self, inline: RecordRun) -> Result<LoggedRun> {
         let (context, geometry) = (&self.context, self.geometry);
-        let groups = self.build_groups(&inline, true);
+        let hashes = compute_run_hashes(&self.encoding, self.share_index, [&inline].into_iter());
+        let mut parts = PayloadParts::default();
+        self.index_run(&inline, &hashes, true, &mut parts);
+        let groups = parts.subtrees;
         let length = (groups.len() * geometry.get_group_bytes()) as u64;
         let mut allocator = context.records.allocator.lock();
         let address = allocator.allocate_best_fit(length)?.address;
@@ -293,45 +289,46 @@ impl Share {
         Ok((segments, groups.collect()))
     }
 
-    /// Returns the groups of `runs` in ascending order, and their maximal ranges.
-    pub(super) fn build_run_groups(
+    /// Returns the whole groups and the fragments of `runs`, and their maximal ranges.
+    pub(super) fn index_runs(
         &self,
         runs: &[LoggedRun],
-    ) -> Result<(Groups, Vec<SegmentRange>)> {
-        let (mut groups, mut ranges) = (Groups::new(), Vec::<SegmentRange>::new());
+    ) -> Result<(PayloadParts, Vec<SegmentRange>)> {
+        let inline_runs = runs.iter().filter_map(|run| match run {
+            LoggedRun::Inline(run) => Some(run),
+            LoggedRun::Direct(_) | LoggedRun::Stored(_) => None,
+        });
+        let mut hashes = &compute_run_hashes(&self.encoding, self.share_index, inline_runs)[..];
+        let mut parts = PayloadParts::default();
+        let mut ranges = Vec::<SegmentRange>::with_capacity(runs.len());
+        parts.fragments.reserve(runs.len());
         for run in runs {
-            let (segments, mut run_groups) = match run {
+            let segments = match run {
                 LoggedRun::Inline(run) => {
-                    (self.get_run_segments(run)?, self.build_groups(run, false))
+                    let segments = self.get_run_segments(run)?;
+                    let (own, rest) = hashes.split_at(segments.count_segments() as usize);
+                    self.index_run(run, own, false, &mut parts);
+                    hashes = rest;
+                    segments
                 }
                 LoggedRun::Direct(write) => {
-                    (self.get_run_segments(&write.inline)?, write.groups.clone())
+                    parts.subtrees.extend_from_slice(&write.groups);
+                    self.get_run_segments(&write.inline)?
                 }
-                LoggedRun::Stored(run) => self.claim_stored_run(run)?,
+                LoggedRun::Stored(run) => {
+                    let (segments, groups) = self.claim_stored_run(run)?;
+                    parts.subtrees.extend(groups);
+                    segments
+                }
             };
             match ranges.last_mut() {
                 Some(last) if last.end > segments.start => return Err(INVALID_RUN),
-                _ if segments.is_empty() => continue,
+                _ if segments.is_empty() => {}
                 Some(last) if last.end == segments.start => last.end = segments.end,
                 _ => ranges.push(segments),
             }
-            if let Some((node, earlier)) = groups.pop_if(|last| last.0 == run_groups[0].0) {
-                run_groups[0].1 = self.combine_groups(node, [&earlier, &run_groups[0].1]);
-            }
-            groups.extend(run_groups);
         }
-        Ok((groups, ranges))
-    }
-
-    /// Combines two parts of one group that are in memory and have no slot in common.
-    fn combine_groups(&self, node: NodeId, parts: [&Link; 2]) -> Link {
-        let [first, second] =
-            parts.map(|part| part.resolve_slots(self.geometry).unwrap_or_default());
-        let choose_slot =
-            |(first, second): (Slot, Slot)| if first.is_hole() { second } else { first };
-        let slots: Vec<Slot> = first.into_iter().zip(second).map(choose_slot).collect();
-        let group = DirtyGroup::new(&self.context, slots, false);
-        Link::from_group(group.compute_hash(node), group)
+        Ok((parts, ranges))
     }
 
     /// Accounts for the memory and the disk space that logged `runs` need until a checkpoint.

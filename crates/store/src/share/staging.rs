@@ -14,7 +14,7 @@ use super::state::State;
 use super::transition::Transition;
 use super::{Entry, Share, ShareGuard};
 use crate::error::{check_limit, check_node};
-use crate::tree::Tree;
+use crate::tree::{PayloadParts, Tree};
 use crate::{MAX_READ_BYTES, MAX_SHARE_STAGING_COUNT, Result, StoreError};
 
 /// How long a staging waits for its first use after a restart.
@@ -165,7 +165,8 @@ impl ShareGuard<'_> {
         staging_id: StagingId,
         runs: &[LoggedRun],
     ) -> Result<()> {
-        let (source, ranges) = self.share.build_run_groups(runs)?;
+        let (parts, ranges) = self.share.index_runs(runs)?;
+        let source = parts.into_subtrees(&self.share.context, self.share.geometry);
         let nodes: Vec<_> = ranges.iter().flat_map(SegmentRange::list_covering_nodes).collect();
         let staging = next.state.get_open_staging(staging_id)?;
         staging.tree = next.editor.graft_subtrees(&staging.tree, &source, &nodes)?;
@@ -212,7 +213,9 @@ impl ShareGuard<'_> {
             // A record of zeros does not have the leaf's hash, so scrubbing finds it.
             let records = vec![0; share.encoding.record_bytes()].into();
             let run = RecordRun { first_segment: change.node.index, records };
-            let groups = share.build_groups_from_hashes(&run, &[change.hash], false);
+            let mut parts = PayloadParts::default();
+            share.index_run(&run, &[change.hash], false, &mut parts);
+            let groups = parts.into_subtrees(&share.context, share.geometry);
             next.editor.graft_subtrees(&staging.tree, &groups, &[change.node])?
         };
         Ok(())

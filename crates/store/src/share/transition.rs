@@ -129,7 +129,7 @@ impl ShareGuard<'_> {
         runs: &[LoggedRun],
         staging_id: Option<StagingId>,
     ) -> Result<(PayloadTree, Option<Tree>)> {
-        let (nodes, (groups, ranges)) = (list_nodes(changes)?, self.share.build_run_groups(runs)?);
+        let (nodes, (parts, ranges)) = (list_nodes(changes)?, self.share.index_runs(runs)?);
         let (mut staged_nodes, mut covered_count) = (Vec::new(), 0);
         for change in changes {
             let segments = change.node.get_segments();
@@ -145,10 +145,14 @@ impl ShareGuard<'_> {
         let (geometry, is_replayed) =
             (self.share.geometry, !next.editor.group_hashes.is_computed());
         let Some(staging_id) = staging_id.filter(|_| !staged_nodes.is_empty()) else {
-            return Ok((PayloadTree::from_groups(geometry, changes, &groups)?, None));
+            return Ok((
+                PayloadTree::from_parts(&self.share.context, geometry, changes, parts)?,
+                None,
+            ));
         };
         let staged_tree = next.state.get_sealed_staging(staging_id)?.tree.clone();
-        let payload = Tree::from_subtrees(geometry, &groups);
+        let payload =
+            Tree::from_subtrees(geometry, &parts.into_subtrees(&self.share.context, geometry));
         let payload = next.editor.graft_nodes(&payload, &staged_tree, &staged_nodes)?;
         if !is_replayed {
             let hashes = run_inline(next.editor.reader.find_hashes(&payload, &nodes))?;

@@ -39,8 +39,8 @@ impl Geometry {
     }
 
     pub fn get_group_level(self) -> u8 {
-        let fits = |level: &u8| self.get_slot_bytes() << level <= MAX_GROUP_BYTES;
-        (1..=MAX_GROUP_LEVEL).rev().find(fits).unwrap_or(0)
+        let max_slot_count = MAX_GROUP_BYTES as u32 / self.get_slot_bytes() as u32;
+        MAX_GROUP_LEVEL.min(max_slot_count.max(1).ilog2() as u8)
     }
 
     pub fn get_slot_count(self) -> usize {

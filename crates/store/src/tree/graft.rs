@@ -1,10 +1,13 @@
 //! Builds a tree from another by taking some subtrees from a third. Every edit is such a graft.
 
-use truckee_format::{Change, Hash, NodeId, compute_subtree_hash, hash_children, list_siblings};
+use truckee_format::{
+    Change, Hash, NodeId, SEGMENT_LIMIT, SegmentRange, compute_subtree_hash, hash_children,
+};
 
-use super::link::{find_covering_level, split_subtrees};
+use super::link::{find_covering_level, split_descendants};
 use super::{
-    Content, DirtyGroup, Geometry, Link, MAX_GROUP_LEVEL, PayloadTree, Slot, Tree, TreeReader,
+    Content, DirtyGroup, Fragment, Geometry, Link, MAX_GROUP_LEVEL, PayloadTree, Slot, Tree,
+    TreeReader,
 };
 use crate::reader::run_inline;
 use crate::{Result, StoreError};
@@ -28,6 +31,15 @@ pub(crate) enum GroupHashes {
     },
 }
 
+/// Iterates over those covering nodes of `range` that are below [`MAX_GROUP_LEVEL`].
+fn list_low_nodes(SegmentRange { start, end }: SegmentRange) -> impl Iterator<Item = NodeId> {
+    let head_end = start.next_multiple_of(1 << MAX_GROUP_LEVEL).min(end);
+    let tail_start = head_end.max(end >> MAX_GROUP_LEVEL << MAX_GROUP_LEVEL);
+    [SegmentRange { start, end: head_end }, SegmentRange { start: tail_start, end }]
+        .into_iter()
+        .flat_map(SegmentRange::iterate_covering_nodes)
+}
+
 impl GroupHashes {
     pub fn from_hashes(hashes: Vec<Hash>) -> Self {
         Self::Given { hashes, used_count: 0 }
@@ -41,27 +53,35 @@ impl GroupHashes {
         changes: &[Change],
         siblings: &[Hash],
     ) -> Option<Vec<Hash>> {
-        let mut nodes = list_siblings(changes.iter().map(|change| change.node));
-        nodes.retain(|node| node.level < MAX_GROUP_LEVEL);
-        if nodes.len() != siblings.len() {
-            return None;
-        }
-        let group_level = geometry.get_group_level();
-        let siblings = nodes.into_iter().zip(siblings).map(|(node, &hash)| Change { node, hash });
-        let mut subtrees: Vec<Change> = siblings.chain(changes.iter().copied()).collect();
-        subtrees.retain(|subtree| subtree.node.level < group_level);
-        subtrees.sort_unstable_by_key(|subtree| subtree.node.get_segments().start);
-        // The subtrees cover whole groups, so merging each pair of neighbours leaves only groups.
-        let mut stack: Vec<(u8, Hash)> = Vec::new();
-        for Change { node, mut hash } in subtrees {
-            let mut level = node.level;
-            while let Some((_, left)) = stack.pop_if(|left| left.0 == level && level < group_level)
-            {
-                (level, hash) = (level + 1, hash_children(&left, &hash));
+        let (group_level, mut siblings, mut start) =
+            (geometry.get_group_level(), siblings.iter(), 0);
+        let mut group_hashes = Vec::with_capacity(changes.len());
+        // The subtrees ascend and cover whole groups, so each right child follows its left one.
+        let mut left_hashes = [Hash::HOLE; MAX_GROUP_LEVEL as usize];
+        let mut add_subtree = |NodeId { level, mut index }, mut hash| {
+            let Some(left_hashes @ [_, ..]) = left_hashes.get_mut(level.into()..group_level.into())
+            else {
+                return;
+            };
+            for left_hash in left_hashes {
+                if index % 2 == 0 {
+                    *left_hash = hash;
+                    return;
+                }
+                (index, hash) = (index / 2, hash_children(left_hash, &hash));
             }
-            stack.push((level, hash));
+            group_hashes.push(hash);
+        };
+        for change in changes.iter().map(Some).chain([None]) {
+            let end = change.map_or(SEGMENT_LIMIT, |change| change.node.get_segments().start);
+            for node in list_low_nodes(SegmentRange { start, end }) {
+                add_subtree(node, *siblings.next()?);
+            }
+            let Some(change) = change else { break };
+            add_subtree(change.node, change.hash);
+            start = change.node.get_segments().end;
         }
-        Some(stack.into_iter().map(|(_, hash)| hash).collect())
+        siblings.next().is_none().then_some(group_hashes)
     }
 
     pub fn is_computed(&self) -> bool {
@@ -72,6 +92,15 @@ impl GroupHashes {
         let (Self::Computed(hashes) | Self::Given { hashes, .. }) = self;
         hashes
     }
+}
+
+/// The nodes to replace under one node, and their new content. All three lists ascend.
+#[derive(Clone, Copy)]
+struct Source<'a> {
+    subtrees: &'a [(NodeId, Link)],
+    /// They lie in those of `nodes` that are smaller than a group.
+    fragments: &'a [Fragment],
+    nodes: &'a [NodeId],
 }
 
 /// Makes the grafts of one mutation. Its reader blocks.
@@ -98,7 +127,10 @@ impl Editor {
         nodes: &[NodeId],
     ) -> Result<Tree> {
         match payload {
-            PayloadTree::Subtrees(_, subtrees) => self.graft_subtrees(target, subtrees, nodes),
+            PayloadTree::Parts(_, parts) => self.graft_source(
+                target,
+                Source { subtrees: &parts.subtrees, fragments: &parts.fragments, nodes },
+            ),
             PayloadTree::Whole(source) => self.graft_nodes(target, source, nodes),
         }
     }
@@ -110,98 +142,126 @@ impl Editor {
         source: &[(NodeId, Link)],
         nodes: &[NodeId],
     ) -> Result<Tree> {
-        let Some(last) = nodes.last() else { return Ok(target.clone()) };
+        self.graft_source(target, Source { subtrees: source, fragments: &[], nodes })
+    }
+
+    fn graft_source(&mut self, target: &Tree, source: Source) -> Result<Tree> {
+        let Some(last) = source.nodes.last() else { return Ok(target.clone()) };
         let geometry = self.reader.geometry;
-        let source_end = source.last().map_or(0, |(node, _)| node.get_segments().end);
+        let source_end = source.subtrees.last().map_or(0, |(node, _)| node.get_segments().end);
         let level = find_covering_level(last.get_segments().end.max(source_end));
         let level = geometry.find_stored_level(level.max(target.level));
-        let top = self.graft_node(
-            NodeId { level, index: 0 },
-            target.build_ancestor(level),
-            source,
-            nodes,
-        )?;
+        let top =
+            self.graft_node(NodeId { level, index: 0 }, &target.build_ancestor(level), source)?;
         Ok(Tree { level, top }.lower_top(geometry))
     }
 
-    fn graft_node(
-        &mut self,
-        node: NodeId,
-        target: Link,
-        source: &[(NodeId, Link)],
-        nodes: &[NodeId],
-    ) -> Result<Link> {
-        match nodes.first() {
-            None => return Ok(target),
-            Some(first) if *first == node => return Ok(Link::from_subtrees(node, source)),
+    fn graft_node(&mut self, node: NodeId, target: &Link, source: Source) -> Result<Link> {
+        match source.nodes.first() {
+            None => return Ok(target.clone()),
+            Some(first) if *first == node => return Ok(Link::from_subtrees(node, source.subtrees)),
             Some(_) if node.level == self.reader.geometry.get_group_level() => {
-                return self.merge_groups(node, [target, Link::from_subtrees(node, source)], nodes);
+                return self.merge_groups(node, target, source);
             }
             Some(_) => {}
         }
-        let [left_target, right_target] = match target.get_content() {
-            Content::Branch(children) => children,
-            content => {
+        match target.visit_branch(|children| self.graft_children(node, children, source)) {
+            Ok(result) => result,
+            Err(content) => {
                 let is_tile = matches!(content, Content::Stored(_));
                 self.dirty_bytes += if is_tile { TILE_MEMORY_BYTES } else { Link::NODE_BYTES };
-                run_inline(self.reader.split_content(node, target.hash, content))?
+                let children = run_inline(self.reader.split_content(node, target.hash, content))?;
+                self.graft_children(node, &children, source)
             }
-        };
+        }
+    }
+
+    fn graft_children(
+        &mut self,
+        node: NodeId,
+        targets: &[Link; 2],
+        source: Source,
+    ) -> Result<Link> {
         let [left, right] = node.get_children();
         let children;
-        let [left_source, right_source] = match source {
+        let subtrees = match source.subtrees {
             [(first, link)] if *first == node => {
                 let [left_link, right_link] = run_inline(self.reader.get_children(node, link))?;
                 children = [(left, left_link), (right, right_link)];
                 [&children[..1], &children[1..]]
             }
-            _ => split_subtrees(node, source),
+            subtrees => split_descendants(node, subtrees, |subtree| subtree.0),
         };
-        let middle = right.get_segments().start;
-        let count = nodes.partition_point(|next| next.get_segments().start < middle);
+        let fragments = split_descendants(node, source.fragments, |fragment| fragment.group);
+        let nodes = split_descendants(node, source.nodes, |node| *node);
+        let select_side = |side: usize| Source {
+            subtrees: subtrees[side],
+            fragments: fragments[side],
+            nodes: nodes[side],
+        };
         Ok(Link::from_children([
-            self.graft_node(left, left_target, left_source, &nodes[..count])?,
-            self.graft_node(right, right_target, right_source, &nodes[count..])?,
+            self.graft_node(left, &targets[0], select_side(0))?,
+            self.graft_node(right, &targets[1], select_side(1))?,
         ]))
     }
 
-    /// Builds the group `node` from `links[1]` at `nodes`, and from `links[0]` elsewhere.
-    fn merge_groups(&mut self, node: NodeId, links: [Link; 2], nodes: &[NodeId]) -> Result<Link> {
+    /// Returns the slots of the group `link`, with holes outside `mask`. If the group's hash is to be
+    /// computed, it also sets their `leaves`.
+    fn take_slots(
+        &self,
+        node: NodeId,
+        link: &Link,
+        mask: u32,
+        leaves: &mut [Hash],
+    ) -> Result<Vec<Slot>> {
         let (context, geometry) = (&self.reader.reader.context, self.reader.geometry);
-        let (slot_count, first_segment) = (geometry.get_slot_count(), node.get_segments().start);
-        let mut sides = [0; 1 << MAX_GROUP_LEVEL];
-        for segments in nodes.iter().map(NodeId::get_segments) {
-            let start = (segments.start - first_segment) as usize;
-            sides[start..][..segments.count_segments() as usize].fill(1);
+        if mask == 0 {
+            return Ok(vec![Slot::Hole; geometry.get_slot_count()]);
         }
-        let mut slots = vec![Slot::Hole; slot_count];
+        let mut slots = link.derive_slots(context, geometry).ok_or(StoreError::Damaged { node })?;
+        // The slots whose leaf hashes must be loaded.
+        let mut indexes = Vec::new();
+        for (index, slot) in slots.iter_mut().enumerate() {
+            match slot {
+                _ if mask >> index & 1 == 0 => *slot = Slot::Hole,
+                _ if !self.group_hashes.is_computed() => {}
+                Slot::Hole => {}
+                Slot::Memory(records) => leaves[index] = records.get_leaf(index),
+                Slot::Stored(_) | Slot::Inherited(_) => indexes.push(index),
+            }
+        }
+        if !indexes.is_empty() {
+            let loaded = run_inline(self.reader.load_groups(&[(node, link.clone())], None))?;
+            let group =
+                loaded.verify_groups().next().flatten().ok_or(StoreError::Damaged { node })?;
+            for index in indexes {
+                leaves[index] = group.get_hash(NodeId::from_segment(index as u64));
+            }
+        }
+        Ok(slots)
+    }
+
+    /// Builds the group `node` from `source` at its nodes, and from `target` elsewhere.
+    #[inline(never)] // Keeps its buffers out of each stack frame of the recursion.
+    fn merge_groups(&mut self, node: NodeId, target: &Link, source: Source) -> Result<Link> {
+        let (context, slot_count) =
+            (&self.reader.reader.context, self.reader.geometry.get_slot_count());
+        let source_mask =
+            source.nodes.iter().map(NodeId::get_segments).fold(0u32, |mask, range| {
+                mask | ((1 << range.count_segments()) - 1)
+                    << (range.start - node.get_segments().start)
+            });
         let mut leaves = [Hash::HOLE; 1 << MAX_GROUP_LEVEL];
-        for (side, link) in links.into_iter().enumerate() {
-            if !sides[..slot_count].contains(&side) {
-                continue;
-            }
-            let derived =
-                link.derive_slots(context, geometry).ok_or(StoreError::Damaged { node })?;
-            // The slots whose leaf hashes must be loaded.
-            let mut indexes = Vec::new();
-            for (index, slot) in derived.into_iter().enumerate() {
-                if sides[index] == side && !slot.is_hole() {
-                    match &slot {
-                        _ if !self.group_hashes.is_computed() => {}
-                        Slot::Memory(records) => leaves[index] = records.get_leaf(index),
-                        _ => indexes.push(index),
-                    }
-                    slots[index] = slot;
-                }
-            }
-            if self.group_hashes.is_computed() && !indexes.is_empty() {
-                let loaded = run_inline(self.reader.load_groups(&[(node, link)], None))?;
-                let group =
-                    loaded.verify_groups().next().flatten().ok_or(StoreError::Damaged { node })?;
-                for index in indexes {
-                    leaves[index] = group.get_hash(NodeId::from_segment(index as u64));
-                }
-            }
+        let target_mask = source_mask ^ ((1 << slot_count) - 1);
+        let mut slots = self.take_slots(node, target, target_mask, &mut leaves)?;
+        if let [(_, link), ..] = source.subtrees {
+            let taken = self.take_slots(node, link, source_mask, &mut leaves)?;
+            let pairs = slots.iter_mut().zip(taken).filter(|(_, taken)| !taken.is_hole());
+            pairs.for_each(|(slot, taken)| *slot = taken);
+        }
+        for fragment in source.fragments {
+            slots[fragment.get_slot_indexes()].fill(Slot::Memory(fragment.records.clone()));
+            leaves[fragment.get_slot_indexes()].copy_from_slice(&fragment.records.leaves);
         }
         let hash = match &mut self.group_hashes {
             GroupHashes::Computed(hashes) => {

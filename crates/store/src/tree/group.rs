@@ -28,6 +28,43 @@ impl MemoryRecords {
     }
 }
 
+/// Received records that do not fill their group.
+#[derive(Clone)]
+pub(crate) struct Fragment {
+    pub group: NodeId,
+    pub records: Arc<MemoryRecords>,
+}
+
+impl Fragment {
+    pub(super) fn get_slot_indexes(&self) -> Range<usize> {
+        self.records.first_index..self.records.first_index + self.records.leaves.len()
+    }
+
+    /// Returns the hash of `node`, in a group that has only `fragments`.
+    pub(super) fn compute_hash(fragments: &[Self], geometry: Geometry, node: NodeId) -> Hash {
+        compute_node_hash(node, geometry.get_slot_count(), |index| {
+            let fragment = fragments.iter().find(|next| next.get_slot_indexes().contains(&index));
+            fragment.map_or(Hash::HOLE, |fragment| fragment.records.get_leaf(index))
+        })
+    }
+
+    /// Builds the groups of the ascending `fragments`. Their other slots are holes.
+    pub(super) fn build_groups(
+        fragments: &[Self],
+        geometry: Geometry,
+        generation: u64,
+    ) -> impl Iterator<Item = (NodeId, Link)> {
+        fragments.chunk_by(|first, second| first.group == second.group).map(move |own| {
+            let (node, mut slots) = (own[0].group, vec![Slot::Hole; geometry.get_slot_count()]);
+            for fragment in own {
+                slots[fragment.get_slot_indexes()].fill(Slot::Memory(fragment.records.clone()));
+            }
+            let group = DirtyGroup { slots, generation: Some(generation) };
+            (node, Link::from_group(group.compute_hash(node), group))
+        })
+    }
+}
+
 /// Where the leaf hash and the record of one segment are.
 #[derive(Clone)]
 pub(crate) enum Slot {
@@ -145,6 +182,18 @@ pub(super) fn fill_heap_hashes(hashes: &mut [Hash], height: u8) {
     }
 }
 
+/// Returns the hash of `node`, which lies within a group whose slot `index` has `get_leaf(index)`.
+fn compute_node_hash(node: NodeId, slot_count: usize, get_leaf: impl Fn(usize) -> Hash) -> Hash {
+    let start = node.get_segments().start as usize % slot_count;
+    if node.level == 0 {
+        return get_leaf(start);
+    }
+    let (mut hashes, count) = ([Hash::HOLE; 2 * MAX_SLOT_COUNT], 1 << node.level);
+    (start..).zip(&mut hashes[count..2 * count]).for_each(|(index, leaf)| *leaf = get_leaf(index));
+    fill_heap_hashes(&mut hashes, node.level);
+    hashes[1]
+}
+
 /// A group that is not written yet.
 pub(crate) struct DirtyGroup {
     slots: Vec<Slot>,
@@ -163,15 +212,10 @@ impl DirtyGroup {
 
     /// Returns the hash of the group or a node within it, if all its records are in memory.
     pub fn compute_hash(&self, node: NodeId) -> Hash {
-        let (mut hashes, count) = ([Hash::HOLE; 2 * MAX_SLOT_COUNT], 1 << node.level);
-        let start = node.get_segments().start as usize % self.slots.len();
-        for (index, leaf) in (start..).zip(&mut hashes[count..2 * count]) {
-            if let Slot::Memory(records) = &self.slots[index] {
-                *leaf = records.get_leaf(index);
-            }
-        }
-        fill_heap_hashes(&mut hashes, node.level);
-        hashes[1]
+        compute_node_hash(node, self.slots.len(), |index| match &self.slots[index] {
+            Slot::Memory(records) => records.get_leaf(index),
+            _ => Hash::HOLE,
+        })
     }
 
     pub fn resolve_slots(&self) -> Vec<Slot> {

@@ -83,7 +83,7 @@ impl Link {
             [(first, link), ..] if *first == node => link.clone(),
             _ => {
                 let ([left, right], [first, second]) =
-                    (node.get_children(), split_subtrees(node, subtrees));
+                    (node.get_children(), split_descendants(node, subtrees, |subtree| subtree.0));
                 Self::from_children([
                     Self::from_subtrees(left, first),
                     Self::from_subtrees(right, second),
@@ -103,6 +103,19 @@ impl Link {
         self.select_content(|_| true)
     }
 
+    /// Calls `visit` with the children of a branch in memory, which stays locked meanwhile. Returns any
+    /// other content as the error.
+    pub(super) fn visit_branch<T>(
+        &self,
+        visit: impl FnOnce(&[Self; 2]) -> T,
+    ) -> Result<T, Content> {
+        let Source::Dirty(content) = &self.source else { return Err(self.get_content()) };
+        match &*content.lock() {
+            Content::Branch(children) => Ok(visit(children)),
+            content => Err(content.clone()),
+        }
+    }
+
     /// Returns the content. Of a branch's child whose side `is_selected` rejects, it returns only the
     /// hash, which does not touch that child's memory.
     pub(super) fn select_content(&self, is_selected: impl Fn(usize) -> bool) -> Content {
@@ -112,13 +125,10 @@ impl Link {
             Source::Stored(location) => Content::Stored(*location),
             Source::InTile(tile, index) => Content::InTile(tile.clone(), *index),
             Source::Dirty(content) => match &*content.lock() {
-                Content::Branch(children) => Content::Branch([0, 1].map(|side| {
-                    if is_selected(side) {
-                        children[side].clone()
-                    } else {
-                        Self::from_hash(children[side].hash)
-                    }
-                })),
+                Content::Branch([left, right]) => Content::Branch([
+                    if is_selected(0) { left.clone() } else { Self::from_hash(left.hash) },
+                    if is_selected(1) { right.clone() } else { Self::from_hash(right.hash) },
+                ]),
                 content => content.clone(),
             },
         }
@@ -138,10 +148,16 @@ impl Link {
     }
 }
 
-/// Divides the ascending `subtrees` below `node` between its children.
-pub(super) fn split_subtrees(node: NodeId, subtrees: &[(NodeId, Link)]) -> [&[(NodeId, Link)]; 2] {
+/// Divides the ascending `items`, whose nodes are below `node`, between its children.
+pub(super) fn split_descendants<T>(
+    node: NodeId,
+    items: &[T],
+    get_node: impl Fn(&T) -> NodeId,
+) -> [&[T]; 2] {
     let middle = node.get_children()[1].get_segments().start;
-    subtrees.split_at(subtrees.partition_point(|next| next.0.get_segments().start < middle)).into()
+    items
+        .split_at(items.partition_point(|item| get_node(item).get_segments().start < middle))
+        .into()
 }
 
 /// A tree as a checkpoint records it.

@@ -74,7 +74,7 @@ impl TreeReader {
     }
 
     /// Returns the links to `targets`, or to their groups if they are smaller. It reads no group.
-    async fn find_links(&self, tree: &Tree, targets: &[NodeId]) -> Result<Vec<Link>> {
+    pub(super) async fn find_links(&self, tree: &Tree, targets: &[NodeId]) -> Result<Vec<Link>> {
         let group_level = self.geometry.get_group_level();
         // The ancestors of the previous target with their children. Neighbours share a path.
         let mut path: Vec<(NodeId, [Link; 2])> = Vec::with_capacity(tree.level.into());
@@ -232,30 +232,6 @@ impl TreeView {
     pub async fn count_records(self, node: NodeId) -> Result<usize> {
         check_node(node)?;
         Ok(self.reader.find_links(&self.tree, &[node]).await?[0].record_count as usize)
-    }
-
-    /// Loads into the cache what replacing `nodes` reads. The mutation itself reports any error.
-    pub(crate) async fn prefetch_nodes(self, mut nodes: Vec<NodeId>, includes_groups: bool) {
-        nodes.retain(|node| check_node(*node).is_ok());
-        if includes_groups {
-            drop(self.reader.find_hashes(&self.tree, &nodes).await);
-        } else {
-            let geometry = self.reader.geometry;
-            let tile_level = geometry.find_stored_level(geometry.get_group_level() + 1);
-            nodes.dedup_by_key(|node| node.get_segments().start >> tile_level);
-            for node in nodes {
-                if node.level < tile_level {
-                    let start = node.get_segments().start;
-                    drop(
-                        self.reader
-                            .find_groups(&self.tree, SegmentRange::new(start, start + 1), false)
-                            .await,
-                    );
-                } else {
-                    drop(self.reader.find_links(&self.tree, &[node]).await);
-                }
-            }
-        }
     }
 
     /// Rereads and checks the tiles and records of `range`.

@@ -76,6 +76,30 @@ async fn prefetched_edit_does_not_block() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn edit_with_siblings_needs_a_prefetch_exactly_while_a_tile_is_uncached() {
+    let (disk, running, share) = start_store();
+    // Each segment has its own lowest tile, and the last also its own tile above that.
+    let (segments, mut content) = ([5, 1030, 3000, 70_000], Content::default());
+    for segment in segments {
+        content = apply_candidate(&share, content.build_write(segment, segment + 2));
+    }
+    running.checkpoint_all().await;
+    let running = running.cycle_power(&disk).await;
+    let share = running.store.load_share(FILE_ID).await.unwrap().unwrap();
+    for (segment, is_cached) in segments.into_iter().flat_map(|it| [(it, false), (it + 1, true)]) {
+        let next = content.build_write(segment, segment + 1);
+        share.lock().accept(next.proposal.clone(), &next.payload).unwrap();
+        next.offer_siblings(&share);
+        assert_eq!(share.lock().needs_accepted_prefetch(), !is_cached, "segment {segment}");
+        let prefetch = share.lock().prefetch_accepted_tiles();
+        prefetch.await;
+        assert!(!share.lock().needs_accepted_prefetch(), "segment {segment}");
+        content = apply_candidate(&share, next);
+    }
+    assert_eq!(running.store.get_usage().blocking_read_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn view_that_overlaps_a_checkpoint_returns_its_version_or_fails() {
     for (delay_ms, is_readable) in [(900, true), (1100, false)] {
         let (_disk, running, share, old) = start_cold_share().await;
