@@ -69,10 +69,10 @@ fn hash_runs<'a>(
 }
 
 /// Fills in the paths of all N `shares` from the record `first_offset` on, and returns the segment
-/// hashes of those records. Record 0 belongs to `first_segment`.
+/// hashes of those records. `segment_indexes` has the segment of every record.
 pub(crate) fn write_block_paths(
     encoding: &Encoding,
-    first_segment: u64,
+    segment_indexes: &[u64],
     first_offset: usize,
     shares: &mut [Vec<u8>],
 ) -> Vec<Hash> {
@@ -80,7 +80,7 @@ pub(crate) fn write_block_paths(
     let offsets = first_offset..shares[0].len() / record_bytes;
     let mut inputs = Vec::with_capacity(offsets.len() * shares.len());
     for offset in offsets.clone() {
-        let segment_index = first_segment.wrapping_add(offset as u64);
+        let segment_index = segment_indexes[offset];
         for (share_index, share) in encoding.list_share_indexes().zip(&*shares) {
             let block = &share[offset * record_bytes..][..block_bytes];
             inputs.push(BlockInput { block, segment_index, share_index });

@@ -10,13 +10,24 @@ use crate::{DecryptionError, Encoding, Entropy, Hash, ReadKey, ShareIndex};
 /// The plaintext that is coded and hashed together, so that its records stay in the L2 cache.
 const BATCH_BYTES: usize = 64 << 10;
 
-/// Consecutive segments, coded for all shares.
+/// Segments, coded for all shares.
 #[derive(Clone, Debug)]
 pub struct EncodedSegments {
     /// The segment hash of each segment.
     pub leaves: Vec<Hash>,
     /// For each share index, the concatenated records.
     pub shares: Vec<Bytes>,
+}
+
+impl EncodedSegments {
+    /// Removes and returns the first `segment_count` segments, without copying their records.
+    pub fn take_segments(&mut self, segment_count: usize) -> Self {
+        let byte_count = segment_count * (self.shares[0].len() / self.leaves.len());
+        Self {
+            leaves: self.leaves.drain(..segment_count).collect(),
+            shares: self.shares.iter_mut().map(|share| share.split_to(byte_count)).collect(),
+        }
+    }
 }
 
 /// Why records did not decode.
@@ -60,18 +71,36 @@ impl SegmentCodec {
         first_segment: u64,
         plaintext: &[u8],
     ) -> EncodedSegments {
+        let segment_count = plaintext.len().div_ceil(self.encoding.segment_bytes());
+        self.encode_scattered(key, entropy, &list_indexes(first_segment, segment_count), plaintext)
+    }
+
+    /// Like [`Self::encode_segments`], for the segments `segment_indexes`. They fill SIMD lanes together,
+    /// so this is faster than a call for each.
+    ///
+    /// # Panics
+    ///
+    /// If `plaintext` has another number of segments.
+    pub fn encode_scattered(
+        &self,
+        key: &ReadKey,
+        entropy: &Entropy,
+        segment_indexes: &[u64],
+        plaintext: &[u8],
+    ) -> EncodedSegments {
         let segment_bytes = self.encoding.segment_bytes();
         let mut salts = vec![[0; SALT_BYTES]; plaintext.len().div_ceil(segment_bytes)];
+        assert_eq!(salts.len(), segment_indexes.len(), "each segment of plaintext needs one index");
         entropy.fill_salts(salts.as_flattened_mut(), plaintext);
         let (mut sealed, block_bytes) =
             (allocate_sealed_buffer(&self.encoding), self.encoding.block_bytes());
-        self.build_shares(first_segment, salts.len(), &self.generator, |offset, shares| {
+        self.build_shares(segment_indexes, &self.generator, |offset, shares| {
             let remainder = &plaintext[offset * segment_bytes..];
             let segment = &remainder[..segment_bytes.min(remainder.len())];
             sealed[..SALT_BYTES].copy_from_slice(&salts[offset]);
             sealed[SALT_BYTES..][..segment.len()].copy_from_slice(segment);
             sealed[SALT_BYTES + segment.len()..].fill(0);
-            let position = first_segment.wrapping_add(offset as u64);
+            let position = segment_indexes[offset];
             key.seal_in_place(position, &mut sealed[..segment_bytes + SEAL_OVERHEAD_BYTES]);
             let blocks = sealed.chunks(block_bytes).take(self.encoding.needed_shares());
             for (share, block) in shares.iter_mut().zip(blocks) {
@@ -116,7 +145,8 @@ impl SegmentCodec {
         let indexes: Vec<_> = sources.iter().map(|(index, _)| *index).collect();
         let interpolator = Interpolator::new(&indexes, self.encoding.total_shares());
         let record_bytes = self.encoding.record_bytes();
-        Ok(self.build_shares(first_segment, segment_count, &interpolator, |offset, shares| {
+        let segment_indexes = list_indexes(first_segment, segment_count);
+        Ok(self.build_shares(&segment_indexes, &interpolator, |offset, shares| {
             for (index, records) in &sources {
                 shares[index.as_usize()]
                     .extend_from_slice(&records[offset * record_bytes..][..record_bytes]);
@@ -128,12 +158,11 @@ impl SegmentCodec {
     /// k source shares of `interpolator`.
     fn build_shares(
         &self,
-        first_segment: u64,
-        segment_count: usize,
+        segment_indexes: &[u64],
         interpolator: &Interpolator,
         mut append_sources: impl FnMut(usize, &mut [Vec<u8>]),
     ) -> EncodedSegments {
-        let encoding = &self.encoding;
+        let (encoding, segment_count) = (&self.encoding, segment_indexes.len());
         let (record_bytes, coded_bytes) = (encoding.record_bytes(), compute_coded_bytes(encoding));
         // Separate allocations, so that a slow server's queue does not retain the other shares.
         let mut shares: Vec<Vec<u8>> = (0..encoding.total_shares())
@@ -156,10 +185,14 @@ impl SegmentCodec {
                     shares[index] = share;
                 }
             }
-            leaves.extend(write_block_paths(encoding, first_segment, batch_start, &mut shares));
+            leaves.extend(write_block_paths(encoding, segment_indexes, batch_start, &mut shares));
         }
         EncodedSegments { leaves, shares: shares.into_iter().map(Bytes::from).collect() }
     }
+}
+
+fn list_indexes(first_segment: u64, segment_count: usize) -> Vec<u64> {
+    (0..segment_count as u64).map(|offset| first_segment.wrapping_add(offset)).collect()
 }
 
 /// Returns the block size rounded up to whole vectors, as far as a record has room.

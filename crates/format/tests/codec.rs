@@ -3,8 +3,9 @@
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use proptest::prelude::*;
 use truckee_format::{
-    DecodeError, DecryptionError, EncodedSegments, Encoding, Entropy, Hash, SEGMENT_LIMIT,
-    SegmentCodec, ShareIndex, WriteKey, compute_segment_hashes, compute_source_hashes,
+    Blob, DecodeError, DecryptionError, EncodedSegments, Encoding, Entropy, Hash, RecordRun,
+    SEGMENT_LIMIT, SegmentCodec, ShareIndex, WriteKey, compute_run_hashes, compute_segment_hashes,
+    compute_source_hashes,
 };
 
 const SECRET: [u8; 32] = [9; 32];
@@ -268,4 +269,24 @@ fn invalid_sources_are_rejected() {
         let error = fixture.codec.rebuild_segments(0, &sources).unwrap_err();
         assert_eq!(error, DecodeError::InvalidSources);
     }
+}
+
+#[test]
+fn scattered_segments_equal_the_reference_and_verify_together() {
+    let mut fixture = Fixture::new(Encoding::default(), 0, 24 * 4096);
+    let (ranges, plaintext) = ([3..4, 9..27, 500..501, 70_000..70_004], fixture.plaintext.clone());
+    let (indexes, entropy) =
+        (Vec::from_iter(ranges.iter().cloned().flatten()), Entropy::from_system());
+    let mut batch =
+        fixture.codec.encode_scattered(fixture.key.get_read_key(), &entropy, &indexes, &plaintext);
+    let (leaves, mut remaining, mut runs) = (batch.leaves.clone(), &plaintext[..], Vec::new());
+    for range in ranges {
+        let (first_segment, segment_count) = (range.start, range.count());
+        (fixture.first_segment, fixture.encoded) =
+            (first_segment, batch.take_segments(segment_count));
+        fixture.plaintext = remaining.split_off(..segment_count * 4096).unwrap().to_vec();
+        fixture.assert_equals_reference();
+        runs.push(RecordRun { first_segment, records: Blob(fixture.encoded.shares[7].clone()) });
+    }
+    assert_eq!(compute_run_hashes(&fixture.encoding, ShareIndex(7), runs.iter()), leaves);
 }

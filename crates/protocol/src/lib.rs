@@ -20,6 +20,7 @@ pub mod machine;
 mod messages;
 mod notice;
 mod omissions;
+mod partial_proof;
 mod placement;
 mod position;
 mod quorums;
@@ -53,6 +54,7 @@ pub use lease::*;
 pub use messages::*;
 pub use notice::{ConnectionId, Notice};
 pub use omissions::{CachedProof, Omissions};
+pub use partial_proof::PartialTreeProof;
 pub use placement::{
     Epoch, Incarnation, Member, Placement, PlacementCertificate, PlacementError, SignedPlacement,
 };

@@ -122,8 +122,8 @@ pub enum FileRequest {
         proposal: Arc<SignedProposal>,
         /// This share's records. A share that holds the same candidate needs none.
         payload: Payload,
-        /// Whether the reply proves the changed nodes in the parent's tree.
-        include_proof: bool,
+        /// The ascending subtrees of the parent's tree within which the reply proves the changed nodes.
+        proof_subtrees: Vec<NodeId>,
         /// The writer's own cache lease, which does not delay the proposal.
         cache_lease: Option<crate::CacheLeaseId>,
     },
@@ -349,7 +349,7 @@ pub enum Reply {
 }
 
 /// The hashes that turn a parent's tree root into that of its child.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TreeProof {
     /// The parent's hash at each changed node.
     pub replaced: Vec<Hash>,

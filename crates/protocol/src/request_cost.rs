@@ -121,10 +121,10 @@ impl FileRequest {
             Self::GetRoots { count, .. } => {
                 MAX_ROOT_COUNT.min(*count) as usize * ROOT_ESTIMATE_BYTES
             }
-            Self::Propose { proposal, include_proof: true, .. } => {
+            Self::Propose { proposal, proof_subtrees, .. } if !proof_subtrees.is_empty() => {
                 estimate_hash_bytes(proposal.body.changes.len() * PROOF_ESTIMATE_HASH_COUNT)
             }
-            Self::Propose { include_proof: false, .. }
+            Self::Propose { .. }
             | Self::Create(_)
             | Self::CreateInReserve(_)
             | Self::Locate

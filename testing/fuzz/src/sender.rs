@@ -207,7 +207,7 @@ impl<'a> Sender<'a> {
                 true => Payload { staging: Some(staging_id), runs: Vec::new() },
                 false => Payload { staging: None, runs: vec![build_run(index)] },
             },
-            include_proof: index < 2,
+            proof_subtrees: Vec::from_iter((index < 2).then_some(NodeId::ROOT)),
         })
         .await;
     }

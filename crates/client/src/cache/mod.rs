@@ -7,9 +7,11 @@ mod segments;
 mod tree;
 
 use parking_lot::{Mutex, MutexGuard};
-use truckee_format::{Change, Encoding, FileId, Hash, NodeId, Root, SegmentRange, list_siblings};
+use truckee_format::{
+    Change, Encoding, FileId, Hash, NodeId, Root, SegmentRange, TREE_HEIGHT, list_siblings,
+};
 use truckee_protocol::CachedProof;
-use truckee_protocol::TreeProof;
+use truckee_protocol::PartialTreeProof;
 use truckee_quorum::{KnownProof, RangeQuery};
 
 pub(crate) use self::segments::CachedSegments;
@@ -95,15 +97,26 @@ impl ReadCache {
         )
     }
 
-    /// Returns the proof of `changes` in the tree of `parent`, if the cache has all of it.
+    /// Returns what the cache has of the proof of `changes` in the tree with `tree_root`.
     pub(crate) fn find_tree_proof(
         &self,
-        parent: &Root,
+        file_id: &FileId,
+        tree_root: Hash,
         mut changes: &[Change],
-    ) -> Option<TreeProof> {
-        let mut proof = TreeProof { replaced: Vec::new(), siblings: Vec::new() };
-        let (tree, top) = (&mut self.lock_if_enabled()?.tree, (NodeId::ROOT, parent.tree_root));
-        tree.prove_changes(&parent.file_id, top, None, &mut changes, &mut proof).map(|()| proof)
+    ) -> PartialTreeProof {
+        let Some(mut state) = self.lock_if_enabled() else {
+            return PartialTreeProof::build_empty();
+        };
+        let mut proof = PartialTreeProof::default();
+        proof.known.siblings.reserve(2 * usize::from(TREE_HEIGHT));
+        state.tree.prove_changes(
+            file_id,
+            (NodeId::ROOT, tree_root),
+            None,
+            &mut changes,
+            &mut proof,
+        );
+        proof
     }
 
     /// Records the tree that has the ascending `subtrees`, and `siblings` around them.

@@ -2,7 +2,7 @@
 
 use lru::LruCache;
 use truckee_format::{Change, FileId, Hash, NodeId, Root, SegmentRange, hash_children};
-use truckee_protocol::TreeProof;
+use truckee_protocol::PartialTreeProof;
 
 /// The tree levels in one entry. A path from the root then takes 8 lookups instead of 30.
 const BLOCK_HEIGHT: u8 = 4;
@@ -155,29 +155,35 @@ impl TreeCache {
     }
 
     /// Adds the hashes under `node` of the ascending `changes` and of their siblings to `proof`, and
-    /// removes those changes. Returns `None` if a hash is unknown.
+    /// removes those changes.
     pub(super) fn prove_changes(
         &mut self,
         file_id: &FileId,
         (node, hash): (NodeId, Hash),
         block_index: Option<usize>,
         changes: &mut &[Change],
-        proof: &mut TreeProof,
-    ) -> Option<()> {
+        proof: &mut PartialTreeProof,
+    ) {
+        let is_below = |change: &Change| change.node.get_segments().start < node.get_segments().end;
         match changes.split_first() {
             Some((change, rest)) if change.node == node => {
-                proof.replaced.push(hash);
+                proof.known.replaced.push(hash);
                 *changes = rest;
             }
-            Some((change, _)) if change.node.get_segments().start < node.get_segments().end => {
-                let (hashes, child_block) = self.find_children(file_id, node, hash, block_index)?;
+            Some((change, _)) if is_below(change) => {
+                let Some((hashes, child_block)) =
+                    self.find_children(file_id, node, hash, block_index)
+                else {
+                    proof.missing_subtrees.push(node);
+                    *changes = &changes[changes.partition_point(is_below)..];
+                    return;
+                };
                 for child in node.get_children().into_iter().zip(hashes) {
-                    self.prove_changes(file_id, child, child_block, changes, proof)?;
+                    self.prove_changes(file_id, child, child_block, changes, proof);
                 }
             }
-            _ => proof.siblings.push(hash),
+            _ => proof.known.siblings.push(hash),
         }
-        Some(())
     }
 
     /// Returns the hashes of the children of `node`, and their block if it is the same.

@@ -47,6 +47,22 @@ async fn read_old_segments(
     stream::iter(segments).map(read_segment).buffered(MAX_CONCURRENT_READS).try_collect().await
 }
 
+/// Divides `runs` into chunks, and those into batches of at most `max_count` segments.
+fn list_batches(runs: &[SegmentRange], max_count: u64) -> Vec<Vec<SegmentRange>> {
+    let (mut batches, mut segment_count) = (Vec::<Vec<SegmentRange>>::new(), 0);
+    for chunk in runs.iter().flat_map(|run| run.split_into_chunks(max_count)) {
+        segment_count += chunk.count_segments();
+        match batches.last_mut() {
+            Some(batch) if segment_count <= max_count => batch.push(chunk),
+            _ => {
+                segment_count = chunk.count_segments();
+                batches.push(vec![chunk]);
+            }
+        }
+    }
+    batches
+}
+
 /// Codes `plan`, which follows `head` and has `layout`. Records that do not fit inline are staged.
 pub(super) async fn encode_plan(
     context: &WriteContext,
@@ -61,17 +77,26 @@ pub(super) async fn encode_plan(
     let (codec, entropy) = (remote.get_codec(), remote.get_entropy());
     let mut upload = Upload::new(remote, key, *timeout, staged);
     let (file_id, encoding) = (remote.get_file_id(), remote.get_encoding());
-    for run in data_runs {
-        let mut leaves = Vec::with_capacity(run.count_segments() as usize);
-        for chunk in run.split_into_chunks(get_max_range_segments(&encoding)) {
-            let plaintext = plan.build_plaintext(chunk, &old_segments);
-            let encoded =
-                codec.encode_segments(key.get_read_key(), entropy, chunk.start, &plaintext);
+    let mut leaves = Vec::new();
+    for chunks in list_batches(&data_runs, get_max_range_segments(&encoding)) {
+        let plaintexts: Vec<_> =
+            chunks.iter().map(|chunk| plan.build_plaintext(*chunk, &old_segments)).collect();
+        let joined =
+            if let [only] = &plaintexts[..] { only.clone() } else { plaintexts.concat().into() };
+        let indexes: Vec<_> = chunks.iter().flat_map(|chunk| chunk.start..chunk.end).collect();
+        let mut batch = codec.encode_scattered(key.get_read_key(), entropy, &indexes, &joined);
+        for (chunk, plaintext) in chunks.into_iter().zip(plaintexts) {
+            let encoded = batch.take_segments(chunk.count_segments() as usize);
             context.cache.record_encoding(file_id, &encoding, chunk, &encoded.leaves, &plaintext);
             leaves.extend(&encoded.leaves);
             upload.add_segments(chunk.start, encoded).await?;
         }
-        changes.extend(compute_changes(run.start, &leaves));
+    }
+    let mut leaves = &leaves[..];
+    for run in data_runs {
+        let own_leaves;
+        (own_leaves, leaves) = leaves.split_at(run.count_segments() as usize);
+        changes.extend(compute_changes(run.start, own_leaves));
     }
     changes.sort_by_key(|change| change.node.get_segments().start);
     Ok(EncodedPlan { changes, records: upload.finish().await? })

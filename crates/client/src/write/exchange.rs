@@ -6,7 +6,9 @@ use std::time::Duration;
 use tokio::time::Instant;
 use truckee_format::{Hash, ShareIndex, SignedBallot, SignedProposal, SignedRoot};
 use truckee_protocol::machine::writer::Event;
-use truckee_protocol::{FileRequest, Refusal, Reply, ShareSet, SignedPlacement, TreeProof};
+use truckee_protocol::{
+    FileRequest, PartialTreeProof, Refusal, Reply, ShareSet, SignedPlacement, TreeProof,
+};
 use truckee_quorum::{Failure, RemoteFile, Round};
 use truckee_transport::Lane;
 
@@ -23,6 +25,12 @@ pub(super) struct SentProposal {
     pub(super) proposal: Arc<SignedProposal>,
 }
 
+impl SentProposal {
+    fn get_parent_tree_root(&self) -> Hash {
+        self.parent.as_ref().map_or(Hash::HOLE, |parent| parent.tree_root)
+    }
+}
+
 pub(super) struct Exchange {
     remote: RemoteFile,
     pub(super) round: Round,
@@ -31,7 +39,9 @@ pub(super) struct Exchange {
     ballot: Option<SignedBallot>,
     /// The round's proposal, while no proof has shown its tree root.
     pub(super) unproved: Option<SentProposal>,
-    /// That tree root, if the client's cache has proved it. No share then reads its disk for a proof.
+    /// What the client's cache has of that proof. Shares read their disks only for the rest.
+    cached_proof: PartialTreeProof,
+    /// That tree root, if the cache alone has proved it.
     cached_tree_root: Option<Hash>,
 }
 
@@ -50,7 +60,15 @@ impl Exchange {
             .with_stall_timeout(stall_timeout)
             .with_placement(placement);
         round.wait_for_busy_servers(write_quorum.into());
-        Self { remote, round, hedge_delay, ballot: None, unproved: None, cached_tree_root: None }
+        Self {
+            remote,
+            round,
+            hedge_delay,
+            ballot: None,
+            unproved: None,
+            cached_proof: PartialTreeProof::default(),
+            cached_tree_root: None,
+        }
     }
 
     pub(super) fn send_request(&mut self, shares: ShareSet, request: FileRequest) {
@@ -73,10 +91,10 @@ impl Exchange {
         let placement = self.round.get_placement();
         let changes = &sent.proposal.body.changes;
         self.unproved = (!changes.is_empty()).then(|| sent.clone());
-        let cached_proof =
-            sent.parent.as_ref().and_then(|it| host.context.cache.find_tree_proof(it, changes));
-        self.cached_tree_root = cached_proof.and_then(|proof| self.verify_proof(proof, host));
-        let needs_proof = self.unproved.is_some();
+        let (cache, file_id) = (&host.context.cache, &sent.proposal.body.file_id);
+        self.cached_proof = cache.find_tree_proof(file_id, sent.get_parent_tree_root(), changes);
+        self.cached_tree_root = None;
+        let prover_count = if changes.is_empty() { 0 } else { PROVER_COUNT };
         let cache_lease = self.remote.suspend_cache_lease(sent.proposal.body.version);
         // The client's link may be the limit, so the fastest servers get their records first.
         let ranked_shares = self.remote.list_ranked_shares(&placement);
@@ -90,7 +108,10 @@ impl Exchange {
                     parent_siblings: parent_siblings.clone(),
                     proposal,
                     payload: records.build_payload(*index),
-                    include_proof: needs_proof && position < PROVER_COUNT,
+                    proof_subtrees: match position < prover_count {
+                        true => self.cached_proof.missing_subtrees.clone(),
+                        false => Vec::new(),
+                    },
                     cache_lease,
                 },
                 None => FileRequest::ProposeHashes { epoch, proposal },
@@ -116,12 +137,26 @@ impl Exchange {
 
     /// Returns the tree root after the round's proposal, if `proof` is the first valid one.
     pub(super) fn verify_proof(&mut self, proof: TreeProof, host: &mut Host) -> Option<Hash> {
-        let SentProposal { parent, proposal } = self.unproved.as_ref()?;
-        let parent_tree_root = parent.as_ref().map_or(Hash::HOLE, |parent| parent.tree_root);
-        let tree_root = proof.apply_changes(&parent_tree_root, &proposal.body.changes)?;
-        host.remember_proof(tree_root, &proposal.body.changes, proof);
-        self.unproved = None;
+        let sent = self.unproved.as_ref()?;
+        let tree_root =
+            proof.apply_changes(&sent.get_parent_tree_root(), &sent.proposal.body.changes)?;
+        host.remember_proof(tree_root, &self.unproved.take()?.proposal.body.changes, proof);
         Some(tree_root)
+    }
+
+    /// Like [`Self::verify_proof`], given what an acceptance has of the hashes that the cache lacks.
+    ///
+    /// Even a complete cached proof is hashed only now, while the other acceptances are awaited.
+    fn find_tree_root(&mut self, received: Option<TreeProof>, host: &mut Host) -> Option<Hash> {
+        if !self.cached_proof.missing_subtrees.is_empty() {
+            let changes = &self.unproved.as_ref()?.proposal.body.changes;
+            return self.verify_proof(self.cached_proof.complete_proof(changes, &received?)?, host);
+        }
+        if self.unproved.is_some() {
+            let proof = std::mem::take(&mut self.cached_proof.known);
+            self.cached_tree_root = self.verify_proof(proof, host);
+        }
+        self.cached_tree_root
     }
 
     pub(super) fn authenticate_reply(
@@ -137,8 +172,7 @@ impl Exchange {
                 Event::Promised { index, report: Box::new(report), has_space }
             }
             (Reply::Accepted { proof, has_space }, None) => {
-                let tree_root = proof.and_then(|proof| self.verify_proof(proof, host));
-                Event::Accepted { index, tree_root: tree_root.or(self.cached_tree_root), has_space }
+                Event::Accepted { index, tree_root: self.find_tree_root(proof, host), has_space }
             }
             (Reply::Done, None) => Event::Confirmed(index),
             _ => self.reject_reply(index),

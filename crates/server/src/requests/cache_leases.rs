@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until};
-use truckee_format::{FileId, Payload, SignedProposal};
+use truckee_format::{FileId, NodeId, Payload, SignedProposal};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
     BootTime, CACHE_LEASE_TERM, CacheGrants, CacheLeaseId, ClientId, Epoch, HeadRequest, Notice,
@@ -178,12 +178,13 @@ impl LockedShare<'_> {
         (epoch, cache_lease): (Epoch, Option<CacheLeaseId>),
         proposal: Arc<SignedProposal>,
         payload: Payload,
-        include_proof: bool,
+        proof_subtrees: Vec<NodeId>,
     ) -> Answered {
         let byte_count = payload.runs.iter().map(|run| run.records.len()).sum::<usize>()
-            + size_of_val(&proposal.body.changes[..]);
+            + size_of_val(&proposal.body.changes[..])
+            + size_of_val(&proof_subtrees[..]);
         self.attempt_or_delay(byte_count, move |share| {
-            share.accept_proposal((epoch, cache_lease), &proposal, &payload, include_proof)
+            share.accept_proposal((epoch, cache_lease), &proposal, &payload, &proof_subtrees)
         })
     }
 

@@ -234,12 +234,12 @@ impl Server {
                 parent,
                 proposal,
                 payload,
-                include_proof,
+                proof_subtrees,
                 cache_lease,
                 ..
             } => {
                 share.receive_root(caller, parent.as_ref())?;
-                share.accept_after_recalls((epoch, cache_lease), proposal, payload, include_proof)
+                share.accept_after_recalls((epoch, cache_lease), proposal, payload, proof_subtrees)
             }
             FileRequest::ProposeHashes { epoch, proposal } => share.accept_hashes(epoch, &proposal),
             FileRequest::Commit { epoch, root } => {

@@ -3,13 +3,11 @@
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use truckee_format::{
-    Payload, Signed, SignedBallot, SignedProposal, StagingId, View, list_siblings,
-};
+use truckee_format::{NodeId, Payload, Signed, SignedBallot, SignedProposal, StagingId, View};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
     CacheLeaseId, ClientId, Confirmation, Epoch, MAX_INLINE_BYTES, MAX_NODE_COUNT, MembershipState,
-    Refusal, Reply, StagingStep, VoteSubject,
+    Refusal, Reply, StagingStep, TreeProof, VoteSubject,
 };
 use truckee_store::{StagingBase, StoreError};
 
@@ -32,7 +30,7 @@ impl LockedShare<'_> {
         (epoch, cache_lease): (Epoch, Option<CacheLeaseId>),
         proposal: &Arc<SignedProposal>,
         payload: &Payload,
-        include_proof: bool,
+        proof_subtrees: &[NodeId],
     ) -> Answered {
         proposal.body.validate().map_err(|error| Refusal::Invalid(error.to_string()))?;
         if payload.runs.iter().map(|run| run.records.len()).sum::<usize>() > MAX_INLINE_BYTES {
@@ -55,7 +53,7 @@ impl LockedShare<'_> {
         }
         self.record_writer_activity();
         self.state.last_writer = Some((ClientId::from_ballot(&proposal.ballot), Instant::now()));
-        let read = if include_proof { self.start_proof_read(proposal) } else { None };
+        let read = self.start_proof_read(proposal, proof_subtrees);
         if read.is_none() && !self.store.has_accepted_tiles() {
             // The request that carries the root must not wait for the disk. A proof loads the same tiles.
             self.server
@@ -104,14 +102,21 @@ impl LockedShare<'_> {
         }
     }
 
-    /// Proves the nodes that `proposal` changes in the applied tree.
-    fn start_proof_read(&mut self, proposal: &SignedProposal) -> Option<PendingRead> {
-        let changed_nodes = proposal.body.changes.iter().map(|change| change.node);
-        let nodes: Vec<_> = changed_nodes.clone().chain(list_siblings(changed_nodes)).collect();
+    /// Proves the nodes that `proposal` changes within `subtrees` of the applied tree.
+    fn start_proof_read(
+        &mut self,
+        proposal: &SignedProposal,
+        subtrees: &[NodeId],
+    ) -> Option<PendingRead> {
+        if subtrees.is_empty() {
+            return None;
+        }
+        let lists = TreeProof::list_nodes(&proposal.body.changes, subtrees);
+        let (change_count, nodes) = (lists[0].len(), lists.concat());
         if nodes.len() > MAX_NODE_COUNT {
             return None;
         }
-        let subject = ReadSubject::Proof { nodes, change_count: proposal.body.changes.len() };
+        let subject = ReadSubject::Proof { nodes, change_count };
         self.start_read(View::Version(self.store.get_applied_version()), subject).ok()
     }
 

@@ -261,7 +261,7 @@ impl WriterDriver {
                 parent_siblings: Arc::default(),
                 proposal,
                 payload,
-                include_proof: false,
+                proof_subtrees: Vec::new(),
                 cache_lease: None,
             },
         };

@@ -79,7 +79,7 @@ fn forge_requests(request: &FileRequest, key: &SigningKey) -> Vec<FileRequest> {
                 parent: None,
                 proposal: Arc::new(proposal),
                 payload: payload.clone(),
-                include_proof: false,
+                proof_subtrees: Vec::new(),
             };
             let stage = FileRequest::Stage { staging_id: StagingId(1), step: StagingStep::Begin };
             (ballots.into_iter().map(|ballot| FileRequest::Promise { epoch, ballot }))

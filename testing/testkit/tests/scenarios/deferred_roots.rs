@@ -123,7 +123,10 @@ fn writer_asks_for_no_proof_that_it_has_cached() {
             sleep(ROUND_TRIP).await;
             received_bytes.push(client.get_pool().get_traffic().bytes_received - initial_bytes);
         }
-        assert!(received_bytes[0] > 2000 && received_bytes[1] < 500, "{received_bytes:?}");
+        // Two shares prove the changes within the uncached second MiB (9 hashes) and second half (10).
+        let proof_bytes = 2 * (8 + 19 * 32);
+        assert_eq!(received_bytes[0], received_bytes[1] + proof_bytes);
+        assert!(received_bytes[1] < 500, "{received_bytes:?}");
         let result = reopen_file(&grid, &file).await.read(MIB, 12_288).await.unwrap();
         assert!(result.data == vec![7; 12_288]);
     });

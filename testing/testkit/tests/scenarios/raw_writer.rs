@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use truckee_client::File;
 use truckee_format::{
-    Ballot, Capability, Entropy, Payload, Proposal, ProposalBody, RecordRun, SegmentCodec,
+    Ballot, Capability, Entropy, NodeId, Payload, Proposal, ProposalBody, RecordRun, SegmentCodec,
     ShareIndex, SignedBallot, SignedProposal, SignedRoot, SigningKey, StagingId, Version, WriteId,
     compute_changes,
 };
@@ -173,7 +173,7 @@ impl RawWriter {
             parent: (edit.body.version > Version(1)).then(|| self.parent.clone()),
             proposal: self.sign_proposal(edit, counter),
             payload: edit.payloads[index].clone(),
-            include_proof: true,
+            proof_subtrees: vec![NodeId::ROOT],
         };
         self.send_request(index, request).await
     }

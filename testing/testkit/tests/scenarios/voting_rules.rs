@@ -71,7 +71,7 @@ impl Fixture {
             parent: None,
             proposal: Arc::new(self.get_signing_key().sign_record(proposal)),
             payload: Payload::default(),
-            include_proof: false,
+            proof_subtrees: Vec::new(),
         }
     }
 }
