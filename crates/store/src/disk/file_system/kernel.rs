@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use io_uring::squeue::Flags;
 use io_uring::{IoUring, opcode, types};
 use slab::Slab;
 use tokio::io::Interest;
@@ -65,7 +66,9 @@ impl<T> Ring<T> {
         let write = opcode::Write::new(writer, pointer, length).offset(*offset);
         let entry = match operation {
             Operation::Read => opcode::Read::new(reader, pointer, length).offset(*offset).build(),
-            Operation::DurableWrite => write.rw_flags(libc::RWF_DSYNC).build(),
+            // If a direct write completes before its submission returns, the submitting thread also
+            // waits for the flush. `ASYNC` makes that a kernel worker instead of the event loop.
+            Operation::DurableWrite => write.rw_flags(libc::RWF_DSYNC).build().flags(Flags::ASYNC),
         };
         // SAFETY: `in_flight` owns the descriptor and the heap buffer, and nothing accesses or drops
         // them until `pop_completion` has seen this entry's completion. `drop` waits for that too.
