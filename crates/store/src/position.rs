@@ -26,6 +26,17 @@ impl Store {
         self.get_context().log.get_recovered_position().0
     }
 
+    /// Returns whether a damaged log has made the store lose its latest mutations, of unknown shares.
+    /// That stays true, also after restarts, until [`Store::clear_rollback`].
+    pub fn is_rolled_back(&self) -> bool {
+        self.get_context().log.is_rolled_back()
+    }
+
+    /// Call this before [`Store::run`], once the rollback is durably recorded elsewhere. Blocks.
+    pub fn clear_rollback(&self) -> Result<(), StoreError> {
+        self.get_context().log.clear_rollback()
+    }
+
     /// Returns the creation time of the log file since the Unix epoch, if the file system records it.
     pub fn get_log_creation_time(&self) -> Option<Duration> {
         self.get_context().log.get_creation_time()?.duration_since(UNIX_EPOCH).ok()

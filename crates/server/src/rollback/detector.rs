@@ -73,11 +73,18 @@ impl RollbackDetector {
                 history.record_copy();
             }
         }
+        let is_rolled_back = store.is_rolled_back();
+        if is_rolled_back {
+            history.record_rollback(&history.build_position(0), boot_id);
+        }
         let file = HistoryFile { history, log_creation_nanoseconds };
         // A server with a full disk must still start, so that files can be deleted.
         let result = write_state_file(&*disk, HISTORY_PATH, &file).inspect_err(|error| {
             tracing::warn!(%error, path = HISTORY_PATH, "cannot save the boot history; retrying")
         });
+        if is_rolled_back && result.is_ok() {
+            store.clear_rollback()?;
+        }
         let state = State {
             file,
             is_saved: result.is_ok(),
@@ -86,8 +93,8 @@ impl RollbackDetector {
             has_asked_witnesses: false,
             answered_witnesses: BTreeSet::new(),
             is_trusted: false,
-            rollback_count: 0,
-            rollback_time: None,
+            rollback_count: is_rolled_back.into(),
+            rollback_time: is_rolled_back.then(Instant::now),
         };
         let (save_request, state_change) = (Notify::new(), Notify::new());
         Ok(Self { key, disk, store, entropy, state: Mutex::new(state), save_request, state_change })

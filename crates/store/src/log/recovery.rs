@@ -1,7 +1,8 @@
 //! Creating the log, and replaying it after a restart.
 //!
 //! A batch is written only after the one before it was synced. So an invalid batch is a torn tail
-//! if no valid header follows it, and corruption otherwise.
+//! if no valid header follows it, and corruption otherwise. If the files of corrupt batches are unknown,
+//! the store is rolled back: the log ends before them.
 
 use std::io;
 
@@ -9,7 +10,7 @@ use borsh::BorshDeserialize;
 use truckee_format::FileId;
 
 use super::batch::{BatchHeader, Ring};
-use super::file_list::{EarlierFiles, FileList};
+use super::file_list::FileList;
 use super::scanner::{ScannedBatch, Scanner};
 use super::superblock::{SUPERBLOCK_BYTES, Superblock};
 use super::{Log, LogPosition, LogState, WrittenBatch};
@@ -21,6 +22,7 @@ use crate::{Result, StoreError, StoreOptions};
 const LOG_PATH: &str = "log";
 const NEW_LOG_PATH: &str = "log.new";
 const MIN_LOG_BYTES: u64 = 64 << 10;
+const ERASE_STEP_BYTES: u64 = 4 << 20;
 /// Each open skips this many positions, so that those of a lost tail are never assigned again.
 const POSITION_GAP: u64 = 1 << 32;
 
@@ -46,6 +48,7 @@ fn create_files(disk: &dyn Disk, options: &StoreOptions, first_position: u64) ->
         checkpoint: None,
         lost_tile_count: 0,
         ring_origin: 0,
+        is_rolled_back: false,
     };
     if !superblock.is_in_range() {
         let message = "data_file_bytes is not a multiple of 4 KiB from 8 KiB to 8 TiB";
@@ -84,6 +87,19 @@ impl Log {
         LogPosition(self.state.lock().open_position.0.saturating_sub(POSITION_GAP + 1))
     }
 
+    /// Returns whether a start has discarded durable entries since the last `clear_rollback`.
+    pub fn is_rolled_back(&self) -> bool {
+        self.state.lock().superblock.is_rolled_back
+    }
+
+    /// No checkpoint may run meanwhile. Blocks.
+    pub fn clear_rollback(&self) -> Result<()> {
+        let superblock = Superblock { is_rolled_back: false, ..self.state.lock().superblock };
+        self.require_success(superblock.write_to(&**self.superblock_file.lock()))?;
+        self.state.lock().superblock = superblock;
+        Ok(())
+    }
+
     pub fn get_creation_time(&self) -> Option<std::time::SystemTime> {
         self.file.get_creation_time()
     }
@@ -96,14 +112,29 @@ impl Log {
         let mut state = LogState::new(self.state.lock().superblock);
         let ring = self.build_ring(&state);
         let was_opened = state.next_position > LogPosition(0);
+        let mut discarded_end = None;
         if was_opened {
-            state.replay_batches(&ring, &mut apply_entry)?;
+            let mut scanner = Scanner::new(&ring, state.end_offset);
+            if !state.replay_batches(&ring, &mut scanner, &mut apply_entry)? {
+                discarded_end = Some(scanner.find_log_end(state.end_offset)?);
+                state.superblock.is_rolled_back = true;
+                let offset = state.end_offset;
+                tracing::error!(
+                    offset,
+                    "log entries of unknown files are damaged; rolling back to before them"
+                );
+            }
         }
         state.next_position.0 += POSITION_GAP;
         (state.open_position, state.end_position) = (state.next_position, state.next_position);
         state.superblock.min_next_position = state.next_position;
-        // The end mark may overwrite an unreadable sector, so `lost_before` becomes durable first.
+        // The next writes remove the evidence of damage, so `is_rolled_back` becomes durable first.
         state.superblock.write_to(&*self.file)?;
+        if let Some(end) = discarded_end {
+            for offset in (state.end_offset..end).step_by(ERASE_STEP_BYTES as usize) {
+                ring.write_at(offset, &vec![0; ERASE_STEP_BYTES.min(end - offset) as usize])?;
+            }
+        }
         let end_mark = state.encode_end_mark(&ring);
         state.claim_bytes(end_mark.len());
         ring.write_at(state.end_offset, &end_mark)?;
@@ -126,17 +157,21 @@ fn list_earlier_files(
 }
 
 impl LogState {
+    /// Returns false if it has stopped at damaged batches whose files are unknown.
     fn replay_batches<T: BorshDeserialize>(
         &mut self,
         ring: &Ring,
+        scanner: &mut Scanner,
         apply_entry: &mut impl FnMut(FileId, LogPosition, Replayed<T>) -> Result<()>,
-    ) -> Result<()> {
-        let (mut scanner, mut mark_offset) = (Scanner::new(ring, self.end_offset), None);
+    ) -> Result<bool> {
+        let mut mark_offset = None;
         let mut next = scanner.find_batch(self.end_offset)?;
         while let Some(batch) = next {
             let BatchHeader { offset, first_position, entry_count, .. } = batch.header;
             if offset > self.end_offset {
-                let file_ids = list_earlier_files(Some(&batch), self.end_offset)?;
+                let Some(file_ids) = list_earlier_files(Some(&batch), self.end_offset)? else {
+                    return Ok(false);
+                };
                 self.push_damaged(offset, first_position, file_ids, apply_entry)?;
             }
             if entry_count == 0 {
@@ -166,16 +201,14 @@ impl LogState {
                     Some(FileList::Own(file_ids)) => Some(file_ids),
                     _ => list_earlier_files(next.as_ref(), offset)?,
                 };
+                let Some(file_ids) = file_ids else { return Ok(false) };
                 self.push_damaged(end_offset, end_position, file_ids, apply_entry)?;
             } else {
                 break;
             }
         }
         let offset = self.end_offset;
-        if mark_offset != Some(offset) && scanner.has_unreadable_sector(offset..offset + 1) {
-            self.lose_shares_before(LogPosition(self.next_position.0 + POSITION_GAP));
-        }
-        Ok(())
+        Ok(mark_offset == Some(offset) || !scanner.has_unreadable_sector(offset..offset + 1))
     }
 
     fn push_written(&mut self, end_offset: u64, end_position: LogPosition, file_ids: Vec<FileId>) {
@@ -185,26 +218,14 @@ impl LogState {
         self.next_position = self.next_position.max(end_position);
     }
 
-    fn lose_shares_before(&mut self, position: LogPosition) {
-        let offset = self.end_offset;
-        tracing::error!(offset, "log entries of unknown files are damaged; all shares are lost");
-        self.superblock.lost_before = self.superblock.lost_before.max(position);
-    }
-
-    /// Skips damaged batches. `file_ids` is `None` if their files are unknown.
+    /// Skips damaged batches, which have entries of `file_ids`.
     fn push_damaged<T>(
         &mut self,
         end_offset: u64,
         end_position: LogPosition,
-        file_ids: Option<Vec<FileId>>,
+        file_ids: Vec<FileId>,
         apply_entry: &mut impl FnMut(FileId, LogPosition, Replayed<T>) -> Result<()>,
     ) -> Result<()> {
-        let Some(file_ids) = file_ids else {
-            self.lose_shares_before(end_position);
-            self.push_written(end_offset, end_position, Vec::new());
-            self.earlier_files = EarlierFiles::new(end_offset);
-            return Ok(());
-        };
         for &file_id in &file_ids {
             tracing::error!(offset = self.end_offset, %file_id, "a share's log entries are damaged");
             apply_entry(file_id, end_position.get_previous(), Replayed::Corruption)?;

@@ -6,6 +6,7 @@ use std::ops::Range;
 use super::batch::{BatchHeader, HEADER_BYTES, Ring};
 use super::file_list::FileList;
 use crate::Result;
+use crate::block::MIRROR_GAP_BYTES;
 use crate::checksum::{compute_checksum, decode_frame};
 use crate::disk::SECTOR_BYTES;
 use crate::error::is_data_loss;
@@ -116,5 +117,15 @@ impl<'a> Scanner<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Returns the stream offset after the last batch or end mark from `start` on, with both its copies.
+    pub fn find_log_end(&mut self, mut start: u64) -> Result<u64> {
+        let mut end = start;
+        while let Some(ScannedBatch { header, bytes, .. }) = self.find_batch(start)? {
+            start = header.offset + bytes.len() as u64;
+            end = end.max(start + MIRROR_GAP_BYTES + bytes.len() as u64);
+        }
+        Ok(end.min(self.end_offset))
     }
 }

@@ -27,18 +27,21 @@ pub(super) struct Superblock {
     pub start_offset: u64,
     /// The next position as of the latest open or release, which replay can no longer derive.
     pub min_next_position: LogPosition,
-    /// Every share that was created before this position has lost state.
+    /// Every share that was created before this position has lost state. Only version 2 raised it.
     pub lost_before: LogPosition,
     pub data_file_bytes: u64,
     /// The state of all shares before the batch at `start_offset`.
     pub checkpoint: Option<BlockPointer>,
     /// The damaged tiles that checkpoints have freed without their subtrees. Version 2 lacks the last
-    /// two fields, so they are encoded separately.
+    /// three fields, so they are encoded separately.
     #[borsh(skip)]
     pub lost_tile_count: u64,
     /// A stream offset that lies at the start of the ring.
     #[borsh(skip)]
     pub ring_origin: u64,
+    /// Whether durable entries were discarded, and the server has not recorded that yet.
+    #[borsh(skip)]
+    pub is_rolled_back: bool,
 }
 
 impl Superblock {
@@ -57,10 +60,11 @@ impl Superblock {
 
     fn decode_copy(sector: &[u8]) -> Result<Option<Self>> {
         const STRUCTURE: &str = "the log's superblock";
-        match decode_versioned_frame::<LOG_VERSION, (Self, u64, u64)>(sector, 0, STRUCTURE) {
-            Ok(copy) => Ok(copy.map(|(copy, lost_tile_count, ring_origin)| Self {
+        match decode_versioned_frame::<LOG_VERSION, (Self, u64, u64, bool)>(sector, 0, STRUCTURE) {
+            Ok(copy) => Ok(copy.map(|(copy, lost_tile_count, ring_origin, is_rolled_back)| Self {
                 lost_tile_count,
                 ring_origin,
+                is_rolled_back,
                 ..copy
             })),
             Err(error) => decode_frame(sector, 0, STRUCTURE).map_err(|_| error),
@@ -83,8 +87,11 @@ impl Superblock {
 
     /// Writes both copies and syncs them. Each is one sector, so a crash leaves it old or new.
     pub fn write_to(&self, file: &dyn DiskFile) -> io::Result<()> {
-        let mut sector =
-            encode_versioned_frame(LOG_VERSION, &(self, self.lost_tile_count, self.ring_origin), 0);
+        let mut sector = encode_versioned_frame(
+            LOG_VERSION,
+            &(self, self.lost_tile_count, self.ring_origin, self.is_rolled_back),
+            0,
+        );
         sector.resize(SECTOR_BYTES, 0);
         COPY_OFFSETS.into_iter().try_for_each(|offset| file.write_at(offset, &sector))?;
         file.sync_data()

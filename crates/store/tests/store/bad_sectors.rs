@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use truckee_format::{FileId, NodeId, SegmentRange, View};
-use truckee_store::{BlockKind, Disk, IoPriority, MemoryDisk, StoreError, StoreOptions};
+use truckee_store::{
+    BlockKind, Disk, IoPriority, MemoryDisk, PowerLoss, Store, StoreError, StoreOptions,
+};
 
 use crate::fixture::*;
 
@@ -49,6 +51,7 @@ async fn lost_log_page_loses_only_the_shares_with_entries_in_it() {
         }
         let mut running = RunningStore::open_small(&disk);
         for restart_count in 0..3 {
+            assert!(!running.store.is_rolled_back(), "page {page}");
             assert_eq!(read_control_length(&running, FILE_ID), Some(restart_count), "page {page}");
             for (file_id, length, batch) in &batches {
                 let actual_length = read_control_length(&running, *file_id);
@@ -77,7 +80,47 @@ async fn unreadable_last_batch_without_an_end_mark_is_not_a_torn_tail() {
         running.sync_share(&share).await;
         disk.mark_unreadable("log", offset);
         let running = running.cycle_power(&disk).await.cycle_power(&disk).await;
-        assert_eq!(read_control_length(&running, FILE_ID), None);
+        assert!(running.store.is_rolled_back());
+        assert_eq!(read_control_length(&running, FILE_ID), Some(0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_to_several_batches_rolls_back_and_keeps_every_share() {
+    let disk = MemoryDisk::new(1);
+    let running = RunningStore::open(Arc::new(disk.clone()), StoreOptions::default()).unwrap();
+    let share = running.create_share(FILE_ID);
+    let content = apply_candidate(&share, Content::default().build_write(0, 200));
+    running.checkpoint_all().await;
+    let mut batch_offsets = Vec::new();
+    for length in 9000..9008 {
+        batch_offsets.push(RING_OFFSET + running.store.get_usage().log_written_bytes);
+        running.create_share(build_file_id(length as u8));
+        share.lock().set_control(vec![1; length].into()).unwrap();
+        running.sync_share(&share).await;
+    }
+    apply_candidate(&share, content.build_write(0, 200));
+    sleep(Duration::from_millis(2500)).await;
+    running.kill_process().await;
+    assert!(batch_offsets[2..5].iter().all(|offset| disk.corrupt_byte("log", *offset)));
+    let snapshot = disk.take_snapshot();
+    for operation_count in (0..10).cycle().take(100) {
+        disk.restore_snapshot(&snapshot);
+        disk.halt_after(operation_count);
+        drop(Store::open(Arc::new(disk.clone()), StoreOptions::build_small()));
+        disk.lose_power(PowerLoss::TearUnsynced);
+        let running = RunningStore::open_small(&disk);
+        assert!(running.store.is_rolled_back());
+        assert_eq!(read_control_length(&running, FILE_ID), Some(9001));
+        running.store.clear_rollback().unwrap();
+        running.get_share().lock().set_control(vec![1; 5].into()).unwrap();
+        running.sync_share(&running.get_share()).await;
+        let running = running.cycle_power(&disk).await;
+        assert!(!running.store.is_rolled_back());
+        assert_eq!(read_control_length(&running, FILE_ID), Some(5));
+        content.verify_version(&running.get_share()).unwrap();
+        assert_record_space(&disk, 200);
+        running.kill_process().await;
     }
 }
 
@@ -92,6 +135,7 @@ async fn no_log_page_matters_after_a_clean_stop() {
         disk.restore_snapshot(&snapshot);
         disk.mark_unreadable("log", page_index * PAGE_BYTES);
         let running = RunningStore::open_small(&disk);
+        assert!(!running.store.is_rolled_back(), "page {page_index}");
         assert_eq!(read_control_length(&running, FILE_ID), Some(5000), "page {page_index}");
         running.kill_process().await;
     }

@@ -26,6 +26,7 @@ mod keyless_recovery;
 mod lease_waiters;
 mod leases;
 mod liars;
+mod log_damage;
 mod old_disks;
 mod one_round;
 mod overload;
