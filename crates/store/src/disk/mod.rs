@@ -90,6 +90,10 @@ pub trait Disk: Send + Sync + 'static {
     fn generate_salt(&self) -> u64;
     /// Runs `job` where it may block, and resolves when it has returned.
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;
+    /// Calls `job`, which reads the disk, with each index below `job_count`. Blocks.
+    fn run_concurrently(&self, job_count: usize, job: &(dyn Fn(usize) + Sync)) {
+        (0..job_count).for_each(job);
+    }
     /// Reads `length` bytes of `file` at `offset` without blocking the caller.
     fn submit_read(
         &self,

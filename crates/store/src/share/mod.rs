@@ -6,6 +6,7 @@ mod header;
 mod history;
 mod pins;
 mod reads;
+mod replay_prefetch;
 mod runs;
 mod staging;
 mod state;

@@ -21,7 +21,7 @@ fn list_overlapping(
 impl TreeReader {
     /// Returns the groups that overlap `range` and are not holes, in ascending order. Each is stored or
     /// dirty. Unless `accepts_maps`, their tiles are cached afterwards.
-    pub(super) async fn find_groups(
+    pub async fn find_groups(
         &self,
         tree: &Tree,
         range: SegmentRange,

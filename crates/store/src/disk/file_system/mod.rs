@@ -14,6 +14,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -34,6 +35,8 @@ const STAT_BLOCK_BYTES: u64 = 512;
 /// reused for this long, in which no disk can fill that much.
 const SPACE_SAMPLE_LIFETIME: Duration = Duration::from_millis(50);
 const AMPLE_FREE_BYTES: u64 = 4 << 30;
+/// The queue depth of `run_concurrently`.
+const READ_THREAD_COUNT: usize = 64;
 
 /// A directory that this process has locked.
 #[derive(Debug)]
@@ -185,6 +188,18 @@ impl Disk for FileSystemDisk {
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
         // A job that panics or is cancelled drops its result channel, which the caller reports.
         Box::pin(async move { drop(tokio::task::spawn_blocking(job).await) })
+    }
+
+    fn run_concurrently(&self, job_count: usize, job: &(dyn Fn(usize) + Sync)) {
+        let indexes = Mutex::new(0..job_count);
+        let run_jobs = || std::iter::from_fn(|| indexes.lock().next()).for_each(job);
+        thread::scope(|scope| {
+            for _ in 1..job_count.min(READ_THREAD_COUNT) {
+                // If a thread cannot start, the others take its jobs.
+                drop(thread::Builder::new().spawn_scoped(scope, run_jobs));
+            }
+            run_jobs();
+        });
     }
 
     fn submit_read(
