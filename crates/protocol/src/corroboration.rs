@@ -22,6 +22,21 @@ impl VerifiedRoster {
                     || self.check_placement(&placement.file_id, certifier).is_err())
         })
     }
+
+    /// Returns whether a certificate in `report` names a placement that contradicts those in `known`, or
+    /// a later one that is not valid. The key of a revoked manager can sign both.
+    pub fn has_forged_certifier(&self, known: &[&Placement], report: &AcceptorReport) -> bool {
+        report.fast_votes.list_certificates().any(|certificate| {
+            let certifier = &certificate.placement;
+            match known.iter().find(|placement| placement.epoch == certifier.epoch) {
+                Some(placement) => certifier.placement != **placement,
+                None => {
+                    known.iter().all(|placement| placement.epoch < certifier.epoch)
+                        && self.check_placement(&certifier.file_id, certifier).is_err()
+                }
+            }
+        })
+    }
 }
 
 /// The members that hold a certified root or its proposal's body.

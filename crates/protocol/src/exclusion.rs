@@ -62,9 +62,16 @@ impl<'a> Evidence<'a> {
         let lacks_body = |report: &AcceptorReport| {
             !report.holds_body(body) && get_root_version(report.latest_root.as_ref()) < self.version
         };
-        subject.epoch < self.epoch
-            && subject.rank.origin.is_some()
+        subject.is_recovery_before(self.epoch)
             && self.select_shares(lacks_body).count_shares() > self.encoding.tolerated_liars()
+    }
+
+    /// Returns whether the ballot of `subject` may exclude the rivals of `body`. One that an earlier epoch
+    /// has certified also needs an honest holder.
+    fn may_exclude_rivals(self, subject: &VoteSubject, body: &ProposalBody) -> bool {
+        !subject.is_recovery_before(self.epoch)
+            || (self.select_holders(body).count_shares() > self.encoding.tolerated_liars()
+                && !self.is_obsolete(subject, body))
     }
 
     /// Returns the recovery ballots of earlier epochs that the reports show, and that decided nothing.
@@ -83,6 +90,14 @@ impl<'a> Evidence<'a> {
 
     /// Lists each held proposal once for every ballot under which its report shows it.
     fn list_held_proposals(self) -> impl Iterator<Item = RankedProposal<'a>> {
+        self.list_ranked_proposals(|evidence, subject, body| !evidence.is_obsolete(subject, body))
+    }
+
+    /// Lists each held proposal under its own ballot, and under those of its votes that `is_counted`.
+    fn list_ranked_proposals(
+        self,
+        is_counted: fn(Self, &VoteSubject, &ProposalBody) -> bool,
+    ) -> impl Iterator<Item = RankedProposal<'a>> {
         let holders = self.reports.values().filter_map(move |report| {
             Some((
                 report,
@@ -91,7 +106,7 @@ impl<'a> Evidence<'a> {
         });
         holders.flat_map(move |(report, held)| {
             let subjects = report.fast_votes.list_subjects();
-            let subjects = subjects.filter(move |subject| !self.is_obsolete(subject, &held.body));
+            let subjects = subjects.filter(move |subject| is_counted(self, subject, &held.body));
             let ranks = subjects.flat_map(|subject| {
                 [
                     Some(subject.rank),
@@ -117,7 +132,7 @@ impl<'a> Evidence<'a> {
     pub fn is_excluded(self, body: &ProposalBody, rank: Rank, false_holders: ShareSet) -> bool {
         // Once a body is decided, every higher ballot repeats it.
         let signed = self.list_signed_proposals().map(|other| (Rank::from(&other.ballot), other));
-        let mut proposals = self.list_held_proposals().chain(signed);
+        let mut proposals = self.list_ranked_proposals(Self::may_exclude_rivals).chain(signed);
         if proposals.any(|(other_rank, other)| other_rank > rank && other.body != *body) {
             return true;
         }
@@ -163,7 +178,20 @@ impl<'a> Evidence<'a> {
                 > self.encoding.total_shares()
     }
 
-    /// Returns the held proposal that may be decided, if any. At most one body is not excluded.
+    /// Returns whether a rival of `candidate` is not excluded either. That needs an earlier epoch's
+    /// recovery ballot, and at most 2f reports.
+    pub(crate) fn has_second_candidate(
+        self,
+        candidate: &ProposalBody,
+        get_false_holders: impl Fn(&ProposalBody) -> ShareSet,
+    ) -> bool {
+        self.list_held_proposals().any(|(rank, held)| {
+            held.body != *candidate
+                && !self.is_excluded(&held.body, rank, get_false_holders(&held.body))
+        })
+    }
+
+    /// Returns a held proposal that may be decided, if any. Over 2f reports leave at most one body.
     ///
     /// A takeover must propose it, and a handover must adopt it.
     pub fn find_candidate(

@@ -121,7 +121,11 @@ impl<'a> SyncRound<'a> {
     }
 
     /// Adds the member's further votes on the proposal in its report.
-    pub fn add_fast_votes(&mut self, index: ShareIndex, votes: FastVotes) {
+    ///
+    /// A forged recovery ballot of an earlier epoch must not replace a decided rival. The share needs no
+    /// such ballot, because its handover has adopted what those epochs decided.
+    pub fn add_fast_votes(&mut self, index: ShareIndex, mut votes: FastVotes) {
+        votes.remove_subjects(|subject| subject.is_recovery_before(self.placement.epoch));
         self.fast_votes.insert(index, votes);
     }
 

@@ -151,6 +151,9 @@ impl Takeover {
         let Some(candidate) = evidence.find_candidate(get_false_holders) else {
             return TakeoverStep::Proceed;
         };
+        if evidence.has_second_candidate(&candidate.body, get_false_holders) {
+            return TakeoverStep::Wait;
+        }
         let holders =
             evidence.select_holders(&candidate.body).difference(get_false_holders(&candidate.body));
         let mut heard_shares = reporters;

@@ -71,6 +71,12 @@ impl VoteSubject {
         let ProposalBody { file_id, version, .. } = *body;
         Self { file_id, epoch, version, rank, digest: body.compute_digest() }
     }
+
+    /// Returns whether this is a recovery ballot of an epoch before `epoch`. The keys of former members
+    /// can certify any such ballot.
+    pub fn is_recovery_before(&self, epoch: Epoch) -> bool {
+        self.epoch < epoch && self.rank.origin.is_some()
+    }
 }
 
 impl Signable for VoteSubject {
@@ -149,6 +155,21 @@ impl FastVotes {
     /// Returns whether there are no votes.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// Iterates over the certificates that servers have signed.
+    pub fn list_certificates(&self) -> impl Iterator<Item = &Arc<VoteCertificate>> {
+        let acceptances = self.confirmation.iter().filter_map(|confirmation| match confirmation {
+            Confirmation::Writer(_) => None,
+            Confirmation::Servers(certificate) => Some(certificate),
+        });
+        acceptances.chain(&self.recovery_proposal)
+    }
+
+    /// Removes the confirmation and the recovery proposal if their subject satisfies `predicate`.
+    pub fn remove_subjects(&mut self, predicate: impl Fn(&VoteSubject) -> bool) {
+        self.confirmation.take_if(|confirmation| predicate(confirmation.get_subject()));
+        self.recovery_proposal.take_if(|promises| predicate(&promises.subject));
     }
 
     /// Iterates over the subjects of the confirmation and of the recovery proposal.

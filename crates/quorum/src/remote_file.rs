@@ -231,14 +231,18 @@ impl RemoteFile {
         report: &AcceptorReport,
         known_ballot: Option<&SignedBallot>,
     ) -> bool {
-        let file_id = &self.0.file_id;
+        let has_valid_fast_votes = || {
+            let roster = self.0.pool.get_roster();
+            roster.has_valid_fast_votes(&self.0.file_id, report)
+                && !roster.has_forged_certifier(&[&self.get_placement()], report)
+        };
         report
             .promised
             .as_ref()
             .is_none_or(|ballot| Some(ballot) == known_ballot || self.is_valid_ballot(ballot))
             && report.latest_root.as_ref().is_none_or(|root| self.authenticate_root(root))
             && report.accepted.as_ref().is_none_or(|held| self.authenticate_proposal(held))
-            && self.0.pool.get_roster().has_valid_fast_votes(file_id, report)
+            && (report.fast_votes.is_empty() || has_valid_fast_votes())
     }
 
     /// Sends `request` to `shares` and ignores the replies.

@@ -12,7 +12,7 @@ use truckee_protocol::{
 
 use crate::fixtures::{build_body, build_default_placement, create_file_key, sign_proposal};
 
-fn sign_fast_proposal(counter: u64, random_bits: u128) -> Arc<SignedProposal> {
+pub fn sign_fast_proposal(counter: u64, random_bits: u128) -> Arc<SignedProposal> {
     sign_proposal(counter, build_body(None, WriteId::new(random_bits, true).0))
 }
 

@@ -3,6 +3,7 @@
 mod acceptor;
 mod fast_proposals;
 mod fixtures;
+mod forged_ballots;
 mod layout;
 mod placement;
 mod quorums;

@@ -134,7 +134,11 @@ impl Repair<'_> {
         let mut share = self.hosted.lock(self.server);
         share.store.get_applied_root().inspect(|root| self.remote.remember_root(root));
         let (roster, control) = (self.server.pool.get_roster(), share.get_control());
-        if !self.remote.authenticate_report(&report.acceptor, control.promised.as_ref()) {
+        let placements = control.previous_placement.iter().chain([&control.placement]);
+        let placements = Vec::from_iter(placements.map(|signed| &signed.placement));
+        if !self.remote.authenticate_report(&report.acceptor, control.promised.as_ref())
+            || roster.has_forged_certifier(&placements, &report.acceptor)
+        {
             return Ok(RepairEvent::Failed(index));
         }
         let (placement, previous) =

@@ -7,10 +7,11 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use tokio::time::sleep;
 use truckee_client::Error;
-use truckee_format::{ShareIndex, SignedRoot, Version};
+use truckee_format::{ShareIndex, SignedRoot, SigningKey, Version};
 use truckee_protocol::{
-    AcceptorReport, FileRequest, Fork, Refusal, Reply, Request, Response, RootCertificate,
-    ServerState, ServerVote, VoteCertificate, VotePhase,
+    AcceptorReport, Epoch, FileRequest, Fork, Placement, PlacementCertificate, Refusal, Reply,
+    Request, Response, Role, RootCertificate, ServerId, ServerState, ServerVote, VoteCertificate,
+    VotePhase,
 };
 use truckee_testkit::run_simulation;
 use truckee_transport::{Caller, Handler, Outcome};
@@ -78,6 +79,17 @@ fn falsify_reports(
     for server in &writer.holders[8..] {
         writer.grid.set_interceptor(*server, Some(Arc::new(intercept_request.clone())));
     }
+}
+
+/// Makes shares 8 and 9 claim `edit` under the recovery ballot (11, 10).
+fn claim_recovery_ballot(writer: &RawWriter, edit: &FastEdit, promises: Arc<VoteCertificate>) {
+    let ballot = writer.build_recovery(edit, 11, 10).ballot;
+    falsify_reports(writer, move |report| {
+        report.accepted = Some(ballot.origin.clone());
+        report.fast_votes = Default::default();
+        report.fast_votes.recovery_promise = Some(ballot.clone());
+        report.fast_votes.recovery_proposal = Some(promises.clone());
+    });
 }
 
 async fn count_alarms(writer: &RawWriter, indexes: Range<usize>) -> usize {
@@ -154,19 +166,47 @@ fn recovery_ballot_of_former_members_does_not_exclude_an_acknowledged_proposal()
     run_simulation(async {
         let mut writer = RawWriter::start().await;
         let (losing_edit, edit) = (writer.build_edit(1), writer.build_edit(2));
-        let ballot = writer.build_recovery(&losing_edit, 11, 10).ballot;
         let promises = forge_votes(&writer, &losing_edit, 11, VotePhase::Promise);
         move_shares(&mut writer).await;
-        falsify_reports(&writer, move |report| {
-            report.accepted = Some(ballot.origin.clone());
-            report.fast_votes = Default::default();
-            report.fast_votes.recovery_promise = Some(ballot.clone());
-            report.fast_votes.recovery_proposal = Some(promises.clone());
-        });
+        claim_recovery_ballot(&writer, &losing_edit, promises);
         writer.propose_edit(0..8, &edit, 11).await;
         writer.grid.kill_server(writer.holders[0]);
         writer.assert_readable_and_writable(&edit.contents).await;
     });
+}
+
+#[test]
+fn recovery_ballot_of_a_revoked_managers_placement_does_not_exclude_an_acknowledged_proposal() {
+    for epoch in [Epoch(1), Epoch(2)] {
+        run_simulation(async {
+            let mut writer = RawWriter::start().await;
+            let (losing_edit, edit) = (writer.build_edit(1), writer.build_edit(2));
+            move_shares(&mut writer).await;
+            let manager = writer.grid.create_client_with_role(Role::Manager);
+            writer.grid.update_roster(|it| it.revoked_keys.push(manager.key.get_public_key()));
+            // A new client brings the roster to the servers.
+            reopen_file(&writer.grid, &writer.file).await.check().await.unwrap();
+
+            let subject = writer.build_recovery(&losing_edit, 11, 10).ballot.build_subject(epoch);
+            let mut placement = Placement { epoch, ..writer.placement.placement.clone() };
+            let mut signatures = Vec::new();
+            for (index, member) in (0..7).zip(&mut placement.members) {
+                let key = SigningKey::from_seed([index; 32]);
+                member.server = ServerId(key.get_public_key());
+                let vote = key.sign_record(ServerVote { phase: VotePhase::Promise, subject });
+                signatures.push((ShareIndex(index), vote.signature));
+            }
+            let placement = Arc::new(manager.key.sign_record(PlacementCertificate {
+                placement,
+                manager: Some(manager.credential.clone()),
+            }));
+            let promises = Arc::new(VoteCertificate { subject, placement, signatures });
+            claim_recovery_ballot(&writer, &losing_edit, promises);
+            writer.propose_edit(0..8, &edit, 11).await;
+            writer.grid.kill_server(writer.holders[0]);
+            writer.assert_readable_and_writable(&edit.contents).await;
+        });
+    }
 }
 
 #[test]

@@ -235,10 +235,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         self.update_control(|Control { fast_votes: votes, trailer, .. }| {
             trailer.retained_votes.retain(|vote| vote.subject.digest != root.proposal_digest);
             trailer.hash_only_proposal.take_if(|held| held.body.version <= root.version);
-            votes
-                .confirmation
-                .take_if(|confirmation| confirmation.get_subject().version <= root.version);
-            votes.recovery_proposal.take_if(|promises| promises.subject.version <= root.version);
+            votes.remove_subjects(|subject| subject.version <= root.version);
             votes.recovery_promise.take_if(|ballot| ballot.origin.body.version <= root.version);
         })
     }

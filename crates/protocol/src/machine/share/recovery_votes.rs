@@ -53,11 +53,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
     /// Forgets the recovery ballot of `subject`, once this share's own inspection has shown that its
     /// epoch did not decide the body. Readers ignore that ballot, so it must not block a rival's recovery.
     pub fn discard_obsolete_votes(&mut self, subject: &VoteSubject) -> Result<(), H::Error> {
-        self.update_control(|control| {
-            let votes = &mut control.fast_votes;
-            votes.recovery_proposal.take_if(|promises| promises.subject == *subject);
-            votes.confirmation.take_if(|confirmation| confirmation.get_subject() == subject);
-        })
+        self.update_control(|control| control.fast_votes.remove_subjects(|other| other == subject))
     }
 
     /// W such promises prove that no ballot between the origin and the recovery ballot decides
