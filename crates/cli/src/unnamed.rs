@@ -111,10 +111,8 @@ fn run_creation(
             let (file, edit) = stage_file(client).await?;
             let record = unconfirmed.and_then(|store| store.add_temporary(file.get_capability()));
             commit = Some((file.get_capability().clone(), record));
-            match file.commit(edit).await {
-                Err(Error::Indeterminate { cause, .. }) => Err(Error::Unavailable(cause).into()),
-                result => anyhow::Ok(result.map(|_| file)?),
-            }
+            file.commit(edit).await.map_err(Error::into_definite)?;
+            anyhow::Ok(file)
         };
         let (file, _) = tokio::join!(create_file, delete_abandoned_files(client));
         deliver(file?.get_capability())

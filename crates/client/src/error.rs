@@ -178,6 +178,15 @@ pub enum Error {
 }
 
 impl Error {
+    /// Converts [`Error::Indeterminate`] to [`Error::Unavailable`]. It is for a write whose outcome no
+    /// caller can observe, such as the first version of a file that has no name yet.
+    pub fn into_definite(self) -> Self {
+        match self {
+            Self::Indeterminate { cause, .. } => cause.into(),
+            error => error,
+        }
+    }
+
     /// Returns whether the cause may end without intervention. Resolve an indeterminate write
     /// before repeating it.
     pub fn is_transient(&self) -> bool {

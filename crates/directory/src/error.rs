@@ -95,9 +95,7 @@ impl Error {
     /// Converts the failure of a preparatory write, whose outcome no caller can observe.
     pub(crate) fn into_definite(self) -> Self {
         match self {
-            Self::Client(truckee_client::Error::Indeterminate { cause, .. }) => {
-                Self::Client(cause.into())
-            }
+            Self::Client(error) => Self::Client(error.into_definite()),
             Self::Incomplete(cause) => *cause,
             error => error,
         }

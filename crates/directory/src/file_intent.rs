@@ -240,10 +240,9 @@ impl Directories {
                 .force_outcome(DECISION_TIMEOUT)
                 .await
         };
-        match force_outcome.await {
+        // The caller's own edit has not left this process.
+        match force_outcome.await.map_err(Error::into_definite) {
             Err(Error::Deleted) => Ok(Outcome::Aborted),
-            // The caller's own edit has not left this process.
-            Err(Error::Indeterminate { cause, .. }) => Err(Error::Unavailable(cause)),
             result => result,
         }
     }

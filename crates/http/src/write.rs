@@ -139,10 +139,7 @@ impl Gateway {
         let record = spawn_blocking(move || record_capability(&capability)).await.ok();
         // A client that disconnects cancels this future.
         let mut guard = DeletionGuard { gateway: self, file: Some(file.clone()), record };
-        let version = match file.commit(edit).await {
-            Err(Error::Indeterminate { cause, .. }) => return Err(Error::Unavailable(cause).into()),
-            result => result?.version,
-        };
+        let version = file.commit(edit).await.map_err(Error::into_definite)?.version;
         let capability = file.get_capability().expose_text();
         let mut response =
             build_json_response(StatusCode::CREATED, &json!({ "capability": capability }));
@@ -191,11 +188,7 @@ impl Gateway {
         let creation = creation.map_err(|error| conditions.convert_creation_error(error))?;
         let file = creation.get_file().clone();
         let (edit, _permit) = self.stage_first_version(&file, body).await?;
-        let version = match file.commit(edit).await {
-            // The file has no name yet, so the outcome does not matter.
-            Err(Error::Indeterminate { cause, .. }) => return Err(Error::Unavailable(cause).into()),
-            result => result?.version,
-        };
+        let version = file.commit(edit).await.map_err(Error::into_definite)?.version;
         creation
             .require_parent_path(names)
             .link_file()

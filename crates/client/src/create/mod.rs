@@ -39,11 +39,8 @@ impl Client {
     pub async fn create_file(&self, encoding: Encoding, size: u64) -> Result<File> {
         Error::check_limit("the file size", size, MAX_FILE_BYTES)?;
         let file = self.allocate_file(encoding).await?;
-        match file.commit(Edit::new().set_size(size)).await {
-            // The caller never learns the capability, so the outcome does not matter.
-            Err(Error::Indeterminate { cause, .. }) => Err(Error::Unavailable(cause)),
-            result => result.map(|_| file),
-        }
+        file.commit(Edit::new().set_size(size)).await.map_err(Error::into_definite)?;
+        Ok(file)
     }
 
     /// Places a file that has no version yet. Its first write becomes version 1, and servers
