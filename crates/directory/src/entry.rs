@@ -7,7 +7,7 @@ use truckee_format::{
     Capability, EncryptedMetadata, Entropy, FileId, ReadKey, WriteKey, encode_to_vec,
 };
 
-use crate::intent::Obstacle;
+use crate::intent::BlockingIntent;
 use crate::tree::{Tree, TreeResult};
 use crate::{Error, FileKind, Result, encode_name, validate_name};
 
@@ -102,12 +102,12 @@ impl StoredEntry {
 }
 
 impl Tree<'_> {
-    /// Decodes the record of `name`. A marker that the caller has not dealt with is an obstacle.
+    /// Decodes the record of `name`. A marker that the caller has not dealt with is a blocking intent.
     pub(crate) fn decode_entry(&self, name: &[u8], value: &[u8]) -> TreeResult<StoredEntry> {
         let entry: StoredEntry = decode_value(value)?;
         match entry.marker {
             Some(marker) if !self.context.outcomes.contains_key(&marker.move_id) => {
-                Err(Obstacle::Marker { name: name.to_vec(), marker }.into())
+                Err(BlockingIntent::Marker { name: name.to_vec(), marker }.into())
             }
             _ => Ok(entry),
         }

@@ -1,7 +1,7 @@
 //! Reads and writes a tree's records through intents. It does no I/O.
 //!
 //! An intent takes a record's place, and holds its value for each outcome of a transaction. An
-//! operation that meets one with an unknown outcome stops with an [`Obstacle`].
+//! operation that meets one with an unknown outcome stops with a [`BlockingIntent`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -40,7 +40,7 @@ impl Intent {
 }
 
 /// What the caller must deal with before an operation can succeed.
-pub(crate) enum Obstacle {
+pub(crate) enum BlockingIntent {
     Intent {
         key: Bytes,
         decision: Box<StoredDecision>,
@@ -54,21 +54,21 @@ pub(crate) enum Obstacle {
     OutdatedPlan,
 }
 
-impl fmt::Debug for Obstacle {
+impl fmt::Debug for BlockingIntent {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("Obstacle")
+        formatter.write_str("BlockingIntent")
     }
 }
 
-impl From<Obstacle> for Interruption {
-    fn from(obstacle: Obstacle) -> Self {
-        Self::Blocked(obstacle)
+impl From<BlockingIntent> for Interruption {
+    fn from(blocking_intent: BlockingIntent) -> Self {
+        Self::Blocked(blocking_intent)
     }
 }
 
 /// Stops the operation, so that it is planned again, unless `is_current`.
 pub(crate) fn check_plan(is_current: bool) -> TreeResult<()> {
-    if is_current { Ok(()) } else { Err(Obstacle::OutdatedPlan.into()) }
+    if is_current { Ok(()) } else { Err(BlockingIntent::OutdatedPlan.into()) }
 }
 
 /// How one operation treats intents.
@@ -100,9 +100,10 @@ impl Tree<'_> {
             None if self.context.ignores_locks && intent.old_value == intent.new_value => {
                 Outcome::Aborted
             }
-            None => {
-                Err(Obstacle::Intent { key: record.key, decision: intent.decision.clone().into() })?
-            }
+            None => Err(BlockingIntent::Intent {
+                key: record.key,
+                decision: intent.decision.clone().into(),
+            })?,
         };
         Ok(intent.into_value(outcome)?.map(Bytes::from))
     }

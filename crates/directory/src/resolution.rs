@@ -10,7 +10,7 @@ use truckee_client::Version;
 use crate::backoff::CONTENTION_TIMEOUT;
 use crate::decision::{DECISION_TIMEOUT, Decision, Outcome, StoredDecision, TransactionId};
 use crate::entry::Sealer;
-use crate::intent::{IntentContext, Obstacle, Outcomes};
+use crate::intent::{BlockingIntent, IntentContext, Outcomes};
 use crate::tree::{Interruption, Tree, TreeResult};
 use crate::{Directory, Error, Result};
 
@@ -18,16 +18,16 @@ use crate::{Directory, Error, Result};
 /// read. Beyond that, each name in a listing is current, but not all at the same instant.
 const MAX_READ_RESTARTS: u32 = 16;
 
-/// Runs `operation` in `context`. At an obstacle, `tree` is unchanged.
-fn catch_obstacle<T>(
+/// Runs `operation` in `context`. At a blocking intent, `tree` is unchanged.
+fn catch_blocking_intent<T>(
     tree: &mut Tree,
     context: &IntentContext,
     operation: impl Fn(&mut Tree) -> TreeResult<T>,
-) -> TreeResult<Result<T, Obstacle>> {
+) -> TreeResult<Result<T, BlockingIntent>> {
     let mut attempt = tree.clone();
     attempt.context = context.clone();
     let output = match operation(&mut attempt) {
-        Err(Interruption::Blocked(obstacle)) => return Ok(Err(obstacle)),
+        Err(Interruption::Blocked(blocking_intent)) => return Ok(Err(blocking_intent)),
         result => result?,
     };
     attempt.context = IntentContext::default();
@@ -83,19 +83,20 @@ impl Directory {
                 ..IntentContext::default()
             };
             loop {
-                let read =
-                    |mut tree: Tree| catch_obstacle(&mut tree, &context, |tree| operation(tree));
-                let obstacle = match snapshot.run_operation(read).await {
+                let read = |mut tree: Tree| {
+                    catch_blocking_intent(&mut tree, &context, |tree| operation(tree))
+                };
+                let blocking_intent = match snapshot.run_operation(read).await {
                     Ok(Ok(output)) => return Ok((version, output)),
-                    Ok(Err(obstacle)) => obstacle,
+                    Ok(Err(blocking_intent)) => blocking_intent,
                     Err(error) if !was_superseded && store.is_superseded(&error, version) => {
                         was_superseded = true;
                         break;
                     }
                     Err(error) => return Err(error),
                 };
-                let is_marker = matches!(obstacle, Obstacle::Marker { .. });
-                let (id, outcome) = Box::pin(self.resolve_for_read(obstacle, mode)).await?;
+                let is_marker = matches!(blocking_intent, BlockingIntent::Marker { .. });
+                let (id, outcome) = Box::pin(self.resolve_for_read(blocking_intent, mode)).await?;
                 // A transaction that is undecided now was undecided when the snapshot was current.
                 context.outcomes.insert(id, outcome.unwrap_or(Outcome::Aborted));
                 final_outcomes.extend(outcome.map(|outcome| (id, outcome)));
@@ -110,11 +111,11 @@ impl Directory {
 
     async fn resolve_for_read(
         &self,
-        obstacle: Obstacle,
+        blocking_intent: BlockingIntent,
         mode: ReadMode,
     ) -> Result<(TransactionId, Option<Outcome>)> {
-        match (obstacle, mode) {
-            (Obstacle::Intent { key, decision }, ReadMode::Committed) => {
+        match (blocking_intent, mode) {
+            (BlockingIntent::Intent { key, decision }, ReadMode::Committed) => {
                 let outcome = match decision.open_decision(self).await? {
                     Some(decision) => decision.read_outcome().await?,
                     None => Some(Outcome::Aborted),
@@ -129,20 +130,20 @@ impl Directory {
                 }
                 Ok((decision.id, outcome))
             }
-            (Obstacle::Intent { key, decision }, ReadMode::Settled { own_id }) => {
+            (BlockingIntent::Intent { key, decision }, ReadMode::Settled { own_id }) => {
                 // Two transactions that hold intents may wait for each other. The lower id wins.
                 let has_priority =
                     decision.has_record() && own_id.is_some_and(|id| id < decision.id);
                 let timeout = if has_priority { Duration::ZERO } else { DECISION_TIMEOUT };
                 Ok((decision.id, Some(self.settle_intent(key, &decision, timeout).await?)))
             }
-            (Obstacle::Marker { name, marker }, _) => {
+            (BlockingIntent::Marker { name, marker }, _) => {
                 if self.is_writable() && self.get_root().unseal_destination(&marker).is_some() {
                     self.settle_marker(&name, &marker, &self.get_root()).await?;
                 }
                 Ok((marker.move_id, Some(Outcome::Aborted)))
             }
-            (Obstacle::OutdatedPlan, _) => unreachable!("a read has no plan"),
+            (BlockingIntent::OutdatedPlan, _) => unreachable!("a read has no plan"),
         }
     }
 
@@ -216,14 +217,14 @@ impl Directory {
         let (deadline, mut attempt_count) = (Instant::now() + CONTENTION_TIMEOUT, 0);
         while Instant::now() < deadline {
             let (context, change) = (context.clone(), change.clone());
-            let attempt = move |tree: &mut Tree| catch_obstacle(tree, &context, &change);
+            let attempt = move |tree: &mut Tree| catch_blocking_intent(tree, &context, &change);
             match self.shared.store.change_tree(attempt).await {
                 Ok(Ok(output)) => return Ok(Some(output)),
-                Ok(Err(Obstacle::OutdatedPlan)) => return Ok(None),
-                Ok(Err(Obstacle::Intent { key, decision })) => {
+                Ok(Err(BlockingIntent::OutdatedPlan)) => return Ok(None),
+                Ok(Err(BlockingIntent::Intent { key, decision })) => {
                     Box::pin(self.settle_intent(key, &decision, DECISION_TIMEOUT)).await?;
                 }
-                Ok(Err(Obstacle::Marker { name, marker })) => {
+                Ok(Err(BlockingIntent::Marker { name, marker })) => {
                     Box::pin(self.settle_marker(&name, &marker, &self.get_root())).await?;
                 }
                 Err(Error::Removed) => self.reactivate_directory().await?,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use truckee_client::Version;
 
 use crate::Error;
-use crate::intent::{IntentContext, Obstacle};
+use crate::intent::{BlockingIntent, IntentContext};
 use crate::page::{DirectoryState, MAX_RECORD_BYTES, PAGE_BYTES, Page, PageIndex, Record};
 
 /// The records that a scan expects in a leaf, when it estimates how many leaves to load at once.
@@ -20,7 +20,7 @@ pub(crate) type Pages = BTreeMap<PageIndex, Arc<Page>>;
 #[derive(Debug)]
 pub(crate) enum Interruption {
     MissingPages(BTreeSet<PageIndex>),
-    Blocked(Obstacle),
+    Blocked(BlockingIntent),
     Failed(Error),
 }
 

@@ -136,14 +136,15 @@ impl FileCounts {
             u64::from(count_remaining(trusted.intersection(writable)) < quorums.write.into());
         let two_rack_shares = (racks.len() - count_remaining(placement.get_all_shares())) as u8;
         self.add_durability(encoding, Quorums { two_rack_shares, ..quorums });
-        let is_settled = |index: &ShareIndex| {
+        let is_on_healthy_server = |index: &ShareIndex| {
             let server = file.get_server(*index);
             roster.get_server(&server).is_some_and(|entry| entry.state == ServerState::Active)
                 && servers.get_record(&server).get_evidence().is_none()
         };
-        let settled = file.select_voters().union(file.select_lagging()).iter().filter(is_settled);
+        let healthy_shares =
+            file.select_voters().union(file.select_lagging()).iter().filter(is_on_healthy_server);
         let unrepaired_bytes =
-            file.stored_bytes.saturating_mul((racks.len() - settled.count()) as u64);
+            file.stored_bytes.saturating_mul((racks.len() - healthy_shares.count()) as u64);
         self.unrepaired_bytes = self.unrepaired_bytes.saturating_add(unrepaired_bytes);
         let survivable_failures = file.count_spare_shares(servers);
         *self.by_survivable_failures.entry(survivable_failures).or_default() += 1;

@@ -17,8 +17,8 @@ use crate::{Manager, MoveError};
 
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a repair waits for members to join or to catch up before it goes on without them.
-const SETTLE_TIMEOUT: Duration = Duration::from_secs(5);
-const FIRST_SETTLE_DELAY: Duration = Duration::from_millis(20);
+const LAGGING_MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
+const FIRST_POLL_DELAY: Duration = Duration::from_millis(20);
 
 /// The answers of the members of the highest placement. Only their latest roots are authenticated.
 pub(crate) struct Inspection {
@@ -155,12 +155,12 @@ impl Manager {
 
     /// Sends lagging members the placement and the latest root, waits a while for them, and updates
     /// `file`. This also finishes a move whose manager died after the decision.
-    pub(crate) async fn settle_file(
+    pub(crate) async fn update_lagging_members(
         &self,
         remote: &RemoteFile,
         file: &mut FileState,
     ) -> Inspection {
-        let (deadline, mut delay) = (Instant::now() + SETTLE_TIMEOUT, FIRST_SETTLE_DELAY);
+        let (deadline, mut delay) = (Instant::now() + LAGGING_MEMBER_TIMEOUT, FIRST_POLL_DELAY);
         // The scan's version is only the servers' word. A signed one is known after one inspection.
         file.version = remote.get_highest_version();
         let mut inspection = self.inspect_file(remote, &[]).await;

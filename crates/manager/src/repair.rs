@@ -114,7 +114,7 @@ impl Manager {
         let remote = self.open_remote_file(&file.placement);
         let mut result = Ok(());
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let inspection = self.settle_file(&remote, file).await;
+            let inspection = self.update_lagging_members(&remote, file).await;
             for server in file.stale_holders.drain(..) {
                 let placement = file.placement.clone();
                 let request = FileRequest::InstallPlacement { placement, previous: None };

@@ -247,7 +247,7 @@ enum Assessment {
 }
 
 fn assess_file(roster: &VerifiedRoster, state: &State, file: &FileState) -> Assessment {
-    let is_unsettled =
+    let has_pending_work =
         !file.select_lagging().is_empty() || !file.stale_holders.is_empty() || file.has_target;
     if matches!(file.kind, FileKind::Unfinished | FileKind::Unconfirmed) {
         return Assessment::Idle;
@@ -259,12 +259,12 @@ fn assess_file(roster: &VerifiedRoster, state: &State, file: &FileState) -> Asse
     let is_watched = is_withheld || state.lagging_members.contains_key(&file.placement.file_id);
     let planner = Planner::new(roster, &state.servers, file, &[]);
     let is_required = planner.is_move_required();
-    if !is_unsettled && !is_watched && !is_required && !planner.can_improve_spread() {
+    if !has_pending_work && !is_watched && !is_required && !planner.can_improve_spread() {
         return Assessment::Idle;
     }
     let intact = file.select_voters().union(file.select_lagging());
     if !file.placement.quorums.is_write_quorum(intact) {
-        return if is_unsettled && file.kind == FileKind::Deleted {
+        return if has_pending_work && file.kind == FileKind::Deleted {
             Assessment::Queue
         } else {
             Assessment::Blocked
@@ -273,7 +273,7 @@ fn assess_file(roster: &VerifiedRoster, state: &State, file: &FileState) -> Asse
     // Any order of candidates shows whether a move exists, and ranking them costs a hash each.
     let candidates: Vec<_> = roster.servers.iter().collect();
     let planner = Planner::new(roster, &state.servers, file, &candidates);
-    if is_unsettled || is_watched || planner.plan_repair().is_some() {
+    if has_pending_work || is_watched || planner.plan_repair().is_some() {
         Assessment::Queue
     } else if is_required {
         Assessment::Blocked

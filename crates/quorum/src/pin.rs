@@ -39,7 +39,7 @@ impl VersionPin {
         round.send_to_shares(placement.get_all_shares(), &pin.build_request());
         let needed_count = placement.encoding.needed_shares();
         round.wait_for_busy_servers(needed_count);
-        let settle_time = Instant::now() + file.estimate_hedge_delay(&placement);
+        let straggler_deadline = Instant::now() + file.estimate_hedge_delay(&placement);
         let mut holders = ShareSet::default();
         loop {
             let has_enough = holders.count_shares() >= needed_count;
@@ -49,7 +49,10 @@ impl VersionPin {
             {
                 return Ok(pin);
             }
-            match round.receive_event((has_enough || is_superseded).then_some(settle_time)).await {
+            match round
+                .receive_event((has_enough || is_superseded).then_some(straggler_deadline))
+                .await
+            {
                 Event::Reply(index, _) => holders.insert(index),
                 Event::Failed(_, Failure::Refused(Refusal::ViewUnavailable(Some(root)))) => {
                     file.authenticate_root(&root);

@@ -103,9 +103,9 @@ async fn measure_repair(arguments: &Arguments, reporter: &mut Reporter<'_>, mana
             naming_times.entry(server).or_insert(start_time.elapsed().as_secs());
         }
         tracing::info!(elapsed = ?start_time.elapsed(), status.files.degraded, "repairing");
-        let is_settled = naming_times.len() == liars.len()
+        let is_stable = naming_times.len() == liars.len()
             && liars.iter().all(|server| status.servers[*server].assigned_shares == 0);
-        if (is_settled && status.files.degraded == 0) || start_time.elapsed() >= REPAIR_TIMEOUT {
+        if (is_stable && status.files.degraded == 0) || start_time.elapsed() >= REPAIR_TIMEOUT {
             break status.files.degraded;
         }
     };

@@ -17,7 +17,7 @@ use super::world::SimulatedFile;
 use super::{Event, Profile, World};
 
 /// The time that servers get after the faults, in which stalled connections time out.
-pub(super) const SETTLING_TIME: Duration = Duration::from_secs(6);
+pub(super) const QUIESCENCE_TIME: Duration = Duration::from_secs(6);
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The most bytes of a file that the final read covers from its start.
 const MAX_FINAL_READ_BYTES: u64 = 6 << 20;
@@ -204,7 +204,7 @@ pub(super) async fn check_recovery(world: &Arc<World>) -> Result<()> {
     if !keeps_liars {
         remove_liars(world);
     }
-    sleep(SETTLING_TIME).await;
+    sleep(QUIESCENCE_TIME).await;
     restart_stopped_servers(world)?;
     if world.plan.faults.contains(&Fault::RotData) {
         // By now a checkpoint has usually put the data where rot can reach it.

@@ -12,7 +12,7 @@ use truckee_client::{ClientOptions, Error};
 use truckee_protocol::{Reply, Request, Role, ServerId};
 use truckee_transport::Lane;
 
-use super::recovery::{SETTLING_TIME, restart_stopped_servers};
+use super::recovery::{QUIESCENCE_TIME, restart_stopped_servers};
 use super::workload::Actor;
 use super::world::SimulatedFile;
 use super::{Event, World};
@@ -95,7 +95,7 @@ pub(super) async fn watch_bound(world: &World) {
 /// forked on all its servers, before any client has used it, and must refuse reads and writes.
 pub(super) async fn check_fork_alarms(world: &Arc<World>) -> Result<()> {
     for _ in 0..2 {
-        sleep(SETTLING_TIME).await;
+        sleep(QUIESCENCE_TIME).await;
         restart_stopped_servers(world)?;
     }
     let old_disks: Vec<_> =
@@ -126,7 +126,7 @@ async fn check_overridden_decisions(world: &World, actor: &Actor) -> Result<()> 
         let file = actor.client.open_file(&file.capability).await?;
         tracing::info!(result = ?file.fence_writes().await, "wrote past the bound");
     }
-    sleep(2 * SETTLING_TIME).await;
+    sleep(2 * QUIESCENCE_TIME).await;
     let old_disks = BTreeMap::from_iter(
         (world.state.lock().restorations.iter())
             .map(|it| (world.grid.get_server_id(it.server), it.time)),

@@ -17,11 +17,11 @@ use crate::support::{
 };
 
 /// Longer than a checkpoint interval, and than a sweep after a start.
-const SETTLING_TIME: Duration = Duration::from_secs(60);
+const QUIESCENCE_TIME: Duration = Duration::from_secs(60);
 
 async fn create_checkpointed_file(grid: &SimulatedGrid) -> (File, Vec<u8>) {
     let created = create_filled_file(grid, 64 * KIB).await;
-    sleep(SETTLING_TIME).await;
+    sleep(QUIESCENCE_TIME).await;
     created
 }
 
@@ -79,7 +79,7 @@ fn unknown_control_version_stops_the_server_and_loses_nothing() {
         let mut versions = [200; 10];
         swap_control_versions(&grid, &file, &mut versions).await;
         grid.start_stopped_servers();
-        sleep(SETTLING_TIME).await;
+        sleep(QUIESCENCE_TIME).await;
         let errors = grid.take_exit_errors();
         assert_eq!(errors.len(), 10);
         for (_, error) in errors {
@@ -102,7 +102,7 @@ fn lost_shares_are_kept_while_the_file_lacks_a_write_quorum() {
         let placement = manager.inspect_share(&grid, holders[9]).await.placement;
         let flipped = flip_header_bits(&grid, &holders[..4]);
         grid.start_stopped_servers();
-        sleep(10 * SETTLING_TIME).await;
+        sleep(10 * QUIESCENCE_TIME).await;
 
         let (file_id, server_id) = (placement.file_id, grid.get_server_id(holders[0]));
         let key = file.get_capability().get_write_key().unwrap().get_signing_key();
@@ -136,7 +136,7 @@ fn lost_shares_are_freed_by_a_write_quorum_or_a_signed_deletion() {
                 intact[1..].iter().for_each(|server| grid.kill_server(*server));
             }
             lost.iter().for_each(|server| grid.start_server(*server));
-            sleep(SETTLING_TIME).await;
+            sleep(QUIESCENCE_TIME).await;
             assert!(lost.iter().all(|server| !has_blocks(&grid, *server)), "{is_deleted}");
         });
     }
@@ -154,7 +154,7 @@ fn abandoned_target_is_kept_only_while_the_file_lacks_a_write_quorum() {
             let placement = manager.inspect_share(&grid, holders[0]).await.placement;
             let report = manager.prepare_target(&grid, target, &placement, ShareIndex(0)).await;
             assert_eq!(report.membership_state, MembershipState::Target);
-            sleep(SETTLING_TIME).await;
+            sleep(QUIESCENCE_TIME).await;
             assert!(has_blocks(&grid, target));
             for &server in &holders[..wiped_count] {
                 grid.kill_server(server);

@@ -24,7 +24,7 @@ use crate::support::{
 
 const FILE_BYTES: u64 = 64 * KIB;
 /// Longer than a handover and a release, even if each waits for a silent peer.
-const SETTLING_TIME: Duration = Duration::from_secs(10);
+const QUIESCENCE_TIME: Duration = Duration::from_secs(10);
 
 /// A file whose first shares have been copied to targets, and the placement that names the copies.
 struct Fixture {
@@ -52,7 +52,7 @@ impl Fixture {
             let report = manager.prepare_target(&grid, *target, &previous, ShareIndex(index as u8));
             members[index] = Member::new(&roster.servers[*target], report.await.incarnation);
         }
-        sleep(SETTLING_TIME).await;
+        sleep(QUIESCENCE_TIME).await;
         let (file_id, epoch) = (previous.file_id, previous.epoch.get_next());
         let placement = Placement::new(file_id, epoch, previous.encoding, roster.serial, members);
         let next = Arc::new(manager.client.key.sign_record(PlacementCertificate {
@@ -69,7 +69,7 @@ impl Fixture {
             .iter()
             .map(|server| self.manager.request_report(&self.grid, *server, request.clone()));
         futures::future::join_all(installations).await;
-        sleep(SETTLING_TIME).await;
+        sleep(QUIESCENCE_TIME).await;
     }
 
     async fn overwrite_file(&mut self) {
@@ -119,7 +119,7 @@ fn former_member_keeps_an_accepted_version_until_its_successor_has_it() {
         });
         fixture.overwrite_file().await;
         let (grid, holders) = (&fixture.grid, &fixture.holders);
-        sleep(SETTLING_TIME).await;
+        sleep(QUIESCENCE_TIME).await;
         // The successor joins, but cannot catch up.
         drop_requests(grid, holders, |request| matches!(request, FileRequest::ReadRange { .. }));
         drop_requests(grid, &[former], |_| true);
@@ -136,7 +136,7 @@ fn former_member_keeps_an_accepted_version_until_its_successor_has_it() {
 
         holders.iter().for_each(|server| grid.set_interceptor(*server, None));
         assert_shares_sound(&reopen_file(grid, &fixture.file).await).await;
-        sleep(6 * SETTLING_TIME).await;
+        sleep(6 * QUIESCENCE_TIME).await;
         assert_eq!(fixture.get_membership_state(former).await, MembershipState::Released);
     });
 }
@@ -159,7 +159,7 @@ fn former_member_becomes_a_target_only_once_a_write_quorum_has_its_version() {
         assert_eq!(fixture.get_membership_state(former).await, MembershipState::Retired);
 
         grid.start_server(holders[1]);
-        sleep(SETTLING_TIME).await;
+        sleep(QUIESCENCE_TIME).await;
         let report = fixture.manager.prepare_target(grid, former, &fixture.next, share_index).await;
         assert_eq!(report.membership_state, MembershipState::Target);
     });
@@ -183,7 +183,7 @@ fn late_member_joins_after_a_release_and_three_losses() {
             lost_servers.iter().for_each(|server| roster.servers[*server].state = ServerState::Lost)
         });
         grid.start_server(late_member);
-        sleep(SETTLING_TIME).await;
+        sleep(QUIESCENCE_TIME).await;
         assert_eq!(fixture.get_membership_state(late_member).await, MembershipState::Voting);
         let file = reopen_file(grid, &fixture.file).await;
         write_random_bytes(grid, &file, &mut fixture.model, 0, KIB).await;
@@ -226,7 +226,7 @@ fn handover_does_not_trust_members_on_old_disks() {
         let (grid, holders) = (&fixture.grid, &fixture.holders);
         hide_write(grid, &fixture.file, &holders[..3], &holders[3..7]).await;
         start_servers(grid, &fixture.targets);
-        sleep(SETTLING_TIME).await;
+        sleep(QUIESCENCE_TIME).await;
         fixture.install_placement(&fixture.targets).await;
         for target in &fixture.targets {
             assert_eq!(fixture.manager.inspect_share(grid, *target).await.voted_epoch, None);
@@ -277,11 +277,11 @@ fn rack_update_waits_until_the_members_have_caught_up() {
         client.process.spawn_task(async move { manager.unwrap().run().await });
         let get_epoch =
             async || fixture.manager.inspect_share(grid, holders[9]).await.placement.epoch;
-        sleep(2 * SETTLING_TIME).await;
+        sleep(2 * QUIESCENCE_TIME).await;
         assert_eq!(get_epoch().await.0, 1);
 
         holders.iter().for_each(|server| grid.set_interceptor(*server, None));
-        sleep(9 * SETTLING_TIME).await;
+        sleep(9 * QUIESCENCE_TIME).await;
         assert_eq!(get_epoch().await.0, 2);
         assert_contents(&reopen_file(grid, &fixture.file).await, &fixture.model).await;
     });

@@ -16,7 +16,7 @@ use truckee_protocol::{Placement, ServerState};
 use super::Operator;
 use crate::simulation::Event;
 use crate::simulation::recovery::{
-    SETTLING_TIME, check_progress, heal_grid, remove_liars, restart_stopped_servers,
+    QUIESCENCE_TIME, check_progress, heal_grid, remove_liars, restart_stopped_servers,
 };
 use crate::simulation::workload::Actor;
 
@@ -130,7 +130,7 @@ impl Operator {
         self.options.repair_delay = Duration::from_secs(8);
         self.options.repair_window = ManagerOptions::default().repair_window;
         self.start_managers();
-        sleep(SETTLING_TIME.saturating_sub(start_time.elapsed())).await;
+        sleep(QUIESCENCE_TIME.saturating_sub(start_time.elapsed())).await;
         for index in 0..world.files.len() {
             let check_healthy = async || {
                 let file = actor.open_file(index).await?.file;
