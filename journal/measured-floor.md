@@ -85,7 +85,6 @@ Jobs and runs are in the order in which they ran. Times are in ms. Bold marks a 
 
 The same run was to time the binary of `scripts/build-optimized` on the NBD jobs, on which it is not trained. The script ran beside the
 two release builds, and was still compiling at its timeout of 540 s, so there is no figure. An earlier trial saved 10% of the CPU at the
-studio's load, but it was trained on a similar load. Whether the gain holds on another workload remains open.
+studio's load, but it was trained on a similar load.
 
-The profile-guided script has never produced a binary, so it is only in commit f05c25d. With thin LTO, the LLVM 22 of Rust 1.95 crashes in the
-second build. With fat LTO, three attempts were stopped before they finished.
+[A later trial](profile-guided-build.md) completed the build and measured it.
