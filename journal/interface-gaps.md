@@ -1,7 +1,7 @@
 # The gaps between the interfaces
 
 The problem: the same operation cost several times more through the mount, `cp` or a path than through an open file of
-the library. `scripts/benchmark-interfaces` found the gaps, and the mount's metrics attributed them.
+the library. `scripts/benchmark-interfaces`, [as of a043775](interface-load.md), found the gaps, and the mount's metrics attributed them.
 
 All figures are from release builds on 12 local servers, on a 32-core virtual machine whose load average from other work
 was 75 to 150 unless stated. The counts are exact. A time is the median of three or five alternating runs, which differed by up to 3x,

@@ -15,7 +15,7 @@ const WORD_BYTES: usize = size_of::<u64>();
 const GAMMA: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Names one write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Tag(pub(crate) u64);
 
 impl Tag {

@@ -10,13 +10,13 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use truckee_client::{Error, File, Version};
+use truckee_client::Version;
 
-use crate::content::Tag;
 use crate::history::{History, HistoryEntry};
-use crate::model::WriteOutcome;
+use crate::interface::FileHandle;
+use crate::operations::CONFLICT;
 use crate::report::{Report, Statistics};
-use crate::scan::{RETRY_TIMEOUT, Subject};
+use crate::scan::Subject;
 use crate::timer::PreciseTimer;
 use crate::workload::{Generator, OperationKind, Role, Workload};
 
@@ -50,7 +50,7 @@ pub(crate) struct RunContext {
 pub(crate) struct Driver {
     pub(crate) client_index: usize,
     pub(crate) subject: Arc<Subject>,
-    pub(crate) file: File,
+    pub(crate) file: FileHandle,
     pub(crate) role: Role,
 }
 
@@ -92,20 +92,6 @@ impl StallClock {
             self.start_time = (self.in_flight_count > 0).then_some(end_time);
         }
         stall
-    }
-}
-
-const CONFLICT: &str = "conflict";
-
-fn classify_error(error: &Error) -> &'static str {
-    tracing::debug!(%error, "an operation failed");
-    match error {
-        Error::Conflict { .. } => CONFLICT,
-        Error::Unavailable(_) => "unavailable",
-        Error::Indeterminate { .. } => "indeterminate",
-        Error::DiskFull { .. } => "disk_full",
-        Error::Overloaded => "overloaded",
-        _ => "other",
     }
 }
 
@@ -167,45 +153,10 @@ impl Driver {
 
     async fn execute_operation(&self, operation: Operation) -> Completion {
         let (start_time, range) = (Instant::now(), operation.range.clone());
-        let (version, end_time, error) = match operation.kind {
-            OperationKind::Read => match self.subject.read_range(&self.file, range).await {
-                Ok((version, end_time)) => (Some(version), end_time, None),
-                Err(error) => (None, Instant::now(), Some(classify_error(&error))),
-            },
-            OperationKind::Write => self.write_range(range).await,
-        };
+        let client = (self.client_index, &self.file);
+        let (version, end_time, error) =
+            self.subject.execute_operation(client, operation.kind, range).await;
         Completion { operation, start_time, end_time, version, error }
-    }
-
-    /// Writes new data, and tells the model the outcome. Returns the version if the write is
-    /// applied, the time of the library's answer, and the kind of its error.
-    async fn write_range(
-        &self,
-        range: Range<u64>,
-    ) -> (Option<Version>, Instant, Option<&'static str>) {
-        let (model, tag) = (&self.subject.model, Tag(rand::random()));
-        let data = self.subject.content.generate_data(range.clone(), tag);
-        let id = model.lock().begin_write(self.client_index, range.clone(), tag);
-        let result = self.file.write(range.start, data).await;
-        let (end_time, error) = (Instant::now(), result.as_ref().err().map(classify_error));
-        let outcome = match result {
-            Ok(receipt) => WriteOutcome::Acknowledged(receipt.version),
-            Err(Error::Indeterminate { pending, .. }) => {
-                let deadline = tokio::time::Instant::now() + RETRY_TIMEOUT;
-                match Box::pin(self.file.resolve_write_until(pending, deadline)).await {
-                    Ok(Some(_)) => WriteOutcome::Resolved(pending.version),
-                    Ok(None) => WriteOutcome::NotApplied,
-                    Err(cause) => {
-                        // The write stays open in the model, which then judges no later read.
-                        tracing::warn!(file_index = self.subject.file_index, "{cause}");
-                        return (None, end_time, error);
-                    }
-                }
-            }
-            Err(_) => WriteOutcome::NotApplied,
-        };
-        model.lock().finish_write(id, outcome);
-        (outcome.get_version(), end_time, error)
     }
 
     fn record_history(&self, context: &RunContext, completion: &Completion) {

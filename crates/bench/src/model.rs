@@ -11,6 +11,7 @@ use rangemap::RangeMap;
 use truckee_client::{ReadResult, Version};
 
 use crate::content::{Content, Tag, TagRuns};
+use crate::snapshot::Snapshot;
 
 /// Numbers a file's operations in the order in which they began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -125,6 +126,21 @@ impl FileModel {
 
     pub(crate) fn get_verdict(&self) -> Verdict {
         Verdict { unchecked_count: self.observations.len() as u64, ..self.verdict.clone() }
+    }
+
+    pub(crate) fn get_acknowledged_version(&self) -> Version {
+        self.acknowledged
+    }
+
+    /// Returns the content after all applied writes, or `None` if a write's outcome is unknown.
+    pub(crate) fn take_snapshot(&self) -> Option<Snapshot> {
+        let (mut extents, mut version) = (self.extents.clone(), self.acknowledged);
+        for ((write_version, _), write) in &self.recent_writes {
+            extents.insert(write.range.clone(), write.tag);
+            version = version.max(*write_version);
+        }
+        let snapshot = Snapshot { version: version.0, runs: extents.into_iter().collect() };
+        self.open_writes.is_empty().then_some(snapshot)
     }
 
     /// Registers a read. Call it before the request is issued.

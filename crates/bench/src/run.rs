@@ -1,6 +1,6 @@
 //! The phases of a run: load the models, connect, offer the load, and read everything again.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -12,15 +12,16 @@ use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
-use truckee_client::Client;
+use truckee_client::{Client, File};
 
 use crate::driver::{Driver, RunContext, Schedule};
 use crate::history::History;
+use crate::interface::{FileHandle, Services};
 use crate::report::{Usage, Verification};
 use crate::scan::{Subject, retry_transient_errors};
 use crate::timer::PreciseTimer;
 use crate::workload::Role;
-use crate::{Manifest, Part, Report, Workers, Workload};
+use crate::{Interface, Manifest, Part, Report, Workers, Workload};
 
 /// The clients that open their connections at once.
 const MAX_CONCURRENT_CONNECTS: usize = 32;
@@ -32,6 +33,8 @@ const SPARE_DESCRIPTOR_COUNT: usize = 512;
 pub struct RunOptions {
     /// The load to offer.
     pub workload: Workload,
+    /// The interface that carries it. The passes before and after it use the library.
+    pub interface: Interface,
     /// The files of the manifest that this process drives.
     pub part: Part,
     /// When the warm-up begins. `None` is as soon as all clients are connected.
@@ -47,6 +50,9 @@ pub struct RunOptions {
     /// Where to record every operation.
     #[serde(skip)]
     pub history_path: Option<PathBuf>,
+    /// Where the expected content of each file is kept from one run to the next.
+    #[serde(skip)]
+    pub state_directory: Option<PathBuf>,
 }
 
 async fn load_subjects(
@@ -57,10 +63,10 @@ async fn load_subjects(
     let files = manifest.files.iter().cloned().enumerate();
     let files = files.filter(|(file_index, _)| options.part.contains_file(*file_index));
     let start_loading = |(task_index, (file_index, prepared))| {
-        let (create_client, workload) = (workers.create_client.clone(), options.workload.clone());
+        let (create_client, options) = (workers.create_client.clone(), options.clone());
         let load_subject = async move {
-            let subject = Subject::load(&create_client(), file_index, prepared).await?;
-            workload.check_file_size(subject.size)?;
+            let subject = Subject::load(&create_client(), file_index, prepared, &options).await?;
+            options.workload.check_file_size(subject.size)?;
             anyhow::Ok(Arc::new(subject))
         };
         let task = workers.spawn_task(task_index, load_subject);
@@ -70,9 +76,19 @@ async fn load_subjects(
     subjects.buffered(workers.get_transfer_limit()).try_collect().await
 }
 
+async fn open_library_file(client: &Client, subject: &Subject, role: Role) -> Result<File> {
+    let open_file = || async {
+        let file = client.open_file(&subject.capability).await?;
+        if role.read_share < 1.0 { file.settle_writes().await } else { file.get_status().await }
+            .map(|_| file)
+    };
+    Ok(retry_transient_errors(open_file).await?)
+}
+
 /// Opens each client's file and connections on the thread that its index selects.
 async fn connect_clients(
     workers: &Workers,
+    services: Option<&Services>,
     assignments: Vec<(Arc<Subject>, Role)>,
 ) -> Result<Vec<(Client, (Driver, PreciseTimer))>> {
     // Without this check, a lack of descriptors would be measured as unreachable servers.
@@ -86,18 +102,13 @@ async fn connect_clients(
     );
     let start_connecting = |(client_index, (subject, role)): (usize, (Arc<Subject>, Role))| {
         let create_client = workers.create_client.clone();
+        let endpoint = services.map(|services| services.get_endpoint(subject.file_index));
         workers.spawn_task(client_index, async move {
             let client = create_client();
-            let open_file = || async {
-                let file = client.open_file(&subject.capability).await?;
-                if role.read_share < 1.0 {
-                    file.settle_writes().await
-                } else {
-                    file.get_status().await
-                }
-                .map(|_| file)
+            let result = match endpoint {
+                Some(endpoint) => endpoint.open_file().await.map(FileHandle::Unversioned),
+                None => open_library_file(&client, &subject, role).await.map(FileHandle::Library),
             };
-            let result = retry_transient_errors(open_file).await;
             let file =
                 result.with_context(|| format!("cannot open file {}", subject.file_index))?;
             Ok((client, (Driver { client_index, subject, file, role }, PreciseTimer::create()?)))
@@ -129,21 +140,28 @@ fn build_schedule(options: &RunOptions) -> Result<Schedule> {
     })
 }
 
-/// Returns what the process and `clients` have used beyond `baseline`.
-fn measure_usage(clients: &[Client], baseline: &Usage) -> Usage {
+/// Returns what the process, `services` and `clients` have used beyond `baseline`.
+fn measure_usage(
+    clients: &[Client],
+    services: Option<&Services>,
+    baseline: &Usage,
+) -> Result<Usage> {
+    let service_seconds = services.map_or(Ok(0.0), Services::measure_cpu_seconds)?;
     let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
     let traffic: Vec<_> = clients.iter().map(|client| client.get_pool().get_traffic()).collect();
     let sum_field = |get_field: fn(&_) -> u64| traffic.iter().map(get_field).sum::<u64>();
-    Usage {
-        cpu_seconds: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9 - baseline.cpu_seconds,
+    Ok(Usage {
+        cpu_seconds: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9 + service_seconds
+            - baseline.cpu_seconds,
         bytes_sent: sum_field(|traffic| traffic.bytes_sent) - baseline.bytes_sent,
         bytes_received: sum_field(|traffic| traffic.bytes_received) - baseline.bytes_received,
         request_count: sum_field(|traffic| traffic.request_count) - baseline.request_count,
-    }
+    })
 }
 
 async fn measure_load(
     workers: &Workers,
+    services: Option<&Services>,
     connections: Vec<(Client, (Driver, PreciseTimer))>,
     context: &Arc<RunContext>,
 ) -> Result<Report> {
@@ -158,15 +176,19 @@ async fn measure_load(
     let start_driver = |(driver, timer): (Driver, PreciseTimer)| {
         let (index, context) = (driver.client_index, context.clone());
         let report = thread_reports[index % thread_reports.len()].clone();
-        workers.spawn_task(index, async move { driver.drive_load(timer, &context, &report).await })
+        workers.spawn_task(index, async move {
+            driver.drive_load(timer, &context, &report).await;
+            // Closing a mounted file blocks, so it must not happen while other clients run.
+            driver
+        })
     };
     let tasks: Vec<_> = drivers.into_iter().map(start_driver).collect();
     sleep_until(schedule.measurement_start).await;
-    let baseline = measure_usage(&clients, &Usage::default());
+    let baseline = measure_usage(&clients, services, &Usage::default())?;
     sleep_until(schedule.end).await;
     join_all(tasks).await;
     (report.usage, report.client_count) =
-        (measure_usage(&clients, &baseline), clients.len() as u64);
+        (measure_usage(&clients, services, &baseline)?, clients.len() as u64);
     thread_reports.iter().try_for_each(|other| report.merge_from(&other.lock()))?;
     Ok(report)
 }
@@ -192,6 +214,18 @@ async fn recheck_files(workers: &Workers, subjects: &[Arc<Subject>], totals: &mu
     }
 }
 
+/// A failure only makes the next run read the file.
+async fn save_snapshots(workers: &Workers, subjects: &[Arc<Subject>], directory: &Path) {
+    let client = &(workers.create_client)();
+    let save_snapshot = async |subject: &Arc<Subject>| {
+        if let Err(error) = subject.save_snapshot(client, directory).await {
+            let (file_index, directory) = (subject.file_index, directory.display());
+            tracing::warn!("cannot save the state of file {file_index} in {directory}: {error:#}");
+        }
+    };
+    stream::iter(subjects).for_each_concurrent(MAX_CONCURRENT_CONNECTS, save_snapshot).await;
+}
+
 /// Offers the load of `options` to the files of `manifest`, which nothing else may write meanwhile.
 ///
 /// Failed operations and wrong results are part of the report: see [`Report::check_verdict`].
@@ -210,7 +244,8 @@ pub async fn run_load(
     let assignments = subjects.iter().flat_map(|subject| {
         roles[subject.file_index].iter().map(move |role| (subject.clone(), *role))
     });
-    let connections = connect_clients(workers, assignments.collect()).await?;
+    let services = Services::start_processes(workers, &options.interface, &subjects).await?;
+    let connections = connect_clients(workers, services.as_ref(), assignments.collect()).await?;
 
     let context = Arc::new(RunContext {
         workload: options.workload.clone(),
@@ -218,7 +253,11 @@ pub async fn run_load(
         request_timeout: options.request_timeout,
         history,
     });
-    let mut report = measure_load(workers, connections, &context).await?;
+    let mut report = measure_load(workers, services.as_ref(), connections, &context).await?;
+    drop(services);
+    if let Some(directory) = &options.state_directory {
+        save_snapshots(workers, &subjects, directory).await;
+    }
     report.runs.insert(format!("{:016x}", rand::random::<u64>()), serde_json::to_value(options)?);
     report.file_count = subjects.len() as u64;
 

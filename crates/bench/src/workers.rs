@@ -48,14 +48,18 @@ impl Workers {
         self.runtimes.len()
     }
 
-    /// Starts `task` on the thread that `index` selects, modulo the thread count. Dropping the
-    /// result cancels it.
+    /// Returns the runtime of the thread that `index` selects, modulo the thread count.
+    pub(crate) fn get_runtime(&self, index: usize) -> &Handle {
+        &self.runtimes[index % self.runtimes.len()]
+    }
+
+    /// Starts `task` on the runtime that `index` selects. Dropping the result cancels it.
     pub(crate) fn spawn_task<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         &self,
         index: usize,
         task: F,
     ) -> impl Future<Output = T> + use<T, F> {
-        let task = AbortOnDropHandle::new(self.runtimes[index % self.runtimes.len()].spawn(task));
+        let task = AbortOnDropHandle::new(self.get_runtime(index).spawn(task));
         async { task.await.expect("a benchmark task does not panic") }
     }
 

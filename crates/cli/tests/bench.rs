@@ -18,7 +18,7 @@ use common::{Grid, Outcome, build_command, run_command, wait_until};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use truckee_bench::{Part, RunOptions, Workers, Workload, run_load};
+use truckee_bench::{Interface, Part, RunOptions, Workers, Workload, run_load};
 use truckee_client::{Client, ClientOptions, Error, Observer, Operation};
 use truckee_config::ClientConfig;
 use truckee_format::Entropy;
@@ -98,6 +98,7 @@ fn run_open_loop(
     };
     let options = RunOptions {
         workload,
+        interface: Interface::Library,
         part: Part::WHOLE,
         start_time: None,
         warmup: Duration::ZERO,
@@ -105,6 +106,7 @@ fn run_open_loop(
         request_timeout: timeout,
         has_final_pass: true,
         history_path: Some(grid.get_path("history")),
+        state_directory: None,
     };
     let workers = Workers::start_threads(NonZeroUsize::MIN, create_client).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -305,6 +307,89 @@ fn foreign_data_fails_the_verification() {
     let summary = run_bench(&grid, "merge report --json").expect_failure(1, "verification failed");
     assert!(summary.contains("file 0: corrupt data") && summary.contains("file 1: wrong data"));
     run_bench(&grid, "run files --sizes 4k").expect_failure(1, "file 0: verification failed");
+}
+
+/// Runs `truckee bench run files`, with a log line for each file that it reads before the load.
+fn run_with_debug_log(grid: &Grid, options: &str) -> Outcome {
+    let mut command = grid.build_command(&["bench", "run", "files", "--warmup=0s", "--json"]);
+    command.args(options.split(' ')).env("TRUCKEE_LOG", "truckee_bench=debug");
+    run_command(command.env("TMPDIR", grid.get_directory()), &[])
+}
+
+fn check_interface(interface: &str) {
+    let grid = Grid::start();
+    // The files are small, so that the operations in flight overlap.
+    let capabilities = prepare_files(&grid, "--files 2 --file-size 512KiB");
+    let first_version = get_version(&grid, &capabilities[0]);
+    let options = format!(
+        "--interface {interface} --rate 3000 --duration 100ms --writers 2 --read-percent 50"
+    );
+    let report: Value = run_with_debug_log(&grid, &options).expect_json();
+    let settings = report["runs"].as_object().unwrap().values().next().unwrap();
+    assert_eq!(settings["interface"], interface);
+    for kind in ["read", "write"] {
+        assert_eq!(get_number(&report[kind], "/failure_latency/count"), 0, "{kind}");
+    }
+    let read_bytes = get_number(&report, "/read/bytes");
+    assert_eq!(get_number(&report, "/verification/verified_bytes"), read_bytes + (1 << 20));
+    assert_eq!(get_number(&report, "/usage/request_count"), 0, "requests of the library");
+    assert!(read_bytes > 0 && get_version(&grid, &capabilities[0]) > first_version + 1);
+    for entry in fs::read_dir(grid.get_directory()).unwrap() {
+        let name = entry.unwrap().file_name().into_string().unwrap();
+        assert!(!name.starts_with("truckee-bench-"), "{name} was not removed");
+    }
+    let outcome = run_with_debug_log(&grid, "--rate 200 --duration 200ms");
+    assert!(!outcome.stderr.contains("reading file"), "{}", outcome.stderr);
+    outcome.expect_text();
+}
+
+#[test]
+fn load_through_a_mount_is_verified() {
+    check_interface("mount");
+}
+
+#[test]
+fn load_through_nbd_exports_is_verified() {
+    check_interface("nbd");
+}
+
+#[test]
+fn later_runs_verify_against_the_saved_state() {
+    let grid = Grid::start();
+    prepare_files(&grid, "--files 1 --file-size 8KiB");
+    let run_load = |options: &str| {
+        run_with_debug_log(&grid, &format!("--sizes 4k --rate 200 --duration 200ms {options}"))
+    };
+    let is_file_read_first = || {
+        let outcome = run_load("--read-percent 0");
+        assert_eq!(outcome.exit_code, Some(0), "{}", outcome.stderr);
+        outcome.stderr.contains("reading file 0")
+    };
+    assert!(!is_file_read_first());
+    let state_directory = grid.get_path("files.state");
+    let state_path = fs::read_dir(&state_directory).unwrap().next().unwrap().unwrap().path();
+    let outdated_state = fs::read(&state_path).unwrap();
+    assert!(!is_file_read_first());
+    for unusable_state in [&outdated_state[..], &outdated_state[..10]] {
+        fs::write(&state_path, unusable_state).unwrap();
+        assert!(is_file_read_first());
+    }
+
+    // The state now describes a write that the grid does not have.
+    let mut state: Value = serde_json::from_slice(&fs::read(&state_path).unwrap()).unwrap();
+    state["runs"] = json!([[{ "start": 0, "end": 8192 }, 1]]);
+    fs::write(&state_path, state.to_string()).unwrap();
+    for interface in ["library", "mount", "nbd"] {
+        let outcome =
+            run_load(&format!("--read-percent 100 --no-final-pass --interface {interface}"));
+        assert!(outcome.expect_failure(1, "verification failed").contains("wrong data"));
+    }
+    state["version"] = json!(1 << 30);
+    fs::write(&state_path, state.to_string()).unwrap();
+    run_load("--read-percent 100").expect_failure(1, "had version 1073741824 earlier");
+
+    run_bench(&grid, "delete files").expect_text();
+    assert!(!state_directory.exists());
 }
 
 #[test]

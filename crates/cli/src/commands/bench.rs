@@ -10,10 +10,10 @@ use std::thread::available_parallelism;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use clap::{Args, Subcommand};
+use clap::{Args, Subcommand, ValueEnum};
 use truckee_bench::{
-    Manifest, Part, Report, RunOptions, SizeMix, Workers, Workload, delete_files, prepare_files,
-    run_load,
+    Interface, Manifest, Part, Report, RunOptions, ServiceCommand, SizeMix, Workers, Workload,
+    delete_files, prepare_files, remove_snapshots, run_load,
 };
 use truckee_client::Client;
 use truckee_config::{ClientConfig, open_roster};
@@ -109,9 +109,19 @@ struct FileOptions {
     encoding: EncodingOptions,
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+enum InterfaceName {
+    Library,
+    Mount,
+    Nbd,
+}
+
 #[derive(Args)]
 #[command(next_help_heading = "Load")]
 struct LoadOptions {
+    /// What carries the load. The run starts and stops one mount, or one export for each file
+    #[arg(long, value_name = "NAME", default_value = "library")]
+    interface: InterfaceName,
     /// How long the load is measured
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_timeout)]
     duration: Duration,
@@ -205,8 +215,28 @@ impl FileOptions {
     }
 }
 
+/// Returns this executable with the global options that select and reach the grid.
+fn build_service_command(options: &GlobalOptions) -> Result<ServiceCommand> {
+    let config_path = ClientConfig::find_path(options.config.as_deref())?;
+    let timeout = humantime::format_duration(options.get_client_options().timeout).to_string();
+    Ok(ServiceCommand {
+        program: std::env::current_exe().context("cannot find the truckee executable")?,
+        arguments: vec!["--config".into(), config_path.into(), "--timeout".into(), timeout.into()],
+    })
+}
+
+fn get_state_directory(manifest_path: &Path) -> PathBuf {
+    manifest_path.with_added_extension("state")
+}
+
 impl LoadOptions {
-    fn into_run_options(self, part: Part, start_time: Option<SystemTime>) -> RunOptions {
+    /// Returns the settings of a run on all files that starts at once and saves no state.
+    fn into_run_options(self, options: &GlobalOptions) -> Result<RunOptions> {
+        let interface = match self.interface {
+            InterfaceName::Library => Interface::Library,
+            InterfaceName::Mount => Interface::Mount(build_service_command(options)?),
+            InterfaceName::Nbd => Interface::Nbd(build_service_command(options)?),
+        };
         let workload = Workload {
             read_share: self.read_percent / 100.0,
             write_sizes: self.write_sizes.unwrap_or_else(|| self.sizes.clone()),
@@ -219,16 +249,18 @@ impl LoadOptions {
             writer_count: self.writers.into(),
             reader_count: self.readers.into(),
         };
-        RunOptions {
+        Ok(RunOptions {
             workload,
-            part,
-            start_time,
+            interface,
+            part: Part::WHOLE,
+            start_time: None,
             warmup: self.warmup,
             duration: self.duration,
             request_timeout: self.request_timeout,
             has_final_pass: !self.no_final_pass,
             history_path: self.history,
-        }
+            state_directory: None,
+        })
     }
 }
 
@@ -321,7 +353,7 @@ impl Arguments {
         run_future(Threading::Single, async {
             match self.step.map(|step| *step) {
                 None => {
-                    let run_options = self.load.into_run_options(Part::WHOLE, None);
+                    let run_options = self.load.into_run_options(options)?;
                     let checked = run_options.workload.check_file_size(self.files.file_size);
                     checked.map_err(|error| UsageError(error.to_string()))?;
                     let workers = start_workers()?;
@@ -331,17 +363,25 @@ impl Arguments {
                     prepare_manifest(&start_workers()?, &files, &manifest).await
                 }
                 Some(Step::Run { manifest, part, start_at, load, output }) => {
-                    let manifest = load_file(&manifest, str::parse)?;
-                    let run_options = load.into_run_options(part, start_at);
-                    output
-                        .print_report(&run_load(&start_workers()?, &manifest, &run_options).await?)
+                    let run_options = RunOptions {
+                        part,
+                        start_time: start_at,
+                        state_directory: Some(get_state_directory(&manifest)),
+                        ..load.into_run_options(options)?
+                    };
+                    let (manifest, workers) = (load_file(&manifest, str::parse)?, start_workers()?);
+                    let report = cancel_on_signal(run_load(&workers, &manifest, &run_options));
+                    output.print_report(&report.await?)
                 }
                 Some(Step::Merge { reports, output }) => {
                     output.print_report(&merge_reports(&reports)?)
                 }
                 Some(Step::Delete { manifest }) => {
+                    let state_directory = get_state_directory(&manifest);
                     let manifest = load_file(&manifest, str::parse)?;
-                    delete_files(&start_workers()?, &manifest).await
+                    delete_files(&start_workers()?, &manifest).await?;
+                    remove_snapshots(&state_directory, &manifest);
+                    Ok(())
                 }
             }
         })
