@@ -249,6 +249,9 @@ pub enum FileRequest {
     },
     /// Asks for [`Reply::VersionVotes`].
     GetVotes(Version),
+    /// Repeats a creation whose response was lost. The server may have created the share, voted and lost
+    /// its disk since, so the new share syncs before it votes.
+    CreateUnsynced(Arc<SignedPlacement>),
 }
 
 /// One step in the life of a staging.

@@ -90,7 +90,9 @@ impl FileRequest {
             Self::Stage { step: StagingStep::Append(run), .. } => {
                 DiskAccess::Write(run.records.len())
             }
-            Self::Create(_) | Self::CreateInReserve(_) => DiskAccess::Write(0),
+            Self::Create(_) | Self::CreateUnsynced(_) | Self::CreateInReserve(_) => {
+                DiskAccess::Write(0)
+            }
             Self::Stage {
                 step: StagingStep::Begin | StagingStep::Seal | StagingStep::Discard,
                 ..
@@ -127,6 +129,7 @@ impl FileRequest {
             Self::Propose { .. }
             | Self::Create(_)
             | Self::CreateInReserve(_)
+            | Self::CreateUnsynced(_)
             | Self::Locate
             | Self::Inspect
             | Self::Promise { .. }

@@ -11,7 +11,7 @@ use truckee_protocol::{
 use truckee_quorum::{Event, Failure, RemoteFile, Round, Unavailable};
 use truckee_transport::{CallError, Lane};
 
-use super::stragglers::compute_straggler_deadline;
+use super::stragglers::{compute_straggler_deadline, finish_creation};
 use crate::Client;
 use crate::server_status::PROBE_TIMEOUT;
 
@@ -48,7 +48,7 @@ impl Client {
         let remote =
             RemoteFile::new(self.0.pool.clone(), self.0.entropy.clone(), placement.clone());
         let round_deadline = deadline.max(Instant::now() + PROBE_TIMEOUT / 2);
-        // No request is sent again: a second copy could recreate a share that was wiped.
+        // A second copy of this request could give a wiped server its vote back.
         let mut round = Round::new(&remote, Lane::Interactive, round_deadline)
             .with_writer_key(signing_key)
             .with_single_attempt(&placement);
@@ -107,6 +107,12 @@ impl Client {
         }
         let failure = (!quorums.is_write_quorum(created_shares))
             .then(|| round.build_error("creating the file", quorums.write.into(), created_shares));
+        if straggler_deadline.is_some() && !round.get_outstanding_shares().is_empty() {
+            let deadline = Instant::now() + self.0.options.timeout;
+            round.set_deadline(deadline);
+            let retries = Round::new(&remote, Lane::Interactive, deadline);
+            tokio::spawn(finish_creation(round, retries.with_writer_key(signing_key)));
+        }
         Attempt { remote, key, created_shares, has_lost_connection, may_improve, failure }
     }
 }

@@ -6,7 +6,8 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout_at};
-use truckee_protocol::ServerId;
+use truckee_protocol::{FileRequest, ServerId, ShareSet};
+use truckee_quorum::{Event, Round};
 
 use crate::Client;
 
@@ -18,6 +19,31 @@ const MIN_STRAGGLER_WAIT: Duration = Duration::from_millis(10);
 /// have answered. They may double its duration.
 pub(super) fn compute_straggler_deadline(start_time: Instant) -> Instant {
     Instant::now() + MIN_STRAGGLER_WAIT.max(start_time.elapsed())
+}
+
+/// Waits for the outstanding requests of `creation`, and repeats those that fail transiently in `retries`.
+pub(super) async fn finish_creation(mut creation: Round, mut retries: Round) {
+    let request = FileRequest::CreateUnsynced(creation.get_placement());
+    loop {
+        let [is_creating, is_retrying] =
+            [&creation, &retries].map(|round| !round.get_outstanding_shares().is_empty());
+        tokio::select! {
+            biased;
+            event = creation.receive_event(None), if is_creating => match event {
+                Event::Failed(index, failure) if failure.is_transient() => {
+                    retries.send_to_shares(ShareSet::from_iter([index]), &request)
+                }
+                Event::Ended => return,
+                _ => {}
+            },
+            event = retries.receive_event(None), if is_retrying => {
+                if matches!(event, Event::Ended | Event::Moved) {
+                    return;
+                }
+            }
+            else => return,
+        }
+    }
 }
 
 impl Client {

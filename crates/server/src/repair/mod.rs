@@ -185,7 +185,7 @@ impl Repair<'_> {
         let attempt = self.run_machine(|share, actions| {
             SyncMachine::start(share, share.get_live_shares(), actions)
         });
-        let (_, outcome) = attempt.await.inspect_err(|_| {
+        let (machine, outcome) = attempt.await.inspect_err(|_| {
             let is_waiting =
                 !self.hosted.store_share.is_removed() && !self.hosted.lock(self.server).is_synced();
             self.server.blocked_files.set_waiting(self.hosted.get_file_id(), is_waiting);
@@ -193,7 +193,8 @@ impl Repair<'_> {
         if outcome == RepairOutcome::Moved {
             self.hosted.lock(self.server).state.needs_resync = true;
         } else {
-            let is_waiting = outcome == RepairOutcome::TooFewPeers;
+            let is_waiting = outcome == RepairOutcome::TooFewPeers
+                && !machine.is_creation_abandoned(&self.hosted.lock(self.server));
             self.server.blocked_files.set_waiting(self.hosted.get_file_id(), is_waiting);
         }
         check_outcome(outcome)

@@ -23,6 +23,17 @@ const TARGET_CLAIM_TIME: Duration = Duration::from_secs(4);
 /// The shares that one listing loads at once.
 const CONCURRENT_LOAD_COUNT: usize = 8;
 
+/// A share that last synced in an unknown boot is as suspect as the server's oldest share.
+const UNKNOWN_BOOT_ID: u128 = 0;
+
+/// Which of the three creation requests a share results from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CreationMode {
+    Normal,
+    InReserve,
+    Unsynced,
+}
+
 impl Server {
     fn check_placement(&self, file_id: FileId, placement: &SignedPlacement) -> Result<(), Refusal> {
         let roster = self.pool.get_roster();
@@ -50,13 +61,13 @@ impl Server {
         self.replace_share(replaced, index, control).map_err(convert_store_error)
     }
 
-    /// Creates a share that votes at once. Only the live creator can ask, so nothing was missed.
+    /// Creates a share. Only the live creator can ask, so after its first request nothing was missed.
     pub(super) fn create_share(
         &self,
         file_id: FileId,
         existing: Option<Arc<HostedShare>>,
         placement: Arc<SignedPlacement>,
-        uses_reserve: bool,
+        mode: CreationMode,
     ) -> Answered {
         self.check_placement(file_id, &placement)?;
         let index = placement.find_share_index(&self.id).filter(|index| {
@@ -74,11 +85,18 @@ impl Server {
         let mut control =
             Control::new(placement, Incarnation::CREATED, self.rollback_detector.get_boot_id());
         control.voted_epoch = Some(Epoch(0));
-        self.leases.cache.record_creation(file_id);
-        Ok(self
-            .add_share(None, index, &control, uses_reserve)?
-            .lock(self)
-            .answer_durably(Reply::Done))
+        if mode == CreationMode::Unsynced {
+            control.synced_boot_id = UNKNOWN_BOOT_ID;
+            self.leases.cache.update_grants(file_id, |grants, now| grants.delay_votes(now));
+        } else {
+            self.leases.cache.record_creation(file_id);
+        }
+        let hosted = self.add_share(None, index, &control, mode == CreationMode::InReserve)?;
+        let mut share = hosted.lock(self);
+        if !share.is_synced() {
+            share.start_repair();
+        }
+        Ok(share.answer_durably(Reply::Done))
     }
 
     /// Fails if a target would replace a lost or retired share whose blocks may still be needed.

@@ -32,6 +32,7 @@ use truckee_protocol::{FileRequest, MembershipState, Refusal, Reply, Request, Ro
 use truckee_transport::{Admission, Caller, Handler, NoticeSender, Outcome};
 pub(crate) use uploads::Uploads;
 
+use self::membership::CreationMode;
 use crate::Server;
 use crate::error::convert_store_error;
 use crate::hosted_share::LockedShare;
@@ -43,6 +44,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         FileRequest::Recover(_) => caller.role == Role::Server,
         FileRequest::Create(_)
         | FileRequest::CreateInReserve(_)
+        | FileRequest::CreateUnsynced(_)
         | FileRequest::Confirm(_)
         | FileRequest::Promise { .. }
         | FileRequest::PromiseWithLease { .. }
@@ -183,10 +185,13 @@ impl Server {
             }
             _ if let Some(tombstone) = installed => return Err(Refusal::Tombstoned(tombstone)),
             (hosted, FileRequest::Create(placement)) => {
-                return self.create_share(file_id, hosted, placement, false);
+                return self.create_share(file_id, hosted, placement, CreationMode::Normal);
             }
             (hosted, FileRequest::CreateInReserve(placement)) => {
-                return self.create_share(file_id, hosted, placement, true);
+                return self.create_share(file_id, hosted, placement, CreationMode::InReserve);
+            }
+            (hosted, FileRequest::CreateUnsynced(placement)) => {
+                return self.create_share(file_id, hosted, placement, CreationMode::Unsynced);
             }
             (hosted, FileRequest::PrepareTarget { placement, share_index }) => {
                 return self.prepare_target(file_id, hosted, placement, share_index);
@@ -293,6 +298,7 @@ impl Server {
             FileRequest::ProposePlacement(proposal) => share.accept_placement(&proposal),
             FileRequest::Create(_)
             | FileRequest::CreateInReserve(_)
+            | FileRequest::CreateUnsynced(_)
             | FileRequest::PrepareTarget { .. }
             | FileRequest::InstallTombstone(_) => {
                 unreachable!("answered before the share is locked")

@@ -8,7 +8,11 @@ use truckee_client::{Encoding, Error, File, ShareState};
 use truckee_protocol::FileRequest;
 use truckee_testkit::{SimulatedGrid, run_simulation};
 
-use crate::support::{drop_requests, reopen_file, start_grid};
+use crate::old_disks::{fetch_sync_status, kill_servers, start_servers};
+use crate::support::{
+    assert_contents, assert_shares_sound, create_filled_file, drop_requests, reopen_file,
+    start_grid,
+};
 
 /// Longer than a creation on the default simulated network.
 const CREATION_MS: u64 = 24;
@@ -141,4 +145,53 @@ fn silent_server_does_not_hold_up_the_retry_after_a_reset() {
             assert_eq!(list_missing_servers(&grid, &file.unwrap()).await, [9], "{delay_ms}");
         });
     }
+}
+
+#[test]
+fn request_that_is_lost_after_the_creation_returns_is_repeated() {
+    for downtime_ms in [0, 3000] {
+        run_simulation(async {
+            let grid = start_grid(10, 0);
+            drop_requests(&grid, &[0, 1], |request| matches!(request, FileRequest::Create(_)));
+            let (file, _) = create_filled_file(&grid, 8192).await;
+            kill_servers(&grid, &[0, 1]);
+            sleep(Duration::from_millis(downtime_ms)).await;
+            grid.start_stopped_servers();
+            assert_shares_sound(&file).await;
+        });
+    }
+}
+
+#[test]
+fn share_from_a_repeated_request_syncs_before_it_votes() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        drop_requests(&grid, &grid.list_servers(), |request| *request == FileRequest::Inspect);
+        drop_requests(&grid, &[0], |request| matches!(request, FileRequest::Create(_)));
+        let (file, contents) = create_filled_file(&grid, 8192).await;
+        grid.get_network().reset_connections(grid.get_node(0), 100);
+        sleep(Duration::from_secs(5)).await;
+        assert!(list_missing_servers(&grid, &file).await.is_empty());
+        kill_servers(&grid, &[6, 7, 8, 9]);
+        assert!(matches!(file.get_status().await, Err(Error::Unavailable(_))));
+
+        drop_requests(&grid, &grid.list_servers(), |_| false);
+        sleep(Duration::from_secs(60)).await;
+        assert_contents(&file, &contents).await;
+    });
+}
+
+#[test]
+fn shares_of_an_abandoned_creation_do_not_count_as_waiting() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let servers = grid.list_servers();
+        drop_requests(&grid, &servers[3..], |request| matches!(request, FileRequest::Create(_)));
+        assert!(grid.create_client().create_file(Encoding::THREE_OF_TEN, 0).await.is_err());
+        start_servers(&grid, &servers[..3]);
+        sleep(Duration::from_secs(30)).await;
+        for server in &servers[..3] {
+            assert_eq!(fetch_sync_status(&grid, *server, None).await.waiting_share_count, 0);
+        }
+    });
 }

@@ -21,7 +21,7 @@ pub struct PeerRound {
     pub(super) live_shares: ShareSet,
     awaited_shares: ShareSet,
     reports: BTreeMap<ShareIndex, (ShareReport, SyncState)>,
-    absent_shares: ShareSet,
+    pub(super) absent_shares: ShareSet,
 }
 
 impl PeerRound {
