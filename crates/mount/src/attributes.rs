@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, INodeNo, OpenAccMode, OpenFlags, Owner, SetAttr,
-    TimeOrNow,
+    Errno, FileAttr, FileHandle, FileType, INodeNo, OpenAccMode, Owner, SetAttr, TimeOrNow,
 };
 use truckee_client::{File, FileStatus, MAX_FILE_BYTES, Version};
 use truckee_directory::{Attributes, FileKind};
@@ -14,6 +13,7 @@ use crate::attribute_change::{AttributeChange, SET_GROUP_ID, TimeChange};
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::nodes::Node;
+use crate::open_file::OpenFile;
 use crate::session::{Change, FlushScope, Session, SizeRequest};
 use crate::volume::Volume;
 
@@ -126,22 +126,18 @@ impl Volume {
         caller: ThreadId,
     ) -> Result<FileAttr> {
         let node = self.get_node(number)?;
-        let recent_attributes = match node.take_directory_lookup(caller) {
-            _ if node.has_cache_lease() => None,
-            attributes => attributes.or_else(|| node.find_recent_attributes()),
-        };
-        let file_attr = match (recent_attributes, node.get_pin()) {
-            (Some(file_attr), _) => file_attr,
-            (None, Some(pin)) => self.build_file_attr(&node, pin.get_status().into()),
-            (None, None) => {
+        let snapshot = match node.get_pin() {
+            Some(pin) => pin.get_status().into(),
+            None => {
                 let file = node.file.to_cached();
                 let (snapshot, ()) = tokio::join!(biased; self.fetch_snapshot(&file), self.renew_path(caller, &node, None));
-                self.build_file_attr(&node, snapshot?)
+                snapshot?
             }
         };
+        let file_attr = self.build_file_attr(&node, snapshot);
         if let Some(session) = self.write_back.find_session(node.get_file_id()) {
             if handle.is_some() && node.get_pin().is_none() && !session.has_pages(number) {
-                Box::pin(self.raise_kernel_size(&node, file_attr.size)).await?;
+                Box::pin(node.report_growth(&session, file_attr.size)).await?;
             }
             let (size, is_seek) = (file_attr.size, handle.is_some());
             let request = SizeRequest { inode: number, size, caller, is_seek };
@@ -184,16 +180,11 @@ impl Volume {
             (Some(size), Some(handle), _) => {
                 let open_file = self.open_files.get_handle(handle)?;
                 if size == 0 {
-                    open_file
-                        .session
-                        .apply_change((handle, caller), Change::Claim(Some(0..0)))
-                        .await?;
-                    self.check_save(&node, &open_file.session, &open_file.base).await?;
+                    open_file.apply_change(caller, Change::Claim(Some(0..0))).await?;
                 }
-                buffer_truncation(&open_file.session, (handle, caller), size, change).await?;
-                Some(open_file.session.clone())
+                Some(open_file.truncate_file(caller, size, change).await?)
             }
-            (Some(size), None, _) => Some(self.truncate_file(&node, caller, size, change).await?),
+            (Some(size), None, _) => Some(self.truncate_path(&node, caller, size, change).await?),
             (None, _, Some(session)) => match session.find_writer(caller).await? {
                 Some(handle) => {
                     session.apply_change((handle, caller), Change::Attributes(change)).await?;
@@ -212,37 +203,37 @@ impl Volume {
     }
 
     /// Serves a `truncate` by path, which is durable when it returns.
-    async fn truncate_file(
+    async fn truncate_path(
         &self,
         node: &Arc<Node>,
         caller: ThreadId,
         size: u64,
         change: AttributeChange,
     ) -> Result<Arc<Session>> {
-        let process = self.kernel.get_process_id(caller);
-        let base = self.track_base(node, OpenFlags(OpenAccMode::O_WRONLY as i32), process);
-        let (handle, session) =
-            self.join_session(node, OpenAccMode::O_WRONLY, (caller, process)).await?;
+        let open_file =
+            self.register_open_file(node.clone(), OpenAccMode::O_WRONLY, caller).await?;
         let truncate = async {
-            session.apply_change((handle, caller), Change::Claim(None)).await?;
-            if size == 0 {
-                self.check_save(node, &session, &base).await?;
-            }
-            buffer_truncation(&session, (handle, caller), size, change).await?;
-            session.flush_changes(FlushScope::All).await
+            open_file.apply_change(caller, Change::Claim(None)).await?;
+            let session = open_file.truncate_file(caller, size, change).await?;
+            session.flush_changes(FlushScope::All).await.map(|()| session)
         };
         let result = truncate.await;
-        session.release_descriptor(handle).await;
-        result.map(|()| session)
+        self.release_file(open_file.handle).await;
+        result
     }
 }
 
-async fn buffer_truncation(
-    session: &Arc<Session>,
-    (handle, caller): (FileHandle, ThreadId),
-    size: u64,
-    change: AttributeChange,
-) -> Result<()> {
-    session.apply_change((handle, caller), Change::Truncate(size)).await?;
-    session.apply_change((handle, caller), Change::Attributes(change)).await.map(drop)
+impl OpenFile {
+    async fn truncate_file(
+        &self,
+        caller: ThreadId,
+        size: u64,
+        change: AttributeChange,
+    ) -> Result<Arc<Session>> {
+        if size == 0 {
+            self.check_save().await?;
+        }
+        self.apply_change(caller, Change::Truncate(size)).await?;
+        self.apply_change(caller, Change::Attributes(change)).await.map(|()| self.session.clone())
+    }
 }

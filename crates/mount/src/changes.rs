@@ -1,6 +1,5 @@
 //! The buffered changes to one file that become one version.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -8,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
+use rangemap::RangeMap;
 use truckee_client::Edit;
 
 /// The data at which a set takes no further change.
@@ -24,16 +24,23 @@ const SPILLED_CHUNK_BYTES: u64 = 1 << 20;
 #[derive(Clone)]
 enum Data {
     Zeros,
-    Memory(Bytes),
+    /// The bytes of one write, with its offset. Later writes may have replaced some of them.
+    Memory(u64, Bytes),
     /// The bytes are in this local file, at the offset that they have in the grid's file.
     Spilled(Arc<File>),
 }
 
-/// Replaced bytes up to `end`.
-#[derive(Clone)]
-struct Extent {
-    end: u64,
-    data: Data,
+/// Equal neighbours join into one extent.
+impl PartialEq for Data {
+    fn eq(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::Zeros, Self::Zeros) | (Self::Spilled(_), Self::Spilled(_)))
+    }
+}
+
+type Extents = RangeMap<u64, Data>;
+
+fn to_indexes(bytes: &Range<u64>, origin: u64) -> Range<usize> {
+    (bytes.start - origin) as usize..(bytes.end - origin) as usize
 }
 
 /// A replaced range whose data, if it has any, fits in memory.
@@ -51,7 +58,7 @@ impl Chunk {
     pub(crate) fn load_data(&self) -> io::Result<Option<Bytes>> {
         Ok(match &self.data {
             Data::Zeros => None,
-            Data::Memory(data) => Some(data.clone()),
+            Data::Memory(origin, data) => Some(data.slice(to_indexes(&self.range, *origin))),
             Data::Spilled(file) => {
                 let mut buffer = vec![0; (self.range.end - self.range.start) as usize];
                 file.read_exact_at(&mut buffer, self.range.start)?;
@@ -62,7 +69,7 @@ impl Chunk {
 }
 
 /// Returns an upper bound on the aligned power-of-two runs of segments that change with `bytes`.
-fn estimate_node_count(bytes: Range<u64>) -> u32 {
+fn estimate_node_count(bytes: &Range<u64>) -> u32 {
     match bytes.end.div_ceil(MIN_SEGMENT_BYTES) - bytes.start / MIN_SEGMENT_BYTES {
         segment_count @ 0..=3 => segment_count as u32,
         segment_count => 2 * segment_count.ilog2() + 3,
@@ -72,7 +79,7 @@ fn estimate_node_count(bytes: Range<u64>) -> u32 {
 /// Disjoint replaced ranges, and the file size after them.
 #[derive(Clone, Default)]
 pub(crate) struct ChangeSet {
-    extents: BTreeMap<u64, Extent>,
+    extents: Extents,
     size: u64,
     /// The data in memory. It includes overwritten data, whose allocation a slice may keep.
     byte_count: usize,
@@ -117,52 +124,36 @@ impl ChangeSet {
 
     /// Applies `later`, which started at this set's size.
     pub(crate) fn merge_changes(&mut self, later: Self) {
-        for (start, extent) in later.extents {
-            self.remove_range(start..extent.end);
-            self.insert_extent(start, extent);
-        }
+        later.extents.into_iter().for_each(|(bytes, data)| self.insert_extent(bytes, data));
         self.byte_count += later.byte_count;
         self.size = later.size;
     }
 
     /// Moves a set that only appends, and is not spilled, to the end of a file of `size` bytes.
     pub(crate) fn rebase_appends(&mut self, size: u64) {
-        let extents = std::mem::take(&mut self.extents);
-        (self.size, self.node_count) = (size, 0);
-        for (start, Extent { end, data }) in extents {
-            let new_end = self.size + (end - start);
-            self.insert_extent(self.size, Extent { end: new_end, data });
-            self.size = new_end;
+        for (bytes, data) in std::mem::replace(self, Self::new(size)).extents {
+            if let Data::Memory(origin, data) = data {
+                self.write_bytes(self.size, data.slice(to_indexes(&bytes, origin)));
+            }
         }
     }
 
-    pub(crate) fn get_spill_file(&self) -> Option<&Arc<File>> {
-        self.spill_file.as_ref()
-    }
-
-    /// Writes the data that is in memory to `file`, and returns an equal set that has none in
-    /// memory. `file` is the set's spill file, if it has one. It blocks.
-    pub(crate) fn spill_data(&self, file: Arc<File>) -> io::Result<Self> {
-        let mut spilled = Self::new(self.size);
-        for (&(mut start), Extent { end, data }) in &self.extents {
-            match data {
-                Data::Zeros => {
-                    spilled.insert_extent(start, Extent { end: *end, data: Data::Zeros });
-                    continue;
-                }
-                Data::Memory(data) => file.write_all_at(data, start)?,
-                Data::Spilled(_) => {}
+    /// Returns an equal set that has no data in memory. It calls `create_file` unless the set has a
+    /// spill file. It blocks.
+    pub(crate) fn spill_data(
+        &self,
+        create_file: impl Fn() -> io::Result<File>,
+    ) -> io::Result<Self> {
+        let file = self.spill_file.clone().map_or_else(|| create_file().map(Arc::new), Ok)?;
+        let mut spilled = Self { spill_file: Some(file.clone()), ..Self::new(self.size) };
+        for (bytes, mut data) in self.extents.clone() {
+            if let Data::Memory(origin, buffer) = &data {
+                file.write_all_at(&buffer[to_indexes(&bytes, *origin)], bytes.start)?;
+                data = Data::Spilled(file.clone());
             }
-            if let Some((&previous_start, previous)) = spilled.extents.last_key_value()
-                && previous.end == start
-                && matches!(previous.data, Data::Spilled(_))
-            {
-                spilled.remove_extent(previous_start);
-                start = previous_start;
-            }
-            spilled.insert_extent(start, Extent { end: *end, data: Data::Spilled(file.clone()) });
+            spilled.insert_extent(bytes, data);
         }
-        Ok(Self { spill_file: Some(file), ..spilled })
+        Ok(spilled)
     }
 
     pub(crate) fn write_bytes(&mut self, mut offset: u64, mut data: Bytes) {
@@ -170,29 +161,27 @@ impl ChangeSet {
             return;
         }
         let end = offset + data.len() as u64;
-        self.byte_count += data.len();
-        self.remove_range(offset..end);
-        if let Some((&start, previous)) = self.extents.range(..offset).next_back()
-            && previous.end == offset
-            && matches!(previous.data, Data::Memory(_))
-            && end - start <= MAX_JOINED_BYTES as u64
-            && let Data::Memory(previous_data) = self.remove_extent(start).data
+        (self.byte_count, self.size) = (self.byte_count + data.len(), self.size.max(end));
+        if let Some((bytes, Data::Memory(origin, buffer))) =
+            offset.checked_sub(1).and_then(|last| self.extents.get_key_value(&last))
+            && end - bytes.start <= MAX_JOINED_BYTES as u64
         {
-            // The conversion copies nothing while the extent is the buffer's only owner.
+            let previous_data = buffer.slice(to_indexes(&(bytes.start..offset), *origin));
+            offset = bytes.start;
+            // Once the extent has dropped the buffer, the conversion copies nothing.
+            self.edit_extents(offset..end, RangeMap::remove);
             let mut joined = BytesMut::from(previous_data);
             joined.extend_from_slice(&data);
-            (offset, data) = (start, joined.freeze());
+            data = joined.freeze();
         }
-        self.insert_extent(offset, Extent { end, data: Data::Memory(data) });
-        self.size = self.size.max(end);
+        self.insert_extent(offset..end, Data::Memory(offset, data));
     }
 
     /// Zeroes the part of `bytes` that is inside the file.
     pub(crate) fn zero_range(&mut self, bytes: Range<u64>) {
         let end = bytes.end.min(self.size);
         if bytes.start < end {
-            self.remove_range(bytes.start..end);
-            self.insert_extent(bytes.start, Extent { end, data: Data::Zeros });
+            self.insert_extent(bytes.start..end, Data::Zeros);
         }
     }
 
@@ -202,45 +191,32 @@ impl ChangeSet {
         self.size = size;
     }
 
-    fn insert_extent(&mut self, start: u64, extent: Extent) {
-        self.node_count += estimate_node_count(start..extent.end);
-        self.extents.insert(start, extent);
+    fn insert_extent(&mut self, bytes: Range<u64>, data: Data) {
+        self.edit_extents(bytes, |extents, bytes| extents.insert(bytes, data));
     }
 
-    fn remove_extent(&mut self, start: u64) -> Extent {
-        let extent = self.extents.remove(&start).expect("an extent begins at start");
-        self.node_count -= estimate_node_count(start..extent.end);
-        extent
-    }
-
-    fn split_extent(&mut self, offset: u64) {
-        if let Some((&start, extent)) = self.extents.range(..offset).next_back()
-            && extent.end > offset
-        {
-            let Extent { end, mut data } = self.remove_extent(start);
-            let right = match &mut data {
-                Data::Memory(data) => Data::Memory(data.split_off((offset - start) as usize)),
-                data => data.clone(),
-            };
-            self.insert_extent(start, Extent { end: offset, data });
-            self.insert_extent(offset, Extent { end, data: right });
-        }
-    }
-
-    fn remove_range(&mut self, bytes: Range<u64>) {
-        self.split_extent(bytes.start);
-        self.split_extent(bytes.end);
-        while let Some((&start, _)) = self.extents.range(bytes.clone()).next() {
-            self.remove_extent(start);
-        }
+    /// Applies `edit` to `bytes`, and updates the node count of the extents in and beside them.
+    fn edit_extents(&mut self, bytes: Range<u64>, edit: impl FnOnce(&mut Extents, Range<u64>)) {
+        let affected = bytes.start.saturating_sub(1)..bytes.end + 1;
+        let count_nodes = |extents: &Extents| -> u32 {
+            extents.overlapping(&affected).map(|(bytes, _)| estimate_node_count(bytes)).sum()
+        };
+        self.node_count -= count_nodes(&self.extents);
+        edit(&mut self.extents, bytes);
+        self.node_count += count_nodes(&self.extents);
     }
 
     /// Iterates over the replaced ranges in ascending order.
     pub(crate) fn list_chunks(&self) -> impl Iterator<Item = Chunk> + Send {
-        self.extents.iter().flat_map(|(&start, Extent { end, data })| {
-            let step = if let Data::Spilled(_) = data { SPILLED_CHUNK_BYTES } else { end - start };
-            (start..*end).step_by(step as usize).map(move |first| Chunk {
-                range: first..(first + step).min(*end),
+        self.select_chunks(0..u64::MAX)
+    }
+
+    fn select_chunks(&self, bytes: Range<u64>) -> impl Iterator<Item = Chunk> + Send {
+        self.extents.overlapping(bytes.clone()).flat_map(move |(extent, data)| {
+            let (start, end) = (extent.start.max(bytes.start), extent.end.min(bytes.end));
+            let step = if let Data::Spilled(_) = data { SPILLED_CHUNK_BYTES } else { extent.end };
+            (start..end).step_by(step as usize).map(move |first| Chunk {
+                range: first..(first + step).min(end),
                 data: data.clone(),
             })
         })
@@ -248,36 +224,15 @@ impl ChangeSet {
 
     /// Returns the first chunk of `bytes`, whose start must be replaced.
     pub(crate) fn select_chunk(&self, bytes: Range<u64>) -> Chunk {
-        let (start, extent) =
-            self.extents.range(..=bytes.start).next_back().expect("bytes.start is replaced");
-        let range = bytes.start..bytes.end.min(extent.end).min(bytes.start + SPILLED_CHUNK_BYTES);
-        let data = match &extent.data {
-            Data::Memory(data) => Data::Memory(
-                data.slice((range.start - start) as usize..(range.end - start) as usize),
-            ),
-            data => data.clone(),
-        };
-        Chunk { range, data }
+        self.select_chunks(bytes).next().expect("bytes.start is replaced")
     }
 
     /// Returns the changes inside `bytes`. It reads spilled data, and copies no other.
     pub(crate) fn select_range(&self, bytes: Range<u64>) -> io::Result<Overlay> {
-        let overlaps = self.extents.range(..bytes.end).rev();
-        let mut pieces = Vec::new();
-        for (start, extent) in overlaps.take_while(|(_, extent)| extent.end > bytes.start) {
-            let range = bytes.start.max(*start)..bytes.end.min(extent.end);
-            let to_indexes =
-                |origin| (range.start - origin) as usize..(range.end - origin) as usize;
-            let data = match &extent.data {
-                Data::Memory(data) => Some(data.slice(to_indexes(*start))),
-                data => Chunk { range: range.clone(), data: data.clone() }.load_data()?,
-            };
-            pieces.push((to_indexes(bytes.start), data));
-        }
-        Ok(Overlay {
-            pieces,
-            length: self.size.min(bytes.end).saturating_sub(bytes.start) as usize,
-        })
+        let (start, end) = (bytes.start, self.size.clamp(bytes.start, bytes.end));
+        let load_piece = |chunk: Chunk| Ok((to_indexes(&chunk.range, start), chunk.load_data()?));
+        let pieces = self.select_chunks(start..end).map(load_piece).collect::<io::Result<_>>()?;
+        Ok(Overlay { pieces, length: (end - start) as usize })
     }
 
     /// Adds the changes to `edit`. It blocks if the set is spilled.
@@ -294,9 +249,9 @@ impl ChangeSet {
 
     /// Returns the offset, if the set equals one write to a file of `old_size` bytes.
     pub(crate) fn find_single_write(&self, old_size: u64) -> Option<u64> {
-        let offset = *self.extents.first_key_value()?.0;
-        let end = self.extents.iter().try_fold(offset, |end, (start, extent)| {
-            (*start == end && !matches!(extent.data, Data::Zeros)).then_some(extent.end)
+        let offset = self.extents.first_range_value()?.0.start;
+        let end = self.extents.iter().try_fold(offset, |end, (bytes, data)| {
+            (bytes.start == end && *data != Data::Zeros).then_some(bytes.end)
         })?;
         (self.size == old_size.max(end)).then_some(offset)
     }
@@ -317,10 +272,7 @@ impl Overlay {
         for (indexes, data) in &self.pieces {
             match data {
                 Some(data) => buffer[indexes.clone()].copy_from_slice(data),
-                // Only zeros can lie past the end of the file.
-                None => {
-                    buffer[indexes.start.min(self.length)..indexes.end.min(self.length)].fill(0)
-                }
+                None => buffer[indexes.clone()].fill(0),
             }
         }
     }
@@ -351,11 +303,7 @@ mod tests {
                         model.iter_mut().take(end).skip(start).for_each(|byte| *byte = 0);
                         changes.zero_range(start as u64..end as u64);
                     }
-                    2 => {
-                        let create_file = || Arc::new(tempfile::tempfile().unwrap());
-                        let file = changes.get_spill_file().cloned().unwrap_or_else(create_file);
-                        changes = changes.spill_data(file).unwrap();
-                    }
+                    2 => changes = changes.spill_data(tempfile::tempfile).unwrap(),
                     _ => {
                         model.resize(model.len().max(end + 1), 0);
                         model[start..=end].fill(value);
@@ -370,6 +318,8 @@ mod tests {
                     }
                 }
             }
+            let node_counts = changes.extents.iter().map(|(bytes, _)| estimate_node_count(bytes));
+            prop_assert_eq!(changes.node_count, node_counts.sum::<u32>());
             let cut_range = |file: &[u8]| file.iter().copied().skip(offset).take(length).collect();
             let (bytes, mut buffer): (_, Vec<u8>) =
                 (offset as u64..(offset + length) as u64, cut_range(&old));

@@ -24,7 +24,6 @@ use truckee_directory::{FileKind, MAX_NAME_BYTES};
 
 use crate::errno::{Failure, Result};
 use crate::kernel::{MAX_REQUEST_BYTES, ThreadId};
-use crate::kernel_cache::Ttls;
 use crate::listing::ListedEntry;
 use crate::lock_table::{LockKind, LockRequest};
 use crate::namespace::Creation;
@@ -48,11 +47,9 @@ pub(crate) struct Dispatcher {
     interrupts: Arc<Mutex<HashMap<RequestId, CancellationToken>>>,
 }
 
-fn send_entry(reply: ReplyEntry, result: Result<(FileAttr, Ttls)>) {
+fn send_entry(reply: ReplyEntry, result: Result<FileAttr>) {
     match result {
-        Ok((file_attr, ttls)) => {
-            reply.entry_with_ttls(&ttls.attributes, &ttls.name, &file_attr, GENERATION);
-        }
+        Ok(file_attr) => reply.entry(&Duration::ZERO, &file_attr, GENERATION),
         Err(Failure(errno)) => reply.error(errno),
     }
 }
@@ -204,11 +201,7 @@ impl Filesystem for Dispatcher {
         let caller = get_caller(request);
         let name = name.as_bytes().to_vec();
         self.run_request(async move |volume| {
-            let result = volume.look_up_entry(parent, &name, caller).await;
-            if let Ok((file_attr, _)) = result {
-                volume.record_directory_lookup(file_attr, caller);
-            }
-            send_entry(reply, result);
+            send_entry(reply, volume.look_up_entry(parent, &name, caller).await);
         });
     }
 

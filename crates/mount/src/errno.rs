@@ -16,6 +16,12 @@ impl From<Errno> for Failure {
     }
 }
 
+impl From<std::io::Error> for Failure {
+    fn from(error: std::io::Error) -> Self {
+        Self(error.into())
+    }
+}
+
 /// `EIO` does not name its cause, so the log does.
 fn report_io_error(error: &dyn std::error::Error) -> Errno {
     tracing::warn!("{error}");

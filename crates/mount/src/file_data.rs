@@ -92,14 +92,14 @@ impl Volume {
         (flags, write_flags): (OpenFlags, WriteFlags),
         caller: ThreadId,
     ) -> Result<()> {
-        let OpenFile { node, session, runs, base, .. } = &*self.open_files.get_handle(handle)?;
+        let open_file = self.open_files.get_handle(handle)?;
+        let OpenFile { node, session, runs, base, .. } = &*open_file;
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            let result =
-                session.apply_change((handle, caller), Change::Pages { offset, data }).await;
+            let result = open_file.apply_change(caller, Change::Pages { offset, data }).await;
             if result.is_err() {
                 session.wait_for_saves().await;
             }
-            return result.map(drop);
+            return result;
         }
         runs.end_runs();
         let (is_append, is_synchronous) =
@@ -114,8 +114,8 @@ impl Volume {
             drops_privileges: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
         };
         if !request.is_append && base.begin_write(offset) {
-            session.apply_change((handle, caller), Change::Claim(Some(0..end))).await?;
-            self.check_save(node, session, base).await?;
+            open_file.apply_change(caller, Change::Claim(Some(0..end))).await?;
+            open_file.check_save().await?;
         }
         session.write_data((handle, caller), request).await
     }
@@ -138,8 +138,7 @@ impl Volume {
         open_file.node.record_extension(min_size);
         let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
         let zeros = if mode.intersects(zeroing) { offset..end } else { 0..0 };
-        let change = Change::Allocate { min_size, zeros };
-        open_file.session.apply_change((handle, caller), change).await.map(drop)
+        open_file.apply_change(caller, Change::Allocate { min_size, zeros }).await
     }
 
     /// Returns the first offset from `offset` on that is data, or that is in a hole.

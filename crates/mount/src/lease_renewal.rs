@@ -3,12 +3,13 @@
 //! Linux looks up one name at a time, so expired leases would otherwise cost a round trip each. No
 //! answer depends on these guesses.
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::INodeNo;
 use futures::future::join_all;
-use hashlink::LruCache;
+use lru::LruCache;
 use tokio::time::timeout;
 use truckee_client::FileId;
 use truckee_directory::{Directory, Entry, Result};
@@ -19,7 +20,7 @@ use crate::volume::Volume;
 
 /// How long a request waits for the leases of other files, one of which may be unavailable.
 const RENEWAL_TIMEOUT: Duration = Duration::from_millis(250);
-const MAX_THREAD_COUNT: usize = 1024;
+const MAX_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 const MAX_PATH_DEPTH: usize = 64;
 /// The lookups after a listing that show a program such as `ls -l`, `cp -r` or `rm -r`.
 const SCAN_LOOKUP_COUNT: usize = 2;
@@ -40,8 +41,8 @@ impl RecentPaths {
     /// A new thread inherits the path that was used last, as the commands of a script share theirs.
     fn get_path(&mut self, caller: ThreadId) -> &mut Vec<INodeNo> {
         if self.0.peek(&caller.0).is_none() {
-            let path = self.0.iter().next_back().map(|(_, path)| path.clone());
-            self.0.insert(caller.0, path.unwrap_or_default());
+            let path = self.0.iter().next().map(|(_, path)| path.clone());
+            self.0.put(caller.0, path.unwrap_or_default());
         }
         self.0.get_mut(&caller.0).expect("the entry exists")
     }

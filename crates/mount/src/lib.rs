@@ -44,7 +44,6 @@ use truckee_directory::Directory;
 use crate::dispatch::Dispatcher;
 pub use crate::errno::Failure;
 pub use crate::kernel::{Kernel, MAX_REQUEST_BYTES, ProcessId, ThreadId};
-pub use crate::kernel_cache::Ttls;
 use crate::linux::LinuxKernel;
 pub use crate::listing::ListedEntry;
 pub use crate::lock_table::{LockKind, LockRequest};

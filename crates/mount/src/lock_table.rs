@@ -1,15 +1,18 @@
 //! The `flock`, `fcntl` and open file description locks that one mount holds on one file.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use fuser::{FileHandle, LockOwner, LockType};
+use rangemap::RangeMap;
 use truckee_client::{LeaseMode, LockedRanges};
 
 /// The locked ranges of one file, past which a request fails with `ENOLCK`.
 pub(crate) const MAX_LOCK_COUNT: usize = 1 << 16;
 
 /// Within one mount, locks of different kinds do not conflict, as on a local file system.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LockKind {
     /// An `fcntl` lock, of a process or of an open file description.
     Posix,
@@ -40,12 +43,12 @@ impl LockRequest {
         Self { kind, owner, lock_type, start: 0, end: i64::MAX as u64, pid }
     }
 
-    fn has_overlap(&self, other: &Self) -> bool {
-        self.kind == other.kind && self.start <= other.end && other.start <= self.end
+    fn get_range(&self) -> Range<u64> {
+        self.start..self.end.saturating_add(1)
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct HeldLock {
     pub(crate) lock: LockRequest,
     /// The descriptor through which it was set.
@@ -55,25 +58,34 @@ pub(crate) struct HeldLock {
 }
 
 impl HeldLock {
-    fn is_exclusive_range(&self) -> bool {
+    fn is_exclusive_range(self) -> bool {
         (self.lock.kind, self.lease_mode) == (LockKind::Posix, LeaseMode::Exclusive)
     }
 }
 
+fn attach_range((bytes, held): (&Range<u64>, &HeldLock)) -> HeldLock {
+    HeldLock { lock: LockRequest { start: bytes.start, end: bytes.end - 1, ..held.lock }, ..*held }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct LockTable {
-    locks: Vec<HeldLock>,
+    /// In each value `start` and `end` are 0, so that equal neighbours join.
+    locks: BTreeMap<(LockKind, LockOwner), RangeMap<u64, HeldLock>>,
     /// Each change replaces it.
     revision: Arc<()>,
 }
 
 impl LockTable {
-    pub(crate) fn list_locks(&self) -> &[HeldLock] {
-        &self.locks
+    pub(crate) fn list_locks(&self) -> impl Iterator<Item = HeldLock> {
+        self.locks.values().flat_map(RangeMap::iter).map(attach_range)
+    }
+
+    pub(crate) fn count_locks(&self) -> usize {
+        self.locks.values().map(RangeMap::len).sum()
     }
 
     pub(crate) fn needs_lease(&self, mode: LeaseMode) -> bool {
-        self.locks.iter().any(|held| held.lease_mode == mode)
+        self.list_locks().any(|held| held.lease_mode == mode)
     }
 
     /// Returns whether an `fcntl` write lock has existed since the file last had no `fcntl` lock.
@@ -81,7 +93,7 @@ impl LockTable {
     /// Its holder may have initialized shared memory and kept a read lock, as SQLite's WAL mode does,
     /// so the lease stays exclusive.
     pub(crate) fn has_exclusive_range(&self) -> bool {
-        self.locks.iter().any(HeldLock::is_exclusive_range)
+        self.list_locks().any(HeldLock::is_exclusive_range)
     }
 
     /// Returns a reference that is alive until the table changes.
@@ -91,62 +103,45 @@ impl LockTable {
 
     /// Returns the locked bytes, including those of `pending`.
     pub(crate) fn list_ranges(&self, pending: Option<LockRequest>) -> LockedRanges {
-        let locks = self.locks.iter().map(|held| held.lock).chain(pending);
+        let locks = self.list_locks().map(|held| held.lock).chain(pending);
         locks.map(|lock| lock.start..=lock.end).collect()
     }
 
     pub(crate) fn find_conflict(&self, request: &LockRequest) -> Option<HeldLock> {
-        self.locks.iter().copied().find(|HeldLock { lock, .. }| {
-            lock.owner != request.owner
-                && lock.has_overlap(request)
-                && [lock.lock_type, request.lock_type].contains(&LockType::Write)
-        })
+        let is_rival = |&(kind, owner)| kind == request.kind && owner != request.owner;
+        let rivals = self.locks.iter().filter(|(key, _)| is_rival(key));
+        let overlaps = rivals.flat_map(|(_, ranges)| ranges.overlapping(request.get_range()));
+        let is_write = |lock: &LockRequest| lock.lock_type == LockType::Write;
+        overlaps.map(attach_range).find(|held| is_write(&held.lock) || is_write(request))
     }
 
-    /// Replaces the owner's locks in the range of `new`, and joins it with equal neighbours.
-    pub(crate) fn insert_lock(&mut self, mut new: HeldLock) {
-        self.remove_range(&new.lock);
-        if new.is_exclusive_range() {
-            let ranges = self.locks.iter_mut().filter(|held| held.lock.kind == LockKind::Posix);
-            ranges.for_each(|held| held.lease_mode = LeaseMode::Exclusive);
+    /// Replaces the owner's locks in the range of `new`.
+    pub(crate) fn insert_lock(&mut self, new: HeldLock) {
+        let is_upgrade = new.is_exclusive_range() && !self.has_exclusive_range();
+        let ranges =
+            self.list_locks().take_while(|held| is_upgrade && held.lock.kind == LockKind::Posix);
+        let upgraded = ranges.map(|held| HeldLock { lease_mode: new.lease_mode, ..held });
+        for held in upgraded.chain([new]).collect::<Vec<_>>() {
+            let ranges = self.locks.entry((held.lock.kind, held.lock.owner)).or_default();
+            ranges.insert(held.lock.get_range(), attach_range((&(0..1), &held)));
         }
-        self.locks.retain(|HeldLock { lock, lease_mode, .. }| {
-            let is_neighbour = (lock.kind, lock.owner, lock.lock_type, *lease_mode)
-                == (new.lock.kind, new.lock.owner, new.lock.lock_type, new.lease_mode)
-                && lock.start <= new.lock.end.saturating_add(1)
-                && new.lock.start <= lock.end.saturating_add(1);
-            if is_neighbour {
-                new.lock.start = new.lock.start.min(lock.start);
-                new.lock.end = new.lock.end.max(lock.end);
-            }
-            !is_neighbour
-        });
-        self.locks.push(new);
+        self.revision = Arc::default();
     }
 
     /// Removes the range of `request` from the locks of its owner.
     pub(crate) fn remove_range(&mut self, request: &LockRequest) {
+        let key = (request.kind, request.owner);
+        let mut ranges = self.locks.remove(&key).unwrap_or_default();
+        ranges.remove(request.get_range());
+        self.locks.extend((!ranges.is_empty()).then_some((key, ranges)));
         self.revision = Arc::default();
-        let is_affected = |held: &mut HeldLock| {
-            held.lock.owner == request.owner && held.lock.has_overlap(request)
-        };
-        for held in self.locks.extract_if(.., is_affected).collect::<Vec<_>>() {
-            if held.lock.start < request.start {
-                let lock = LockRequest { end: request.start - 1, ..held.lock };
-                self.locks.push(HeldLock { lock, ..held });
-            }
-            if held.lock.end > request.end {
-                let lock = LockRequest { start: request.end + 1, ..held.lock };
-                self.locks.push(HeldLock { lock, ..held });
-            }
-        }
     }
 
     /// Removes the locks that were set through `handle`. The kernel sends no request to unlock an
     /// open file description that it releases.
     pub(crate) fn remove_handle(&mut self, handle: FileHandle) {
-        self.revision = Arc::default();
-        self.locks.retain(|held| held.handle != handle);
+        let locks: Vec<_> = self.list_locks().filter(|held| held.handle == handle).collect();
+        locks.iter().for_each(|held| self.remove_range(&held.lock));
     }
 }
 
@@ -187,7 +182,7 @@ mod tests {
                 }
                 model[owner][bytes].fill(type_index);
                 let runs = model.iter().flat_map(|bytes| bytes.chunk_by(|left, right| left == right));
-                prop_assert_eq!(table.list_locks().len(), runs.filter(|run| run[0] != 0).count());
+                prop_assert_eq!(table.count_locks(), runs.filter(|run| run[0] != 0).count());
             }
         }
     }

@@ -11,7 +11,8 @@ use crate::lock_table::{LockKind, LockRequest};
 /// The longest cycle that is detected, as in Linux.
 const MAX_CYCLE_LENGTH: usize = 10;
 
-struct Wait {
+/// The wait ends when it is dropped.
+pub(crate) struct Wait {
     waiter: LockOwner,
     holder: LockOwner,
     /// Dies when the file's locks change. A waiter that remains blocked then begins a new wait.
@@ -21,11 +22,6 @@ struct Wait {
 #[derive(Default)]
 pub(crate) struct LockWaits(Mutex<Vec<Weak<Wait>>>);
 
-/// Ends a wait when it is dropped.
-pub(crate) struct WaitGuard {
-    _wait: Arc<Wait>,
-}
-
 impl LockWaits {
     /// Records that `request` waits for `holder`, or fails with `EDEADLK` if that closes a cycle.
     pub(crate) fn begin_wait(
@@ -33,19 +29,16 @@ impl LockWaits {
         request: &LockRequest,
         holder: LockOwner,
         table_revision: Weak<()>,
-    ) -> Result<Option<WaitGuard>> {
+    ) -> Result<Option<Arc<Wait>>> {
         if request.kind == LockKind::Flock {
             return Ok(None);
         }
         let mut waits = self.0.lock();
         waits.retain(|wait| wait.strong_count() > 0);
         let find_holder = |owner: &LockOwner| {
-            let mut waits = waits.iter().filter_map(Weak::upgrade);
-            Some(
-                waits
-                    .find(|it| it.waiter == *owner && it.table_revision.strong_count() > 0)?
-                    .holder,
-            )
+            let is_current = |wait: &Arc<Wait>| wait.table_revision.strong_count() > 0;
+            let mut waits = waits.iter().filter_map(Weak::upgrade).filter(is_current);
+            Some(waits.find(|wait| wait.waiter == *owner)?.holder)
         };
         let chain = std::iter::successors(Some(holder), find_holder);
         if chain.take(MAX_CYCLE_LENGTH).any(|owner| owner == request.owner)
@@ -55,6 +48,6 @@ impl LockWaits {
         }
         let wait = Arc::new(Wait { waiter: request.owner, holder, table_revision });
         waits.push(Arc::downgrade(&wait));
-        Ok(Some(WaitGuard { _wait: wait }))
+        Ok(Some(wait))
     }
 }

@@ -1,7 +1,6 @@
 //! Resolves names to inodes.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use fuser::{Errno, FileAttr, INodeNo};
@@ -11,85 +10,69 @@ use crate::attributes::Snapshot;
 use crate::directory_link::{build_target_name, is_directory_link, parse_target_name};
 use crate::errno::{Failure, Result};
 use crate::kernel::ThreadId;
-use crate::kernel_cache::{Ttls, add_entry_ttls};
-use crate::nodes::{Content, Location, Node, NodeKey};
+use crate::nodes::{Content, Location, Node};
 use crate::volume::Volume;
 
 /// The longest target of a symbolic link that the kernel accepts.
 const MAX_LINK_TARGET_BYTES: u64 = 4095;
 
+type FetchedEntry = (Entry, Content, Snapshot);
+
 impl Volume {
-    /// Counts one lookup of the node of `key`. The `ino` of the result is the node's number.
+    /// Counts one lookup of `name` in `parent`, which has found `entry`. The `ino` of the result is the
+    /// node's number.
     pub(crate) fn register_node(
         &self,
-        (key, is_owner): (NodeKey, bool),
-        content: Content,
-        location: Location,
-        snapshot: Snapshot,
+        (parent, name): (&Node, &[u8]),
+        (entry, content, snapshot): FetchedEntry,
     ) -> (Arc<Node>, FileAttr) {
+        let (key, location) = (parent.build_child_key(&entry), parent.locate_child(name));
+        let key = if name == entry.name { key } else { key.to_link_target() };
         let mut nodes = self.nodes.lock();
-        if let Some(node) = nodes.find_node(&key) {
-            let session = self.write_back.find_session(node.get_file_id());
-            if node.is_renamed_to(&location, is_owner) {
-                nodes.detach_node(&node);
-            } else if node
-                .get_pin()
-                .is_some_and(|pin| Some(pin.get_status().version) != snapshot.version)
-                || session
-                    .is_some_and(|session| session.detach_stale_inode(node.number, snapshot.size))
-            {
-                // The kernel keeps one size and one page cache for an inode, so each version in use
-                // needs its own.
-                nodes.detach_node(&node);
-            }
+        if let Some(node) = nodes.find_node(&key)
+            && (node.is_renamed_to(&location, entry.is_owner)
+                || self.has_old_pages(&node, snapshot))
+        {
+            nodes.detach_node(&node);
         }
-        let entry = location.entry.clone();
-        let node = nodes.register_lookup(key, content, location);
-        node.record_entry(entry, is_owner);
+        let node = nodes.register_lookup(key, content, &location);
+        node.record_location(location, entry.is_owner);
         let file_attr = FileAttr { ino: node.number, ..self.build_file_attr(&node, snapshot) };
         (node, file_attr)
     }
 
+    /// The kernel keeps one size and one page cache for an inode, so each version in use needs its own.
+    fn has_old_pages(&self, node: &Node, snapshot: Snapshot) -> bool {
+        let session = self.write_back.find_session(node.get_file_id());
+        node.get_pin().is_some_and(|pin| Some(pin.get_status().version) != snapshot.version)
+            || session.is_some_and(|session| session.detach_stale_inode(node.number, snapshot.size))
+    }
+
     /// Reads the entry `name` and the status of its file, in at most one round trip if the entry is
     /// cached.
-    async fn fetch_entry(
-        &self,
-        directory: &Directory,
-        name: &[u8],
-    ) -> Result<(Entry, Content, Snapshot), Error> {
+    async fn fetch_entry(&self, directory: &Directory, name: &[u8]) -> Result<FetchedEntry, Error> {
         let fetch_content = |entry: Entry| async move {
             let content = match entry.kind {
-                FileKind::Directory => Content::Directory(directory.open_directory(&entry).await?),
-                kind => Content::File(kind, directory.open_file(&entry).await?),
+                FileKind::Directory => directory.open_directory(&entry).await?.into(),
+                kind => Content { kind, file: directory.open_file(&entry).await?, directory: None },
             };
-            let snapshot = self.fetch_snapshot(&content.get_file().to_cached()).await?;
+            let snapshot = self.fetch_snapshot(&content.file.to_cached()).await?;
             Ok((entry, content, snapshot))
         };
         directory.follow_entry(name, fetch_content).await
     }
 
     /// Like [`Self::fetch_entry`], but also finds the unlisted target of a directory link.
-    async fn fetch_child(
-        &self,
-        (parent, directory): (&Node, &Directory),
-        name: &[u8],
-    ) -> Result<((NodeKey, bool), Content, Snapshot)> {
+    async fn fetch_child(&self, directory: &Directory, name: &[u8]) -> Result<FetchedEntry> {
         if let Some(link_name) = parse_target_name(name) {
             match self.fetch_entry(directory, link_name).await {
-                Ok((link, content, snapshot)) if is_directory_link(&link) => {
-                    return Ok((
-                        (parent.build_child_key(&link).to_link_target(), false),
-                        content,
-                        snapshot,
-                    ));
-                }
+                Ok(link) if is_directory_link(&link.0) => return Ok(link),
                 Ok(_) | Err(Error::NotFound(_)) if name.len() <= MAX_NAME_BYTES => {}
                 Ok(_) => return Err(Errno::ENOENT.into()),
                 Err(error) => return Err(error.into()),
             }
         }
-        let (entry, content, snapshot) = self.fetch_entry(directory, name).await?;
-        Ok(((parent.build_child_key(&entry), entry.is_owner), content, snapshot))
+        Ok(self.fetch_entry(directory, name).await?)
     }
 
     /// Resolves `name` in `parent`. The kernel then holds one more reference to the inode.
@@ -98,8 +81,7 @@ impl Volume {
         parent: INodeNo,
         name: &[u8],
         caller: ThreadId,
-    ) -> Result<(FileAttr, Ttls)> {
-        let sequence_number = self.lookup_count.fetch_add(1, Ordering::SeqCst);
+    ) -> Result<FileAttr> {
         let parent = self.get_node(parent)?;
         let directory = parent.get_directory()?;
         let unleased_entry = (directory.find_last_seen_entry(name))
@@ -110,23 +92,21 @@ impl Volume {
         let directory = if needs_lease { &directory.to_cached() } else { directory };
         let (result, (), ()) = tokio::join!(
             biased;
-            self.fetch_child((&parent, directory), name),
+            self.fetch_child(directory, name),
             self.renew_path(caller, &parent, unleased_entry.as_ref().map(|entry| entry.file_id)),
             self.lease_scanned_entries(&parent, unleased_entry),
         );
         if needs_lease {
             parent.record_lease_outcome();
         }
-        let (key, content, snapshot) = result?;
+        let fetched_entry = result?;
         // A working directory may be in a tree that went to the trash with all its entries.
         directory.check_active().await?;
-        let (node, file_attr) =
-            self.register_node(key, content, parent.locate_child(name), snapshot);
+        let (node, file_attr) = self.register_node((&parent, name), fetched_entry);
         node.record_lease_outcome();
         node.state.lock().is_lookup_cached = is_cached;
         self.recent_paths.lock().record_lookup(caller, parent.number, node.number);
-        self.record_lookup(&node, sequence_number, file_attr)?;
-        Ok(add_entry_ttls(file_attr))
+        Ok(file_attr)
     }
 
     /// Repeats a cached lookup of the regular file `node` without leases, in one round, for its `open`.

@@ -18,15 +18,11 @@ const MAX_BACKUP_CANDIDATE_COUNT: usize = 64;
 impl Volume {
     /// Fails with `ESTALE` if `creation` is a stale save of a file that is missing during a backup save.
     pub(crate) async fn check_creating_save(&self, creation: &Creation) -> Result<()> {
-        let (parent, base_versions) =
-            (self.get_node(creation.parent)?, &self.write_back.base_versions);
-        let (location, saver) =
-            (parent.locate_child(&creation.name), self.kernel.get_process_id(creation.caller));
-        let path = self.build_base_path(&location);
-        let save_base = base_versions.lock_table().find_base(saver, &path);
-        match save_base {
-            Some(base) if self.is_superseded_by_backup(&parent, &creation.name, &base).await? => {
-                Err(base_versions.refuse_save(&base, &location.path, "nothing was written"))
+        let (parent, name) = (self.get_node(creation.parent)?, &creation.name);
+        let location = parent.locate_child(name);
+        match self.find_save_base(&location, self.kernel.get_process_id(creation.caller)) {
+            Some(base) if self.is_superseded_by_backup(&parent, name, &base).await? => {
+                Err(base.refuse_save(&self.write_back.bases, &location.path, "nothing was written"))
             }
             _ => Ok(()),
         }
@@ -41,7 +37,7 @@ impl Volume {
         save_base: &SaveBase,
     ) -> Result<bool> {
         let key = parent.locate_child(name).entry;
-        if self.write_back.base_versions.lock_table().is_removed_locally(&key, save_base) {
+        if self.write_back.bases.lock().is_removed_locally(&key, save_base) {
             return Ok(false);
         }
         let directory = parent.get_directory()?;
@@ -65,8 +61,7 @@ impl Volume {
     /// Returns whether the file of `save_base` may have been written or replaced.
     async fn is_base_stale(&self, save_base: &SaveBase) -> Result<bool> {
         let (file_id, content_id) = save_base.get_contents();
-        let capability =
-            self.write_back.base_versions.lock_table().capabilities.peek(&file_id).cloned();
+        let capability = self.write_back.bases.lock().capabilities.peek(&file_id).cloned();
         let Some(capability) = capability else { return Ok(true) };
         let comparison = async {
             let file = self.directories.get_client().open_file(&capability).await?;

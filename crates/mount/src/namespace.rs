@@ -10,7 +10,6 @@ use truckee_directory::{Entry, Error, FileKind, Precondition};
 use crate::directory_link::is_directory_link;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
-use crate::kernel_cache::{Ttls, add_entry_ttls};
 use crate::nodes::{Content, Node};
 use crate::volume::Volume;
 
@@ -39,8 +38,8 @@ impl Volume {
         creation: &Creation,
         kind: FileKind,
         data: Bytes,
-    ) -> Result<(FileAttr, Ttls)> {
-        Ok(add_entry_ttls(self.create_file(creation, kind, data, false).await?.1))
+    ) -> Result<FileAttr> {
+        Ok(self.create_file(creation, kind, data, false).await?.1)
     }
 
     /// With `needs_lease`, it also returns the exclusive lease, which costs no round trip.
@@ -57,41 +56,24 @@ impl Volume {
             parent.get_directory()?.begin_creation(name, kind, Precondition::Absent).await?;
         let lease = needs_lease.then(|| pending.get_file().lease_new_file()).transpose()?;
         let (entry, file, status) = pending.write_and_link(attributes, data).await?;
-        let (content, location) = (Content::File(kind, file), parent.locate_child(name));
-        let caller = self.kernel.get_process_id(creation.caller);
-        {
-            let path = self.build_base_path(&location);
-            let mut table = self.write_back.base_versions.lock_table();
-            let save_base = table.find_base(caller, &path);
-            table.record_insertion(&location.entry, (entry.file_id, status.content_id), save_base);
-        }
-        let (node, file_attr) = self.register_node(
-            (parent.build_child_key(&entry), true),
-            content,
-            location,
-            (&status).into(),
-        );
+        let (location, contents) = (parent.locate_child(name), (entry.file_id, status.content_id));
+        let save_base = self.find_save_base(&location, self.kernel.get_process_id(creation.caller));
+        self.write_back.bases.lock().record_insertion(&location.entry, contents, save_base);
+        let created = (entry, Content { kind, file, directory: None }, (&status).into());
+        let (node, file_attr) = self.register_node((&parent, name), created);
         Ok((node, file_attr, lease))
     }
 
     /// Creates an empty directory.
-    pub async fn create_directory(&self, creation: &Creation) -> Result<(FileAttr, Ttls)> {
+    pub async fn create_directory(&self, creation: &Creation) -> Result<FileAttr> {
         let (parent, name) = (self.get_node(creation.parent)?, &creation.name);
         let attributes =
             self.build_new_attributes(&parent, FileKind::Directory, creation.mode, creation.owner);
         let (entry, directory) = parent.get_directory()?.create_directory(name, attributes).await?;
-        self.write_back.base_versions.lock_table().record_placement(entry.file_id);
+        self.write_back.bases.lock().record_placement(entry.file_id);
         let view = directory.get_file().get_newest_view().ok_or(Errno::ESTALE)?;
-        let (content, location) = (Content::Directory(directory), parent.locate_child(name));
-        Ok(add_entry_ttls(
-            self.register_node(
-                (parent.build_child_key(&entry), true),
-                content,
-                location,
-                view.get_status().into(),
-            )
-            .1,
-        ))
+        let created = (entry, directory.into(), view.get_status().into());
+        Ok(self.register_node((&parent, name), created).1)
     }
 
     /// Records that this mount has removed or replaced `entry` of `parent`.
@@ -100,7 +82,7 @@ impl Volume {
         node.state.lock().is_unlinked |= entry.is_owner;
         if let Some(contents) = node.get_newest_contents() {
             let key = (parent.get_file_id(), entry.name.clone());
-            self.write_back.base_versions.lock_table().record_removal(&key, contents);
+            self.write_back.bases.lock().record_removal(&key, contents, false);
         }
     }
 

@@ -12,7 +12,6 @@ use truckee_directory::{Attributes, Directory, Entry, FileKind, RenameId, escape
 use crate::base_versions::Contents;
 use crate::directory_link::{build_target_name, is_directory_link};
 use crate::errno::Result;
-use crate::kernel_cache::{DirectoryLookup, RecentLookup};
 use crate::lease_renewal::Scan;
 
 /// A directory and a name in it.
@@ -77,8 +76,6 @@ pub(crate) struct NodeState {
     pub(crate) recent_sizes: VecDeque<u64>,
     /// The largest size to which a write or a notification has raised the kernel's.
     pub(crate) extended_size: u64,
-    pub(crate) recent_lookup: Option<RecentLookup>,
-    pub(crate) directory_lookups: Vec<DirectoryLookup>,
     pub(crate) scan: Option<Scan>,
     /// Whether the last request for a cache lease failed, as it does while another client edits the file.
     pub(crate) is_lease_declined: bool,
@@ -87,8 +84,6 @@ pub(crate) struct NodeState {
     pub(crate) is_unlinked: bool,
     /// The last backup rename after which the file was still found at `location`.
     pub(crate) checked_rename_id: Option<RenameId>,
-    /// The open descriptors of a regular file.
-    pub(crate) open_count: usize,
     /// The version that the node's attributes and page cache show while pinned descriptors are open.
     pub(crate) pin: Weak<PinnedReader>,
 }
@@ -163,9 +158,13 @@ impl Node {
         self.state.lock().location.clone()
     }
 
-    /// Records that `entry` names the node's file, as its owner or as a link.
-    pub(crate) fn record_entry(&self, entry: EntryKey, is_owner: bool) {
-        self.state.lock().entries[usize::from(is_owner)] = Some(entry);
+    /// Records that the entry at `location` names the node's file, as its owner or as a link.
+    pub(crate) fn record_location(&self, location: Location, is_owner: bool) {
+        let mut state = self.state.lock();
+        state.entries[usize::from(is_owner)] = Some(location.entry.clone());
+        if self.number != INodeNo::ROOT {
+            (state.location, state.is_unlinked) = (location, false);
+        }
     }
 
     /// Returns whether the file needs a new node at `location`, to which another client may have
@@ -196,18 +195,17 @@ impl Node {
     }
 }
 
-/// A file or directory that is about to become a node.
-pub(crate) enum Content {
-    File(FileKind, File),
-    Directory(Directory),
+/// What a node refers to.
+pub(crate) struct Content {
+    pub(crate) kind: FileKind,
+    pub(crate) file: File,
+    pub(crate) directory: Option<Directory>,
 }
 
-impl Content {
-    pub(crate) fn get_file(&self) -> &File {
-        match self {
-            Self::File(_, file) => file,
-            Self::Directory(directory) => directory.get_file(),
-        }
+impl From<Directory> for Content {
+    fn from(directory: Directory) -> Self {
+        let file = directory.get_file().clone();
+        Self { kind: FileKind::Directory, file, directory: Some(directory) }
     }
 }
 
@@ -259,38 +257,25 @@ impl NodeTable {
     pub(crate) fn register_lookup(
         &mut self,
         key: NodeKey,
-        content: Content,
-        location: Location,
+        Content { kind, file, directory }: Content,
+        location: &Location,
     ) -> Arc<Node> {
         let number = self.compute_number(&key);
         if let Some((node, lookup_count)) = self.by_number.get_mut(&number) {
             *lookup_count += 1;
-            if number != INodeNo::ROOT {
-                let mut state = node.state.lock();
-                (state.location, state.is_unlinked) = (location, false);
-            }
             return node.clone();
         }
-        let (kind, file, directory) = match content {
-            Content::File(kind, file) => (kind, file, None),
-            Content::Directory(directory) => {
-                (FileKind::Directory, directory.get_file().clone(), Some(directory))
-            }
-        };
         let state = Mutex::new(NodeState {
-            location,
+            location: location.clone(),
             entries: Default::default(),
             attributes: Attributes::default(),
             recent_sizes: VecDeque::new(),
             extended_size: 0,
-            recent_lookup: None,
-            directory_lookups: Vec::new(),
             scan: None,
             is_lease_declined: false,
             checked_rename_id: None,
             is_lookup_cached: false,
             is_unlinked: false,
-            open_count: 0,
             pin: Weak::new(),
         });
         let (stat_number, open_lock) = (self.compute_stat_number(&key), Default::default());

@@ -8,13 +8,13 @@ use fuser::{Errno, FileAttr, FileHandle, INodeNo, LockOwner, LockType, OpenAccMo
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use tokio_util::sync::CancellationToken;
-use truckee_client::{FileId, PinnedReader, Prefetcher, ReadSource};
+use truckee_client::{PinnedReader, Prefetcher, ReadSource};
 use truckee_directory::{FileHold, FileKind};
 
 use crate::attribute_change::AttributeChange;
 use crate::base_versions::BaseTracker;
 use crate::errno::Result;
-use crate::kernel::{ProcessId, ThreadId};
+use crate::kernel::ThreadId;
 use crate::lock_table::LockRequest;
 use crate::namespace::Creation;
 use crate::nodes::Node;
@@ -23,6 +23,7 @@ use crate::session::{Change, Descriptor, FlushScope, Session};
 use crate::volume::Volume;
 
 pub(crate) struct OpenFile {
+    pub(crate) handle: FileHandle,
     pub(crate) node: Arc<Node>,
     pub(crate) session: Arc<Session>,
     pub(crate) reader: Prefetcher,
@@ -34,9 +35,30 @@ pub(crate) struct OpenFile {
     _hold: FileHold,
 }
 
-impl Drop for OpenFile {
-    fn drop(&mut self) {
-        self.node.state.lock().open_count -= 1;
+impl OpenFile {
+    pub(crate) async fn apply_change(&self, caller: ThreadId, change: Change) -> Result<()> {
+        self.session.apply_change((self.handle, caller), change).await.map(drop)
+    }
+
+    /// Fails with `ESTALE` unless the opening process may begin a save in place.
+    pub(crate) async fn check_save(&self) -> Result<()> {
+        self.node.check_name(&self.session.get_base()).await?;
+        self.base.check_contents(self.session.get_base().content_id)
+    }
+
+    /// Serves `O_TRUNC`.
+    async fn begin_rewrite(&self, caller: ThreadId) -> Result<()> {
+        // An empty file needs no lease, so a lock file can be opened while another client locks it.
+        let stored_size = self.node.file.get_newest_view().map(|view| view.get_status().size);
+        let change = if stored_size == Some(0) && self.session.get_size() == 0 {
+            self.session.defer_rewrite(self.handle);
+            Change::Attributes(AttributeChange::from_write(false))
+        } else {
+            self.apply_change(caller, Change::Claim(None)).await?;
+            Change::Rewrite
+        };
+        self.check_save().await?;
+        self.apply_change(caller, change).await
     }
 }
 
@@ -45,64 +67,41 @@ pub(crate) fn has_flag(flags: OpenFlags, flag: OFlags) -> bool {
     flags.0 as u32 & flag.bits() != 0
 }
 
-fn get_access(flags: OpenFlags) -> OpenAccMode {
-    match flags.acc_mode() {
-        OpenAccMode::O_RDONLY if has_flag(flags, OFlags::TRUNC) => OpenAccMode::O_RDWR,
-        access => access,
-    }
-}
-
 impl Volume {
-    /// Returns the inode of each descriptor that is open for writing.
-    pub(crate) fn list_written_inodes(&self) -> Vec<INodeNo> {
-        let open_files = self.open_files.list_handles();
-        let writers = open_files.iter().filter(|open_file| open_file.can_write);
-        writers.map(|open_file| open_file.node.number).collect()
-    }
-
     /// Adds a descriptor to the session of `node`.
-    pub(crate) async fn join_session(
+    pub(crate) async fn register_open_file(
         &self,
-        node: &Arc<Node>,
+        node: Arc<Node>,
         access: OpenAccMode,
-        opener: (ThreadId, ProcessId),
-    ) -> Result<(FileHandle, Arc<Session>)> {
+        caller: ThreadId,
+    ) -> Result<Arc<OpenFile>> {
         let can_write = access != OpenAccMode::O_RDONLY;
         if can_write && !node.is_writable() {
             return Err(Errno::EACCES.into());
         }
+        let source = match self.options.pins_open_files && !can_write {
+            true => ReadSource::Pinned(self.join_pin(&node).await?),
+            false => ReadSource::Latest(node.file.clone()),
+        };
         // The lookup of this call, or its validation, has found the latest version.
         let view = match node.file.get_newest_view() {
             Some(view) => view,
             None => node.file.fetch_latest_view().await?,
         };
-        let status = view.get_status().clone();
+        let (status, process) = (view.get_status().clone(), self.kernel.get_process_id(caller));
+        let base = self.track_base(&node, process);
         if can_write {
-            // Otherwise the first commit would blame a later plain rename on an old backup rename.
+            // Otherwise the first commit would attribute a later plain rename to an old backup rename.
             node.check_name(&status).await?;
+        } else if status.size == 0 {
+            // A program that finds a size of 0 may make no `read` call.
+            base.record_contents(status.content_id, true);
         }
-        let descriptor = Descriptor::new(node.clone(), opener, access, view);
+        let descriptor = Descriptor::new(node.clone(), (caller, process), access, view);
         let handle = self.open_files.allocate_handle();
-        Ok((handle, Session::join_file(&self.write_back, node, status, (handle, descriptor))))
-    }
-
-    async fn register_open_file(
-        &self,
-        node: Arc<Node>,
-        flags: OpenFlags,
-        caller: ThreadId,
-    ) -> Result<(FileHandle, Arc<OpenFile>)> {
-        let can_write = get_access(flags) != OpenAccMode::O_RDONLY;
-        let source = match self.options.pins_open_files && !can_write {
-            true => ReadSource::Pinned(self.join_pin(&node).await?),
-            false => ReadSource::Latest(node.file.clone()),
-        };
-        let process = self.kernel.get_process_id(caller);
-        let base = self.track_base(&node, flags, process);
-        let (handle, session) =
-            self.join_session(&node, get_access(flags), (caller, process)).await?;
-        node.state.lock().open_count += 1;
+        let session = Session::join_file(&self.write_back, handle, descriptor, status);
         let open_file = Arc::new(OpenFile {
+            handle,
             _hold: self.directories.hold_file(node.get_file_id()),
             node,
             session,
@@ -113,7 +112,7 @@ impl Volume {
             unmapped_writers: Mutex::default(),
         });
         self.open_files.assign_handle(handle, open_file.clone());
-        Ok((handle, open_file))
+        Ok(open_file)
     }
 
     /// Returns the pin of `node`, whose lookup has just found it current, or else a new one.
@@ -143,41 +142,28 @@ impl Volume {
     ) -> Result<FileHandle> {
         let node = self.get_node(number)?;
         Box::pin(self.validate_lookup(&node)).await?;
-        let (handle, open_file) = self.register_open_file(node, flags, caller).await?;
-        let result = self.finish_open(handle, &open_file, flags, caller).await;
-        if result.is_err() {
-            self.release_file(handle).await;
-        }
-        result.map(|()| handle)
-    }
-
-    async fn finish_open(
-        &self,
-        handle: FileHandle,
-        OpenFile { node, session, base, can_write, .. }: &OpenFile,
-        flags: OpenFlags,
-        caller: ThreadId,
-    ) -> Result<()> {
-        if *can_write && node.get_pin().is_some() {
-            // On ESTALE the kernel repeats the lookup, which gives the writer its own inode.
-            self.nodes.lock().detach_node(node);
-            return Err(Errno::ESTALE.into());
-        }
-        session.refresh_pages(node.number).await;
-        if !has_flag(flags, OFlags::TRUNC) {
-            return Ok(());
-        }
-        // An empty file needs no lease, so a lock file can be opened while another client locks it.
-        let is_empty = node.file.get_newest_view().is_some_and(|view| view.get_status().size == 0);
-        let change = if is_empty && session.get_size() == 0 {
-            session.defer_rewrite(handle);
-            Change::Attributes(AttributeChange::from_write(false))
-        } else {
-            session.apply_change((handle, caller), Change::Claim(None)).await?;
-            Change::Rewrite
+        let access = match flags.acc_mode() {
+            OpenAccMode::O_RDONLY if has_flag(flags, OFlags::TRUNC) => OpenAccMode::O_RDWR,
+            access => access,
         };
-        self.check_save(node, session, base).await?;
-        session.apply_change((handle, caller), change).await.map(drop)
+        let open_file = self.register_open_file(node.clone(), access, caller).await?;
+        let finish_open = async {
+            if open_file.can_write && node.get_pin().is_some() {
+                // On ESTALE the kernel repeats the lookup, which gives the writer its own inode.
+                self.nodes.lock().detach_node(&node);
+                return Err(Errno::ESTALE.into());
+            }
+            open_file.session.refresh_pages(number).await;
+            if has_flag(flags, OFlags::TRUNC) {
+                open_file.begin_rewrite(caller).await?;
+            }
+            Ok(open_file.handle)
+        };
+        let result = finish_open.await;
+        if result.is_err() {
+            self.release_file(open_file.handle).await;
+        }
+        result
     }
 
     /// Creates a regular file and opens it.
@@ -200,11 +186,11 @@ impl Volume {
                 }
                 result => result?,
             };
-        let (handle, open_file) = self.register_open_file(node, flags, creation.caller).await?;
+        let open_file = self.register_open_file(node, flags.acc_mode(), creation.caller).await?;
         if let Some(lease) = lease {
             open_file.session.adopt_creation_lease(lease);
         }
-        Ok((file_attr, handle))
+        Ok((file_attr, open_file.handle))
     }
 
     /// Sets or removes a lock. With `waits`, it waits for other holders, and fails with `EINTR` once
@@ -222,7 +208,7 @@ impl Volume {
         open_file.runs.end_runs();
         match request.lock_type {
             LockType::Unlock => Ok(()),
-            _ => self.discard_larger_sizes(&open_file.node, open_file.session.get_size()),
+            _ => open_file.node.discard_larger_sizes(&*self.kernel, open_file.session.get_size()),
         }
     }
 
@@ -273,14 +259,6 @@ impl Volume {
     /// Serves `fsync`, which covers the writes through every descriptor of the file.
     pub async fn sync_file(&self, handle: FileHandle) -> Result<()> {
         self.open_files.get_handle(handle)?.session.sync_descriptor(handle).await
-    }
-
-    /// Commits the changes to `file_id` before `process` renames it.
-    pub(crate) async fn flush_file(&self, file_id: FileId, process: ProcessId) -> Result<()> {
-        match self.write_back.find_session(file_id) {
-            Some(session) => session.flush_changes(FlushScope::Process(process.pid)).await,
-            None => Ok(()),
-        }
     }
 
     /// Serves `syncfs` and `sync`.

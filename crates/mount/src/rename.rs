@@ -2,61 +2,30 @@
 //!
 //! A save replaces its file by a rename, or first moves the file to a backup name.
 
-use std::sync::Arc;
+use std::num::NonZeroUsize;
 
 use fuser::{Errno, INodeNo, RenameFlags};
-use hashlink::LruCache;
-use parking_lot::Mutex;
+use truckee_client::FileId;
 use truckee_directory::{Directory, Entry, Error, FileKind, Precondition};
 
 use crate::base_versions::{Contents, SaveBase};
 use crate::errno::Result;
 use crate::kernel::{ProcessId, ThreadId};
-use crate::nodes::{EntryKey, Node};
-use crate::session::Session;
+use crate::nodes::Node;
+use crate::session::FlushScope;
 use crate::volume::Volume;
 
 /// How often a rename starts again after a change to its target that is no conflict.
 const MAX_ATTEMPT_COUNT: usize = 16;
+pub(crate) const MAX_BACKUP_RENAME_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 
-const MAX_BACKUP_RENAME_COUNT: usize = 4096;
-
-/// The process and the source of each recent rename to a backup name that has not succeeded.
-///
-/// When such a save is refused, vim and Python's `shutil.move` fall back on a copy and an `unlink`,
-/// which would remove the other client's version.
-pub(crate) struct BackupRenames(Mutex<LruCache<(ProcessId, EntryKey), ()>>);
-
-impl BackupRenames {
-    pub(crate) fn new() -> Self {
-        Self(Mutex::new(LruCache::new(MAX_BACKUP_RENAME_COUNT)))
+/// Returns whether `entry` of `parent` has `contents`.
+async fn has_contents(parent: &Node, entry: &Entry, contents: Contents) -> Result<bool> {
+    if entry.file_id != contents.0 {
+        return Ok(false);
     }
-}
-
-/// Runs `operation` while `session` commits nothing, so that each change that it finds in the
-/// session's file, and not in a base, is another client's.
-async fn run_without_commits<T>(
-    session: Option<Arc<Session>>,
-    operation: impl Future<Output = Result<T>>,
-) -> Result<T> {
-    let Some(session) = session else { return operation.await };
-    let _pause = session.pause_commits().await?;
-    operation.await
-}
-
-/// Returns the precondition under which replacing `entry` of `parent` loses no change that another
-/// client made after `save_base`, or `None` if there is such a change.
-async fn compare_with_base(
-    parent: &Node,
-    entry: &Entry,
-    save_base: &SaveBase,
-) -> Result<Option<Precondition>> {
-    let (file_id, content_id) = save_base.get_contents();
-    if file_id != entry.file_id {
-        return Ok(None);
-    }
-    let status = parent.get_directory()?.open_file(entry).await?.to_cached().get_status().await?;
-    Ok((status.content_id == content_id).then_some(Precondition::Contents(file_id, content_id)))
+    let file = parent.get_directory()?.open_file(entry).await?;
+    Ok(file.to_cached().get_status().await?.content_id == contents.1)
 }
 
 impl Volume {
@@ -80,13 +49,13 @@ impl Volume {
             may_replace: flags.is_empty(),
             caller: self.kernel.get_process_id(caller),
         };
-        let key = (self.kernel.get_process_id(caller), rename.parent.locate_child(name).entry);
+        let key = (rename.caller, rename.parent.locate_child(name).entry);
         if rename.is_backup() {
-            self.backup_renames.0.lock().insert(key.clone(), ());
+            self.backup_renames.lock().put(key.clone(), ());
         }
         for _ in 0..MAX_ATTEMPT_COUNT {
             if rename.try_rename().await? {
-                self.backup_renames.0.lock().remove(&key);
+                self.backup_renames.lock().pop(&key);
                 return Ok(());
             }
         }
@@ -104,16 +73,24 @@ impl Volume {
         let (caller, location) = (self.kernel.get_process_id(thread_id), parent.locate_child(name));
         self.write_back.check_lost_locks(caller, &[(&location.path, None)]).await?;
         let key = (caller, location.entry);
-        if !self.backup_renames.0.lock().contains_key(&key) {
+        if !self.backup_renames.lock().contains(&key) {
             return Ok(Precondition::Any);
         }
         let entry = parent.get_directory()?.get_entry(name).await?;
         parent.get_directory()?.check_exclusive_lease(&entry).await?;
-        let session = self.write_back.find_session(entry.file_id);
-        let contents =
-            run_without_commits(session, self.check_base(parent, &entry, caller)).await?;
-        self.backup_renames.0.lock().remove(&key);
+        let _pause = self.pause_commits(Some(entry.file_id)).await?;
+        let contents = self.check_base(parent, &entry, caller).await?;
+        self.backup_renames.lock().pop(&key);
         Ok(contents.map_or(Precondition::Any, |(file_id, id)| Precondition::Contents(file_id, id)))
+    }
+
+    /// Commits nothing to `file_id` until the result is dropped. Meanwhile, each change that is in the
+    /// file and not in a base is another client's.
+    async fn pause_commits(&self, file_id: Option<FileId>) -> Result<Option<impl Sized + use<>>> {
+        match file_id.and_then(|file_id| self.write_back.find_session(file_id)) {
+            Some(session) => Ok(Some(session.pause_commits().await?)),
+            None => Ok(None),
+        }
     }
 
     /// Returns the contents that `caller` has read under the name of `entry`, if any. It fails with
@@ -124,14 +101,11 @@ impl Volume {
         entry: &Entry,
         caller: ProcessId,
     ) -> Result<Option<Contents>> {
-        let (base_versions, location) =
-            (&self.write_back.base_versions, parent.locate_child(&entry.name));
-        let path = self.build_base_path(&location);
-        let save_base = base_versions.lock_table().find_base(caller, &path);
-        let Some(save_base) = save_base else { return Ok(None) };
-        if compare_with_base(parent, entry, &save_base).await?.is_none() {
+        let location = parent.locate_child(&entry.name);
+        let Some(save_base) = self.find_save_base(&location, caller) else { return Ok(None) };
+        if !has_contents(parent, entry, save_base.get_contents()).await? {
             let outcome = "the file keeps its name";
-            return Err(base_versions.refuse_save(&save_base, &location.path, outcome));
+            return Err(save_base.refuse_save(&self.write_back.bases, &location.path, outcome));
         }
         Ok(Some(save_base.get_contents()))
     }
@@ -164,99 +138,74 @@ impl Rename<'_> {
         let (source, target) =
             tokio::try_join!(biased; cached[0].get_entry(name), cached[1].find_entry(new_name))?;
         // Otherwise a crash could leave the new name with an incomplete file.
-        volume.flush_file(source.file_id, self.caller).await?;
+        if let Some(session) = volume.write_back.find_session(source.file_id) {
+            session.flush_changes(FlushScope::Process(self.caller.pid)).await?;
+        }
         if let Some(target) = target.as_ref().filter(|target| target.file_id == source.file_id) {
             return match directory.have_coexisted(&source, destination, target).await? {
                 true if !self.may_replace => Err(Errno::EEXIST.into()),
                 have_coexisted => Ok(have_coexisted),
             };
         }
-        let path = parent.locate_child(name).path;
-        let new_path = new_parent.locate_child(new_name).path;
+        let location = parent.locate_child(name);
+        let new_location = new_parent.locate_child(new_name);
         let target_id = target.as_ref().map(|entry| entry.file_id);
-        let files = [(&*path, Some(source.file_id)), (&*new_path, target_id)];
+        let files = [(&*location.path, Some(source.file_id)), (&*new_location.path, target_id)];
         Box::pin(volume.write_back.check_lost_locks(self.caller, &files)).await?;
         // The fixed order keeps two renames from waiting for each other.
         let mut file_ids = [self.is_backup().then_some(source.file_id), target_id];
         file_ids.sort();
-        let [first, second] = file_ids.map(|file_id| volume.write_back.find_session(file_id?));
-        let replacement = Box::pin(self.replace_target(&source, target.as_ref()));
-        run_without_commits(first, run_without_commits(second, replacement)).await
-    }
-
-    /// Returns `false` if `source` or `target` is out of date.
-    async fn replace_target(&self, source: &Entry, target: Option<&Entry>) -> Result<bool> {
-        let Self { volume, parent, name, new_parent, new_name, .. } = *self;
+        let _first_pause = volume.pause_commits(file_ids[0]).await?;
+        let _second_pause = volume.pause_commits(file_ids[1]).await?;
         let source_contents = match self.is_backup() {
-            true => volume.check_base(parent, source, self.caller).await?,
+            true => volume.check_base(parent, &source, self.caller).await?,
             false => None,
         };
-        let (base_versions, location) =
-            (&volume.write_back.base_versions, new_parent.locate_child(new_name));
-        let path = volume.build_base_path(&location);
-        let save_base = base_versions.lock_table().find_base(self.caller, &path);
-        let refuse_save = |save_base| {
-            let outcome = format!("unsaved data is in {}", parent.locate_child(name).path);
-            base_versions.refuse_save(save_base, &location.path, &outcome)
-        };
-        let precondition = match (&save_base, target) {
+        let save_base = volume.find_save_base(&new_location, self.caller);
+        let precondition = match &save_base {
             _ if !self.may_replace => Precondition::Absent,
-            (None, _) => Precondition::Any,
-            (Some(save_base), None) => {
-                if Box::pin(volume.is_superseded_by_backup(new_parent, new_name, save_base)).await?
-                {
-                    return Err(refuse_save(save_base));
-                }
-                Precondition::Absent
-            }
-            (Some(save_base), Some(target)) => compare_with_base(new_parent, target, save_base)
-                .await?
-                .ok_or_else(|| refuse_save(save_base))?,
+            None => Precondition::Any,
+            Some(base) => Box::pin(self.check_target(target.as_ref(), base)).await?,
         };
-        if !self.commit_rename(source_contents, precondition).await? {
-            return Ok(false);
+        let rename =
+            directory.rename_entry_if((name, source_contents), destination, new_name, precondition);
+        match Box::pin(rename).await {
+            Err(Error::EntryChanged(_)) => return Ok(false),
+            Err(Error::AlreadyExists(_)) if self.may_replace => return Ok(false),
+            result => result?,
         }
-        let source_key = parent.locate_child(name).entry;
-        self.record_rename(source, target, save_base);
-        base_versions.lock_table().record_name_removal(&source_key, source_contents);
+        target.inspect(|target| volume.record_removal(new_parent, target));
+        if source.kind == FileKind::Directory {
+            volume.write_back.bases.lock().record_placement(source.file_id);
+        }
+        if let Some(node) = volume.find_entry_node(parent, &source) {
+            if let Some(contents) = node.get_newest_contents() {
+                let mut table = volume.write_back.bases.lock();
+                table.record_removal(&location.entry, contents, source_contents.is_some());
+                table.record_insertion(&new_location.entry, contents, save_base);
+            }
+            node.record_location(new_location, source.is_owner);
+        }
         Ok(true)
     }
 
-    /// Returns `false` if the source lacks `source_contents`, or if `precondition` fails for a rename
-    /// that may replace its target.
-    async fn commit_rename(
-        &self,
-        source_contents: Option<Contents>,
-        precondition: Precondition,
-    ) -> Result<bool> {
-        let (directory, destination) =
-            (self.parent.get_directory()?, self.new_parent.get_directory()?);
-        let source = (self.name, source_contents);
-        let rename = directory.rename_entry_if(source, destination, self.new_name, precondition);
-        match Box::pin(rename).await {
-            Err(Error::EntryChanged(_)) => Ok(false),
-            Err(Error::AlreadyExists(_)) if self.may_replace => Ok(false),
-            result => Ok(result.map(|()| true)?),
+    /// Returns the precondition under which replacing `target` loses no change that another client has
+    /// made after `base`. It fails with `ESTALE` if there is such a change.
+    async fn check_target(&self, target: Option<&Entry>, base: &SaveBase) -> Result<Precondition> {
+        let (Self { volume, new_parent, new_name, .. }, contents) = (self, base.get_contents());
+        match target {
+            Some(target) if has_contents(new_parent, target, contents).await? => {
+                Ok(Precondition::Contents(contents.0, contents.1))
+            }
+            None if !volume.is_superseded_by_backup(new_parent, new_name, base).await? => {
+                Ok(Precondition::Absent)
+            }
+            _ => {
+                let source_path = self.parent.locate_child(self.name).path;
+                let outcome = format!("unsaved data is in {source_path}");
+                let path = new_parent.locate_child(new_name).path;
+                Err(base.refuse_save(&volume.write_back.bases, &path, &outcome))
+            }
         }
-    }
-
-    /// Updates the base versions and the nodes after `source` has replaced `target`.
-    fn record_rename(&self, source: &Entry, target: Option<&Entry>, save_base: Option<SaveBase>) {
-        let (volume, location) = (self.volume, self.new_parent.locate_child(self.new_name));
-        if let Some(target) = target {
-            volume.record_removal(self.new_parent, target);
-        }
-        if source.kind == FileKind::Directory {
-            volume.write_back.base_versions.lock_table().record_placement(source.file_id);
-        }
-        let Some(node) = volume.find_entry_node(self.parent, source) else { return };
-        if let Some(contents) = node.get_newest_contents() {
-            let old_location = self.parent.locate_child(self.name);
-            let mut table = volume.write_back.base_versions.lock_table();
-            table.record_removal(&old_location.entry, contents);
-            table.record_insertion(&location.entry, contents, save_base);
-        }
-        node.record_entry(location.entry.clone(), source.is_owner);
-        node.state.lock().location = location;
     }
 }

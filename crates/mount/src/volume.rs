@@ -6,17 +6,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use fuser::{Errno, FileHandle, INodeNo};
+use lru::LruCache;
 use parking_lot::Mutex;
 use truckee_directory::{Directories, Directory, escape_name};
 
 use crate::MountOptions;
 use crate::errno::Result;
-use crate::kernel::Kernel;
+use crate::kernel::{Kernel, ProcessId};
 use crate::lease_renewal::RecentPaths;
 use crate::listing::Listing;
-use crate::nodes::{Content, Location, Node, NodeKey, NodeTable};
+use crate::nodes::{EntryKey, Location, Node, NodeKey, NodeTable};
 use crate::open_file::OpenFile;
-use crate::rename::BackupRenames;
+use crate::rename::MAX_BACKUP_RENAME_COUNT;
 use crate::write_back::WriteBack;
 
 /// The open descriptors of one type.
@@ -63,11 +64,11 @@ pub struct Volume {
     pub(crate) options: MountOptions,
     pub(crate) directories: Directories,
     pub(crate) nodes: Mutex<NodeTable>,
-    /// The lookups that have started.
-    pub(crate) lookup_count: AtomicU64,
     pub(crate) open_files: HandleTable<OpenFile>,
     pub(crate) listings: HandleTable<Listing>,
-    pub(crate) backup_renames: BackupRenames,
+    /// The process and the source of each recent backup rename that has not succeeded. vim and Python's
+    /// `shutil.move` then copy the file and `unlink` it, which would remove the other client's version.
+    pub(crate) backup_renames: Mutex<LruCache<(ProcessId, EntryKey), ()>>,
     pub(crate) write_back: Arc<WriteBack>,
     pub(crate) recent_paths: Mutex<RecentPaths>,
     pub(crate) kernel: Arc<dyn Kernel>,
@@ -92,16 +93,15 @@ impl Volume {
             parent: INodeNo::ROOT,
             path: escape_name(mount_point.as_os_str().as_encoded_bytes()),
         };
-        nodes.register_lookup(NodeKey::from_root(&root), Content::Directory(root), location);
+        nodes.register_lookup(NodeKey::from_root(&root), root.into(), &location);
         let write_back =
             WriteBack::new(options.recovery_directory.clone(), directories.clone(), kernel.clone());
         Self {
             directories,
             nodes: Mutex::new(nodes),
-            lookup_count: AtomicU64::new(0),
             open_files: HandleTable::new(),
             listings: HandleTable::new(),
-            backup_renames: BackupRenames::new(),
+            backup_renames: Mutex::new(LruCache::new(MAX_BACKUP_RENAME_COUNT)),
             write_back: Arc::new(write_back),
             recent_paths: Mutex::new(RecentPaths::new()),
             kernel,
@@ -120,10 +120,8 @@ impl Volume {
     /// Makes the kernel write back the dirty pages of shared mappings, and waits for those writes.
     pub(crate) async fn write_back_mappings(&self) {
         self.write_back.unmounting.cancel();
-        for number in self.list_written_inodes() {
-            if let Err(error) = self.kernel.invalidate_pages(number).await {
-                tracing::debug!("cannot invalidate inode {number}: {error}");
-            }
+        for writer in self.open_files.list_handles().iter().filter(|file| file.can_write) {
+            writer.session.invalidate_inodes([writer.node.number]).await;
         }
     }
 

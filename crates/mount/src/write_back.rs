@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use truckee_client::{FileId, PrefetchBudget};
 use truckee_directory::Directories;
 
-use crate::base_versions::BaseVersions;
+use crate::base_versions::BaseTable;
 use crate::errno::Result;
 use crate::kernel::{Kernel, ProcessId};
 use crate::lock_waits::LockWaits;
@@ -33,7 +33,7 @@ pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) struct WriteBack {
     /// A session removes itself when it is dropped.
     sessions: Mutex<BTreeMap<FileId, Weak<Session>>>,
-    pub(crate) base_versions: Arc<BaseVersions>,
+    pub(crate) bases: Arc<Mutex<BaseTable>>,
     pub(crate) directories: Directories,
     pub(crate) kernel: Arc<dyn Kernel>,
     pub(crate) lock_waits: LockWaits,
@@ -55,7 +55,7 @@ impl WriteBack {
     ) -> Self {
         Self {
             sessions: Mutex::default(),
-            base_versions: BaseVersions::new(),
+            bases: Arc::new(BaseTable::new().into()),
             directories,
             kernel,
             lock_waits: LockWaits::default(),
@@ -96,10 +96,6 @@ impl WriteBack {
     }
 
     /// Checks a change by `process` to `files`, each given by its path and, if known, its ID.
-    ///
-    /// Fails with `ESTALE` while any write lock is lost, since it may have protected `files` for a child of
-    /// its holder. A lost read lock restricts only its holder and its file. Paths are compared too, because
-    /// the current holder may have replaced the locked file.
     pub(crate) async fn check_lost_locks(
         &self,
         process: ProcessId,
@@ -107,21 +103,8 @@ impl WriteBack {
     ) -> Result<()> {
         let mut sessions = self.list_sessions();
         sessions.retain(|session| session.has_locks());
-        let holder_lists = join_all(sessions.iter().map(Session::list_lost_holders)).await;
-        for (session, holders) in sessions.iter().zip(holder_lists) {
-            let Some(holder) = holders.first() else { continue };
-            let (locked_path, locked_id) = session.get_path_and_file_id();
-            let is_restricted = holders.contains(&process.pid) || session.has_write_lock();
-            for &(path, file_id) in files {
-                if is_restricted || path == locked_path || file_id == Some(locked_id) {
-                    tracing::error!(
-                        "cannot change {path}: process {holder} has lost a lock on {locked_path}"
-                    );
-                    return Err(Errno::ESTALE.into());
-                }
-            }
-        }
-        Ok(())
+        let checks = sessions.iter().map(|session| session.check_lost_locks(process, files));
+        join_all(checks).await.into_iter().collect()
     }
 
     pub(crate) async fn reserve_memory(&self, byte_count: usize) -> OwnedSemaphorePermit {

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use rustix::fs::{AtFlags, fstat, statat};
+use rustix::fs::{AtFlags, Mode, OFlags, fstat, open, statat};
 
 use crate::common::generate_data;
 use crate::harness::{Mount, read_range, start_grid};
@@ -42,7 +42,9 @@ fn stat_and_fstat_see_every_acknowledged_write() {
     });
     // The write follows the lookup of `open`, and in odd rounds also that of a `stat`.
     for size in APPEND_COUNT + 1..APPEND_COUNT + 50 {
-        let reader = File::open(&path).unwrap();
+        // With `O_PATH`, the mount gets no request but the lookup.
+        let flags = if size % 4 < 2 { OFlags::RDONLY } else { OFlags::PATH };
+        let reader = File::from(open(&path, flags | OFlags::CLOEXEC, Mode::empty()).unwrap());
         if size % 2 == 1 {
             assert_eq!(path.metadata().unwrap().len(), size - 1);
         }

@@ -1,21 +1,25 @@
 //! What each reader last read under each name.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::sync::{Arc, Weak};
 
-use hashlink::{LinkedHashMap, LruCache};
+use fuser::Errno;
+use lru::LruCache;
 use parking_lot::Mutex;
 use truckee_client::{Capability, ContentId, FileId};
 
 use super::path::BasePath;
+use crate::errno::Failure;
 use crate::kernel::ProcessId;
 use crate::nodes::EntryKey;
 
 /// The pairs of a reader and a name, past which the table is cut to half.
 const MAX_RECORD_COUNT: usize = 1 << 18;
 /// The most recently removed names whose bases are remembered.
-const MAX_REMOVED_ENTRY_COUNT: usize = 1 << 14;
+const MAX_REMOVAL_COUNT: NonZeroUsize = NonZeroUsize::new(1 << 14).unwrap();
+/// The most recently opened files, and created or renamed directories, that are remembered.
+const MAX_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(MAX_RECORD_COUNT).unwrap();
 /// The most recently read bases of one file that follow this mount's changes.
 const MAX_BASES_PER_FILE: usize = 16;
 
@@ -40,7 +44,7 @@ struct Record {
 
 /// The record that applies to one save.
 pub(crate) struct SaveBase {
-    pub(super) saver: ProcessId,
+    saver: ProcessId,
     key: EntryKey,
     base: Arc<Base>,
 }
@@ -49,18 +53,43 @@ impl SaveBase {
     pub(crate) fn get_contents(&self) -> Contents {
         *self.base.contents.lock()
     }
+
+    /// Logs the conflict of the save of `path` with its `outcome`, and returns the saver's error.
+    pub(crate) fn refuse_save(
+        &self,
+        table: &Mutex<BaseTable>,
+        path: &str,
+        outcome: &str,
+    ) -> Failure {
+        if let Some(record) = table.lock().find_record(self) {
+            // Otherwise a program that reloads only the parts that it needs could never save again.
+            record.is_whole = false;
+        }
+        tracing::error!(
+            "conflict: another client has changed or replaced {path} since it was read for process {}; {outcome}",
+            self.saver.pid
+        );
+        Errno::ESTALE.into()
+    }
+}
+
+/// This mount's last removal of a name.
+struct Removal {
+    /// The table's count after it.
+    placement_count: u64,
+    /// The bases that were current. They follow this mount's next file of that name.
+    bases: Vec<Arc<Base>>,
+    /// The contents that it moved, if it was the backup rename of a save.
+    backup_contents: Option<Contents>,
 }
 
 pub(crate) struct BaseTable {
-    /// Each reader's records, the least recently read first.
-    records: BTreeMap<ProcessId, LinkedHashMap<EntryKey, Record>>,
+    /// Each reader's records, in the order of its reads.
+    records: BTreeMap<ProcessId, LruCache<EntryKey, Record>>,
     record_count: usize,
+    is_evicting: bool,
     by_file: BTreeMap<FileId, Vec<Weak<Base>>>,
-    /// The bases that were current when this mount removed their name.
-    by_removed_entry: LruCache<EntryKey, Vec<Weak<Base>>>,
-    /// `placement_count` after this mount's last removal of each name, and the contents that it moved
-    /// if it was a backup rename.
-    removals: LruCache<EntryKey, (u64, Option<Contents>)>,
+    removals: LruCache<EntryKey, Removal>,
     /// The most recently opened files, so that a base can be checked after it has lost its name.
     pub(crate) capabilities: LruCache<FileId, Capability>,
     /// How often this mount has created or renamed a directory, or removed a name.
@@ -74,12 +103,12 @@ impl BaseTable {
         Self {
             records: BTreeMap::new(),
             record_count: 0,
-            removals: LruCache::new(MAX_REMOVED_ENTRY_COUNT),
-            capabilities: LruCache::new(MAX_RECORD_COUNT),
-            placement_count: 0,
-            placements: LruCache::new(MAX_RECORD_COUNT),
+            is_evicting: false,
             by_file: BTreeMap::new(),
-            by_removed_entry: LruCache::new(MAX_REMOVED_ENTRY_COUNT),
+            removals: LruCache::sparse(MAX_REMOVAL_COUNT),
+            capabilities: LruCache::sparse(MAX_FILE_COUNT),
+            placement_count: 0,
+            placements: LruCache::sparse(MAX_FILE_COUNT),
         }
     }
 
@@ -128,8 +157,8 @@ impl BaseTable {
                 is_whole: (is_whole || loaded_contents.is_some()) && contents.1 != ContentId::EMPTY,
                 placement_count: self.placement_count,
             };
-            let previous = self.records.entry(reader).or_default().insert(key.clone(), record);
-            self.record_count += usize::from(previous.is_none());
+            let records = self.records.entry(reader).or_insert_with(LruCache::unbounded);
+            self.record_count += usize::from(records.put(key.clone(), record).is_none());
         }
         self.index_base(contents.0, Arc::downgrade(&base));
     }
@@ -140,31 +169,23 @@ impl BaseTable {
     }
 
     /// Records that this mount has removed or replaced `contents` under `entry`.
-    pub(crate) fn record_removal(&mut self, entry: &EntryKey, contents: Contents) {
-        let bases = self.list_bases(contents).filter(|base| base.entry == *entry);
-        let bases: Vec<_> = bases.map(|base| Arc::downgrade(&base)).collect();
-        self.by_removed_entry.insert(entry.clone(), bases);
-        self.record_name_removal(entry, None);
-    }
-
-    /// Records that this mount has removed the name `entry`, by a backup rename of `backup_contents`
-    /// if they are given.
-    pub(crate) fn record_name_removal(
-        &mut self,
-        entry: &EntryKey,
-        backup_contents: Option<Contents>,
-    ) {
+    pub(crate) fn record_removal(&mut self, entry: &EntryKey, contents: Contents, is_backup: bool) {
         self.placement_count += 1;
-        self.removals.insert(entry.clone(), (self.placement_count, backup_contents));
+        let removal = Removal {
+            placement_count: self.placement_count,
+            bases: self.list_bases(contents).filter(|base| base.entry == *entry).collect(),
+            backup_contents: is_backup.then_some(contents),
+        };
+        self.removals.put(entry.clone(), removal);
     }
 
     /// Returns whether this mount has removed `entry` since the read of `save_base`, except by a
     /// backup rename of other contents.
     pub(crate) fn is_removed_locally(&mut self, entry: &EntryKey, save_base: &SaveBase) -> bool {
         let read_count = self.find_record(save_base).map_or(0, |record| record.placement_count);
-        self.removals.peek(entry).is_some_and(|(count, backup_contents)| {
-            *count > read_count
-                && backup_contents.is_none_or(|moved| moved == save_base.get_contents())
+        self.removals.peek(entry).is_some_and(|removal| {
+            removal.placement_count > read_count
+                && removal.backup_contents.is_none_or(|moved| moved == save_base.get_contents())
         })
     }
 
@@ -175,8 +196,8 @@ impl BaseTable {
         contents: Contents,
         save_base: Option<SaveBase>,
     ) {
-        let bases = self.by_removed_entry.remove(entry).unwrap_or_default();
-        let mut bases: Vec<_> = bases.iter().filter_map(Weak::upgrade).collect();
+        let removal = self.removals.peek_mut(entry);
+        let mut bases = removal.map_or(Vec::new(), |removal| std::mem::take(&mut removal.bases));
         // The saver's base is stale if another client had removed the name. Other readers may share it.
         if let Some(record) = save_base.and_then(|save_base| self.find_record(&save_base)) {
             if bases.is_empty() {
@@ -193,7 +214,7 @@ impl BaseTable {
     /// Records that this mount has created or renamed `directory_id`.
     pub(crate) fn record_placement(&mut self, directory_id: FileId) {
         self.placement_count += 1;
-        self.placements.insert(directory_id, self.placement_count);
+        self.placements.put(directory_id, self.placement_count);
     }
 
     /// Returns the record of `reader` for the entry of `path`, or else for a file that had this path
@@ -204,22 +225,19 @@ impl BaseTable {
         path: &'a BasePath,
     ) -> Option<(&'a EntryKey, &Record)> {
         let (records, mut last_placement) = (self.records.get(&reader)?, 0);
-        if let Some(record) = records.get(&path.entry) {
+        if let Some(record) = records.peek(&path.entry) {
             return Some((&path.entry, record));
         }
         path.ancestors.iter().find_map(|ancestor| {
-            last_placement = self
-                .placements
-                .peek(&ancestor.child_id)
-                .map_or(0, |count| *count)
-                .max(last_placement);
-            let record = records.get(&ancestor.key)?;
+            let placement = self.placements.peek(&ancestor.child_id);
+            last_placement = last_placement.max(placement.copied().unwrap_or(0));
+            let record = records.peek(&ancestor.key)?;
             (record.placement_count >= last_placement).then_some((&ancestor.key, record))
         })
     }
 
     fn find_record(&mut self, save_base: &SaveBase) -> Option<&mut Record> {
-        self.records.get_mut(&save_base.saver)?.get_mut(&save_base.key)
+        self.records.get_mut(&save_base.saver)?.peek_mut(&save_base.key)
     }
 
     /// Returns the base of a save by `saver` at `path`.
@@ -228,42 +246,29 @@ impl BaseTable {
         Some(SaveBase { saver, key: key.clone(), base: record.base.clone() })
     }
 
-    pub(super) fn record_refusal(&mut self, save_base: &SaveBase) {
-        let Some(record) = self.find_record(save_base) else { return };
-        // Otherwise a program that reloads only the parts that it needs could never save again.
-        record.is_whole = false;
+    /// Returns the processes that have records, if [`Self::evict_records`] must now be called.
+    pub(super) fn begin_eviction(&mut self) -> Option<Vec<ProcessId>> {
+        let is_due = self.record_count > MAX_RECORD_COUNT && !self.is_evicting;
+        self.is_evicting |= is_due;
+        is_due.then(|| self.records.keys().copied().collect())
     }
 
-    pub(super) fn is_over_limit(&self) -> bool {
-        self.record_count > MAX_RECORD_COUNT
-    }
-
-    /// Returns the processes that have records, if there are too many records.
-    pub(super) fn list_eviction_candidates(&self) -> Option<BTreeSet<ProcessId>> {
-        self.is_over_limit().then(|| self.records.keys().copied().collect())
-    }
-
-    /// Cuts the table to half its limit. The records of `exited` processes go first, the oldest
-    /// process first. Then the readers with the most records lose their oldest, so that a scan of
-    /// many files evicts nothing of an editor.
-    pub(super) fn evict_records(&mut self, exited: &BTreeSet<ProcessId>) {
-        let mut readers: Vec<_> = exited.iter().copied().collect();
-        readers.sort_by_key(|reader| Reverse(reader.generation));
+    /// Removes the records of `exited`, and cuts the table to half its limit. The readers with the most
+    /// records lose their oldest, so that a scan of many files evicts nothing of an editor.
+    pub(super) fn evict_records(&mut self, exited: &[ProcessId]) {
+        let removed = exited.iter().filter_map(|reader| self.records.remove(reader));
+        self.record_count -= removed.map(|records| records.len()).sum::<usize>();
         let mut max_per_reader = MAX_RECORD_COUNT;
         while self.record_count > MAX_RECORD_COUNT / 2 {
-            if let Some(records) = readers.pop().and_then(|reader| self.records.remove(&reader)) {
-                self.record_count -= records.len();
-                continue;
-            }
             max_per_reader /= 2;
             self.records.retain(|_, records| {
                 while records.len() > max_per_reader {
-                    records.pop_front();
+                    records.pop_lru();
                     self.record_count -= 1;
                 }
-                records.shrink_to_fit();
                 !records.is_empty()
             });
         }
+        self.is_evicting = false;
     }
 }

@@ -1,7 +1,5 @@
 //! The cases that real processes cannot produce on demand: reused PIDs and a full table.
 
-use std::collections::BTreeSet;
-
 use super::*;
 
 const FILE_ID: FileId = FileId(truckee_format::PublicKey([1; 32]));
@@ -32,13 +30,13 @@ fn scan_of_many_files_does_not_evict_the_base_of_an_editor() {
     let (mut table, mut file_count) = (BaseTable::new(), 0);
     read_entry(&mut table, editor, 0);
     read_entry(&mut table, exited, 0);
-    while !table.is_over_limit() {
+    while table.begin_eviction().is_none() {
         read_entry(&mut table, scanner, file_count);
         file_count += 1;
     }
-    table.evict_records(&BTreeSet::from([exited]));
+    table.evict_records(&[exited]);
 
-    assert!(!table.is_over_limit());
+    assert!(table.begin_eviction().is_none());
     assert!(has_base(&table, editor, 0) && has_base(&table, scanner, file_count - 1));
     assert!(!has_base(&table, scanner, 0) && !has_base(&table, exited, 0));
 }

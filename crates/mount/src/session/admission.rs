@@ -213,7 +213,7 @@ impl State {
             self.queue.end_partial_write();
         }
         let batch = self.queue.open_batch(self.base.size, starts_rewrite || may_continue);
-        batch.add_writer(handle, &descriptor.node);
+        batch.writers.insert(handle, descriptor.node.clone());
         batch.add_memory(waiting.memory.take());
         let (mut kind, mut attributes) =
             (BatchKind::Positional, AttributeChange::from_write(false));
@@ -228,7 +228,7 @@ impl State {
                 batch.edit_changes().write_bytes(*offset, data.clone());
                 let mapped =
                     self.descriptors.iter().filter(|(_, other)| other.has_writable_mapping());
-                mapped.for_each(|(handle, other)| batch.add_writer(*handle, &other.node));
+                batch.writers.extend(mapped.map(|(handle, other)| (*handle, other.node.clone())));
             }
             Change::Truncate(size) => batch.edit_changes().set_size(*size),
             Change::Rewrite => batch.edit_changes().set_size(0),

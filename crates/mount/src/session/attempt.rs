@@ -73,7 +73,7 @@ impl Attempt {
     pub(super) fn new(state: &State, batch: &Batch, pattern: WritePattern) -> Self {
         Self {
             file: state.file.clone(),
-            nodes: batch.nodes.clone(),
+            nodes: batch.writers.values().cloned().collect(),
             base: state.base.clone(),
             pending: state.commits.pending,
             kind: batch.kind,

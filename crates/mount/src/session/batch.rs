@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{FileHandle, INodeNo};
+use fuser::FileHandle;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
@@ -43,10 +43,8 @@ pub(super) struct Batch {
     pub(super) changes: Arc<ChangeSet>,
     pub(super) pattern: WritePattern,
     pub(super) attributes: AttributeChange,
-    /// The descriptors that fail if the batch does, with their inodes.
-    pub(super) writers: BTreeMap<FileHandle, INodeNo>,
-    /// The distinct nodes of `writers`, whose names the commit checks.
-    pub(super) nodes: Vec<Arc<Node>>,
+    /// The descriptors that fail if the batch does, with the nodes whose names the commit checks.
+    pub(super) writers: BTreeMap<FileHandle, Arc<Node>>,
     /// Whether a commit of the batch has begun, after which it takes no further change.
     pub(super) is_sealed: bool,
     /// Whether the batches up to this one are to be committed now.
@@ -60,17 +58,6 @@ pub(super) struct Batch {
 }
 
 impl Batch {
-    pub(super) fn add_writer(&mut self, handle: FileHandle, node: &Arc<Node>) {
-        self.writers.insert(handle, node.number);
-        self.add_node(node);
-    }
-
-    fn add_node(&mut self, node: &Arc<Node>) {
-        if !self.nodes.iter().any(|other| Arc::ptr_eq(other, node)) {
-            self.nodes.push(node.clone());
-        }
-    }
-
     pub(super) fn from_changes(changes: ChangeSet) -> Self {
         Self { changes: Arc::new(changes), ..Self::default() }
     }
@@ -107,7 +94,6 @@ impl Batch {
         self.attributes.merge_change(later.attributes);
         self.pattern = WritePattern::Other;
         self.writers.append(&mut later.writers);
-        later.nodes.iter().for_each(|node| self.add_node(node));
         self.add_memory(later.memory);
     }
 }

@@ -132,7 +132,7 @@ impl State {
         let mut batch = self.queue.batches.pop_front().expect("an attempt keeps its batch");
         if let Some(parent) = parent {
             let file_id = self.file.get_capability().get_file_id();
-            self.write_back.base_versions.record_commit(file_id, parent, status.content_id);
+            self.write_back.bases.lock().record_commit(file_id, parent, status.content_id);
         }
         if let Some(TimeChange::Written(time) | TimeChange::Explicit(time)) =
             batch.attributes.modification_time
@@ -175,7 +175,7 @@ impl State {
     /// Fails everything that relied on excluding other clients. Buffered appends do not.
     pub(super) fn mark_leases_lost(&mut self, reason: &str) {
         (self.exclusive_lease, self.shared_lease) = (None, None);
-        self.are_locks_lost = !self.locks.list_locks().is_empty();
+        self.are_locks_lost = self.locks.count_locks() > 0;
         let mut has_holders = self.are_locks_lost;
         for descriptor in self.descriptors.values_mut() {
             if take(&mut descriptor.holds_lease) {

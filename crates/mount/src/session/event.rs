@@ -1,24 +1,22 @@
 //! Everything that changes the state of a session.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{FileHandle, INodeNo};
+use fuser::FileHandle;
 use tokio::sync::oneshot;
-use truckee_client::{ContentId, Error, File, FileStatus, Lease, VersionView};
+use truckee_client::{Error, FileStatus, Lease, VersionView};
 
 use super::admission::WaitingChange;
 use super::attempt::{Attempt, Commit};
 use super::descriptor::{Descriptor, Revision};
 use super::locking::{LockBlocker, LockSelector};
-use super::pages::{PageRead, PageSource, PageVerdict, SizeRequest};
 use crate::attribute_change::AttributeChange;
 use crate::changes::ChangeSet;
 use crate::errno::Result;
-use crate::kernel::{ProcessId, ThreadId};
+use crate::kernel::ProcessId;
 use crate::lock_table::LockRequest;
 use crate::recovery::RecoveryFiles;
 
@@ -93,13 +91,7 @@ pub(super) type CommitPause = oneshot::Sender<()>;
 
 pub(super) enum Event {
     // Descriptors.
-    Open {
-        handle: FileHandle,
-        descriptor: Box<Descriptor>,
-        file: File,
-        path: String,
-        status: FileStatus,
-    },
+    Open(FileHandle, Box<Descriptor>, FileStatus),
     /// A read into the page cache is not explicit.
     Read {
         handle: FileHandle,
@@ -135,37 +127,6 @@ pub(super) enum Event {
     Lock((FileHandle, LockRequest), Option<Arc<Lease>>, Reply<Result<Option<LockBlocker>>>),
     /// The reply says whether that ended the last lock that needs the exclusive lease.
     Unlock(LockSelector, Reply<Result<bool>>),
-
-    // The kernel's page cache.
-    BeginPageRead {
-        handle: FileHandle,
-        caller: ThreadId,
-        offset: u64,
-        reply: Reply<Result<PageRead>>,
-    },
-    FindPageSource(PageRead, Reply<Option<PageSource>>),
-    FinishPageRead {
-        read: PageRead,
-        view: VersionView,
-        may_retry: bool,
-        reply: Reply<PageVerdict>,
-    },
-    /// The kernel will repeat the descriptor's first page read.
-    FailPageRead(FileHandle),
-    /// The version of `view` has only added bytes to `old_contents`.
-    ExtendPages {
-        inode: INodeNo,
-        old_contents: ContentId,
-        view: VersionView,
-    },
-    /// A lookup has found the inode with this size. The reply says whether it needs a new inode.
-    LookUp(INodeNo, u64, Reply<bool>),
-    /// The reply has the inodes whose pages must be dropped, with their old sizes.
-    ReportSize(SizeRequest, Reply<Vec<(INodeNo, u64)>>),
-    /// Forgets the stale pages of writers and lock holders: of one inode, or after a lock of all.
-    TakeStalePages(Option<INodeNo>, Reply<BTreeSet<INodeNo>>),
-    /// The kernel has dropped those pages after a lock.
-    MappingsRefreshed(BTreeSet<INodeNo>),
 
     // The results of jobs.
     Tick,

@@ -85,7 +85,7 @@ impl Save {
 }
 
 async fn acquire_write_lease(session: &Arc<Session>) -> Result<Arc<Lease>> {
-    let file = session.inspect_state(|state| state.file.clone());
+    let file = session.get_file();
     let deadline = Instant::now() + session.get_busy_timeout();
     let lease = file.wait_for_lease(LeaseMode::Exclusive, Some(deadline)).await?;
     session.observe_status(lease.get_status()).await?;
@@ -127,10 +127,7 @@ impl Job {
                 }
                 Self::Spill(original) => {
                     let changes = original.clone();
-                    let spill = move || match changes.get_spill_file() {
-                        Some(file) => changes.spill_data(file.clone()),
-                        None => changes.spill_data(Arc::new(write_back.create_spill_file()?)),
-                    };
+                    let spill = move || changes.spill_data(|| write_back.create_spill_file());
                     Event::Spilled { original, result: run_disk_operation(spill).await }
                 }
                 Self::Save(save) => {

@@ -63,13 +63,12 @@ impl State {
         lease: Option<Arc<Lease>>,
     ) -> Result<Option<LockBlocker>> {
         let new = HeldLock { lock, handle, lease_mode: self.choose_lease_mode(&lock) };
-        let locks = self.locks.list_locks();
-        let has_lock = locks.iter().any(|held| held.lock.owner == new.lock.owner);
-        if locks.len() >= MAX_LOCK_COUNT || (self.are_locks_lost && has_lock) {
+        let has_lock = || self.locks.list_locks().any(|held| held.lock.owner == lock.owner);
+        if self.locks.count_locks() >= MAX_LOCK_COUNT || (self.are_locks_lost && has_lock()) {
             return Err(Errno::ENOLCK.into());
         }
         // Writes are refused until every lost lock is removed.
-        let lost_lock = locks.first().copied().filter(|_| self.are_locks_lost);
+        let lost_lock = self.locks.list_locks().next().filter(|_| self.are_locks_lost);
         if let Some(held) = lost_lock.or_else(|| self.locks.find_conflict(&new.lock)) {
             return Ok(Some(LockBlocker::LocalLock(held, self.locks.get_revision())));
         }
@@ -101,8 +100,7 @@ impl State {
     pub(super) fn remove_locks(&mut self, selector: LockSelector) -> Result<bool> {
         let is_last = selector.remove_from(&mut self.locks);
         self.update_locked_ranges(None);
-        let was_lost =
-            self.locks.list_locks().is_empty() && std::mem::take(&mut self.are_locks_lost);
+        let was_lost = self.locks.count_locks() == 0 && std::mem::take(&mut self.are_locks_lost);
         if was_lost { Err(Errno::ESTALE.into()) } else { Ok(is_last) }
     }
 }
@@ -117,7 +115,7 @@ impl Session {
         interrupt: &CancellationToken,
     ) -> Result<()> {
         let held = self.inspect_state(|state| {
-            let mut locks = state.locks.list_locks().iter().map(|held| held.lock);
+            let mut locks = state.locks.list_locks().map(|held| held.lock);
             locks.find(|lock| (lock.kind, lock.owner) == (request.kind, request.owner))
         });
         let is_conversion = (request.kind, request.lock_type) == (LockKind::Flock, LockType::Write)
@@ -217,7 +215,7 @@ impl Session {
         is_upgrade: bool,
         interrupt: Option<&CancellationToken>,
     ) -> Result<Arc<Lease>, Error> {
-        let file = self.inspect_state(|state| state.file.clone());
+        let file = self.get_file();
         let lease = match interrupt {
             Some(interrupt) => {
                 file.wait_for_lease_until(mode, is_upgrade, interrupt.cancelled()).await?
@@ -291,30 +289,37 @@ impl Session {
         self.release_unused_leases().await;
     }
 
-    /// Returns the processes whose locks on the file are lost.
-    pub(crate) async fn list_lost_holders(self: &Arc<Self>) -> Vec<u32> {
+    /// Fails with `ESTALE` while a write lock is lost, since it may have protected `files` for a child of
+    /// its holder. A lost read lock restricts only its holder and its file. Paths are compared too, because
+    /// the current holder may have replaced the locked file.
+    pub(crate) async fn check_lost_locks(
+        self: &Arc<Self>,
+        ProcessId { pid, .. }: ProcessId,
+        files: &[(&str, Option<FileId>)],
+    ) -> Result<()> {
         self.verify_leases_for_write().await;
-        self.inspect_state(|state| {
-            let locks = state.locks.list_locks().iter().filter(|_| state.are_locks_lost);
-            let find_opener =
-                |held: &HeldLock| Some(state.descriptors.get(&held.handle)?.process.pid);
-            locks.flat_map(|held| [Some(held.lock.pid), find_opener(held)]).flatten().collect()
-        })
-    }
-
-    pub(crate) fn get_path_and_file_id(&self) -> (String, FileId) {
-        self.inspect_state(|state| {
-            (state.path.to_string(), state.file.get_capability().get_file_id())
-        })
-    }
-
-    pub(crate) fn has_write_lock(&self) -> bool {
-        let is_write_lock = |held: &HeldLock| held.lock.lock_type == LockType::Write;
-        self.inspect_state(|state| state.locks.list_locks().iter().any(is_write_lock))
+        let state = self.state.lock();
+        for HeldLock { lock, handle, .. } in
+            state.locks.list_locks().take_while(|_| state.are_locks_lost)
+        {
+            let is_restricted = lock.lock_type == LockType::Write
+                || lock.pid == pid
+                || state.get_descriptor(handle).is_ok_and(|opened| opened.process.pid == pid);
+            for &(path, file_id) in files {
+                if is_restricted || path == state.path || file_id == Some(self.file_id) {
+                    let (holder, locked_path) = (lock.pid, &state.path);
+                    tracing::error!(
+                        "cannot change {path}: process {holder} has lost a lock on {locked_path}"
+                    );
+                    return Err(Errno::ESTALE.into());
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn has_locks(&self) -> bool {
-        self.inspect_state(|state| !state.locks.list_locks().is_empty())
+        self.inspect_state(|state| state.locks.count_locks() > 0)
     }
 
     /// Returns a lock that conflicts with `request`. It reports another client's as covering the whole file.
@@ -336,7 +341,7 @@ impl Session {
         if self.inspect_state(|state| state.exclusive_lease.is_some()) {
             return Ok(None);
         }
-        let file = self.inspect_state(|state| state.file.clone());
+        let file = self.get_file();
         let is_conflict = |holder: &LeaseHolder| {
             holder.mode == LeaseMode::Exclusive
                 || (request.lock_type == LockType::Write

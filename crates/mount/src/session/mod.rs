@@ -1,7 +1,7 @@
 //! What all descriptors of one file on this mount share: buffered changes, leases, locks and pages.
 //!
-//! [`State`] owns all of it, and changes only by one [`Event`] at a time. It never waits: it starts
-//! [`Job`](job::Job)s, whose results are events too. [`Session`] is the asynchronous interface to it.
+//! [`State`] owns all of it. Apart from its record of the pages, it changes by one [`Event`] at a time. It
+//! never waits: it starts [`Job`](job::Job)s, whose results are events too. [`Session`] is its interface.
 //!
 //! Changes collect in a queue of batches on top of the session's *base*, the newest version that it
 //! knows. One batch is committed at a time, so at most one version is in doubt. Leases make other
@@ -27,14 +27,13 @@ use std::sync::Arc;
 use fuser::FileHandle;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use truckee_client::{FileId, FileStatus};
+use truckee_client::{File, FileId, FileStatus};
 
 pub(crate) use self::descriptor::Descriptor;
 pub(crate) use self::event::{Change, FlushScope, WriteRequest};
 use self::event::{Event, Reply};
 pub(crate) use self::pages::SizeRequest;
 use self::state::State;
-use crate::nodes::Node;
 use crate::write_back::WriteBack;
 
 pub(crate) struct Session {
@@ -50,25 +49,23 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    /// Adds a descriptor of `node` to the file's session, which starts at `status` if it is new.
+    /// Adds `descriptor` to its file's session, which starts at `status` if it is new.
     pub(crate) fn join_file(
         write_back: &Arc<WriteBack>,
-        node: &Node,
+        handle: FileHandle,
+        descriptor: Descriptor,
         status: FileStatus,
-        (handle, descriptor): (FileHandle, Descriptor),
     ) -> Arc<Self> {
-        let (file_id, file, path) =
-            (node.get_file_id(), node.file.clone(), node.get_location().path);
+        let (file_id, file) = (descriptor.node.get_file_id(), descriptor.node.file.clone());
         let session = write_back.find_or_insert_session(file_id, || Self {
             write_back: write_back.clone(),
             file_id,
-            state: Mutex::new(State::new(write_back.clone(), file.clone(), status.clone())),
+            state: Mutex::new(State::new(write_back.clone(), file, status.clone())),
             locks_changed: Notify::new(),
             unlock_mutex: Default::default(),
             short_reads: Arc::default(),
         });
-        let descriptor = Box::new(descriptor);
-        session.send_event(Event::Open { handle, descriptor, file, path, status });
+        session.send_event(Event::Open(handle, descriptor.into(), status));
         session
     }
 
@@ -76,6 +73,15 @@ impl Session {
     fn send_event(self: &Arc<Self>, event: Event) {
         let jobs = self.state.lock().handle_event(event);
         jobs.into_iter().for_each(|job| job.spawn_task(self.clone()));
+    }
+
+    /// Updates what the state knows of the kernel's page cache. That unblocks no event.
+    fn update_pages<T>(self: &Arc<Self>, update: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let (result, jobs) = (update(&mut state), std::mem::take(&mut state.jobs));
+        drop(state);
+        jobs.into_iter().for_each(|job| job.spawn_task(self.clone()));
+        result
     }
 
     /// Sends the event of `build_event` at once, and returns its reply.
@@ -96,6 +102,10 @@ impl Session {
 
     pub(crate) fn inspect_state<T>(&self, inspect: impl FnOnce(&State) -> T) -> T {
         inspect(&self.state.lock())
+    }
+
+    fn get_file(&self) -> File {
+        self.inspect_state(|state| state.file.clone())
     }
 
     pub(crate) fn get_base(&self) -> FileStatus {

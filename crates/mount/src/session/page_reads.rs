@@ -9,8 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fuser::{Errno, FileHandle, INodeNo};
-use futures::FutureExt;
+use fuser::{FileHandle, INodeNo};
 use tokio::time::{Instant, sleep, timeout};
 use truckee_client::{ContentId, Prefetcher, VersionView};
 
@@ -38,43 +37,33 @@ impl Session {
         bytes: Range<u64>,
         min_size: u64,
     ) -> Result<(ContentId, Bytes)> {
-        let offset = bytes.start;
-        let read = self
-            .send_request(|reply| Event::BeginPageRead { handle, caller, offset, reply })
-            .await?;
+        let read = self.update_pages(|state| state.begin_page_read(handle, caller, bytes.start))?;
         let cached_size = self.inspect_state(|state| state.get_page_cache_size(read.inode));
         let _short_read = (cached_size < Some(bytes.end)).then(|| self.short_reads.clone());
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            let old_source = self.send_request(|reply| Event::FindPageSource(read, reply)).await;
-            if let Some((content_id, reader)) = old_source {
+            if let Some((content_id, reader)) = self.update_pages(|state| {
+                state.record_mappings(read);
+                state.find_old_source(read)
+            }) {
                 return Ok((content_id, reader.read_range(bytes).await?.1));
             }
             let (view, data, _) = self.read_range(reader, bytes.clone()).await?;
             let (status, may_retry) = (view.get_status(), attempt_count < MAX_FIRST_READ_COUNT);
-            let finish =
-                |reply| Event::FinishPageRead { read, view: view.clone(), may_retry, reply };
-            match self.send_request(finish).await {
+            match self.update_pages(|state| state.finish_page_read(read, &view, may_retry)) {
                 PageVerdict::Retry => continue,
                 PageVerdict::ServeAndFixSize if min_size < status.size => {
                     let last_byte = view.read(status.size - 1, 1).await?[0];
                     let extension =
                         self.write_back.kernel.extend_size(read.inode, status.size, last_byte);
-                    timeout(EXTENSION_TIMEOUT, extension)
-                        .await
-                        .unwrap_or(Ok(()))
-                        .map_err(Errno::from)?;
+                    timeout(EXTENSION_TIMEOUT, extension).await.unwrap_or(Ok(()))?;
                 }
                 PageVerdict::Serve | PageVerdict::ServeAndFixSize => {}
             }
             if read.can_write {
-                self.send_event(Event::Read {
-                    handle,
-                    bytes,
-                    view: view.clone(),
-                    is_explicit: false,
-                });
+                let view = view.clone();
+                self.send_event(Event::Read { handle, bytes, view, is_explicit: false });
             }
             return Ok((status.content_id, data));
         }
@@ -85,7 +74,7 @@ impl Session {
     }
 
     /// Makes the kernel write back and drop the pages of `inodes`.
-    pub(super) async fn invalidate_inodes(&self, inodes: impl IntoIterator<Item = INodeNo>) {
+    pub(crate) async fn invalidate_inodes(&self, inodes: impl IntoIterator<Item = INodeNo>) {
         for inode in inodes {
             if let Err(error) = self.write_back.kernel.invalidate_pages(inode).await {
                 tracing::debug!("cannot invalidate inode {inode}: {error}");
@@ -99,35 +88,37 @@ impl Session {
         {
             let (size, old_contents) = (old.get_status().size, old.get_status().content_id);
             if old.has_same_range(view, 0..size).await.unwrap_or(false) {
-                self.send_event(Event::ExtendPages { inode, old_contents, view: view.clone() });
+                self.update_pages(|state| state.extend_pages(inode, old_contents, view));
             }
         }
     }
 
     /// Serves a lookup that has found `inode` with `size`. Returns whether it must get a new inode.
     pub(crate) fn detach_stale_inode(self: &Arc<Self>, inode: INodeNo, size: u64) -> bool {
-        let reply = self.send_request(|reply| Event::LookUp(inode, size, reply));
-        tokio::task::unconstrained(reply).now_or_never().expect("the event is never deferred")
+        self.update_pages(|state| state.detach_stale_inode(inode, size))
     }
 
     /// Prepares the reply to `request`. If other threads still read pages of another version, the
     /// kernel passes the reply on without adopting it.
     pub(crate) async fn prepare_size_reply(self: &Arc<Self>, request: SizeRequest) -> Result<()> {
         let (SizeRequest { inode, size, is_seek, .. }, kernel) = (request, &self.write_back.kernel);
-        for (stale_inode, old_size) in
-            self.send_request(|reply| Event::ReportSize(request, reply)).await
-        {
-            let file = self.inspect_state(|state| state.file.clone());
-            if old_size < size
-                && let Some(last_byte) = file.read(size - 1, 1).await?.data.first()
-            {
-                kernel.extend_size(stale_inode, size, *last_byte).await.map_err(Errno::from)?;
+        for (stale_inode, old_size) in self.update_pages(|state| state.take_caller_pages(request)) {
+            if old_size < size {
+                self.raise_kernel_size(stale_inode, size).await?;
             }
             self.invalidate_inodes([stale_inode]).await;
         }
         if !is_seek && self.inspect_state(|state| state.keeps_other_version(inode, size)) {
             self.wait_for_short_reads().await;
-            kernel.invalidate_attributes(inode).map_err(Errno::from)?;
+            kernel.invalidate_attributes(inode)?;
+        }
+        Ok(())
+    }
+
+    /// Raises the kernel's size of `inode` to `size`, if the latest version has that many bytes.
+    pub(crate) async fn raise_kernel_size(&self, inode: INodeNo, size: u64) -> Result<()> {
+        if let Some(last_byte) = self.get_file().read(size - 1, 1).await?.data.first() {
+            self.write_back.kernel.extend_size(inode, size, *last_byte).await?;
         }
         Ok(())
     }
@@ -147,19 +138,19 @@ impl Session {
 
     /// Keeps the repetition of a failed first read from counting as a new mapping.
     pub(crate) fn forget_page_read(self: &Arc<Self>, handle: FileHandle) {
-        self.send_event(Event::FailPageRead(handle));
+        self.state.lock().descriptors.entry(handle).and_modify(|it| it.first_page_read = None);
     }
 
     /// Drops the stale pages of `inode`, which has just been opened, unless it has only readers.
     pub(crate) async fn refresh_pages(self: &Arc<Self>, inode: INodeNo) {
-        let inodes = self.send_request(|reply| Event::TakeStalePages(Some(inode), reply)).await;
+        let inodes = self.update_pages(|state| state.take_stale_pages(Some(inode)));
         self.invalidate_inodes(inodes).await;
     }
 
     /// Makes the mappings of writers and lock holders show the newest version, and lets them write.
     pub(super) async fn refresh_mappings(self: &Arc<Self>) {
-        let inodes = self.send_request(|reply| Event::TakeStalePages(None, reply)).await;
+        let inodes = self.update_pages(|state| state.take_stale_pages(None));
         self.invalidate_inodes(inodes.clone()).await;
-        self.send_event(Event::MappingsRefreshed(inodes));
+        self.update_pages(|state| state.refresh_mappings(&inodes));
     }
 }

@@ -179,7 +179,7 @@ impl State {
     /// but only of the inode through which it was written.
     pub(super) fn advance_pages(&mut self, parent: ContentId, batch: &Batch) {
         for inode in Vec::from_iter(self.pages.keys().copied()) {
-            let is_only_writer = batch.writers.values().all(|written| *written == inode);
+            let is_only_writer = batch.writers.values().all(|written| written.number == inode);
             if parent == self.base.content_id || self.pages[&inode].revision.content_id != parent {
                 continue;
             } else if let Some(pages) = self.pages.get_mut(&inode).filter(|_| is_only_writer) {

@@ -140,14 +140,14 @@ impl State {
             return self.deferred_events.push(event);
         }
         match event {
-            Event::Open { handle, descriptor, file, path, status } => {
+            Event::Open(handle, descriptor, status) => {
                 if self.queue.is_empty() && !self.commits.is_in_doubt() && !self.has_lease() {
                     self.observe_status(&status);
                 }
-                if file.get_capability().get_write_key().is_some() {
-                    self.file = file;
+                if descriptor.node.is_writable() {
+                    self.file = descriptor.node.file.clone();
                 }
-                self.path = path;
+                self.path = descriptor.node.get_location().path;
                 self.descriptors.insert(handle, *descriptor);
             }
             Event::Read { handle, bytes, view, is_explicit } => {
@@ -205,27 +205,6 @@ impl State {
             Event::TakeUnusedLeases(reply) => reply.send(self.take_unused_leases()),
             Event::Lock(new, lease, reply) => reply.send(self.try_lock(new, lease)),
             Event::Unlock(selector, reply) => reply.send(self.remove_locks(selector)),
-
-            Event::BeginPageRead { handle, caller, offset, reply } => {
-                reply.send(self.begin_page_read(handle, caller, offset));
-            }
-            Event::FindPageSource(read, reply) => {
-                self.record_mappings(read);
-                reply.send(self.find_old_source(read));
-            }
-            Event::FinishPageRead { read, view, may_retry, reply } => {
-                reply.send(self.finish_page_read(read, &view, may_retry));
-            }
-            Event::FailPageRead(handle) => {
-                self.descriptors.entry(handle).and_modify(|reader| reader.first_page_read = None);
-            }
-            Event::ExtendPages { inode, old_contents, view } => {
-                self.extend_pages(inode, old_contents, &view);
-            }
-            Event::LookUp(inode, size, reply) => reply.send(self.detach_stale_inode(inode, size)),
-            Event::ReportSize(request, reply) => reply.send(self.take_caller_pages(request)),
-            Event::TakeStalePages(inode, reply) => reply.send(self.take_stale_pages(inode)),
-            Event::MappingsRefreshed(inodes) => self.refresh_mappings(&inodes),
 
             Event::Tick => {
                 self.has_timer = false;
@@ -365,7 +344,7 @@ impl State {
     /// Fails if `handle` has a lock whose lease is lost or, with `needs_base`, if another client is
     /// known to have changed the file since its base.
     pub(crate) fn check_reader(&self, handle: FileHandle, needs_base: bool) -> Result<()> {
-        let has_lock = || self.locks.list_locks().iter().any(|held| held.handle == handle);
+        let has_lock = || self.locks.list_locks().any(|held| held.handle == handle);
         let is_stale = needs_base && !self.is_current(self.get_descriptor(handle)?.base);
         if is_stale || (self.are_locks_lost && has_lock()) {
             return Err(Errno::ESTALE.into());

@@ -168,7 +168,7 @@ impl Session {
         let has_exclusive_lock = |state: &State| {
             let pid =
                 std::cell::LazyCell::new(|| self.write_back.kernel.get_process_id(caller).pid);
-            let mut locks = state.locks.list_locks().iter().map(|held| held.lock);
+            let mut locks = state.locks.list_locks().map(|held| held.lock);
             locks.any(|lock| {
                 lock.lock_type == LockType::Write && (lock.pid == caller.0 || lock.pid == *pid)
             })
@@ -214,7 +214,7 @@ impl Session {
     /// Commits `change` ahead of the buffered changes, which then no longer override it.
     pub(crate) async fn commit_attributes(self: &Arc<Self>, change: AttributeChange) -> Result<()> {
         let _pause = self.pause_commits().await?;
-        change.commit_alone(&self.inspect_state(|state| state.file.clone())).await?;
+        change.commit_alone(&self.get_file()).await?;
         self.send_event(Event::AttributesCommitted(change));
         Ok(())
     }

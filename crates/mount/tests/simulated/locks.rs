@@ -154,7 +154,7 @@ fn upgrades_on_two_mounts_report_their_deadlock() {
 }
 
 async fn open_with_truncation(volume: &Volume, flags: i32) -> Result<(), Errno> {
-    let (file_attr, _) = volume.look_up_entry(INodeNo::ROOT, b"lock", ThreadId(1)).await.unwrap();
+    let file_attr = volume.look_up_entry(INodeNo::ROOT, b"lock", ThreadId(1)).await.unwrap();
     let flags = OpenFlags(flags | O_TRUNC);
     let result =
         volume.open_file_until(file_attr.ino, flags, ThreadId(2), Default::default()).await;

@@ -22,7 +22,7 @@ async fn stat_path(volume: &Volume, path: &str, caller: ThreadId) -> Result<File
     for name in path.split('/') {
         volume.get_attributes(number, None, caller).await.unwrap();
         let result = volume.look_up_entry(number, name.as_bytes(), caller).await;
-        number = result.map_err(|failure| failure.0)?.0.ino;
+        number = result.map_err(|failure| failure.0)?.ino;
     }
     Ok(FileAttr { ino: number, ..volume.get_attributes(number, None, caller).await.unwrap() })
 }
@@ -30,7 +30,7 @@ async fn stat_path(volume: &Volume, path: &str, caller: ThreadId) -> Result<File
 async fn create_directory(volume: &Volume, parent: INodeNo, name: &str) -> INodeNo {
     let owner = Owner { uid: 0, gid: 0, supplementary_gid: None };
     let creation = Creation { parent, name: name.into(), mode: 0o755, owner, caller: CALLER };
-    volume.create_directory(&creation).await.unwrap().0.ino
+    volume.create_directory(&creation).await.unwrap().ino
 }
 
 #[test]

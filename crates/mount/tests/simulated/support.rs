@@ -113,8 +113,7 @@ impl<'a> Descriptor<'a> {
     }
 
     pub async fn open_file(volume: &'a Volume, name: &str, flags: i32) -> Self {
-        let (file_attr, _) =
-            volume.look_up_entry(INodeNo::ROOT, name.as_bytes(), CALLER).await.unwrap();
+        let file_attr = volume.look_up_entry(INodeNo::ROOT, name.as_bytes(), CALLER).await.unwrap();
         let flags = OpenFlags(flags);
         Self {
             volume,

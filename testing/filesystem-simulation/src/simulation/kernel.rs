@@ -1,4 +1,4 @@
-//! The part of Linux's state that a mount relies on: inode references, cached names and processes.
+//! The part of Linux's state that a mount relies on: inode references and processes.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -9,11 +9,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::Instant;
 use truckee_mount::{Kernel, ProcessId, ThreadId, Volume};
-
-use crate::checker::Name;
-use crate::workload::Inode;
 
 /// A kernel without a page cache, whose processes have one thread each and are unrelated.
 pub(super) struct SimulatedKernel;
@@ -51,23 +47,15 @@ impl Drop for InodeReference {
     }
 }
 
-pub(super) struct CachedName {
-    pub(super) reference: Arc<InodeReference>,
-    pub(super) inode: Inode,
-    pub(super) expiry_time: Instant,
-}
-
 /// The kernel's state for one mount.
 pub(super) struct Superblock {
     pub(super) volume: Arc<Volume>,
-    /// The names that the mount has allowed the kernel to cache.
-    pub(super) names: Mutex<BTreeMap<(INodeNo, Name), CachedName>>,
     inode_locks: Mutex<BTreeMap<INodeNo, Arc<tokio::sync::Mutex<()>>>>,
 }
 
 impl Superblock {
     pub(super) fn new(volume: Arc<Volume>) -> Self {
-        Self { volume, names: Mutex::default(), inode_locks: Mutex::default() }
+        Self { volume, inode_locks: Mutex::default() }
     }
 
     /// Takes the lock that Linux holds while it changes the directory `number`.

@@ -9,10 +9,10 @@ use fuser::{
 };
 use rustix::fs::OFlags;
 use rustix::io::Errno;
-use tokio::time::{Instant, sleep};
-use truckee_mount::{Creation, Failure, LockKind, LockRequest, ThreadId, Ttls, Volume};
+use tokio::time::sleep;
+use truckee_mount::{Creation, Failure, LockKind, LockRequest, ThreadId, Volume};
 
-use super::kernel::{CachedName, InodeReference, Superblock};
+use super::kernel::{InodeReference, Superblock};
 use super::{decode_object_id, encode_object_id};
 use crate::checker::{INITIAL_MODE, Id, Kind, Name};
 use crate::workload::{FileSystem, Inode, Result};
@@ -67,12 +67,12 @@ impl SystemCalls {
     }
 
     /// Looks up `name`, and follows the symbolic link as which a mount presents a directory link.
-    async fn follow_name(&self, parent: INodeNo, name: &[u8]) -> RequestResult<(FileAttr, Ttls)> {
+    async fn follow_name(&self, parent: INodeNo, name: &[u8]) -> RequestResult<FileAttr> {
         let volume = self.get_volume();
         loop {
-            let (attributes, ttls) = volume.look_up_entry(parent, name, self.caller).await?;
+            let attributes = volume.look_up_entry(parent, name, self.caller).await?;
             if attributes.kind != FileType::Symlink {
-                return Ok((attributes, ttls));
+                return Ok(attributes);
             }
             let target = volume.read_link(attributes.ino).await;
             volume.forget_lookups(attributes.ino, 1);
@@ -90,7 +90,7 @@ impl SystemCalls {
         (parent, name): (&Arc<InodeReference>, Name),
     ) -> Option<(Arc<InodeReference>, FileType)> {
         let name = name.to_bytes();
-        let (attributes, _) =
+        let attributes =
             Box::pin(self.get_volume().look_up_entry(parent.number, &name, self.caller))
                 .await
                 .ok()?;
@@ -120,23 +120,13 @@ impl FileSystem for SystemCalls {
     }
 
     async fn look_up_entry(&self, parent: &Self::Path, name: Name) -> Result<(Self::Path, Inode)> {
-        let (key, name) = ((parent.number, name), name.to_bytes());
-        if let Some(cached) = self.superblock.names.lock().get(&key)
-            && Instant::now() < cached.expiry_time
-        {
-            return Ok((cached.reference.clone(), cached.inode));
-        }
-        let (attributes, ttls) = retry_stale(|| self.follow_name(parent.number, &name)).await?;
+        let name = name.to_bytes();
+        let attributes = retry_stale(|| self.follow_name(parent.number, &name)).await?;
         let kind =
             if attributes.kind == FileType::Directory { Kind::Directory } else { Kind::File };
         let inode =
             Inode { number: attributes.gid.into(), kind, object: decode_object_id(attributes.gid) };
-        let reference = self.build_reference(attributes.ino, Some(parent));
-        if !ttls.name.is_zero() {
-            let (reference, expiry_time) = (reference.clone(), Instant::now() + ttls.name);
-            self.superblock.names.lock().insert(key, CachedName { reference, inode, expiry_time });
-        }
-        Ok((reference, inode))
+        Ok((self.build_reference(attributes.ino, Some(parent)), inode))
     }
 
     async fn list_names(&self, directory: &Self::Path) -> Result<Vec<Name>> {
@@ -155,7 +145,7 @@ impl FileSystem for SystemCalls {
     async fn create_directory(&self, parent: &Self::Path, name: Name, id: Id) -> Result<()> {
         let _guard = self.superblock.lock_inode(parent.number).await;
         let creation = self.build_creation(parent, name, id);
-        let (attributes, _) = retry_stale(|| self.get_volume().create_directory(&creation)).await?;
+        let attributes = retry_stale(|| self.get_volume().create_directory(&creation)).await?;
         self.get_volume().forget_lookups(attributes.ino, 1);
         Ok(())
     }
@@ -180,10 +170,7 @@ impl FileSystem for SystemCalls {
         let _inode = self.hold_entry((parent, name)).await;
         let (volume, bytes, is_directory) =
             (self.get_volume(), name.to_bytes(), kind == Kind::Directory);
-        retry_stale(|| volume.remove_entry(parent.number, &bytes, is_directory, self.caller))
-            .await?;
-        self.superblock.names.lock().remove(&(parent.number, name));
-        Ok(())
+        retry_stale(|| volume.remove_entry(parent.number, &bytes, is_directory, self.caller)).await
     }
 
     async fn rename_entry(
@@ -213,10 +200,7 @@ impl FileSystem for SystemCalls {
         retry_stale(|| {
             volume.rename_entry((parent, &name), (new_parent, &new_name), flags, self.caller)
         })
-        .await?;
-        let keys = [(parent, source.1), (new_parent, target.1)];
-        self.superblock.names.lock().retain(|key, _| !keys.contains(key));
-        Ok(())
+        .await
     }
 
     async fn set_mode(&self, path: &Self::Path, mode: u16) -> Result<()> {
