@@ -79,7 +79,7 @@ impl RosterCell {
         cached.take_if(|(serial, _)| *serial != roster.serial);
         let create_frame = || {
             let mut bytes = Vec::new();
-            encode_frame(&Frame::Roster(roster.get_signed().clone()), &mut bytes);
+            encode_frame(&Frame::Roster(roster.get_signed().clone()), 0, &mut bytes);
             (roster.serial, bytes.into())
         };
         cached.get_or_insert_with(create_frame).clone()

@@ -53,7 +53,7 @@ async fn open_channel(peer: &Peer) -> Result<(Channel, ProofCache, Duration), Ca
     }
     let start_time = Instant::now();
     let mut channel = Channel::new(link.stream, shared.roster.clone());
-    channel.writer.push_frame(&Frame::Hello {
+    channel.writer.push_frame(Frame::Hello {
         wire_version: WIRE_VERSION,
         roster_serial: shared.roster.get_serial(),
         credential: shared.credential.clone(),
@@ -213,7 +213,7 @@ impl Connection {
         self.next_request_id += 1;
         let writer_proof = writer_key.map(|key| self.proofs.sign_proof(&key));
         let expects_response = request.expects_response();
-        self.channel.writer.push_frame(&Frame::Request { id, writer_proof, request });
+        self.channel.writer.push_frame(Frame::Request { id, writer_proof, request });
         if expects_response {
             self.written_calls.insert(id, call);
         } else {

@@ -27,7 +27,7 @@ pub(super) async fn admit_caller(
     match timeout(HELLO_TIMEOUT, read_hello(channel, key, budget)).await?? {
         Ok(admitted) => {
             let roster_serial = channel.roster.get_serial();
-            channel.writer.push_frame(&Frame::Welcome { roster_serial });
+            channel.writer.push_frame(Frame::Welcome { roster_serial });
             Ok(admitted)
         }
         Err(rejection) => Err(reject_caller(channel, rejection).await),
@@ -65,7 +65,7 @@ async fn read_hello(
     // A new server is listed only in a roster that this server has yet to see.
     let _permit = budget.acquire_unadmitted_roster_permit().await;
     if roster_serial > channel.roster.get_serial() {
-        channel.writer.push_frame(&Frame::RosterNeeded);
+        channel.writer.push_frame(Frame::RosterNeeded);
         let Frame::Roster(signed) = channel.exchange_frames(MAX_FRAME_BYTES).await? else {
             return Err(create_format_error("expected a roster frame"));
         };
@@ -108,7 +108,7 @@ pub(super) fn check_revocation(
 
 /// Sends `rejection` and returns it as an error.
 pub(super) async fn reject_caller(channel: &mut Channel, rejection: Rejection) -> io::Error {
-    channel.writer.push_frame(&Frame::Rejected(rejection));
+    channel.writer.push_frame(Frame::Rejected(rejection));
     // Closing a socket with unread input resets it, which can discard the reason.
     let linger = async {
         channel.flush_frames().await?;

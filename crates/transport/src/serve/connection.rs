@@ -155,7 +155,7 @@ impl Connection {
         let is_output_full = self.is_output_full();
         if !is_output_full {
             for (file_id, notice) in self.notices.take_notices(context) {
-                self.channel.writer.push_frame(&Frame::Notice(file_id, notice));
+                self.channel.writer.push_frame(Frame::Notice(file_id, notice));
             }
         }
         self.check_timer(context)?;
@@ -270,7 +270,7 @@ impl Connection {
         self.time_slice_bytes += estimated_reply_bytes;
         if !self.has_sent_busy && self.handler.is_busy() {
             self.has_sent_busy = true;
-            self.channel.writer.push_frame(&self.build_busy_frame());
+            self.channel.writer.push_frame(self.build_busy_frame());
         }
         let expects_response = request.expects_response();
         match self.handler.handle_request(&Caller { is_writer, ..self.caller }, request) {
@@ -306,7 +306,7 @@ impl Connection {
             response = Err(Refusal::Overloaded(self.budget.describe_reply_limit()));
         }
         let writer = &mut self.channel.writer;
-        writer.push_frame(&Frame::Response { id: slot.id, response });
+        writer.push_frame(Frame::Response { id: slot.id, response });
         if let Some(reservation) = slot.reservation {
             let end_offset = writer.total_bytes + writer.get_queued_bytes() as u64;
             self.read_reservations.push_back((end_offset, reservation));
@@ -350,7 +350,7 @@ impl Connection {
                     } else {
                         Frame::Heartbeat
                     };
-                    self.channel.writer.push_frame(&frame);
+                    self.channel.writer.push_frame(frame);
                 }
             }
             self.is_ticking = is_active;

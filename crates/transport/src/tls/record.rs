@@ -104,15 +104,13 @@ impl Sealer {
         .expect("the nonce is the next in sequence");
     }
 
-    /// Appends `data` to `output` as records.
-    pub(super) fn seal_data(&mut self, data: &[u8], output: &mut Vec<u8>) {
-        for content in data.chunks(MAX_CONTENT_BYTES) {
-            if self.sequence_number + 1 == MAX_RECORDS_PER_KEY {
-                self.append_record(HANDSHAKE, KEY_UPDATE, output);
-                self.update_key();
-            }
-            self.append_record(APPLICATION_DATA, content, output);
+    /// Appends a record with `content`, of at most `MAX_CONTENT_BYTES`, to `output`.
+    pub(super) fn seal_data(&mut self, content: &[u8], output: &mut Vec<u8>) {
+        if self.sequence_number + 1 == MAX_RECORDS_PER_KEY {
+            self.append_record(HANDSHAKE, KEY_UPDATE, output);
+            self.update_key();
         }
+        self.append_record(APPLICATION_DATA, content, output);
     }
 
     pub(super) fn seal_close_notify(&mut self, output: &mut Vec<u8>) {

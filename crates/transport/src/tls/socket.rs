@@ -13,8 +13,8 @@ use super::record::{MAX_CONTENT_BYTES, OVERHEAD_BYTES, measure_record};
 use crate::buffers::{acquire_buffer, release_buffer};
 
 /// The records of one system call. They hold a share's part of a 256 KiB edit or read.
-pub(super) const BUFFER_RECORD_COUNT: usize = 7;
-const BUFFER_BYTES: usize = BUFFER_RECORD_COUNT * (MAX_CONTENT_BYTES + OVERHEAD_BYTES);
+const BUFFER_RECORD_COUNT: usize = 7;
+pub(super) const BUFFER_BYTES: usize = BUFFER_RECORD_COUNT * (MAX_CONTENT_BYTES + OVERHEAD_BYTES);
 
 pub(super) struct RecordSocket {
     pub(super) stream: TcpStream,

@@ -1,14 +1,14 @@
 //! The application data of an established TLS connection, as a byte stream.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::record::{HEADER_BYTES, MAX_CONTENT_BYTES, Opener, Sealer};
-use super::socket::{BUFFER_RECORD_COUNT, RecordSocket};
+use super::record::{HEADER_BYTES, MAX_CONTENT_BYTES, OVERHEAD_BYTES, Opener, Sealer};
+use super::socket::{BUFFER_BYTES, RecordSocket};
 use crate::wire::create_format_error;
 
 /// The limit of consecutive records without application data, as in rustls. No frame limit counts
@@ -92,11 +92,30 @@ impl AsyncWrite for TlsStream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    /// Encrypts each slice from where it is, so each starts a record.
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
         let Self { socket, sealer, .. } = self.get_mut();
         let sealer = sealer.as_mut().ok_or(io::ErrorKind::BrokenPipe)?;
         ready!(socket.poll_send(context))?;
-        let byte_count = bytes.len().min(BUFFER_RECORD_COUNT * MAX_CONTENT_BYTES);
-        sealer.seal_data(&bytes[..byte_count], socket.get_output());
+        let (output, mut byte_count) = (socket.get_output(), 0);
+        for content in slices.iter().flat_map(|slice| slice.chunks(MAX_CONTENT_BYTES)) {
+            if output.len() + content.len() + OVERHEAD_BYTES > BUFFER_BYTES {
+                break;
+            }
+            sealer.seal_data(content, output);
+            byte_count += content.len();
+        }
         Poll::Ready(Ok(byte_count))
     }
 

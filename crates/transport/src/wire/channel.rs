@@ -56,7 +56,7 @@ impl Channel {
             self.share_roster();
         } else if serial > self.announced_serial {
             self.announced_serial = serial;
-            self.writer.push_frame(&Frame::RosterSerial(serial));
+            self.writer.push_frame(Frame::RosterSerial(serial));
         }
     }
 

@@ -1,4 +1,4 @@
-//! A frame is a little-endian `u32` body length, then the Borsh encoding of a [`Frame`].
+//! A frame is a little-endian `u32` body length, then the Borsh encoding of a [`Frame`] and its attachment.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{FileId, Signature};
@@ -86,10 +86,13 @@ pub(crate) fn measure_bytes(value: &impl BorshSerialize) -> usize {
     borsh::object_length(value).unwrap_or(usize::MAX)
 }
 
-/// Appends `frame`, which the caller has checked against its limit, to `output`.
-pub(crate) fn encode_frame(frame: &Frame, output: &mut Vec<u8>) {
-    let body_bytes = measure_bytes(frame);
-    output.reserve(LENGTH_BYTES + body_bytes);
-    output.extend(u32::try_from(body_bytes).expect("the frame is within its limit").to_le_bytes());
+/// Appends `frame`, which the caller has checked against its limit, to `output`. The caller then sends
+/// `attachment_bytes`.
+pub(crate) fn encode_frame(frame: &Frame, attachment_bytes: usize, output: &mut Vec<u8>) {
+    let start = output.len();
+    output.extend([0; LENGTH_BYTES]);
     frame.serialize(output).expect("serializing into a Vec cannot fail");
+    let (length, fields) = output[start..].split_at_mut(LENGTH_BYTES);
+    let body_bytes = u32::try_from(fields.len() + attachment_bytes);
+    length.copy_from_slice(&body_bytes.expect("the frame is within its limit").to_le_bytes());
 }

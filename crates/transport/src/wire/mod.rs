@@ -1,5 +1,6 @@
 //! Framing and connection state that the calling and the serving side share.
 
+mod attachment;
 mod channel;
 mod frame;
 mod proof;

@@ -1,11 +1,13 @@
 //! Splits a byte stream into frames.
 
-use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::{io, mem};
 
+use bytes::Bytes;
 use tokio_util::io::poll_read_buf;
 
+use super::attachment::decode_frame;
 use super::create_format_error;
 use super::frame::{Frame, HEADER_BYTES, LENGTH_BYTES, get_frame_limit};
 use crate::Stream;
@@ -43,7 +45,11 @@ impl FrameReader {
             self.buffer.drain(..self.consumed_bytes);
             self.consumed_bytes = 0;
             acquire_buffer(&mut self.buffer, READ_BUFFER_BYTES);
-            self.buffer.reserve_exact(required_bytes.max(READ_BUFFER_BYTES) - self.buffer.len());
+            if self.buffer.capacity() < required_bytes {
+                let mut buffer = Vec::with_capacity(required_bytes);
+                buffer.extend_from_slice(&self.buffer);
+                release_buffer(&mut mem::replace(&mut self.buffer, buffer));
+            }
             let polled = poll_read_buf(Pin::new(&mut *stream), context, &mut self.buffer);
             if self.buffer.is_empty() {
                 release_buffer(&mut self.buffer);
@@ -82,12 +88,14 @@ impl FrameReader {
     ) -> Poll<io::Result<Frame>> {
         let frame_bytes = ready!(self.poll_size(context, stream))?;
         ready!(self.poll_fill(context, stream, frame_bytes))?;
-        let frame = borsh::from_slice(&self.get_unread()[LENGTH_BYTES..frame_bytes]);
-        self.consumed_bytes += frame_bytes;
-        if self.buffer.capacity() > READ_BUFFER_BYTES {
-            self.buffer = self.get_unread().to_vec();
-            self.consumed_bytes = 0;
+        if frame_bytes > READ_BUFFER_BYTES {
+            let next_bytes = self.buffer.split_off(self.consumed_bytes + frame_bytes);
+            let buffer = Bytes::from(mem::replace(&mut self.buffer, next_bytes));
+            let body_start = mem::take(&mut self.consumed_bytes) + LENGTH_BYTES;
+            return Poll::Ready(decode_frame(&buffer[body_start..], Some(&buffer)));
         }
-        Poll::Ready(frame.map_err(create_format_error))
+        let frame = decode_frame(&self.get_unread()[LENGTH_BYTES..frame_bytes], None);
+        self.consumed_bytes += frame_bytes;
+        Poll::Ready(frame)
     }
 }

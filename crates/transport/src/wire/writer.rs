@@ -1,18 +1,21 @@
 //! Coalesces frames into few stream writes.
 
 use std::collections::VecDeque;
+use std::io::IoSlice;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::{io, mem};
 
 use bytes::{Buf, Bytes};
 
+use super::attachment::take_attachment;
 use super::frame::{Frame, encode_frame};
 use crate::Stream;
 use crate::buffers::{acquire_buffer, release_buffer};
 
 /// Frames share a chunk until it has this size, which is what TLS encrypts for one system call.
 const CHUNK_BYTES: usize = 112 << 10;
+const MAX_SLICES_PER_WRITE: usize = 16;
 
 /// The encoded frames that a stream has not yet taken. It holds no buffer while it is empty.
 #[derive(Default)]
@@ -42,11 +45,12 @@ impl FrameWriter {
         self.get_queued_bytes() == 0 && !self.needs_flush
     }
 
-    pub(crate) fn push_frame(&mut self, frame: &Frame) {
+    pub(crate) fn push_frame(&mut self, mut frame: Frame) {
+        let attachment = take_attachment(&mut frame);
         acquire_buffer(&mut self.tail, CHUNK_BYTES);
-        encode_frame(frame, &mut self.tail);
-        if self.tail.len() >= CHUNK_BYTES {
-            self.seal_tail();
+        encode_frame(&frame, attachment.len(), &mut self.tail);
+        if !attachment.is_empty() || self.tail.len() >= CHUNK_BYTES {
+            self.push_encoded(attachment);
         }
     }
 
@@ -56,8 +60,11 @@ impl FrameWriter {
     }
 
     fn seal_tail(&mut self) {
-        let tail = mem::take(&mut self.tail);
-        self.push_chunk(tail.into());
+        // A short chunk must not keep a whole buffer allocated.
+        let is_short = self.tail.len() < self.tail.capacity() / 2;
+        let chunk = if is_short { self.tail.clone() } else { mem::take(&mut self.tail) };
+        release_buffer(&mut self.tail);
+        self.push_chunk(chunk.into());
     }
 
     fn push_chunk(&mut self, chunk: Bytes) {
@@ -67,17 +74,21 @@ impl FrameWriter {
         }
     }
 
-    /// Removes `byte_count` written bytes from the first chunk, or from `tail` if there is none.
-    fn consume_bytes(&mut self, byte_count: usize) {
-        if self.chunks.is_empty() {
-            if byte_count == self.tail.len() {
-                return release_buffer(&mut self.tail);
-            }
+    /// Removes the first `byte_count` queued bytes.
+    fn consume_bytes(&mut self, mut byte_count: usize) {
+        if byte_count == self.get_queued_bytes() {
+            byte_count = self.chunk_bytes;
+            release_buffer(&mut self.tail);
+        } else if byte_count > self.chunk_bytes {
             self.seal_tail();
         }
-        self.chunks[0].advance(byte_count);
-        self.chunks.pop_front_if(|chunk| chunk.is_empty());
         self.chunk_bytes -= byte_count;
+        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.len() <= byte_count) {
+            byte_count -= chunk.len();
+        }
+        if byte_count > 0 {
+            self.chunks[0].advance(byte_count);
+        }
     }
 
     /// Writes and flushes every queued frame.
@@ -86,12 +97,14 @@ impl FrameWriter {
         context: &mut Context<'_>,
         stream: &mut dyn Stream,
     ) -> Poll<io::Result<()>> {
-        loop {
-            let bytes = self.chunks.front().map_or(&self.tail[..], |chunk| chunk);
-            if bytes.is_empty() {
-                break;
-            }
-            let byte_count = ready!(Pin::new(&mut *stream).poll_write(context, bytes))?;
+        while self.get_queued_bytes() > 0 {
+            let mut slices = [IoSlice::new(&self.tail); MAX_SLICES_PER_WRITE];
+            slices
+                .iter_mut()
+                .zip(&self.chunks)
+                .for_each(|(slice, chunk)| *slice = IoSlice::new(chunk));
+            let slices = &slices[..MAX_SLICES_PER_WRITE.min(self.chunks.len() + 1)];
+            let byte_count = ready!(Pin::new(&mut *stream).poll_write_vectored(context, slices))?;
             if byte_count == 0 {
                 return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
             }

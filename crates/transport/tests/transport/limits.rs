@@ -44,7 +44,14 @@ async fn read_frame(stream: &mut DuplexStream) -> io::Result<Vec<u8>> {
 }
 
 async fn read_response(stream: &mut DuplexStream) -> Response {
-    borsh::from_slice::<(u8, u64, Response)>(&read_frame(stream).await.unwrap()).unwrap().2
+    let mut body = &read_frame(stream).await.unwrap()[..];
+    let (_, _, mut response): (u8, u64, Response) =
+        borsh::BorshDeserialize::deserialize(&mut body).unwrap();
+    match &mut response {
+        Ok(Reply::Range(data)) if data.records.is_empty() => data.records = body.to_vec().into(),
+        _ => assert!(body.is_empty(), "unexpected attachment"),
+    }
+    response
 }
 
 struct Server {
