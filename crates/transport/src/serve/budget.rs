@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use truckee_format::PublicKey;
 
+use super::monitor::TickGrid;
 use crate::wire::MAX_FRAME_BYTES;
 
 const SERVER_BYTES_PER_DIRECTION: usize = 32 << 20;
@@ -65,6 +66,7 @@ struct Shared {
     quota: Quota,
     accounts: Mutex<BTreeMap<PublicKey, Weak<Account>>>,
     unadmitted_roster_permit: Semaphore,
+    tick_grid: TickGrid,
 }
 
 impl Default for ServeBudget {
@@ -73,6 +75,7 @@ impl Default for ServeBudget {
             quota: Quota::new(SERVER_BYTES_PER_DIRECTION),
             accounts: Mutex::default(),
             unadmitted_roster_permit: Semaphore::new(1),
+            tick_grid: TickGrid::default(),
         }))
     }
 }
@@ -140,6 +143,10 @@ pub(super) struct ConnectionBudget {
 }
 
 impl ConnectionBudget {
+    pub(super) fn get_tick_grid(&self) -> &TickGrid {
+        &self.account.server.tick_grid
+    }
+
     fn get_quotas(&self) -> [&Quota; 2] {
         [&self.account.quota, &self.account.server.quota]
     }

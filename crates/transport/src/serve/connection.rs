@@ -11,7 +11,7 @@ use std::{io, mem};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio::time::{Sleep, sleep, timeout};
 use truckee_protocol::{MAX_MESSAGE_BYTES, Refusal, Request, Response, Role};
 
 use super::admission::{check_revocation, reject_caller};
@@ -355,7 +355,7 @@ impl Connection {
             }
             self.is_ticking = is_active;
             let delay = if is_active { HEARTBEAT_INTERVAL } else { IDLE_TIMEOUT };
-            self.timer.as_mut().reset(Instant::now() + delay);
+            self.timer.as_mut().reset(self.budget.get_tick_grid().compute_deadline(delay));
         }
     }
 

@@ -1,12 +1,33 @@
 //! Detects a caller that holds memory without making progress.
 
+use std::sync::OnceLock;
+use std::time::Duration;
 use std::{io, mem};
+
+use tokio::time::Instant;
 
 /// A transfer that moves no byte for this many heartbeat intervals closes the connection.
 const MAX_STALLED_TICKS: u32 = 30;
 /// While memory is low, so does one below `MIN_BYTES_PER_TICK` for this many intervals.
 const MAX_SLOW_TICKS: u32 = 3;
 const MIN_BYTES_PER_TICK: u64 = 64 << 10;
+
+/// It divides the heartbeat interval.
+const TICK_GRID_STEP: Duration = Duration::from_millis(250);
+
+/// The times at which the connections of one server may tick. Sharing them saves a wake-up of the
+/// process for each connection and second.
+#[derive(Default)]
+pub(super) struct TickGrid(OnceLock<Instant>);
+
+impl TickGrid {
+    /// Returns the last time of the grid that is at most `delay` from now.
+    pub(super) fn compute_deadline(&self, delay: Duration) -> Instant {
+        let now = Instant::now();
+        let offset = now + delay - *self.0.get_or_init(|| now);
+        now + delay - Duration::from_nanos_u128(offset.as_nanos() % TICK_GRID_STEP.as_nanos())
+    }
+}
 
 /// Watches one direction of a connection.
 #[derive(Default)]
