@@ -16,10 +16,12 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(3);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// The longest hedge delay of a handle that has used up its budget.
 const MAX_THROTTLED_HEDGE_DELAY: Duration = Duration::from_secs(3);
-/// On average, one freshness round in this many may hedge after the normal delay.
+/// The hedge delay settles where one freshness round in this many hedges. See journal/hedging.md.
 const ROUNDS_PER_HEDGE: u32 = 5;
-/// The hedges that may follow each other after a quiet period.
-const MAX_HEDGE_BURST: u32 = 16;
+/// The hedges that may follow each other after a quiet period, without lengthening the delay.
+const MAX_HEDGE_BURST: u32 = 8;
+/// The further hedges that take the delay to its longest.
+const HEDGE_RAMP_LENGTH: u32 = 16;
 
 /// Which shares a handle asks last, and how often it has hedged.
 pub(crate) struct SharePenalties {
@@ -71,23 +73,26 @@ impl RemoteFile {
 
     /// Returns the hedge delay of a new freshness round.
     ///
-    /// It is 1.5 median round trips while few rounds hedge. If many do, the grid or the client is
-    /// overloaded and hedges only add to that, so it is much longer.
+    /// It is 1.5 median round trips while few rounds hedge, and grows while many do. So on a noisy network
+    /// only the slowest rounds hedge, and in an overload, which hedges would add to, hardly any.
     pub(crate) fn begin_hedged_round(&self, ranking: &Ranking) -> Duration {
-        let delay = MIN_HEDGE_DELAY.max(ranking.get_hedge_delay() / 2);
+        let min_delay = MIN_HEDGE_DELAY.max(ranking.get_hedge_delay() / 2);
         let hedge_debt = &mut self.0.state.lock().penalties.hedge_debt;
         *hedge_debt = hedge_debt.saturating_sub(1);
-        if *hedge_debt < MAX_HEDGE_BURST * ROUNDS_PER_HEDGE {
-            return delay;
-        }
+        let Some(excess_debt) = hedge_debt.checked_sub(MAX_HEDGE_BURST * ROUNDS_PER_HEDGE) else {
+            return min_delay;
+        };
         let median = ranking.median_latency.unwrap_or_default();
-        (4 * delay).max(8 * median).min(MAX_THROTTLED_HEDGE_DELAY)
+        let max_delay = (4 * min_delay).max(8 * median).min(MAX_THROTTLED_HEDGE_DELAY);
+        let fraction = f64::from(excess_debt) / f64::from(HEDGE_RAMP_LENGTH * ROUNDS_PER_HEDGE);
+        min_delay + (max_delay - min_delay).mul_f64(fraction * fraction)
     }
 
     /// Charges one hedge to the budget of [`Self::begin_hedged_round`].
     pub(crate) fn record_hedge(&self) {
         let hedge_debt = &mut self.0.state.lock().penalties.hedge_debt;
-        *hedge_debt = (*hedge_debt + ROUNDS_PER_HEDGE).min(2 * MAX_HEDGE_BURST * ROUNDS_PER_HEDGE);
+        let max_debt = (MAX_HEDGE_BURST + HEDGE_RAMP_LENGTH) * ROUNDS_PER_HEDGE;
+        *hedge_debt = max_debt.min(*hedge_debt + ROUNDS_PER_HEDGE);
     }
 
     pub(crate) fn penalize_share(&self, index: ShareIndex, duration: Duration) {

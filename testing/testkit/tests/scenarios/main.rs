@@ -20,6 +20,7 @@ mod forks;
 mod full_disks;
 mod handover;
 mod hash_votes;
+mod hedged_reads;
 mod hostile_readers;
 mod interrupted_moves;
 mod keyless_recovery;
