@@ -177,11 +177,12 @@ fn known_liar_is_no_longer_asked_for_blocks_of_any_file() {
             }
             let liar =
                 Liar::new(Strategy::from_lie(lie), &Coalition::default(), grid.fork_generator());
-            let request_count = Arc::new(AtomicUsize::new(0));
-            let counter = request_count.clone();
+            // The requests without and with a range.
+            let request_counts = Arc::<[AtomicUsize; 2]>::default();
+            let counters = request_counts.clone();
             let count_request = move |handler: &dyn Handler, caller: &Caller, request: Request| {
                 if let Request::File(_, FileRequest::ReadHead(head)) = &request {
-                    counter.fetch_add(head.range.is_some().into(), Ordering::Relaxed);
+                    counters[usize::from(head.range.is_some())].fetch_add(1, Ordering::Relaxed);
                 }
                 liar.intercept_request(handler, caller, request)
             };
@@ -192,8 +193,14 @@ fn known_liar_is_no_longer_asked_for_blocks_of_any_file() {
                 assert!(file.read(0, 4 * KIB).await.unwrap().data == *contents);
                 sleep(Duration::from_secs(1)).await;
             }
-            let request_count = request_count.load(Ordering::Relaxed);
-            assert!((1..=8).contains(&request_count), "{lie:?} got {request_count} requests");
+            let [root_count, range_count] =
+                request_counts.each_ref().map(|it| it.load(Ordering::Relaxed));
+            // A refusal exposes the liar even in a request without a range.
+            let is_exposed = range_count > 0 || lie == Lie::RefuseArbitrarily && root_count > 0;
+            assert!(
+                is_exposed && range_count <= 8,
+                "{lie:?}: {root_count} and {range_count} requests"
+            );
         });
     }
 }
