@@ -5,7 +5,6 @@ mod commands;
 mod copy;
 mod directories;
 mod exit;
-mod listener;
 mod local;
 mod logging;
 mod metrics;

@@ -5,7 +5,6 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select_all;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -13,9 +12,10 @@ use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
+use truckee_listener::accept_tcp_connection;
 
 use crate::Gateway;
 
@@ -23,8 +23,6 @@ use crate::Gateway;
 const MAX_BUFFER_BYTES: usize = 256 << 10;
 /// How long requests in progress may take after a shutdown begins.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
-/// The pause after a failed `accept`, which usually lacks a file descriptor.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a closing connection discards the rest of a refused request.
 const MAX_LINGER_TIME: Duration = Duration::from_secs(600);
 const LINGER_BUFFER_BYTES: usize = 64 << 10;
@@ -93,23 +91,14 @@ impl Gateway {
         // A request keeps its connection's permit until it is answered, even if the client leaves.
         builder.max_buf_size(MAX_BUFFER_BYTES).half_close(true);
         loop {
-            let accepts = listeners.iter().map(|listener| Box::pin(listener.accept()));
-            let accepted = tokio::select! {
+            let (mut socket, _) = tokio::select! {
                 biased;
                 _ = &mut shutdown => break,
-                (accepted, ..) = select_all(accepts) => accepted,
+                accepted = accept_tcp_connection("http", &listeners) => accepted,
             };
-            let mut socket = match accepted {
-                Ok((socket, _)) if configure_socket(&socket, limits.stall_timeout).is_ok() => {
-                    socket
-                }
-                Ok(_) => continue,
-                Err(error) => {
-                    tracing::warn!("cannot accept an HTTP connection: {error}");
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                    continue;
-                }
-            };
+            if configure_socket(&socket, limits.stall_timeout).is_err() {
+                continue;
+            }
             let Ok(permit) = permits.clone().try_acquire_owned() else {
                 let _ = refuse_connection(socket, &refusal_permits, idle_timeout);
                 continue;

@@ -27,15 +27,14 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
+use truckee_listener::accept_tcp_connection;
 
 /// The most open connections. Any further one is closed at once.
 const MAX_CONNECTIONS: usize = 64;
 /// The lifetime of a connection, which carries one request.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_REQUEST_BYTES: usize = 16 << 10;
-/// The pause after a failed `accept`, which usually means that descriptors are exhausted.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 struct Page {
@@ -82,18 +81,12 @@ impl MetricsListener {
     /// Serves until the future is dropped.
     pub async fn serve(self) -> Infallible {
         let (pages, mut connections) = (Arc::new(self.pages), JoinSet::new());
+        let listeners = [self.listener];
         loop {
-            let accepted = self.listener.accept().await;
+            let (stream, _) = accept_tcp_connection("metrics", &listeners).await;
             while connections.try_join_next().is_some() {}
-            match accepted {
-                Ok((stream, _)) if connections.len() < MAX_CONNECTIONS => {
-                    connections.spawn(serve_connection(stream, pages.clone()));
-                }
-                Ok(_) => {}
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a metrics connection");
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                }
+            if connections.len() < MAX_CONNECTIONS {
+                connections.spawn(serve_connection(stream, pages.clone()));
             }
         }
     }

@@ -8,13 +8,13 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select_all;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, UnixListener, UnixSocket, UnixStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
+use truckee_listener::{accept_tcp_connection, accept_unix_connection};
 
 use crate::peer::check_peer_user;
 use crate::{Export, serve_connection};
@@ -23,7 +23,6 @@ use crate::{Export, serve_connection};
 const MAX_CONNECTION_COUNT: usize = 128;
 /// How long a shutdown waits for running requests.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Frees the connection of a client that vanished without a FIN or RST after 50 s of silence.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(20))
@@ -129,11 +128,11 @@ impl Listener {
         })
     }
 
+    /// An error concerns only the connection that it closes.
     async fn accept_stream(&self) -> io::Result<Box<dyn Stream>> {
         match &self.0 {
             Socket::Tcp { listeners, allowed_user_ids } => {
-                let accepts = listeners.iter().map(|listener| Box::pin(listener.accept()));
-                let (stream, peer_address) = select_all(accepts).await.0?;
+                let (stream, peer_address) = accept_tcp_connection("nbd", listeners).await;
                 if self.is_local()? {
                     check_peer_user(stream.local_addr()?, peer_address, allowed_user_ids).await?;
                 }
@@ -141,7 +140,9 @@ impl Listener {
                 SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
                 Ok(Box::new(stream))
             }
-            Socket::Unix(listener, _) => Ok(Box::new(listener.accept().await?.0)),
+            Socket::Unix(listener, _) => {
+                Ok(Box::new(accept_unix_connection("nbd", listener).await))
+            }
         }
     }
 
@@ -162,13 +163,7 @@ impl Listener {
                     Err(error) if error.kind() == ErrorKind::ConnectionAborted => {
                         tracing::debug!("dropped a client: {error}");
                     }
-                    Err(error) if error.kind() == ErrorKind::PermissionDenied => {
-                        tracing::warn!("refused a client: {error}");
-                    }
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept a client");
-                        sleep(ACCEPT_RETRY_DELAY).await;
-                    }
+                    Err(error) => tracing::warn!("refused a client: {error}"),
                 }
             }
         };

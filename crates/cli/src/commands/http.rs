@@ -11,10 +11,10 @@ use tempfile::TempPath;
 use truckee_client::Client;
 use truckee_config::{create_secret_file, get_user_directory};
 use truckee_http::{Gateway, GatewayOptions, Limits};
+use truckee_listener::bind_listeners;
 
 use crate::aliases::AliasStore;
 use crate::directories::TrashOptions;
-use crate::listener::bind_listeners;
 use crate::metrics::MetricsOptions;
 use crate::options::GlobalOptions;
 use crate::output::print_message;

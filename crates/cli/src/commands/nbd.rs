@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::unistd::{User, geteuid};
+use truckee_listener::bind_listeners;
 use truckee_nbd::{Export, ExportOptions, ListenAddress, Listener};
 
-use crate::listener::bind_listeners;
 use crate::metrics::MetricsOptions;
 use crate::options::GlobalOptions;
 use crate::output::print_message;

@@ -19,8 +19,9 @@ use rustls::{ClientConfig, ServerConfig};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, ToSocketAddrs, lookup_host};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use truckee_format::SigningKey;
+use truckee_listener::accept_tcp_connection;
 use truckee_protocol::ServerEntry;
 
 use crate::{Handler, Link, Network, RosterCell, ServeBudget, serve_link};
@@ -38,8 +39,6 @@ const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 2048;
 /// The least time between two warnings about closed connections.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
-/// The pause after an accept error such as `EMFILE`, which would otherwise repeat at once.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Connects to the addresses in the roster.
 pub struct TlsNetwork(Arc<ClientConfig>);
@@ -94,20 +93,13 @@ impl TlsListener {
         handler: Arc<dyn Handler>,
         adapt_link: impl Fn(Link) -> Link + Clone + Send + 'static,
     ) {
-        let budget = ServeBudget::default();
+        let (listeners, budget) = ([self.listener], ServeBudget::default());
         let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
         let mut connections = JoinSet::new();
         let mut next_warning_time = Instant::now();
         loop {
             let permit = handshake_permits.clone().acquire_owned().await;
-            let (stream, address) = match self.listener.accept().await {
-                Ok(accepted) => accepted,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                    continue;
-                }
-            };
+            let (stream, address) = accept_tcp_connection("server", &listeners).await;
             while connections.try_join_next().is_some() {}
             let limit = get_connection_limit();
             if connections.len() >= limit {

@@ -1,0 +1,7 @@
+//! Binds listening sockets and accepts their connections, for every service.
+
+mod accept;
+mod bind;
+
+pub use accept::{accept_tcp_connection, accept_unix_connection};
+pub use bind::bind_listeners;
