@@ -239,7 +239,12 @@ pub async fn run_load(
     });
     let history = history.transpose()?;
     let subjects = load_subjects(workers, manifest, options).await?;
-    ensure!(!subjects.is_empty(), "this part of the manifest has no file");
+    ensure!(
+        !subjects.is_empty(),
+        "part {} has none of the manifest's {} files",
+        options.part,
+        manifest.files.len()
+    );
     let roles = options.workload.assign_roles(manifest.files.len());
     let assignments = subjects.iter().flat_map(|subject| {
         roles[subject.file_index].iter().map(move |role| (subject.clone(), *role))
@@ -267,8 +272,8 @@ pub async fn run_load(
     for subject in &subjects {
         report.verification.add_verdict(subject.file_index, subject.model.lock().get_verdict());
     }
-    if let Some(history) = &context.history {
-        history.flush_entries().context("cannot write the history")?;
+    if let Some((history, path)) = context.history.as_ref().zip(options.history_path.as_ref()) {
+        history.flush_entries().with_context(|| format!("cannot write {}", path.display()))?;
     }
     Ok(report)
 }

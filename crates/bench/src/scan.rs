@@ -101,7 +101,12 @@ impl Subject {
             for range in split_into_chunks(size) {
                 let read = || file.read(range.start, range.end - range.start);
                 let result = retry_transient_errors(read).await?;
-                ensure!(result.version == status.version, "another process is writing the file");
+                ensure!(
+                    result.version == status.version,
+                    "another process is writing the file: its version changed from {} to {}",
+                    status.version,
+                    result.version
+                );
                 match decode_read(content, size, &range, &result) {
                     Ok((_, chunk_runs)) => runs.extend(chunk_runs),
                     Err(violation) => bail!("verification failed: {violation}"),

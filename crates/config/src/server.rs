@@ -77,7 +77,7 @@ impl ServerFile {
         }
         let log_bytes = self.log_size.map_or(DEFAULT_LOG_BYTES, |size| size.0);
         if !LOG_SIZE_RANGE.contains(&log_bytes) {
-            return Err("log_size must be from 9 MiB to 1 GiB".into());
+            return Err(format!("log_size must be from 9 MiB to 1 GiB, not {log_bytes} bytes"));
         }
         self.capacity.map_or(Ok(()), |size| check_capacity(size.0, log_bytes))?;
         for (key, interval) in

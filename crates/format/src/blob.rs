@@ -46,7 +46,8 @@ impl BorshDeserialize for Blob {
         // Unlike Borsh's own `Vec<u8>`, this does not zero the buffer first.
         let mut bytes = Vec::with_capacity(length.min(MAX_PREALLOCATED_BYTES));
         if reader.take(length as u64).read_to_end(&mut bytes)? < length {
-            return Err(Error::new(ErrorKind::InvalidData, "the input ends within a byte string"));
+            let message = format!("the input ends within a byte string of {length} bytes");
+            return Err(Error::new(ErrorKind::InvalidData, message));
         }
         Ok(bytes.into())
     }

@@ -60,8 +60,16 @@ pub enum ProposalError {
     #[error("the proposal's changes are not ascending and disjoint")]
     UnorderedChanges,
     /// The size or the metadata is over its limit.
-    #[error("the proposal's size or metadata is over the limit")]
-    TooLarge,
+    #[error(
+        "the proposal has size {size} and {metadata_bytes} bytes of metadata; the limits are \
+         {MAX_FILE_BYTES} and {MAX_SEALED_METADATA_BYTES}"
+    )]
+    TooLarge {
+        /// The proposed file size.
+        size: u64,
+        /// The length of the sealed metadata.
+        metadata_bytes: usize,
+    },
 }
 
 fn is_within_limits(size: u64, metadata: &EncryptedMetadata) -> bool {
@@ -90,7 +98,8 @@ impl ProposalBody {
             return Err(ProposalError::UnorderedChanges);
         }
         if !is_within_limits(self.size, &self.metadata) {
-            return Err(ProposalError::TooLarge);
+            let metadata_bytes = self.metadata.0.len();
+            return Err(ProposalError::TooLarge { size: self.size, metadata_bytes });
         }
         Ok(())
     }

@@ -159,7 +159,8 @@ fn proposal_limits_are_enforced() {
         assert_eq!(validate_changes(build_changes(indexes)), Err(ProposalError::UnorderedChanges));
     }
     let oversized = ProposalBody { size: MAX_FILE_BYTES + 1, ..build_body() };
-    assert_eq!(oversized.validate(), Err(ProposalError::TooLarge));
+    let (size, metadata_bytes) = (oversized.size, oversized.metadata.0.len());
+    assert_eq!(oversized.validate(), Err(ProposalError::TooLarge { size, metadata_bytes }));
 }
 
 #[test]

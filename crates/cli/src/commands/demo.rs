@@ -55,7 +55,9 @@ impl Arguments {
 }
 
 async fn run_demo(options: &GlobalOptions) -> Result<()> {
-    let directory = TempDir::with_prefix("truckee-demo-").context("cannot create a directory")?;
+    let directory = TempDir::with_prefix("truckee-demo-").with_context(|| {
+        format!("cannot create a directory in {}", std::env::temp_dir().display())
+    })?;
     let temporary =
         TemporaryGrid { grid: LocalGrid::lock_directory(directory.path())?, _directory: directory };
     let (grid, start_time) = (&temporary.grid, Instant::now());

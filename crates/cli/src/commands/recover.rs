@@ -209,7 +209,7 @@ impl Arguments {
         let base = file.pin_latest().await?;
         let (status, recovery) = (base.get_status(), Recovery { changes, base: Some(&base) });
         let kind = Attributes::from_metadata(&status.metadata).kind;
-        ensure!(kind == FileKind::File, "the target is not a regular file");
+        ensure!(kind == FileKind::File, "the target is not a regular file: its kind is {kind:?}");
         let mismatch = describe_mismatch(changes, file, &base);
         if let Some(path) = &self.output {
             if let Some(mismatch) = mismatch.filter(|_| !changes.is_whole_file()) {
