@@ -77,6 +77,6 @@ The first attempt showed nothing: the test had not synced its copies of `server.
 It did not repeat the migration, for which the run before log version 3 stands:
 
 A grid of release 0.1.0 lost power under load, so that unsynced writes were dropped. It restarted on that build, and
-lost power again during every server's [migration](migration.md). Then, under 2,400 operations a second with racing
+lost power again during every server's [migration](../docs/migration.md). Then, under 2,400 operations a second with racing
 writers, one server lost power once and the whole grid three times. Of 228,000 operations, 6% took over a second and
 none failed but for 21 conflicts. No answer was wrong, and all 180 files verified. This is one run.

@@ -98,7 +98,7 @@ Ceph 20.2.4 ran the same fio jobs through librbd with `rbd_cache = false`, witho
 
 ### Against Ceph
 
-![Truckee's ratio to Ceph, and the target](../docs/images/ceph.svg)
+![Truckee's ratio to Ceph, and the target](images/ceph.svg)
 
 A ratio above 1 favours Truckee. Loads are 8 files at depth 16 unless stated.
 
@@ -144,7 +144,7 @@ downloaded at 13.7 MiB/s.
 
 ### Roofline
 
-![CPU for each operation, and its floor](../docs/images/roofline.svg)
+![CPU for each operation, and its floor](images/roofline.svg)
 
 The floors are for this protocol at 3-of-10, and are sums of these measured costs:
 
