@@ -249,6 +249,8 @@ pub enum FileRequest {
     },
     /// Asks for [`Reply::VersionVotes`].
     GetVotes(Version),
+    /// Shows the share two contradictory roots. Anyone may.
+    ReportFork([Arc<SignedRoot>; 2]),
     /// Repeats a creation whose response was lost. The server may have created the share, voted and lost
     /// its disk since, so the new share syncs before it votes.
     CreateUnsynced(Arc<SignedPlacement>),

@@ -71,7 +71,11 @@ impl FileRequest {
     /// Classifies the request for a server's scheduler.
     pub fn get_disk_access(&self) -> DiskAccess {
         match self {
-            Self::Locate | Self::Inspect | Self::GetTime | Self::Lease { .. } => DiskAccess::None,
+            Self::Locate
+            | Self::Inspect
+            | Self::ReportFork(_)
+            | Self::GetTime
+            | Self::Lease { .. } => DiskAccess::None,
             // A request that waits for a root must not hold a turn at the disk meanwhile.
             Self::ReadHead(request)
                 if request.range.is_none() || request.awaited_version.is_some() =>
@@ -148,6 +152,7 @@ impl FileRequest {
             | Self::InstallPlacement { .. }
             | Self::InstallTombstone(_)
             | Self::ProposeHashes { .. }
+            | Self::ReportFork(_)
             | Self::GetTime
             | Self::Lease { .. } => 0,
         }

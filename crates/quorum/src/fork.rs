@@ -33,8 +33,8 @@ impl RemoteFile {
             tracing::error!(%file_id, version, "the file is forked: one version has two signed roots");
         }
         let placement = self.get_placement();
-        for root in fork.get_roots().iter().cloned() {
-            let request = FileRequest::Commit { epoch: placement.epoch, root };
+        if let Fork::Roots(roots) = fork {
+            let request = FileRequest::ReportFork(roots.clone());
             self.notify_shares(&placement, placement.get_all_shares(), &request);
         }
     }

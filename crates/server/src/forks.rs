@@ -79,7 +79,10 @@ impl Server {
         if is_corroborated && share.check_fork().is_ok() {
             tracing::error!(%file_id, version, "the file is forked: a certified root contradicts another root");
             share.record_fork(fork);
-        } else if !is_corroborated && self.blocked_files.remove_fork(fork) {
+        } else if is_corroborated {
+            // A sync delivers only a proven fork, so the report is repeated for peers that were down.
+            share.request_repair(true);
+        } else if self.blocked_files.remove_fork(fork) {
             tracing::warn!(%file_id, version, "cleared a fork alarm: too few servers report the certified root");
             share.request_repair(true);
         }
@@ -108,6 +111,12 @@ impl LockedShare<'_> {
             "the share has another root for version {}",
             fork.get_version()
         )))
+    }
+
+    /// Fails if `roots` contradict each other. The share need not have any root of their version.
+    pub(crate) fn receive_fork(&mut self, roots: &[Arc<SignedRoot>; 2]) -> Result<(), Refusal> {
+        let fork = Fork::find_contradiction(&self.server.pool.get_roster(), &roots[0], &roots[1]);
+        self.refuse_fork(fork.filter(|fork| fork.get_file_id() == self.hosted.get_file_id()))
     }
 
     /// Returns the fork that `root` forms with the applied or the latest root.

@@ -31,10 +31,15 @@ impl LeaseRefusals {
 
     /// Records that the share `index` has carried out the request.
     pub fn record_grant(&mut self, index: ShareIndex) {
-        self.rivals.remove(&index);
-        self.revoking_shares.remove(index);
+        self.remove_refusal(index);
         self.granting_shares.insert(index);
         self.lagging_shares.remove(index);
+    }
+
+    /// Records that the last answer of the share `index` was no lease refusal.
+    pub(crate) fn remove_refusal(&mut self, index: ShareIndex) {
+        self.rivals.remove(&index);
+        self.revoking_shares.remove(index);
     }
 
     /// Records that `shares` have promised, but lack the latest version.

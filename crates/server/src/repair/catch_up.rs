@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use truckee_format::{NodeId, SignedRoot, Version};
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{MAX_ROOT_COUNT, MembershipState};
+use truckee_protocol::{Fork, MAX_ROOT_COUNT, MembershipState};
 use truckee_quorum::{RemoteFile, TreeSource, TreeWalk, VersionPin};
 use truckee_store::{StagingBase, StoreError};
 use truckee_transport::Lane;
@@ -30,6 +30,12 @@ impl Repair<'_> {
         let (failures, file_id) = (&self.server.catch_up_failures, self.hosted.get_file_id());
         let is_voting =
             self.hosted.lock(self.server).get_membership_state() == MembershipState::Voting;
+        if let Err(RepairError::Fetch(error)) = &result
+            && let Some(fork @ Fork::OverriddenDecision { .. }) = error.cause.get_fork()
+        {
+            // Over f members have reported it, and they serve no blocks.
+            self.hosted.lock(self.server).record_fork(fork);
+        }
         match &result {
             // The manager reports a move's target that fails, and chooses another.
             Err(error) if is_voting => {

@@ -67,6 +67,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         | FileRequest::GetNodes { .. }
         | FileRequest::GetRoots { .. }
         | FileRequest::GetVotes(_)
+        | FileRequest::ReportFork(_)
         | FileRequest::GetTime
         | FileRequest::Pin { .. }
         | FileRequest::Unpin { .. }
@@ -280,6 +281,9 @@ impl Server {
             FileRequest::GetVotes(version) => {
                 let votes = share.read_version_votes(version);
                 Ok(share.answer_durably(Reply::VersionVotes(Box::new(votes))))
+            }
+            FileRequest::ReportFork(roots) => {
+                share.receive_fork(&roots).map(|()| Reply::Done.into())
             }
             FileRequest::GetTime => {
                 let time = self.options.wall_clock.get_time().duration_since(UNIX_EPOCH);

@@ -262,7 +262,9 @@ impl RecordedFile<'_> {
             Ok(lease) => lease,
             Err(Error::Leased { .. } | Error::Deleted) => return Ok(()),
             Err(_) if world.get_level() == truckee_checker::Level::Integrity => return Ok(()),
-            result @ Err(Error::Unavailable(_) | Error::DiskFull { .. }) => {
+            result @ Err(
+                Error::Unavailable(_) | Error::Contended { .. } | Error::DiskFull { .. },
+            ) => {
                 return world.check_write_availability(Some(self.get_file_id()), &result);
             }
             Err(error) => bail!("unexpected lease error: {error}"),
@@ -341,7 +343,9 @@ impl RecordedFile<'_> {
         let (event, outcome) = match &result {
             Ok(receipt) => (Event::WriteAcknowledged, build_acknowledgement(*receipt)),
             Err(Error::Conflict { .. }) => (Event::WriteConflict, WriteOutcome::Conflict),
-            Err(Error::Unavailable(_)) => (Event::WriteUnavailable, WriteOutcome::Refused),
+            Err(Error::Unavailable(_) | Error::Contended { .. }) => {
+                (Event::WriteUnavailable, WriteOutcome::Refused)
+            }
             Err(Error::DiskFull { .. }) => (Event::WriteDiskFull, WriteOutcome::Refused),
             // Over f liars can invent a lease.
             Err(Error::Leased { .. })
@@ -400,7 +404,9 @@ impl RecordedFile<'_> {
                 (Event::ResolvedApplied, Resolution::Applied { time_ns: world.advance_clock() })
             }
             Ok(false) => (Event::ResolvedNotApplied, Resolution::NotApplied),
-            Err(error @ Error::Indeterminate { .. }) => return Ok(Err(error)),
+            Err(error @ (Error::Indeterminate { .. } | Error::Contended { .. })) => {
+                return Ok(Err(error));
+            }
             Err(_) if world.get_level() == truckee_checker::Level::Integrity => return Ok(Ok(())),
             Err(error) => bail!("unexpected error resolving {}: {error}", write.pending),
         };

@@ -234,6 +234,7 @@ impl World {
             Err(
                 error @ (Error::Unavailable(_)
                 | Error::Indeterminate { .. }
+                | Error::Contended { .. }
                 | Error::DiskFull { .. }),
             ) if self.plan.profile == Profile::Tolerable => {
                 anyhow::bail!("failed under tolerable faults: {error}")

@@ -16,7 +16,7 @@ use truckee_protocol::{
 use truckee_testkit::run_simulation;
 use truckee_transport::{Caller, Handler, Outcome};
 
-use crate::old_disks::fetch_sync_status;
+use crate::old_disks::{fetch_sync_status, restore_snapshots, start_servers, take_snapshots};
 use crate::pending_versions::{block_recoveries, move_shares};
 use crate::raw_writer::{FastEdit, RawWriter};
 use crate::support::{assert_contents, map_response, reopen_file, wait_until_current};
@@ -304,5 +304,25 @@ fn certified_root_on_f_members_raises_no_alarm_and_is_replaced() {
             grid.set_interceptor(*server, Some(Arc::new(refuse.clone())));
         }
         writer.assert_readable_and_writable(&[&contents[..8192], &[0xee; 4096]].concat()).await;
+    });
+}
+
+#[test]
+fn share_without_a_root_of_the_forked_version_raises_the_alarm() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let snapshots = take_snapshots(&writer.grid, &writer.holders[..1]);
+        let (grid, (_, contents)) = (&writer.grid, create_certified_branch(&writer, 3).await);
+        for _ in 0..3 {
+            reopen_file(grid, &writer.file).await.write(0, contents.clone()).await.unwrap();
+        }
+        sleep(Duration::from_secs(1)).await;
+        restore_snapshots(grid, &snapshots);
+        start_servers(grid, &writer.holders[7..]);
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(count_alarms(&writer, 1..10).await, 9);
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(12)).await;
+        assert_eq!(count_alarms(&writer, 0..1).await, 1);
     });
 }

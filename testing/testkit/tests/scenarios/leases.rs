@@ -9,7 +9,8 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use truckee_client::LeaseMode::{Exclusive, Shared};
 use truckee_client::{Edit, Encoding, Error, File, LEASE_LIFETIME, Result, Version};
-use truckee_protocol::{AcceptorReport, FileRequest, Reply, Request};
+use truckee_format::Ballot;
+use truckee_protocol::{AcceptorReport, FileRequest, Refusal, Reply, Request};
 use truckee_testkit::{
     Coalition, Liar, Lie, SimulatedClient, SimulatedGrid, Strategy, run_simulation,
 };
@@ -377,4 +378,25 @@ fn lagging_liar_in_the_promise_quorum_does_not_hide_a_lease() {
             assert_leased(other.acquire_lease(Exclusive).await);
         });
     }
+}
+
+#[test]
+fn liar_cannot_restart_the_wait_for_a_lease_release() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (_, file, other) = create_shared_file(&grid).await;
+        let _lease = file.acquire_lease(Shared).await.unwrap();
+        // The key stands for the ballots of other writers, which only the liar has promised.
+        let key = file.get_capability().get_write_key().unwrap().get_signing_key().clone();
+        let preempt = move |handler: &dyn Handler, caller: &Caller, request: Request| {
+            let Request::File(_, FileRequest::Promise { ballot, .. }) = &request else {
+                return handler.handle_request(caller, request);
+            };
+            let rival = Ballot { counter: ballot.counter + 1, writer_id: 1 };
+            Outcome::Ready(Err(Refusal::Preempted(key.sign_record(rival))))
+        };
+        grid.set_interceptor(0, Some(Arc::new(preempt)));
+        grid.get_network().set_extra_delay(grid.get_node(0), Duration::from_millis(20));
+        assert_leased(other.write(0, "lost").await);
+    });
 }

@@ -119,10 +119,20 @@ impl<H: WriterHost> Transition<'_, H> {
             Event::Promised { index, report, has_space } => {
                 self.record_promise(&mut round, index, *report, has_space)
             }
-            Event::Refused(_, Refusal::Preempted(rival))
+            Event::Refused(index, Refusal::Preempted(rival))
                 if self.record_rival(&round.session.ballot, &rival) =>
             {
-                return self.abandon_ballot(&round, true);
+                // A new ballot would restart the wait for a release. A liar could cause that for ever,
+                // with the ballots of other writers that wait too.
+                self.machine.lease_refusals.remove_refusal(index);
+                if round.lease_wait != Wait::Running
+                    || self.machine.operation.lease_policy != LeasePolicy::Respect
+                    || !self.machine.lease_refusals.is_credible(&round.placement.encoding)
+                {
+                    return self.abandon_ballot(&round, true);
+                }
+                round.awaited_shares.remove(index);
+                self.poll_shares(&mut round, ShareSet::from_iter([index]));
             }
             Event::Refused(index, refusal) => {
                 round.awaited_shares.remove(index);
