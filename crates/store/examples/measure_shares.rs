@@ -15,12 +15,17 @@ use truckee_store::{FileSystemDisk, Result, Store, StoreOptions};
 /// A server's control record for a placement on ten servers.
 const CONTROL_BYTES: usize = 1300;
 
+/// The log has its final length from the start.
+fn build_options() -> StoreOptions {
+    StoreOptions { log_bytes: StoreOptions::default().max_log_bytes, ..StoreOptions::default() }
+}
+
 fn print_step(name: &str, start_time: Instant, store: &Store) -> Result<()> {
     let (status, usage) = (std::fs::read_to_string("/proc/self/status")?, store.get_usage());
     let peak_memory =
         status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or("").trim();
-    let share_bytes = usage.used_bytes.saturating_sub(StoreOptions::default().log_bytes)
-        / usage.share_count.max(1);
+    let share_bytes =
+        usage.used_bytes.saturating_sub(build_options().log_bytes) / usage.share_count.max(1);
     println!(
         "{name}: {:.1?}, peak memory {peak_memory}, {} shares of {share_bytes} bytes, {} reads, {} MiB written",
         start_time.elapsed(),
@@ -37,7 +42,7 @@ async fn main() -> Result<()> {
     let share_count: u64 =
         std::env::args().nth(2).map_or(0, |text| text.parse().expect("a number"));
     let (start_time, entropy) = (Instant::now(), Entropy::from_system());
-    let store = Store::open(Arc::new(FileSystemDisk::open(directory)?), StoreOptions::default())?;
+    let store = Store::open(Arc::new(FileSystemDisk::open(directory)?), build_options())?;
     print_step("open", start_time, &store)?;
     tokio::spawn(store.run());
     for _ in 0..share_count {

@@ -1,7 +1,7 @@
 //! Counts the disk requests of one server's shares under uniform traffic, checkpoints included.
 //!
-//! Usage: `count_io [SHARE_COUNT [DIRECT_WRITE_KIB]]`. Each share is of a 1 GiB file, and the store is
-//! 80% full. Its caches have the ratio of a studio server's.
+//! Usage: `count_io [SHARE_COUNT [DIRECT_WRITE_KIB [CACHE_RATIO]]]`. Each share is of a 1 GiB file, and the store is
+//! 80% full. Its records are `CACHE_RATIO` times its caches, by default as on a studio server.
 //! The clock is simulated, so the counts do not depend on the machine, and `TMPDIR` may be
 //! a memory file system with 0.5 GB free for each share.
 
@@ -162,7 +162,8 @@ async fn main() -> Result<()> {
         arguments.next().map_or(options.direct_write_bytes, |kib| kib << 10);
     options.capacity_bytes =
         Some((share_count as u64 * SEGMENT_COUNT * 1536 + options.log_bytes) / 4 * 5);
-    let budget_bytes = share_count as u64 * SEGMENT_COUNT * 1536 / RECORD_BYTES_PER_CACHE_BYTE;
+    let cache_ratio = arguments.next().map_or(RECORD_BYTES_PER_CACHE_BYTE, |ratio| ratio as u64);
+    let budget_bytes = share_count as u64 * SEGMENT_COUNT * 1536 / cache_ratio;
     options.record_cache_bytes = budget_bytes / 16;
     options.metadata_cache_bytes = budget_bytes - options.record_cache_bytes;
     let directory = tempfile::tempdir()?;

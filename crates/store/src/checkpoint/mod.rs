@@ -19,6 +19,7 @@ pub(crate) use catalog::{
 };
 pub(crate) use leaks::{Leaks, find_leaks};
 pub(crate) use pacing::Pacing;
+use pacing::Phase;
 pub(crate) use transaction::Transaction;
 use trees::{DirtyNodes, TreePlanner};
 
@@ -97,6 +98,7 @@ impl CheckpointSnapshot {
         // the checkpoint writes only to free extents, and itself makes the entries durable.
         let may_overwrite = context.log.wait_for_all_entries().await?;
         drain_readers(context, mode).await;
+        pacing.report_phase(Phase::Planning);
         let position = self.position;
         let build_plan = move |context: &Arc<Context>| {
             let mut transaction = Transaction::new(context, position);
@@ -105,6 +107,7 @@ impl CheckpointSnapshot {
         };
         let (cut, mut transaction, mut plan) = mode.run_job(context, build_plan).await?;
         if plan.is_ok() {
+            pacing.report_phase(Phase::Writing(0.0));
             plan = transaction.writes.write_all(context, mode, pacing).await.and(plan);
         }
         let plan = match plan {
@@ -122,16 +125,18 @@ impl CheckpointSnapshot {
         };
         let (has_records, pointer) = (transaction.writes.has_records(), plan.pointer);
         let lost_tile_count = transaction.lost_tile_count;
+        if has_records {
+            mode.run_job(context, |context| context.records.sync_files(&context.log)).await?;
+        }
+        pacing.report_phase(Phase::SyncingMetadata);
         let install = move |context: &Arc<Context>| {
-            if has_records {
-                context.records.sync_files(&context.log)?;
-            }
             context.metadata.sync_files(&context.log)?;
             context.log.install_checkpoint(position, pointer, lost_tile_count)?;
             context.checkpoint_progress.lock().log_bytes = 0;
             Ok(())
         };
         mode.run_job(context, install).await?;
+        pacing.report_phase(Phase::Publishing);
         // A reader that overlapped the writes must not cache what it has read after the patches.
         drain_readers(context, mode).await;
         let publish = move |context: &Arc<Context>| {

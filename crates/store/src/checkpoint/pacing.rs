@@ -14,6 +14,19 @@ const URGENT_BATCH_LENGTH: usize = 64;
 const BATCH_BYTES: usize = 1 << 20;
 /// The longest mean interval between two paced writes.
 const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(2);
+/// The progress that each [`Phase`] counts for. It lets the queued writers of a saturated store advance,
+/// so that they wait for one phase instead of all those between two checkpoints' writes.
+const PHASE_FRACTION: f64 = 0.025;
+
+/// The steps of a checkpoint. Each begins with a report of progress, and so does the last one's end.
+#[derive(Clone, Copy)]
+pub(super) enum Phase {
+    Planning,
+    /// It holds the fraction of the writes that has been made.
+    Writing(f64),
+    SyncingMetadata,
+    Publishing,
+}
 
 /// How a checkpoint shares the disk with requests.
 pub(crate) struct Pacing<'a> {
@@ -21,8 +34,21 @@ pub(crate) struct Pacing<'a> {
     pub window: Duration,
     /// Returns whether something waits for the checkpoint.
     pub is_urgent: &'a (dyn Fn() -> bool + Sync),
-    /// Receives the fraction of the writes that has been made.
+    /// Receives the fraction of the checkpoint that is done.
     pub report_progress: &'a (dyn Fn(f64) + Sync),
+}
+
+impl Pacing<'_> {
+    pub(super) fn report_phase(&self, phase: Phase) {
+        (self.report_progress)(match phase {
+            Phase::Planning => PHASE_FRACTION,
+            Phase::Writing(fraction) => {
+                2.0 * PHASE_FRACTION + fraction * (1.0 - 5.0 * PHASE_FRACTION)
+            }
+            Phase::SyncingMetadata => 1.0 - 2.0 * PHASE_FRACTION,
+            Phase::Publishing => 1.0 - PHASE_FRACTION,
+        });
+    }
 }
 
 pub(super) struct Pacer<'a> {
@@ -69,7 +95,7 @@ impl<'a> Pacer<'a> {
 
     /// Reports the last batch as written, and waits until the next is due.
     pub async fn finish_batch(&self) {
-        (self.pacing.report_progress)(self.taken_count as f64 / self.write_count as f64);
+        self.pacing.report_phase(Phase::Writing(self.taken_count as f64 / self.write_count as f64));
         if self.taken_count < self.write_count && Instant::now() < self.next_time {
             tokio::time::sleep_until(self.next_time).await;
         }
