@@ -16,6 +16,8 @@ use crate::reader::IoMode;
 use crate::{IoPriority, Result, StoreError};
 
 const PAGE: u64 = PAGE_BYTES as u64;
+/// Punching excludes all reads of the file, for about 0.2 ms for each MiB.
+const MAX_PUNCH_BYTES: u64 = 8 << 20;
 
 fn build_path(name: &str, file_number: usize) -> String {
     format!("{name}.{file_number}")
@@ -183,7 +185,12 @@ impl<V: Clone> Volume<V> {
         // The pages leave the pool meanwhile, so that no concurrent write is punched.
         allocator.pool.remove_extent(pages);
         drop(allocator);
-        self.punch_extent(pages);
+        for address in (pages.address..pages.get_end()).step_by(MAX_PUNCH_BYTES as usize) {
+            self.punch_extent(Extent {
+                address,
+                length: MAX_PUNCH_BYTES.min(pages.get_end() - address),
+            });
+        }
         self.allocator.lock().pool.insert_extent(pages);
     }
 
