@@ -253,3 +253,9 @@ the median (range) of three alternating runs on an idle machine.
 | Sequential read, MiB/s | 1,400 (1,205-2,998) | 1,030 (825-1,116) |
 
 In those runs a cold read blocked the server's event loop, which it no longer does.
+
+## Memory of transfers
+
+Each figure is one run's peak resident memory on a 32-core AMD EPYC virtual machine. In the `large_file` test at 4 GiB, under heavy unrelated
+load, `put` of release 0.1.0 took 135 MiB and `get` 70 MiB. A 1 GiB `PUT` and then its `GET` with curl, against 12 local servers, took the
+HTTP gateway to 143 MiB.

@@ -1,5 +1,5 @@
-//! Directories: mutable files that map names to capabilities. `docs/directories.md` specifies the
-//! stored format and the transactions.
+//! Directories: mutable files that map names to capabilities. `docs/directory-internals.md`
+//! specifies the stored format and the transactions.
 //!
 //! ```no_run
 //! use truckee_directory::{Attributes, Directories, DirectoryOptions, FileKind, Precondition};
