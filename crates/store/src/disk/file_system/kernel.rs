@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use io_uring::squeue::Flags;
@@ -24,6 +24,11 @@ const RING_ENTRY_COUNT: u32 = 256;
 const WRITE_RING_ENTRY_COUNT: u32 = 64;
 /// The delay before a failed wait for writes is repeated.
 const RETRY_DELAY: Duration = Duration::from_millis(1);
+/// If a commit's write completes before its submission returns, the submitting thread also waits for
+/// the flush. Once that has taken this long, a kernel worker starts the next [`OFFLOADED_COMMIT_COUNT`]
+/// commits. Doing so always costs 7 to 10% of the CPU of a lone edit: see journal/commit-isolation.md.
+const MAX_SUBMISSION_TIME: Duration = Duration::from_millis(1);
+const OFFLOADED_COMMIT_COUNT: u32 = 2048;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Operation {
@@ -42,13 +47,22 @@ pub(super) struct Request {
 pub(super) struct Ring<T> {
     ring: IoUring,
     in_flight: Slab<(Request, T)>,
+    /// Whether the next submission starts a commit on this thread.
+    has_inline_commit: bool,
+    /// The number of further commits that a kernel worker starts.
+    offloaded_commit_count: u32,
 }
 
 impl<T> Ring<T> {
     /// Creates a ring that is readable while it has completions. It needs Linux 5.19.
     pub fn create_registered() -> io::Result<AsyncFd<Self>> {
         let ring = IoUring::builder().setup_coop_taskrun().build(RING_ENTRY_COUNT)?;
-        let ring = Self { ring, in_flight: Slab::new() };
+        let ring = Self {
+            ring,
+            in_flight: Slab::new(),
+            has_inline_commit: false,
+            offloaded_commit_count: 0,
+        };
         // SAFETY: a `Ring` owns one descriptor until it is dropped, and its driver never replaces it.
         Ok(unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?)
     }
@@ -66,9 +80,13 @@ impl<T> Ring<T> {
         let write = opcode::Write::new(writer, pointer, length).offset(*offset);
         let entry = match operation {
             Operation::Read => opcode::Read::new(reader, pointer, length).offset(*offset).build(),
-            // If a direct write completes before its submission returns, the submitting thread also
-            // waits for the flush. `ASYNC` makes that a kernel worker instead of the event loop.
-            Operation::DurableWrite => write.rw_flags(libc::RWF_DSYNC).build().flags(Flags::ASYNC),
+            Operation::DurableWrite => {
+                let flags =
+                    if self.offloaded_commit_count > 0 { Flags::ASYNC } else { Flags::empty() };
+                self.offloaded_commit_count = self.offloaded_commit_count.saturating_sub(1);
+                self.has_inline_commit |= flags.is_empty();
+                write.rw_flags(libc::RWF_DSYNC).build().flags(flags)
+            }
         };
         // SAFETY: `in_flight` owns the descriptor and the heap buffer, and nothing accesses or drops
         // them until `pop_completion` has seen this entry's completion. `drop` waits for that too.
@@ -79,7 +97,11 @@ impl<T> Ring<T> {
     /// Starts queued requests without waiting for them. Returns whether the kernel took them all.
     pub fn submit_requests(&mut self) -> io::Result<bool> {
         if !self.ring.submission().is_empty() {
+            let start_time = std::mem::take(&mut self.has_inline_commit).then(Instant::now);
             ignore_transient_error(self.ring.submit())?;
+            if start_time.is_some_and(|time| time.elapsed() > MAX_SUBMISSION_TIME) {
+                self.offloaded_commit_count = OFFLOADED_COMMIT_COUNT;
+            }
         }
         Ok(self.ring.submission().is_empty())
     }
