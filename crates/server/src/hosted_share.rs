@@ -115,12 +115,6 @@ impl HostedShare {
         self.state.lock().last_request
     }
 
-    /// See [`Share::lock_for_votes`].
-    pub(crate) fn lock_for_votes<'a>(self: &'a Arc<Self>, server: &'a Server) -> LockedShare<'a> {
-        let (state, store) = (self.state.lock(), self.store_share.lock_for_votes());
-        LockedShare { server, hosted: self, state, store }
-    }
-
     pub(crate) fn lock<'a>(self: &'a Arc<Self>, server: &'a Server) -> LockedShare<'a> {
         LockedShare {
             server,

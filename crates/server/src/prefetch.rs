@@ -94,8 +94,7 @@ impl Prefetch {
         }
         let (mut accepted, mut history, mut applied, mut staged) = (None, None, None, None);
         {
-            let is_vote = matches!(self.detail, None | Some(Detail::Proposal(_, None)));
-            let mut guard = if is_vote { share.lock_for_votes() } else { share.lock() };
+            let mut guard = share.lock();
             let digest = self.root.as_ref().map(|root| root.proposal_digest);
             let digest = digest.filter(|digest| guard.get_accepted_digest() == Some(*digest));
             let reads_accepted =

@@ -202,12 +202,7 @@ impl Server {
         if let FileRequest::Stage { staging_id, step } = &request {
             self.admit_staging_step(caller, &hosted, *staging_id, step)?;
         }
-        let reads_tree = match &request {
-            FileRequest::Propose { proof_subtrees, .. } => !proof_subtrees.is_empty(),
-            FileRequest::ReadHead(request) => request.range.is_some(),
-            request => !matches!(request, FileRequest::PublishRoot { .. }),
-        };
-        let mut share = if reads_tree { hosted.lock(self) } else { hosted.lock_for_votes(self) };
+        let mut share = hosted.lock(self);
         if !matches!(request, FileRequest::Inspect | FileRequest::Locate | FileRequest::GetVotes(_))
         {
             share.state.last_request = Some(Instant::now());

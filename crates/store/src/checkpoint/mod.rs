@@ -58,8 +58,6 @@ impl CheckpointSnapshot {
     /// Takes a snapshot of each share that has changed after `checkpointed_position`.
     pub fn take_from(registry: &Registry, checkpointed_position: LogPosition) -> Self {
         let context = &registry.context;
-        // Locking applies the deferred entries, which only this thread adds.
-        registry.list_active().iter().for_each(|share| drop(share.lock()));
         let _cut_lock = context.cut_lock.write();
         let generation = context.generation.fetch_add(1, Ordering::Relaxed) + 1;
         context.frozen_generation.store(generation, Ordering::Relaxed);

@@ -131,11 +131,6 @@ impl ShareGuard<'_> {
             return Err(StoreError::InvalidArgument("the proposal is unordered or too large"));
         }
         let runs = self.admit_runs(&payload.runs, check_space)?;
-        let is_inline =
-            payload.staging.is_none() && runs.iter().all(|run| matches!(run, LoggedRun::Inline(_)));
-        if self.defers_edits && is_inline {
-            return self.defer_proposal(proposal, &runs);
-        }
         self.submit_entry(Entry::Accept { proposal, runs, staging_id: payload.staging })?;
         self.renew_accepted_staging();
         Ok(())
@@ -176,12 +171,6 @@ impl ShareGuard<'_> {
         let entry = Entry::RecordRoot(root.clone());
         let offered = self.core.offered_hashes.take_if(|offered| offered.0 == root.proposal_digest);
         if let Some((_, hashes)) = offered {
-            if self.get_accepted_digest() == Some(root.proposal_digest)
-                && self.defer_root(&root, &hashes)?
-            {
-                return Ok(());
-            }
-            self.apply_deferred_entries();
             let next = self.begin_live_transition(GroupHashes::from_hashes(hashes));
             if let Ok(Some(next)) = self.prepare_transition(next, &entry)
                 && next.state.get_applied_version() == root.version

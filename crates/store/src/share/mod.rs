@@ -1,6 +1,5 @@
 //! One share: its identity, its lock and its life cycle.
 
-mod deferred;
 mod entry;
 mod guard;
 mod header;
@@ -66,7 +65,6 @@ pub struct Share {
 pub struct ShareGuard<'a> {
     share: &'a Share,
     core: MutexGuard<'a, Core>,
-    defers_edits: bool,
     _cut_lock: RwLockReadGuard<'a, ()>,
 }
 
@@ -104,10 +102,8 @@ impl Share {
 
     /// Locks the share. The lock is not reentrant, and must not be held across an `await`.
     pub fn lock(&self) -> ShareGuard<'_> {
-        let mut guard = self.lock_for_votes();
-        guard.defers_edits = false;
-        guard.apply_deferred_entries();
-        guard
+        let _cut_lock = self.context.cut_lock.read_recursive();
+        ShareGuard { share: self, core: self.core.lock(), _cut_lock }
     }
 
     pub(crate) fn get_status(&self) -> Status {

@@ -33,7 +33,7 @@ const INVALID_RUN: StoreError = StoreError::InvalidArgument(
 type Groups = Vec<(NodeId, Link)>;
 
 /// Whole groups that lie consecutively at `address`.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredRun {
     first_segment: u64,
     address: u64,
@@ -50,7 +50,6 @@ pub(crate) struct DirectWrite {
     _unwritten_bytes: Charge,
 }
 
-#[derive(Clone)]
 pub(crate) enum LoggedRun {
     Inline(RecordRun),
     Stored(StoredRun),

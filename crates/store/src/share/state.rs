@@ -126,7 +126,6 @@ pub(super) struct Retained {
 #[derive(Default)]
 pub(super) struct Core {
     pub state: State,
-    pub deferred: Option<super::deferred::DeferredEntries>,
     pub retained: BTreeMap<Version, Retained>,
     /// The part of the history that is in no history block.
     pub recent_roots: BTreeMap<Version, Arc<SignedRoot>>,

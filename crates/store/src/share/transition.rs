@@ -329,7 +329,6 @@ impl ShareGuard<'_> {
 
     /// Validates `entry`, logs it and applies it.
     pub(crate) fn submit_entry(&mut self, entry: Entry) -> Result<()> {
-        self.apply_deferred_entries();
         let next = self.begin_live_transition(GroupHashes::Computed(Vec::new()));
         let next = self.prepare_transition(next, &entry)?;
         next.map_or(Ok(()), |next| self.commit_entry(entry, next, None))
