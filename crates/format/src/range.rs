@@ -38,6 +38,13 @@ pub struct Payload {
     pub runs: Vec<RecordRun>,
 }
 
+impl Payload {
+    /// Returns the length of the inline records.
+    pub fn count_record_bytes(&self) -> usize {
+        self.runs.iter().map(|run| run.records.len()).sum()
+    }
+}
+
 /// Which of a share's trees a read addresses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum View {

@@ -180,7 +180,7 @@ impl LockedShare<'_> {
         payload: Payload,
         proof_subtrees: Vec<NodeId>,
     ) -> Answered {
-        let byte_count = payload.runs.iter().map(|run| run.records.len()).sum::<usize>()
+        let byte_count = payload.count_record_bytes()
             + size_of_val(&proposal.body.changes[..])
             + size_of_val(&proof_subtrees[..]);
         self.attempt_or_delay(byte_count, move |share| {

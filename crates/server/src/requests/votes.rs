@@ -33,7 +33,7 @@ impl LockedShare<'_> {
         proof_subtrees: &[NodeId],
     ) -> Answered {
         proposal.body.validate().map_err(|error| Refusal::Invalid(error.to_string()))?;
-        if payload.runs.iter().map(|run| run.records.len()).sum::<usize>() > MAX_INLINE_BYTES {
+        if payload.count_record_bytes() > MAX_INLINE_BYTES {
             return Err(Refusal::Invalid(format!(
                 "the inline records are over {MAX_INLINE_BYTES} bytes"
             )));

@@ -13,8 +13,8 @@ use super::peer::{Call, LaneGuard, Peer, QueuedCall};
 use super::{CallError, Lane, Traffic};
 use crate::roster_cell::RosterListener;
 use crate::wire::{
-    Channel, Frame, HEARTBEAT_INTERVAL, MAX_FRAMES_PER_POLL, MAX_HELLO_BYTES, ProofCache,
-    WIRE_VERSION,
+    Channel, DeltaCoder, Frame, HEARTBEAT_INTERVAL, MAX_FRAMES_PER_POLL, MAX_HELLO_BYTES,
+    ProofCache, WIRE_VERSION,
 };
 
 /// How often a connection checks its timeouts.
@@ -75,6 +75,7 @@ struct Connection {
     guard: LaneGuard,
     channel: Channel,
     proofs: ProofCache,
+    delta_coder: DeltaCoder,
     roster_listener: RosterListener,
     /// Requests that await a response, by identifier and therefore by age.
     written_calls: BTreeMap<u64, Call>,
@@ -109,6 +110,7 @@ impl Connection {
             guard,
             channel,
             proofs,
+            delta_coder: DeltaCoder::default(),
             written_calls: BTreeMap::new(),
             next_request_id: 0,
             ticks,
@@ -213,7 +215,8 @@ impl Connection {
         self.next_request_id += 1;
         let writer_proof = writer_key.map(|key| self.proofs.sign_proof(&key));
         let expects_response = request.expects_response();
-        self.channel.writer.push_frame(Frame::Request { id, writer_proof, request });
+        let frame = self.delta_coder.compress_frame(Frame::Request { id, writer_proof, request });
+        self.channel.writer.push_frame(frame);
         if expects_response {
             self.written_calls.insert(id, call);
         } else {

@@ -23,8 +23,8 @@ use super::{Admission, Caller, Handler, Outcome, RequestPermit};
 use crate::Rejection;
 use crate::roster_cell::RosterListener;
 use crate::wire::{
-    Channel, Frame, HEARTBEAT_INTERVAL, ProofCache, READ_BUFFER_BYTES, create_format_error,
-    measure_bytes,
+    Channel, DeltaCoder, Frame, HEARTBEAT_INTERVAL, ProofCache, READ_BUFFER_BYTES,
+    create_format_error, measure_bytes,
 };
 
 /// Dispatch pauses while unsent replies and the estimates for pending ones reach this size.
@@ -53,6 +53,7 @@ pub(super) struct Connection {
     channel: Channel,
     caller: Caller,
     proofs: ProofCache,
+    delta_coder: DeltaCoder,
     handler: Arc<dyn Handler>,
     notices: NoticeReceiver,
     budget: ConnectionBudget,
@@ -92,6 +93,7 @@ impl Connection {
             channel,
             caller,
             proofs,
+            delta_coder: DeltaCoder::default(),
             handler,
             notices,
             budget,
@@ -239,7 +241,7 @@ impl Connection {
         }
         let frame = ready!(self.channel.poll_frame(context));
         self.time_slice_bytes += frame_bytes.max(MIN_FRAME_CHARGE_BYTES);
-        Poll::Ready(frame)
+        Poll::Ready(self.delta_coder.expand_frame(frame?))
     }
 
     /// Asks the handler to admit `received`. Then dispatches it, or makes it the blocked request.

@@ -6,6 +6,8 @@ use truckee_protocol::{
     MAX_MESSAGE_BYTES, Notice, Request, Response, SignedCredential, SignedRoster,
 };
 
+use super::delta::RequestDelta;
+
 /// The only version of frames and messages that this release speaks.
 pub(crate) const WIRE_VERSION: u16 = 3;
 pub(crate) const LENGTH_BYTES: usize = 4;
@@ -74,6 +76,8 @@ pub(crate) enum Frame {
     /// A heartbeat which adds that requests are waiting for their turn. It has the milliseconds for
     /// which the disk has finished none of them.
     Busy(u32),
+    /// A request that is coded against the connection's previous proposal.
+    RequestDelta(Box<RequestDelta>),
 }
 
 /// Returns the largest frame, header included, with variant `tag`.

@@ -2,12 +2,14 @@
 
 mod attachment;
 mod channel;
+mod delta;
 mod frame;
 mod proof;
 mod reader;
 mod writer;
 
 pub(crate) use channel::Channel;
+pub(crate) use delta::DeltaCoder;
 pub use frame::Rejection;
 pub(crate) use frame::{
     Frame, MAX_FRAME_BYTES, MAX_HELLO_BYTES, WIRE_VERSION, encode_frame, measure_bytes,

@@ -53,7 +53,7 @@ async fn run_reads(grid: &SimulatedGrid, file: &File, rate: u64) -> Duration {
 }
 
 #[test]
-fn edit_takes_under_twelve_requests_at_five_edits_a_second() {
+fn edit_takes_under_twelve_requests_and_20_kb_at_five_edits_a_second() {
     for read_rate in [0, 20] {
         run_simulation(async {
             let (grid, client, file) = start_steady_writer().await;
@@ -71,6 +71,7 @@ fn edit_takes_under_twelve_requests_at_five_edits_a_second() {
                 "{edit_count} edits: {request_count} requests, {byte_count} bytes with the reads"
             );
             assert!((10 * edit_count..12 * edit_count).contains(&request_count), "{request_count}");
+            assert!(read_rate > 0 || byte_count < 20_000 * edit_count, "{byte_count} bytes");
         });
     }
 }
