@@ -30,6 +30,10 @@ fn request_checkpoint_if_needed(context: &Context) {
     }
 }
 
+fn is_short_of_space(context: &Context) -> bool {
+    context.get_space().is_ok_and(|space| context.is_short_of_space(space.free_bytes))
+}
+
 pub(crate) struct Maintenance {
     pub registry: Registry,
     /// The number of callers of `wait_until_checkpointed`.
@@ -138,9 +142,7 @@ impl Maintenance {
         let (context, start_time) = (&self.registry.context, Instant::now());
         let retention = context.options.retention;
         while cut.has_retained_versions() && self.flush_count.get_total() == 0 {
-            let is_short_of_space =
-                context.get_space().is_ok_and(|space| context.is_short_of_space(space.free_bytes));
-            let delay = match context.needs_checkpoint() || is_short_of_space {
+            let delay = match context.needs_checkpoint() || is_short_of_space(context) {
                 _ if context.is_overlay_nearly_full() => Duration::ZERO,
                 true => retention.min(age / 8),
                 false => retention,
@@ -164,7 +166,11 @@ impl Maintenance {
         if mode != IoMode::Blocking {
             self.wait_for_retention(&cut, age).await;
         }
-        let is_urgent = || self.flush_count.get_total() > 0 || context.is_overlay_nearly_full();
+        let is_urgent = || {
+            self.flush_count.get_total() > 0
+                || context.is_overlay_nearly_full()
+                || is_short_of_space(context)
+        };
         let report_progress = |written_fraction| {
             context.checkpoint_progress.lock().written_fraction = written_fraction;
             self.checkpoint_advanced.notify_waiters();

@@ -19,9 +19,9 @@ const MIN_STEP_BYTES: u64 = 128 << 10;
 const MAX_STEP_BYTES: u64 = 512 << 10;
 /// The zeros start this far after the last write, so that the next commits need not wait for them.
 const GAP_BYTES: u64 = 128 << 10;
-/// The pause after each write, which limits the zeros to 4 MiB a second. A faster log overtakes them,
+/// The pause after each write, which limits the zeros to 8 MiB a second. A faster log overtakes them,
 /// and its batches are long enough to amortize the change of the extent map.
-const STEP_PAUSE: Duration = Duration::from_millis(125);
+const STEP_PAUSE: Duration = Duration::from_millis(62);
 
 impl LogState {
     /// Returns the stream offset and the length of the next write of zeros, if one is due.
