@@ -21,7 +21,11 @@ const DEFAULT_MAX_DISTANCE_BYTES: u64 = 24 << 20;
 const MAX_CHUNK_COUNT: usize = 256;
 /// Prefetch starts after this many consecutive bytes, not counting the current request.
 const MIN_SEQUENTIAL_BYTES: u64 = 128 << 10;
-/// Each change that voids a prefetch quadruples that, up to this. A run of twice this resets it.
+/// A run of several requests from below this offset to past twice it is prefetched at once: its
+/// consumer has read a header, and goes on.
+const HEADER_BYTES: u64 = 32 << 10;
+/// Each change that voids a prefetch quadruples the run that the next one needs, up to this. A run of
+/// twice this resets it.
 const MAX_SEQUENTIAL_BYTES: u64 = 32 << 20;
 /// How far past the known end of the file a read asks at first. More growth costs a second round.
 const GROWTH_ALLOWANCE_BYTES: u64 = 16 << 10;
@@ -62,6 +66,14 @@ impl ReadSource {
                 file.read_with_view(bytes.start, length).await
             }
             Self::Pinned(reader) => Ok((reader.to_view(), reader.read(bytes.start, length).await?)),
+        }
+    }
+
+    /// Returns the version that a read gets now.
+    pub(crate) async fn fetch_view(&self) -> Result<VersionView> {
+        match self {
+            Self::Latest(file) => file.fetch_latest_view().await,
+            Self::Pinned(reader) => Ok(reader.to_view()),
         }
     }
 
@@ -177,7 +189,8 @@ impl Prefetcher {
             window.run.start = bytes.start;
         }
         window.run.end = bytes.end;
-        let is_sequential = bytes.start.saturating_sub(window.run.start) >= MIN_SEQUENTIAL_BYTES;
+        let is_sequential = bytes.start.saturating_sub(window.run.start) >= MIN_SEQUENTIAL_BYTES
+            || (window.run.start < bytes.start.min(HEADER_BYTES) && bytes.end > 2 * HEADER_BYTES);
         let view = is_sequential.then(|| self.source.get_newest_view()).flatten();
         let Some(view) = view.filter(|view| {
             bytes.start < bytes.end.min(view.get_status().size)
@@ -221,10 +234,7 @@ impl Prefetcher {
         chunks: Vec<Chunk>,
         bytes: Range<u64>,
     ) -> Result<Option<(VersionView, Bytes)>> {
-        let view = match &self.source {
-            ReadSource::Latest(file) => file.fetch_latest_view().await?,
-            ReadSource::Pinned(reader) => reader.to_view(),
-        };
+        let view = self.source.fetch_view().await?;
         if chunks.iter().any(|chunk| chunk.content_id != view.get_status().content_id) {
             return Ok(None);
         }

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use truckee_format::{Change, Hash, MAX_FILE_BYTES, SegmentRange, SignedRoot, Version};
 use truckee_protocol::get_max_range_segments;
 use truckee_protocol::machine::reader::ReadGoal;
-use truckee_quorum::{TreeSource, TreeWalk, VersionPin};
+use truckee_quorum::{TreeSource, VersionPin};
 use truckee_transport::Lane;
 
 use crate::file::require_version;
@@ -41,7 +41,7 @@ pub struct ReadResult {
     pub data: Bytes,
 }
 
-fn clip_range(offset: u64, length: u64, size: u64) -> Range<u64> {
+pub(crate) fn clip_range(offset: u64, length: u64, size: u64) -> Range<u64> {
     offset.min(size)..offset.saturating_add(length).min(size)
 }
 
@@ -401,47 +401,5 @@ impl PinnedReader {
         let pin = self.pin.clone();
         let chunks = self.file.stream_chunks(self.file.build_source(self.get_root(), lane), bytes);
         chunks.inspect(move |_| _ = &pin).boxed()
-    }
-
-    /// Returns the first `max_count` byte ranges within the given one that are not holes.
-    ///
-    /// Holes are whole segments. The ranges are ascending and not adjacent. Each hole is verified; that
-    /// a file has none is believed if over f servers report it.
-    pub async fn list_data_ranges(
-        &self,
-        offset: u64,
-        length: u64,
-        max_count: usize,
-    ) -> Result<Vec<Range<u64>>> {
-        let (bytes, encoding) =
-            (clip_range(offset, length, self.status.size), self.file.get_encoding());
-        let (segments, segment_bytes) =
-            (encoding.locate_bytes(bytes.start, bytes.end), encoding.segment_bytes() as u64);
-        let has_no_hole = self.file.get_data_bytes(self.status.version) >= Some(self.status.size);
-        if has_no_hole && !bytes.is_empty() {
-            return Ok([bytes].into_iter().take(max_count).collect());
-        }
-        let source = self.file.build_source(self.get_root(), Lane::Interactive);
-        let mut walk = TreeWalk::from_root(&self.file.shared.remote, &source);
-        let is_relevant = |subtree: &Change| {
-            !subtree.hash.is_hole() && subtree.node.get_segments().intersect(segments).is_some()
-        };
-        let mut ranges: Vec<Range<u64>> = Vec::new();
-        while !bytes.is_empty() && ranges.len() <= max_count {
-            let batch = walk.fetch_next_batch(|subtrees| subtrees.retain(is_relevant)).await?;
-            if batch.is_empty() {
-                break;
-            }
-            for leaf in batch.iter().filter(|leaf| is_relevant(leaf)) {
-                let start = leaf.node.index * segment_bytes;
-                let range = start.max(bytes.start)..bytes.end.min(start + segment_bytes);
-                match ranges.last_mut() {
-                    Some(last) if last.end == range.start => last.end = range.end,
-                    _ => ranges.push(range),
-                }
-            }
-        }
-        ranges.truncate(max_count);
-        Ok(ranges)
     }
 }

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, Whence, WriteFlags};
 use rustix::fs::OFlags;
-use truckee_client::ReadSource;
 
 use crate::attributes::check_file_size;
 use crate::errno::Result;
@@ -148,31 +147,17 @@ impl Volume {
         offset: u64,
         whence: Whence,
     ) -> Result<u64> {
-        let open_file = self.open_files.get_handle(handle)?;
-        let pin = match open_file.reader.get_source() {
-            ReadSource::Pinned(pin) => pin.clone(),
+        let OpenFile { session, reader, extents, .. } = &*self.open_files.get_handle(handle)?;
+        let is_data = whence == Whence::Data;
+        if !reader.is_pinned() {
             // A flush would publish an unfinished rewrite, so all of it counts as data.
-            ReadSource::Latest(_)
-                if open_file.session.inspect_state(|state| state.has_rewrite()) =>
-            {
-                let size = Some(open_file.session.get_size()).filter(|size| offset < *size);
-                let size = size.ok_or(Errno::ENXIO)?;
-                return Ok(if whence == Whence::Data { offset } else { size });
+            if session.inspect_state(|state| state.has_rewrite()) {
+                let size =
+                    Some(session.get_size()).filter(|size| offset < *size).ok_or(Errno::ENXIO)?;
+                return Ok(if is_data { offset } else { size });
             }
-            ReadSource::Latest(file) => {
-                open_file.session.flush_changes(FlushScope::Ready).await?;
-                file.pin_latest().await?.into()
-            }
-        };
-        if offset >= pin.get_status().size {
-            return Err(Errno::ENXIO.into());
+            session.flush_changes(FlushScope::Ready).await?;
         }
-        // Finding the end of a data range walks its whole tree, so the first segment is tried alone.
-        let starts_in_data = !pin.list_data_ranges(offset, 1, 1).await?.is_empty();
-        if starts_in_data == (whence == Whence::Data) {
-            return Ok(offset);
-        }
-        let range = pin.list_data_ranges(offset, u64::MAX, 1).await?.pop().ok_or(Errno::ENXIO)?;
-        Ok(if starts_in_data { range.end } else { range.start })
+        Ok(extents.find_offset(offset, is_data).await?.ok_or(Errno::ENXIO)?)
     }
 }

@@ -8,7 +8,7 @@ use fuser::{Errno, FileAttr, FileHandle, INodeNo, LockOwner, LockType, OpenAccMo
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use tokio_util::sync::CancellationToken;
-use truckee_client::{PinnedReader, Prefetcher, ReadSource};
+use truckee_client::{ExtentFinder, PinnedReader, Prefetcher, ReadSource};
 use truckee_directory::{FileHold, FileKind};
 
 use crate::attribute_change::AttributeChange;
@@ -27,6 +27,7 @@ pub(crate) struct OpenFile {
     pub(crate) node: Arc<Node>,
     pub(crate) session: Arc<Session>,
     pub(crate) reader: Prefetcher,
+    pub(crate) extents: ExtentFinder,
     pub(crate) runs: RunTracker,
     pub(crate) base: BaseTracker,
     pub(crate) can_write: bool,
@@ -105,6 +106,7 @@ impl Volume {
             _hold: self.directories.hold_file(node.get_file_id()),
             node,
             session,
+            extents: ExtentFinder::new(source.clone()),
             reader: Prefetcher::new(source, self.write_back.prefetch_budget.clone()),
             runs: RunTracker::default(),
             base,

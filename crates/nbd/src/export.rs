@@ -4,6 +4,7 @@
 //! acknowledged it. Flush and FUA therefore have nothing left to do.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::io::StreamReader;
 use tokio_util::task::AbortOnDropHandle;
 use truckee_client::{
-    Client, Edit, Error, File, PrefetchBudget, Prefetcher, ReadSource, StreamPosition,
+    Client, Edit, Error, ExtentFinder, File, PrefetchBudget, Prefetcher, ReadSource, StreamPosition,
 };
 use truckee_directory::{Directories, READ_ONLY_REASON, check_modifiable, touch_metadata};
 
@@ -62,6 +63,12 @@ pub struct Export {
     zero_fill_permits: Semaphore,
     /// When the next failure may be logged, and how many were left out since the last.
     log_state: Mutex<(Instant, u64)>,
+}
+
+/// What one connection's earlier reads and block status requests have fetched.
+pub(crate) struct ReadState {
+    prefetcher: Prefetcher,
+    extents: Arc<ExtentFinder>,
 }
 
 /// Converts the ascending `data_ranges` within `range` to extents that cover all of it.
@@ -142,10 +149,11 @@ impl Export {
         })
     }
 
-    /// Returns the state for the reads of one connection.
-    pub(crate) fn create_prefetcher(&self) -> Prefetcher {
-        Prefetcher::new(ReadSource::Latest(self.file.clone()), self.prefetch_budget.clone())
-            .with_max_distance(MAX_PREFETCH_DISTANCE_BYTES)
+    pub(crate) fn create_read_state(&self) -> ReadState {
+        let source = ReadSource::Latest(self.file.clone());
+        let prefetcher = Prefetcher::new(source.clone(), self.prefetch_budget.clone())
+            .with_max_distance(MAX_PREFETCH_DISTANCE_BYTES);
+        ReadState { prefetcher, extents: Arc::new(ExtentFinder::new(source)) }
     }
 
     /// Dropping the result cancels `transfer`.
@@ -188,14 +196,16 @@ impl Export {
         command: Command,
         request: Request,
         payload: Bytes,
-        prefetcher: &Prefetcher,
+        ReadState { prefetcher, extents }: &ReadState,
     ) -> Result<Response, Failure> {
         let range = request.get_range();
         match command {
             Command::Read => self.read_range(range, prefetcher).await.map(Response::Data),
             // The rare commands are boxed, to keep this future small.
             Command::GetBlockStatus { is_single_extent } => {
-                Box::pin(self.list_extents(range, is_single_extent)).await.map(Response::Extents)
+                Box::pin(self.list_extents(range, is_single_extent, extents))
+                    .await
+                    .map(Response::Extents)
             }
             Command::Flush => Ok(Response::Empty),
             _ if range.is_empty() => Ok(Response::Empty),
@@ -234,20 +244,17 @@ impl Export {
         &self,
         range: Range<u64>,
         is_single_extent: bool,
+        finder: &Arc<ExtentFinder>,
     ) -> Result<Vec<Extent>, Failure> {
         let (start, length) = (range.start, MAX_STATUS_BYTES.min(range.end - range.start));
         let max_count = if is_single_extent { 1 } else { MAX_STATUS_RANGES };
         let list_ranges = || {
-            let file = self.file.clone();
-            self.run_transfer(async move {
-                let reader = file.pin_latest().await?;
-                Ok((
-                    reader.get_status().size,
-                    reader.list_data_ranges(start, length, max_count).await?,
-                ))
-            })
+            let finder = finder.clone();
+            self.run_transfer(
+                async move { finder.list_data_ranges(start, length, max_count).await },
+            )
         };
-        let (size, data_ranges) = self.retry_operation(list_ranges).await?;
+        let (data_ranges, size) = self.retry_operation(list_ranges).await?;
         check_file_size(&range, size)?;
         // After a full list, nothing is known about the bytes behind its last range.
         let end = data_ranges.get(max_count - 1).map_or(start + length, |last| last.end);

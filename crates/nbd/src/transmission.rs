@@ -15,9 +15,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Semaphore;
 use tokio::task::coop::has_budget_remaining;
 use tokio_util::sync::CancellationToken;
-use truckee_client::Prefetcher;
 
 use crate::Export;
+use crate::export::ReadState;
 use crate::framing::{FramedStream, Input, Reply};
 use crate::wire::{Command, MAX_PAYLOAD_BYTES, Request, Response, Session};
 use crate::write_order::Reservation;
@@ -45,7 +45,7 @@ struct Backlog<'a> {
 }
 
 async fn run_request<'a, 'export>(
-    (export, runs, prefetcher): (&'export Export, &WriteRuns<'export>, &Prefetcher),
+    (export, runs, read_state): (&'export Export, &WriteRuns<'export>, &ReadState),
     (request, command, payload): (Request, Command, Bytes),
     reservation: Option<Reservation<'_>>,
     read_permits: &'a Semaphore,
@@ -62,7 +62,7 @@ async fn run_request<'a, 'export>(
         Command::Write if payload.len() >= MIN_JOINED_BYTES => {
             runs.add_write(export, request.offset, payload).await.map(|()| Response::Empty)
         }
-        _ => export.execute_command(command, request, payload, prefetcher).await,
+        _ => export.execute_command(command, request, payload, read_state).await,
     };
     let result = result.inspect_err(|failure| export.log_failure(command, &request, failure));
     Reply { request, result, permit }
@@ -80,7 +80,7 @@ pub(crate) async fn serve_requests(
     shutdown: &CancellationToken,
 ) -> io::Result<()> {
     let (order, read_permits) = (&export.write_order, Semaphore::new(MAX_READ_BYTES as usize));
-    let (runs, prefetcher) = (WriteRuns::default(), export.create_prefetcher());
+    let (runs, read_state) = (WriteRuns::default(), export.create_read_state());
     let (connection, mut stream) =
         (order.register_connection(), FramedStream::new(stream, session));
     let (mut running, mut cancelled) = (FuturesUnordered::new(), pin!(shutdown.cancelled()));
@@ -122,7 +122,7 @@ pub(crate) async fn serve_requests(
                         write_bytes += payload.len();
                         let input = (request, command, payload);
                         running.push(run_request(
-                            (export, &runs, &prefetcher),
+                            (export, &runs, &read_state),
                             input,
                             reservation,
                             &read_permits,

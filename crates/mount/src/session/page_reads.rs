@@ -45,9 +45,13 @@ impl Session {
             attempt_count += 1;
             if let Some((content_id, reader)) = self.update_pages(|state| {
                 state.record_mappings(read);
-                state.find_old_source(read)
+                state.find_pinned_source(read)
             }) {
-                return Ok((content_id, reader.read_range(bytes).await?.1));
+                match reader.read_range(bytes.clone()).await {
+                    // Servers may have lost the pin, while a later version has the same contents.
+                    Err(_) if attempt_count == 1 => {}
+                    result => return Ok((content_id, result?.1)),
+                }
             }
             let (view, data, _) = self.read_range(reader, bytes.clone()).await?;
             let (status, may_retry) = (view.get_status(), attempt_count < MAX_FIRST_READ_COUNT);

@@ -41,7 +41,7 @@ pub(super) struct PageRead {
     is_remapped: bool,
 }
 
-/// Replaced contents, and their reader.
+/// Pinned contents, and their reader.
 pub(super) type PageSource = (ContentId, Arc<Prefetcher>);
 
 /// What becomes of pages that were read from the latest version.
@@ -132,14 +132,17 @@ impl State {
         }
     }
 
-    /// Returns the replaced version that `read` must come from, if any.
-    pub(super) fn find_old_source(&self, read: PageRead) -> Option<PageSource> {
+    /// Returns the pinned version that `read` must come from, if any. An inode that can keep its pages
+    /// gets theirs whichever is the latest, so it needs no freshness round.
+    pub(super) fn find_pinned_source(&self, read: PageRead) -> Option<PageSource> {
         let pages = self.pages.get(&read.inode)?;
         // A process must see what its own mount has written through the same inode.
         let needs_latest =
             read.is_remapped || (self.is_changing() && !self.can_keep_pages(read.inode));
         let reader = pages.pinned_reader.clone().filter(|_| !needs_latest)?;
-        self.has_stale_pages(read.inode).then_some((pages.revision.content_id, reader))
+        let is_fixed = !self.is_changing() && self.can_keep_pages(read.inode);
+        (is_fixed || self.has_stale_pages(read.inode))
+            .then_some((pages.revision.content_id, reader))
     }
 
     pub(super) fn finish_page_read(
@@ -157,7 +160,7 @@ impl State {
             Some(cached) if cached.content_id == status.content_id => return PageVerdict::Serve,
             Some(_) if is_current && !self.has_stale_pages(inode) => return PageVerdict::Serve,
             Some(cached) if cached.version > status.version => return PageVerdict::Retry,
-            Some(_) if self.find_old_source(read).is_some() => return PageVerdict::Retry,
+            Some(_) if self.find_pinned_source(read).is_some() => return PageVerdict::Retry,
             Some(_) => self.drop_pages_in_background(inode),
         }
         // This mount may have committed since the read.

@@ -4,6 +4,7 @@ mod acknowledgement;
 mod locks;
 mod paths;
 mod round_trips;
+mod scans;
 mod split_calls;
 mod stale_descriptors;
 mod support;
