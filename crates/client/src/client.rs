@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use truckee_cache::HandleCache;
 use truckee_config::{ClientConfig, ConfigError};
 use truckee_format::{Capability, Entropy, FileId};
 use truckee_protocol::{ServerId, ServerStatus};
@@ -52,7 +53,7 @@ pub(crate) struct ClientState {
     uses_read_leases: AtomicBool,
     pub(crate) start_time: Instant,
     pub(crate) observer: ObserverCell,
-    files: Mutex<FileCache>,
+    files: Mutex<HandleCache<FileId, SharedFile>>,
     cache: Arc<ReadCache>,
     asks_spare_share: Arc<AtomicBool>,
     /// The last answer of each server that a creation probed, and when it came.
@@ -61,13 +62,6 @@ pub(crate) struct ClientState {
     pub(crate) bypassed_servers: Mutex<BTreeSet<ServerId>>,
     /// The quarantined servers that each server named at its last probe.
     pub(crate) reported_quarantines: Mutex<BTreeMap<ServerId, Vec<ServerId>>>,
-}
-
-#[derive(Default)]
-struct FileCache {
-    entries: BTreeMap<FileId, Arc<SharedFile>>,
-    /// The entry count at which closed files are dropped.
-    eviction_threshold: usize,
 }
 
 /// What all handles to one file have in common.
@@ -108,7 +102,7 @@ impl Client {
         options: ClientOptions,
         host_name: &str,
     ) -> Self {
-        let (observer, files, cache, server_statuses) = Default::default();
+        let (observer, cache, server_statuses) = Default::default();
         Self(Arc::new(ClientState {
             pool,
             entropy,
@@ -117,7 +111,7 @@ impl Client {
             uses_read_leases: AtomicBool::new(false),
             start_time: Instant::now(),
             observer,
-            files,
+            files: Mutex::new(HandleCache::new(MAX_CLOSED_FILES)),
             cache,
             bypassed_servers: Mutex::default(),
             asks_spare_share: Arc::default(),
@@ -169,7 +163,7 @@ impl Client {
     /// [`crate::Error::Unavailable`] if no server that answers holds the file.
     pub async fn open_file(&self, capability: &Capability) -> Result<File> {
         let file_id = capability.get_file_id();
-        let cached = self.0.files.lock().entries.get(&file_id).cloned();
+        let cached = self.0.files.lock().get_value(&file_id);
         let shared = match cached {
             Some(shared) => shared,
             None => {
@@ -187,46 +181,41 @@ impl Client {
 
     /// Queues the roots that still wait for a request to carry them.
     pub(crate) fn publish_roots(&self) {
-        self.0.files.lock().entries.values().for_each(|shared| shared.remote.publish_root());
+        self.0.files.lock().list_values().for_each(|shared| shared.remote.publish_root());
     }
 
     /// Returns whether the client holds a valid cache lease on `file_id`. It sends nothing.
     pub fn has_cache_lease(&self, file_id: FileId) -> bool {
-        let shared = self.0.files.lock().entries.get(&file_id).cloned();
+        let shared = self.0.files.lock().get_value(&file_id);
         shared.is_some_and(|shared| shared.remote.get_cached_root().is_some())
     }
 
     pub(crate) fn release_cache_leases(&self) {
-        self.0.files.lock().entries.values().for_each(|shared| shared.remote.release_cache_lease());
+        self.0.files.lock().list_values().for_each(|shared| shared.remote.release_cache_lease());
     }
 
     pub(crate) fn register_file(&self, remote: RemoteFile) -> Arc<SharedFile> {
-        let mut cache = self.0.files.lock();
-        if cache.entries.len() >= cache.eviction_threshold {
-            cache.entries.retain(|_, shared| Arc::strong_count(shared) > 1);
-            cache.eviction_threshold = cache.entries.len() + MAX_CLOSED_FILES;
+        let (file_id, mut cache) = (remote.get_file_id(), self.0.files.lock());
+        if let Some(shared) = cache.get_value(&file_id) {
+            return shared;
         }
         let (timeout, observer) = (self.0.options.timeout, self.0.observer.clone());
-        let entry = cache.entries.entry(remote.get_file_id());
-        entry
-            .or_insert_with(|| {
-                Arc::new(SharedFile {
-                    remote,
-                    timeout,
-                    observer,
-                    writer: OnceLock::new(),
-                    forces_classic_proposals: Arc::default(),
-                    identity: Arc::new(ClientIdentity::generate(
-                        self.0.pool.clone(),
-                        &self.0.entropy,
-                        self.0.host_name.clone(),
-                    )),
-                    lease_slot: LeaseSlot::default(),
-                    uses_read_leases: self.0.uses_read_leases.load(Ordering::Relaxed),
-                    cache: self.0.cache.clone(),
-                    asks_spare_share: self.0.asks_spare_share.clone(),
-                })
-            })
-            .clone()
+        let shared = SharedFile {
+            remote,
+            timeout,
+            observer,
+            writer: OnceLock::new(),
+            forces_classic_proposals: Arc::default(),
+            identity: Arc::new(ClientIdentity::generate(
+                self.0.pool.clone(),
+                &self.0.entropy,
+                self.0.host_name.clone(),
+            )),
+            lease_slot: LeaseSlot::default(),
+            uses_read_leases: self.0.uses_read_leases.load(Ordering::Relaxed),
+            cache: self.0.cache.clone(),
+            asks_spare_share: self.0.asks_spare_share.clone(),
+        };
+        cache.insert_value(file_id, Arc::new(shared))
     }
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use truckee_cache::HandleCache;
 use truckee_client::{Capability, Client, Edit, Encoding, File, FileId, FileStatus};
 
 use crate::allocator::Allocator;
@@ -48,13 +49,6 @@ struct CacheKey {
 }
 
 #[derive(Default)]
-struct DirectoryCache {
-    entries: BTreeMap<CacheKey, Arc<SharedDirectory>>,
-    /// The entry count at which closed directories are dropped.
-    eviction_threshold: usize,
-}
-
-#[derive(Default)]
 struct HoldState {
     count: usize,
     /// Whether this process replaced the file, so that it may still write to it.
@@ -66,7 +60,7 @@ struct State {
     client: Client,
     options: DirectoryOptions,
     allocator: Allocator,
-    cache: Mutex<DirectoryCache>,
+    cache: Mutex<HandleCache<CacheKey, SharedDirectory>>,
     holds: Mutex<BTreeMap<FileId, HoldState>>,
 }
 
@@ -98,13 +92,13 @@ impl Directories {
     /// Like [`Directories::new`], with a simulated wall clock. A jump of `clock` only makes the client
     /// read the servers' clocks again.
     pub fn with_clock(client: Client, options: DirectoryOptions, clock: Clock) -> Self {
-        let (allocator, cache, holds) = Default::default();
+        let (allocator, holds) = Default::default();
         Self(Arc::new(State {
             clock: GridClock::new(clock),
             client,
             options,
             allocator,
-            cache,
+            cache: Mutex::new(HandleCache::new(MAX_CLOSED_DIRECTORIES)),
             holds,
         }))
     }
@@ -218,7 +212,7 @@ impl Directories {
         file_id: FileId,
         is_writable: bool,
     ) -> Option<Arc<SharedDirectory>> {
-        self.0.cache.lock().entries.get(&CacheKey { root_id, file_id, is_writable }).cloned()
+        self.0.cache.lock().get_value(&CacheKey { root_id, file_id, is_writable })
     }
 
     fn register_directory(&self, file: File, root: Option<&Arc<SharedDirectory>>) -> Directory {
@@ -227,17 +221,12 @@ impl Directories {
             (capability.get_file_id(), capability.get_write_key().is_some());
         let root_id = root.map_or(file_id, |root| root.get_file_id());
         let mut cache = self.0.cache.lock();
-        if cache.entries.len() >= cache.eviction_threshold {
-            cache.entries.retain(|_, shared| Arc::strong_count(shared) > 1);
-            cache.eviction_threshold = cache.entries.len() + MAX_CLOSED_DIRECTORIES;
-        }
         let key = CacheKey { root_id, file_id, is_writable };
         // A read capability with the right identifier and a wrong key must not get the cached key.
-        let shared = match cache.entries.get(&key) {
-            Some(shared) if shared.store.file.get_capability() == capability => shared.clone(),
-            _ => SharedDirectory::new(file, self.0.client.get_entropy()),
+        let shared = match cache.get_value(&key) {
+            Some(shared) if shared.store.file.get_capability() == capability => shared,
+            _ => cache.insert_value(key, SharedDirectory::new(file, self.0.client.get_entropy())),
         };
-        cache.entries.insert(key, shared.clone());
         Directory {
             directories: self.clone(),
             root: root.unwrap_or(&shared).clone(),

@@ -5,6 +5,7 @@
 
 use lru::LruCache;
 use parking_lot::Mutex;
+use truckee_cache::WeightedLru;
 
 /// The memory of an entry apart from its value.
 const ENTRY_OVERHEAD_BYTES: u64 = 96;
@@ -26,35 +27,8 @@ pub(crate) enum AccessPattern {
     Sequential,
 }
 
-struct Tier<V> {
-    /// Each value with its memory.
-    values: LruCache<u64, (V, u64)>,
-    total_bytes: u64,
-}
-
-impl<V> Tier<V> {
-    fn new() -> Self {
-        Self { values: LruCache::unbounded(), total_bytes: 0 }
-    }
-
-    fn insert_value(&mut self, address: u64, value: V, value_bytes: usize) {
-        let byte_count = value_bytes as u64 + ENTRY_OVERHEAD_BYTES;
-        let replaced = self.values.put(address, (value, byte_count));
-        self.total_bytes += byte_count;
-        self.total_bytes -= replaced.map_or(0, |(_, byte_count)| byte_count);
-    }
-
-    fn remove_value(&mut self, address: u64) -> Option<V> {
-        let (value, byte_count) = self.values.pop(&address)?;
-        self.total_bytes -= byte_count;
-        Some(value)
-    }
-
-    fn remove_oldest(&mut self) -> Option<(u64, V)> {
-        let (address, (value, byte_count)) = self.values.pop_lru()?;
-        self.total_bytes -= byte_count;
-        Some((address, value))
-    }
+fn add_overhead(value_bytes: usize) -> u64 {
+    value_bytes as u64 + ENTRY_OVERHEAD_BYTES
 }
 
 /// The values of transfers, evicted in the order of their insertion.
@@ -74,14 +48,14 @@ impl<V> SequentialTier<V> {
 
     fn insert_value(&mut self, address: u64, value: V, value_bytes: usize) {
         self.values.put(address, (value, self.inserted_bytes));
-        self.inserted_bytes += value_bytes as u64 + ENTRY_OVERHEAD_BYTES;
+        self.inserted_bytes += add_overhead(value_bytes);
     }
 }
 
 /// An address is in at most one tier.
 struct Entries<V> {
-    whole: Tier<V>,
-    summaries: Tier<V>,
+    whole: WeightedLru<u64, V>,
+    summaries: WeightedLru<u64, V>,
     sequential: SequentialTier<V>,
     capacity_bytes: u64,
     max_sequential_bytes: u64,
@@ -91,18 +65,20 @@ struct Entries<V> {
 
 impl<V> Entries<V> {
     fn get_used_bytes(&self) -> u64 {
-        self.whole.total_bytes + self.summaries.total_bytes + self.sequential.get_used_bytes()
+        self.whole.get_total_bytes()
+            + self.summaries.get_total_bytes()
+            + self.sequential.get_used_bytes()
     }
 
     fn has_sequential_room(&self) -> bool {
-        let other_bytes = self.whole.total_bytes + self.summaries.total_bytes;
+        let other_bytes = self.whole.get_total_bytes() + self.summaries.get_total_bytes();
         let room_bytes = self.capacity_bytes.saturating_sub(other_bytes);
         self.max_sequential_bytes > 0 && room_bytes > self.capacity_bytes / MIN_ROOM_DIVISOR
     }
 
     fn remove_value(&mut self, address: u64) -> Option<V> {
-        self.summaries.remove_value(address);
-        self.whole.remove_value(address).or_else(|| Some(self.sequential.values.pop(&address)?.0))
+        self.summaries.remove_value(&address);
+        self.whole.remove_value(&address).or_else(|| Some(self.sequential.values.pop(&address)?.0))
     }
 
     fn evict_excess(&mut self, summarize_value: Summarizer<V>) {
@@ -112,11 +88,11 @@ impl<V> Entries<V> {
             if self.sequential.values.pop_lru().is_some() {
                 continue;
             }
-            if self.summaries.total_bytes <= self.capacity_bytes / SUMMARY_CAPACITY_DIVISOR
+            if self.summaries.get_total_bytes() <= self.capacity_bytes / SUMMARY_CAPACITY_DIVISOR
                 && let Some((address, value)) = self.whole.remove_oldest()
             {
                 if let Some((summary, byte_count)) = summarize_value(&value) {
-                    self.summaries.insert_value(address, summary, byte_count);
+                    self.summaries.insert_value(address, summary, add_overhead(byte_count));
                 }
             } else {
                 self.summaries.remove_oldest();
@@ -133,8 +109,8 @@ pub(crate) struct Cache<V> {
 impl<V: Clone> Cache<V> {
     pub fn new(capacity_bytes: u64, summarize_value: Summarizer<V>) -> Self {
         let entries = Entries {
-            whole: Tier::new(),
-            summaries: Tier::new(),
+            whole: WeightedLru::default(),
+            summaries: WeightedLru::default(),
             sequential: SequentialTier { values: LruCache::unbounded(), inserted_bytes: 0 },
             capacity_bytes,
             max_sequential_bytes: 0,
@@ -170,12 +146,14 @@ impl<V: Clone> Cache<V> {
 
     pub fn get_value(&self, address: u64) -> Option<V> {
         let Entries { whole, sequential, .. } = &mut *self.entries.lock();
-        let entry = whole.values.get(&address).or_else(|| sequential.values.peek(&address));
-        entry.map(|(value, _)| value.clone())
+        whole
+            .get_value(&address)
+            .cloned()
+            .or_else(|| Some(sequential.values.peek(&address)?.0.clone()))
     }
 
     pub fn get_summary(&self, address: u64) -> Option<V> {
-        self.entries.lock().summaries.values.get(&address).map(|(value, _)| value.clone())
+        self.entries.lock().summaries.get_value(&address).cloned()
     }
 
     pub fn insert_value(&self, address: u64, value: V, value_bytes: usize) {
@@ -193,7 +171,7 @@ impl<V: Clone> Cache<V> {
         let mut entries = self.entries.lock();
         entries.remove_value(address);
         if access == AccessPattern::Random {
-            entries.whole.insert_value(address, value, value_bytes);
+            entries.whole.insert_value(address, value, add_overhead(value_bytes));
         } else if entries.has_sequential_room() {
             entries.sequential.insert_value(address, value, value_bytes);
         } else {
@@ -205,15 +183,16 @@ impl<V: Clone> Cache<V> {
     /// Calls `visit` on the value, without counting a use of it. It must not change the value's memory.
     pub fn visit_value<T>(&self, address: u64, visit: impl FnOnce(&mut V) -> T) -> Option<T> {
         let Entries { whole, sequential, .. } = &mut *self.entries.lock();
-        let entry =
-            whole.values.peek_mut(&address).or_else(|| sequential.values.peek_mut(&address));
-        entry.map(|(value, _)| visit(value))
+        whole
+            .peek_value(&address)
+            .or_else(|| Some(&mut sequential.values.peek_mut(&address)?.0))
+            .map(visit)
     }
 
     pub fn list_addresses(&self) -> Vec<u64> {
         let Entries { whole, summaries, sequential, .. } = &*self.entries.lock();
-        let tiers = [&whole.values, &summaries.values, &sequential.values];
-        tiers.into_iter().flatten().map(|entry| *entry.0).collect()
+        let sequential = sequential.values.iter().map(|(address, _)| address);
+        whole.list_keys().chain(summaries.list_keys()).chain(sequential).copied().collect()
     }
 
     /// Removes the value or its summary. Returns the value.

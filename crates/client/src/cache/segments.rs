@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lru::LruCache;
+use truckee_cache::WeightedLru;
 use truckee_format::{FileId, Hash};
 
 /// The memory of a segment's entry, apart from its plaintext.
@@ -37,23 +37,21 @@ struct Segment {
 
 /// The content that each segment had when it was last seen.
 pub(super) struct SegmentCache {
-    segments: LruCache<(FileId, u64), Segment>,
-    total_bytes: usize,
+    segments: WeightedLru<(FileId, u64), Segment>,
     capacity_bytes: usize,
 }
 
 impl SegmentCache {
     pub(super) fn new(capacity_bytes: usize) -> Self {
-        Self { segments: LruCache::unbounded(), total_bytes: 0, capacity_bytes }
+        Self { segments: WeightedLru::default(), capacity_bytes }
     }
 
-    /// Evicts down to the capacity, and returns the last evicted buffer.
-    fn evict_segments(&mut self) -> Option<Arc<[u8]>> {
+    /// Makes room for `byte_count` bytes, and returns the last evicted buffer.
+    fn evict_segments(&mut self, byte_count: u64) -> Option<Arc<[u8]>> {
         let mut buffer = None;
-        while self.total_bytes > self.capacity_bytes
-            && let Some((_, segment)) = self.segments.pop_lru()
+        while self.segments.get_total_bytes() + byte_count > self.capacity_bytes as u64
+            && let Some((_, segment)) = self.segments.remove_oldest()
         {
-            self.total_bytes -= segment.plaintext.len() + ENTRY_OVERHEAD_BYTES;
             buffer = Some(segment.plaintext);
         }
         buffer
@@ -71,7 +69,7 @@ impl SegmentCache {
             if *known == Some(Hash::HOLE) {
                 return Some((Hash::HOLE, None));
             }
-            let Segment { hash, plaintext } = self.segments.get(&(file_id, index))?;
+            let Segment { hash, plaintext } = self.segments.get_value(&(file_id, index))?;
             known.is_none_or(|known| known == *hash).then(|| (*hash, Some(plaintext.clone())))
         };
         let (leaves, segments) =
@@ -91,7 +89,7 @@ impl SegmentCache {
         for (index, (hash, bytes)) in
             (first_segment..).zip(segments).filter(|(_, (hash, _))| !hash.is_hole())
         {
-            match self.segments.get_mut(&(file_id, index)) {
+            match self.segments.get_value(&(file_id, index)) {
                 Some(segment) if segment.hash == *hash => {}
                 // Only a writer that signs two encodings for one file changes the length.
                 Some(segment) if segment.plaintext.len() != bytes.len() => {}
@@ -100,16 +98,19 @@ impl SegmentCache {
                     Arc::make_mut(&mut segment.plaintext).copy_from_slice(bytes);
                 }
                 None => {
-                    self.total_bytes += bytes.len() + ENTRY_OVERHEAD_BYTES;
-                    let plaintext =
-                        match self.evict_segments().filter(|buffer| buffer.len() == bytes.len()) {
-                            Some(mut buffer) => {
-                                Arc::make_mut(&mut buffer).copy_from_slice(bytes);
-                                buffer
-                            }
-                            None => bytes.into(),
-                        };
-                    self.segments.put((file_id, index), Segment { hash: *hash, plaintext });
+                    let byte_count = (bytes.len() + ENTRY_OVERHEAD_BYTES) as u64;
+                    let plaintext = match self
+                        .evict_segments(byte_count)
+                        .filter(|buffer| buffer.len() == bytes.len())
+                    {
+                        Some(mut buffer) => {
+                            Arc::make_mut(&mut buffer).copy_from_slice(bytes);
+                            buffer
+                        }
+                        None => bytes.into(),
+                    };
+                    let segment = Segment { hash: *hash, plaintext };
+                    self.segments.insert_value((file_id, index), segment, byte_count);
                 }
             }
         }

@@ -4,24 +4,22 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use rangemap::RangeMap;
 use truckee_format::{Change, Encoding, Hash, NodeId, SEGMENT_LIMIT, SegmentRange};
 
 use crate::Edit;
 use crate::edit::Step;
 
-/// Bytes that the edits replace, up to `end`. `None` stands for zeros.
-struct Extent {
-    end: u64,
-    data: Option<Bytes>,
-}
+/// The offset and the bytes of a write, or `None` for zeros. Later steps may have replaced a part of it.
+type Source = Option<(u64, Bytes)>;
 
 /// The combined effect of some edits on a file of `old_size` bytes.
 pub(super) struct Plan {
     encoding: Encoding,
     old_size: u64,
     size: u64,
-    /// Disjoint extents by their first byte.
-    extents: BTreeMap<u64, Extent>,
+    /// The bytes that the edits replace.
+    extents: RangeMap<u64, Source>,
     staged_changes: Vec<Change>,
 }
 
@@ -58,7 +56,7 @@ impl Plan {
             encoding,
             old_size: size,
             size,
-            extents: BTreeMap::new(),
+            extents: RangeMap::new(),
             staged_changes: Vec::new(),
         }
     }
@@ -99,39 +97,23 @@ impl Plan {
         }
     }
 
-    fn split_extent(&mut self, offset: u64) {
-        if let Some((start, extent)) =
-            self.extents.range_mut(..offset).next_back().filter(|(_, extent)| extent.end > offset)
-        {
-            let data = extent.data.as_mut().map(|data| data.split_off((offset - start) as usize));
-            let right = Extent { end: std::mem::replace(&mut extent.end, offset), data };
-            self.extents.insert(offset, right);
-        }
-    }
-
     fn remove_extents(&mut self, bytes: &Range<u64>) {
-        self.split_extent(bytes.start);
-        self.split_extent(bytes.end);
-        self.extents.extract_if(bytes.clone(), |_, _| true).for_each(drop);
+        if !bytes.is_empty() {
+            self.extents.remove(bytes.clone());
+        }
     }
 
     fn replace_bytes(&mut self, bytes: Range<u64>, data: Option<Bytes>) {
         if !bytes.is_empty() {
-            self.remove_extents(&bytes);
-            self.extents.insert(bytes.start, Extent { end: bytes.end, data });
+            self.extents.insert(bytes.clone(), data.map(|data| (bytes.start, data)));
         }
     }
 
-    /// Iterates over the extents that overlap `bytes`, with their start and the overlap.
-    fn list_overlaps(&self, bytes: Range<u64>) -> impl Iterator<Item = (u64, &Extent, Range<u64>)> {
-        let first =
-            self.extents.range(..=bytes.start).next_back().map_or(bytes.start, |(start, _)| *start);
-        let extents = self.extents.range(first..bytes.end.max(first));
-        extents
-            .map(move |(start, extent)| {
-                (*start, extent, bytes.start.max(*start)..bytes.end.min(extent.end))
-            })
-            .filter(|(_, _, overlap)| !overlap.is_empty())
+    /// Iterates over the parts of the extents that are inside `bytes`.
+    fn list_overlaps(&self, bytes: Range<u64>) -> impl Iterator<Item = (Range<u64>, &Source)> {
+        (self.extents.overlapping(bytes.clone())).map(move |(extent, source)| {
+            (bytes.start.max(extent.start)..bytes.end.min(extent.end), source)
+        })
     }
 
     fn locate_segments(&self, segments: SegmentRange) -> Range<u64> {
@@ -143,7 +125,7 @@ impl Plan {
         let old_bytes = bytes.start..bytes.end.min(self.old_size).max(bytes.start);
         let replaced: u64 = self
             .list_overlaps(old_bytes.clone())
-            .map(|(_, _, overlap)| overlap.end - overlap.start)
+            .map(|(overlap, _)| overlap.end - overlap.start)
             .sum();
         replaced < old_bytes.end - old_bytes.start
     }
@@ -151,15 +133,15 @@ impl Plan {
     /// Decides which segments are rewritten and which become holes.
     pub(super) fn compute_layout(&self) -> Layout {
         let (mut layout, mut touched) = (Layout::default(), Vec::new());
-        for (start, extent) in &self.extents {
-            let segments = self.encoding.locate_bytes(*start, extent.end);
+        for (extent, source) in self.extents.iter() {
+            let segments = self.encoding.locate_bytes(extent.start, extent.end);
             extend_runs(&mut touched, segments);
             for (position, edge) in [segments.start, segments.end - 1].into_iter().enumerate() {
                 if layout.partial_segments.last() != Some(&edge) && self.keeps_old_bytes(edge) {
                     layout.partial_segments.push(edge);
                     extend_runs(&mut layout.data_runs, SegmentRange::new(edge, edge + 1));
                 }
-                if position == 0 && extent.data.is_some() {
+                if position == 0 && source.is_some() {
                     extend_runs(&mut layout.data_runs, segments);
                 }
             }
@@ -196,21 +178,22 @@ impl Plan {
         let to_positions = |range: &Range<u64>, origin: u64| {
             (range.start - origin) as usize..(range.end - origin) as usize
         };
-        if let Some((start, Extent { data: Some(data), .. }, overlap)) =
-            self.list_overlaps(bytes.clone()).next()
+        if let Some((overlap, Some((start, data)))) = self.list_overlaps(bytes.clone()).next()
             && overlap == bytes
         {
-            return data.slice(to_positions(&overlap, start));
+            return data.slice(to_positions(&overlap, *start));
         }
         let mut plaintext = vec![0; (bytes.end - bytes.start) as usize];
         for (segment, old) in old_segments.range(segments.start..segments.end) {
             plaintext[(segment - segments.start) as usize * old.len()..][..old.len()]
                 .copy_from_slice(old);
         }
-        for (start, extent, overlap) in self.list_overlaps(bytes.clone()) {
+        for (overlap, source) in self.list_overlaps(bytes.clone()) {
             let target = &mut plaintext[to_positions(&overlap, bytes.start)];
-            match &extent.data {
-                Some(data) => target.copy_from_slice(&data[to_positions(&overlap, start)]),
+            match source {
+                Some((start, data)) => {
+                    target.copy_from_slice(&data[to_positions(&overlap, *start)])
+                }
                 None => target.fill(0),
             }
         }
