@@ -20,7 +20,7 @@ use crate::volume::Volume;
 
 /// How long a request waits for the leases of other files, one of which may be unavailable.
 const RENEWAL_TIMEOUT: Duration = Duration::from_millis(250);
-const MAX_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+pub(crate) const MAX_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 const MAX_PATH_DEPTH: usize = 64;
 /// The lookups after a listing that show a program such as `ls -l`, `cp -r` or `rm -r`.
 const SCAN_LOOKUP_COUNT: usize = 2;

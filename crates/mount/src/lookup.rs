@@ -106,6 +106,9 @@ impl Volume {
         node.record_lease_outcome();
         node.state.lock().is_lookup_cached = is_cached;
         self.recent_paths.lock().record_lookup(caller, parent.number, node.number);
+        if node.kind == FileKind::File {
+            self.file_lookups.lock().put(caller.0, (node.number, parent.locate_child(name)));
+        }
         Ok(file_attr)
     }
 

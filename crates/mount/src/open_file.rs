@@ -90,7 +90,7 @@ impl Volume {
             None => node.file.fetch_latest_view().await?,
         };
         let (status, process) = (view.get_status().clone(), self.kernel.get_process_id(caller));
-        let base = self.track_base(&node, process);
+        let base = self.track_base(&node, caller, process);
         if can_write {
             // Otherwise the first commit would attribute a later plain rename to an old backup rename.
             node.check_name(&status).await?;

@@ -13,7 +13,7 @@ use truckee_directory::{Directories, Directory, escape_name};
 use crate::MountOptions;
 use crate::errno::Result;
 use crate::kernel::{Kernel, ProcessId};
-use crate::lease_renewal::RecentPaths;
+use crate::lease_renewal::{MAX_THREAD_COUNT, RecentPaths};
 use crate::listing::Listing;
 use crate::nodes::{EntryKey, Location, Node, NodeKey, NodeTable};
 use crate::open_file::OpenFile;
@@ -71,6 +71,8 @@ pub struct Volume {
     pub(crate) backup_renames: Mutex<LruCache<(ProcessId, EntryKey), ()>>,
     pub(crate) write_back: Arc<WriteBack>,
     pub(crate) recent_paths: Mutex<RecentPaths>,
+    /// The regular file that each recent thread has last looked up, and under which name.
+    pub(crate) file_lookups: Mutex<LruCache<u32, (INodeNo, Location)>>,
     pub(crate) kernel: Arc<dyn Kernel>,
     /// The mounting user, who appears as the owner of files that have none.
     pub(crate) user_id: u32,
@@ -104,6 +106,7 @@ impl Volume {
             backup_renames: Mutex::new(LruCache::new(MAX_BACKUP_RENAME_COUNT)),
             write_back: Arc::new(write_back),
             recent_paths: Mutex::new(RecentPaths::new()),
+            file_lookups: Mutex::new(LruCache::new(MAX_THREAD_COUNT)),
             kernel,
             user_id: rustix::process::geteuid().as_raw(),
             group_id: rustix::process::getegid().as_raw(),

@@ -90,10 +90,20 @@ impl Volume {
         self.write_back.bases.lock().find_base(saver, &path)
     }
 
-    /// Returns the tracker for a descriptor of `node` that `process` opens.
-    pub(crate) fn track_base(&self, node: &Node, process: ProcessId) -> BaseTracker {
+    /// Returns the tracker for a descriptor of `node` that `thread` of `process` opens.
+    pub(crate) fn track_base(
+        &self,
+        node: &Node,
+        thread: ThreadId,
+        process: ProcessId,
+    ) -> BaseTracker {
+        // Since the lookup of this call, a rename or another lookup may have changed the node's location.
+        let location = match self.file_lookups.lock().pop(&thread.0) {
+            Some((number, location)) if number == node.number => location,
+            _ => node.get_location(),
+        };
         let (table, file_id) = (self.write_back.bases.clone(), node.get_file_id());
-        let (location, (read_pass, has_written)) = (node.get_location(), Default::default());
+        let (read_pass, has_written) = Default::default();
         let (path, display_path) = (self.build_base_path(&location), location.path);
         table.lock().capabilities.put(file_id, node.file.get_capability().clone());
         if let Some(mut exited) = table.lock().begin_eviction() {

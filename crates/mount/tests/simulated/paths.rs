@@ -107,3 +107,21 @@ fn open_checks_a_cached_lookup_in_one_round_trip() {
         open_file().await.unwrap();
     });
 }
+
+#[test]
+fn read_sets_the_base_of_the_name_that_was_looked_up_before_a_local_rename() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let (local, remote) = (fixture.start_volume().await, fixture.start_volume().await);
+        Descriptor::create_file(&local, "scene", O_WRONLY).await.release_file().await;
+        let [scene, moved] = [b"scene", b"moved"].map(|name| (INodeNo::ROOT, &name[..]));
+        let editor = ThreadId(2);
+        let number = stat_path(&local, "scene", editor).await.unwrap().ino;
+        local.rename_entry(scene, moved, RenameFlags::empty(), CALLER).await.unwrap();
+        let handle = local.open_file(number, OpenFlags(O_RDONLY), editor).await.unwrap();
+        local.read_file(handle, 0, 1, editor).await.unwrap();
+        Descriptor::create_file(&remote, "scene", O_WRONLY).await.release_file().await;
+        let save = local.rename_entry(moved, scene, RenameFlags::empty(), editor);
+        assert_eq!(save.await.unwrap_err().0, Errno::ESTALE);
+    });
+}
