@@ -77,18 +77,11 @@ impl AttributeChange {
         }
     }
 
-    /// Applies a change that was not buffered.
-    pub(crate) fn apply_alone(&self, mut attributes: Attributes) -> Attributes {
-        let base_time = attributes.modification_time;
-        self.update_attributes(&mut attributes, base_time);
-        attributes
-    }
-
     /// Commits the change on top of any version of `file`, whoever holds a lease.
     pub(crate) async fn commit_alone(self, file: &File) -> Result<WriteReceipt> {
-        let update = move |attributes: &mut Attributes| *attributes = self.apply_alone(*attributes);
-        let edit = Edit::new().ignore_leases().retry_on_conflict();
-        file.commit(Attributes::update_in_edit(edit, update)).await
+        // Only a write needs a base time.
+        let edit = self.extend_edit(Edit::new(), SystemTime::UNIX_EPOCH);
+        file.commit(edit.ignore_leases().retry_on_conflict()).await
     }
 
     /// Makes `edit` apply the change to the attributes of its parent version.

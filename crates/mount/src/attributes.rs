@@ -10,6 +10,7 @@ use truckee_client::{File, FileStatus, MAX_FILE_BYTES, Version};
 use truckee_directory::{Attributes, FileKind};
 
 use crate::attribute_change::{AttributeChange, SET_GROUP_ID, TimeChange};
+use crate::directory_link::build_target_name;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::nodes::Node;
@@ -76,7 +77,7 @@ impl Volume {
         // An older count could make a dense file look sparse, which `cp` reads in several steps.
         let data_bytes = snapshot.version.and_then(|version| node.file.get_data_bytes(version));
         let file_attr = FileAttr {
-            ino: node.number,
+            ino: node.stat_number,
             size,
             blocks: data_bytes.unwrap_or(size).div_ceil(512),
             atime: attributes.access_time,
@@ -92,7 +93,11 @@ impl Volume {
             blksize: PREFERRED_IO_BYTES,
             flags: 0,
         };
-        node.present_attributes(&state, file_attr)
+        if !node.is_directory_link() {
+            return file_attr;
+        }
+        let size = build_target_name(&node.get_location().entry.1).len() as u64;
+        FileAttr { kind: FileType::Symlink, perm: 0o777, size, blocks: 0, ..file_attr }
     }
 
     /// Returns the attributes of a new entry of `parent`.
@@ -194,9 +199,10 @@ impl Volume {
             },
             (None, _, None) => change.commit_alone(&node.file).await.map(|_| None)?,
         };
-        let attributes = node.state.lock().attributes;
+        let mut attributes = node.state.lock().attributes;
+        change.update_attributes(&mut attributes, SystemTime::UNIX_EPOCH);
         let snapshot = match session {
-            Some(session) => session.build_snapshot(change.apply_alone(attributes)),
+            Some(session) => session.build_snapshot(attributes),
             None => self.fetch_snapshot(&node.file).await?,
         };
         Ok(self.build_file_attr(&node, snapshot))

@@ -94,13 +94,8 @@ fn build_creation(
     mode: Mode,
     owner: Owner,
 ) -> Creation {
-    Creation {
-        parent,
-        name: name.as_bytes().into(),
-        mode: mode.bits(),
-        owner,
-        caller: get_caller(request),
-    }
+    let (name, caller) = (name.as_bytes().into(), get_caller(request));
+    Creation { parent, name, mode: mode.bits(), owner, caller }
 }
 
 impl Dispatcher {
@@ -274,9 +269,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyEntry,
     ) {
         let creation = build_creation(request, parent, name, mode, owner);
-        self.run_request(async move |volume| {
-            send_entry(reply, volume.create_directory(&creation).await);
-        });
+        self.create_node(creation, FileKind::Directory, Bytes::new(), reply);
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -519,9 +512,15 @@ impl Filesystem for Dispatcher {
         mut reply: ReplyDirectory,
     ) {
         self.run_request(async move |volume| {
-            let add_entry = |entry: ListedEntry<'_>| {
-                let name = OsStr::from_bytes(entry.name);
-                reply.add(entry.number, entry.next_offset, entry.file_type, name)
+            let mut next_offset = offset;
+            let add_entry = |entry: &ListedEntry| {
+                next_offset += 1;
+                reply.add(
+                    entry.number,
+                    next_offset,
+                    entry.file_type,
+                    OsStr::from_bytes(&entry.name),
+                )
             };
             match volume.read_listing(handle, offset, add_entry).await {
                 Ok(()) => reply.ok(),

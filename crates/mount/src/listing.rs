@@ -17,22 +17,20 @@ use crate::volume::Volume;
 const DOT_ENTRY_COUNT: usize = 2;
 
 /// One result of [`Volume::read_listing`].
-#[derive(Clone, Copy, Debug)]
-pub struct ListedEntry<'a> {
+#[derive(Clone, Debug)]
+pub struct ListedEntry {
     /// The inode number.
     pub number: INodeNo,
     /// The type of the file.
     pub file_type: FileType,
     /// The name in the directory.
-    pub name: &'a [u8],
-    /// The offset at which the listing continues after this entry.
-    pub next_offset: u64,
+    pub name: Vec<u8>,
 }
 
 #[derive(Default)]
 struct Entries {
     /// The entries read so far. The kernel's offset is an index, which `seekdir` may return to.
-    entries: Vec<(INodeNo, FileType, Vec<u8>)>,
+    entries: Vec<ListedEntry>,
     is_complete: bool,
 }
 
@@ -59,18 +57,21 @@ impl Volume {
         &self,
         handle: FileHandle,
         offset: u64,
-        mut add_entry: impl FnMut(ListedEntry<'_>) -> bool,
+        add_entry: impl FnMut(&ListedEntry) -> bool,
     ) -> Result<()> {
         let (listing, offset) = (self.listings.get_handle(handle)?, offset as usize);
         let (node, mut guard) = (&listing.node, listing.entries.lock().await);
         let Entries { entries, is_complete } = &mut *guard;
         if offset == 0 || entries.is_empty() {
+            let file_type = FileType::Directory;
             let dots = [(node.number, "."), (node.get_location().parent, "..")];
-            *entries = dots.map(|(number, name)| (number, FileType::Directory, name.into())).into();
+            *entries = dots
+                .map(|(number, name)| ListedEntry { number, file_type, name: name.into() })
+                .into();
             *is_complete = false;
         }
         while !*is_complete && entries.len() <= offset.max(DOT_ENTRY_COUNT) {
-            let after = entries[DOT_ENTRY_COUNT..].last().map_or(&[][..], |(_, _, name)| name);
+            let after = entries[DOT_ENTRY_COUNT..].last().map_or(&[][..], |entry| &entry.name);
             let directory = node.get_directory()?.to_cached();
             let page = directory.list_entries(after, MAX_LIST_ENTRIES).await?;
             directory.check_active().await?;
@@ -80,15 +81,10 @@ impl Volume {
             entries.extend(page.into_iter().map(|entry| {
                 let number = nodes.compute_stat_number(&node.build_child_key(&entry));
                 let kind = if is_directory_link(&entry) { FileKind::Symlink } else { entry.kind };
-                (number, to_file_type(kind), entry.name)
+                ListedEntry { number, file_type: to_file_type(kind), name: entry.name }
             }));
         }
-        for (index, (number, file_type, name)) in entries.iter().enumerate().skip(offset) {
-            let (number, file_type, next_offset) = (*number, *file_type, index as u64 + 1);
-            if add_entry(ListedEntry { number, file_type, name, next_offset }) {
-                break;
-            }
-        }
+        entries.iter().skip(offset).any(add_entry);
         Ok(())
     }
 }

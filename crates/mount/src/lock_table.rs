@@ -128,20 +128,17 @@ impl LockTable {
         self.revision = Arc::default();
     }
 
-    /// Removes the range of `request` from the locks of its owner.
-    pub(crate) fn remove_range(&mut self, request: &LockRequest) {
-        let key = (request.kind, request.owner);
-        let mut ranges = self.locks.remove(&key).unwrap_or_default();
-        ranges.remove(request.get_range());
-        self.locks.extend((!ranges.is_empty()).then_some((key, ranges)));
+    /// Removes the range of each request from the locks of its owner. Returns whether that ends the last
+    /// lock that needs the exclusive lease.
+    pub(crate) fn remove_locks(&mut self, requests: &[LockRequest]) -> bool {
+        let was_exclusive = self.needs_lease(LeaseMode::Exclusive);
+        for request in requests {
+            let entry = self.locks.entry((request.kind, request.owner));
+            entry.and_modify(|ranges| ranges.remove(request.get_range()));
+        }
+        self.locks.retain(|_, ranges| !ranges.is_empty());
         self.revision = Arc::default();
-    }
-
-    /// Removes the locks that were set through `handle`. The kernel sends no request to unlock an
-    /// open file description that it releases.
-    pub(crate) fn remove_handle(&mut self, handle: FileHandle) {
-        let locks: Vec<_> = self.list_locks().filter(|held| held.handle == handle).collect();
-        locks.iter().for_each(|held| self.remove_range(&held.lock));
+        was_exclusive && !self.needs_lease(LeaseMode::Exclusive)
     }
 }
 
@@ -171,7 +168,7 @@ mod tests {
                     other != owner && bytes.clone().any(|byte| model[other][byte] + type_index > 2)
                 });
                 if type_index == 0 {
-                    table.remove_range(&lock);
+                    table.remove_locks(&[lock]);
                 } else {
                     prop_assert_eq!(table.find_conflict(&lock).is_some(), has_conflict);
                     if has_conflict {

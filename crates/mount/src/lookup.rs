@@ -120,7 +120,7 @@ impl Volume {
         if !node.state.lock().is_lookup_cached {
             return Ok(());
         }
-        let Location { entry: (_, name), parent, .. } = node.get_location();
+        let Location { entry: (_, ref name), parent, .. } = *node.get_location();
         let is_node =
             |entry: Option<Entry>| entry.is_some_and(|entry| entry.file_id == node.get_file_id());
         let check_entry = async {
@@ -129,8 +129,8 @@ impl Volume {
             let was_leased = !parent.state.lock().is_lease_declined;
             // This mount's own changes keep the directory's lease.
             if was_leased
-                && is_node(directory.find_last_seen_entry(&name))
-                && !is_node(directory.find_entry(&name).await?)
+                && is_node(directory.find_last_seen_entry(name))
+                && !is_node(directory.find_entry(name).await?)
                 && !parent.has_cache_lease()
             {
                 return Err(Errno::ESTALE.into());

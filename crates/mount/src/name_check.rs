@@ -36,8 +36,8 @@ impl Volume {
         name: &[u8],
         save_base: &SaveBase,
     ) -> Result<bool> {
-        let key = parent.locate_child(name).entry;
-        if self.write_back.bases.lock().is_removed_locally(&key, save_base) {
+        let location = parent.locate_child(name);
+        if self.write_back.bases.lock().is_removed_locally(&location.entry, save_base) {
             return Ok(false);
         }
         let directory = parent.get_directory()?;
@@ -82,17 +82,19 @@ impl Node {
     async fn has_name(&self) -> truckee_directory::Result<bool> {
         loop {
             let location = self.get_location();
-            let Some(directory) = location.directory.filter(|_| !self.state.lock().is_unlinked)
+            let Some(directory) =
+                location.directory.as_ref().filter(|_| !self.state.lock().is_unlinked)
             else {
                 return Ok(true);
             };
             let entry = Box::pin(directory.find_settled_entry(&location.entry.1)).await?;
-            if entry.is_some_and(|entry| entry.file_id == self.get_file_id()) {
+            if entry.is_some_and(|entry| entry.file_id == self.get_file_id())
+                || self.state.lock().is_unlinked
+            {
                 return Ok(true);
             }
-            // This mount may have renamed or unlinked the file during the lookup.
-            let state = self.state.lock();
-            if !state.is_unlinked && state.location.entry == location.entry {
+            // This mount may have renamed the file during the lookup.
+            if self.get_location().entry == location.entry {
                 tracing::warn!("conflict: another client has renamed {} in a save", location.path);
                 return Ok(false);
             }

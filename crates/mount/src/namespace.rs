@@ -32,14 +32,17 @@ impl Volume {
         self.nodes.lock().find_node(&parent.build_child_key(entry))
     }
 
-    /// Creates a regular file, or a symbolic link to `data`, without opening it.
+    /// Creates a directory, a regular file or a symbolic link to `data`, without opening it.
     pub async fn create_node(
         &self,
         creation: &Creation,
         kind: FileKind,
         data: Bytes,
     ) -> Result<FileAttr> {
-        Ok(self.create_file(creation, kind, data, false).await?.1)
+        match kind {
+            FileKind::Directory => self.create_directory(creation).await,
+            _ => Ok(self.create_file(creation, kind, data, false).await?.1),
+        }
     }
 
     /// With `needs_lease`, it also returns the exclusive lease, which costs no round trip.

@@ -4,13 +4,13 @@ use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::{Arc, Weak};
 
-use fuser::{Errno, FileAttr, FileType, INodeNo};
+use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 use truckee_client::{File, FileId, PinnedReader};
 use truckee_directory::{Attributes, Directory, Entry, FileKind, RenameId, escape_name};
 
 use crate::base_versions::Contents;
-use crate::directory_link::{build_target_name, is_directory_link};
+use crate::directory_link::is_directory_link;
 use crate::errno::Result;
 use crate::lease_renewal::Scan;
 
@@ -56,7 +56,6 @@ impl NodeKey {
 }
 
 /// The entry under which a node was last seen.
-#[derive(Clone)]
 pub(crate) struct Location {
     pub(crate) entry: EntryKey,
     pub(crate) parent: INodeNo,
@@ -66,8 +65,8 @@ pub(crate) struct Location {
     pub(crate) path: String,
 }
 
+#[derive(Default)]
 pub(crate) struct NodeState {
-    pub(crate) location: Location,
     /// The last link and the last owning entry under which the node was found.
     entries: [Option<EntryKey>; 2],
     /// The attributes that the kernel was last told.
@@ -98,8 +97,7 @@ pub(crate) struct Node {
     pub(crate) file: File,
     directory: Option<Directory>,
     pub(crate) state: Mutex<NodeState>,
-    /// Held while a pin is started, so that the node gets only one.
-    pub(crate) open_lock: tokio::sync::Mutex<()>,
+    location: Mutex<Arc<Location>>,
 }
 
 impl Node {
@@ -130,20 +128,6 @@ impl Node {
         }
     }
 
-    /// Converts the attributes of the node's file to those that `stat` shows.
-    pub(crate) fn present_attributes(
-        &self,
-        state: &NodeState,
-        mut file_attr: FileAttr,
-    ) -> FileAttr {
-        if self.is_directory_link() {
-            let size = build_target_name(&state.location.entry.1).len() as u64;
-            file_attr =
-                FileAttr { kind: FileType::Symlink, perm: 0o777, size, blocks: 0, ..file_attr };
-        }
-        FileAttr { ino: self.stat_number, ..file_attr }
-    }
-
     pub(crate) fn get_directory(&self) -> Result<&Directory> {
         Ok(self.directory.as_ref().ok_or(Errno::ENOTDIR)?)
     }
@@ -154,16 +138,16 @@ impl Node {
         Some((self.get_file_id(), view.get_status().content_id))
     }
 
-    pub(crate) fn get_location(&self) -> Location {
-        self.state.lock().location.clone()
+    pub(crate) fn get_location(&self) -> Arc<Location> {
+        self.location.lock().clone()
     }
 
     /// Records that the entry at `location` names the node's file, as its owner or as a link.
-    pub(crate) fn record_location(&self, location: Location, is_owner: bool) {
+    pub(crate) fn record_location(&self, location: Arc<Location>, is_owner: bool) {
         let mut state = self.state.lock();
         state.entries[usize::from(is_owner)] = Some(location.entry.clone());
         if self.number != INodeNo::ROOT {
-            (state.location, state.is_unlinked) = (location, false);
+            (*self.location.lock(), state.is_unlinked) = (location, false);
         }
     }
 
@@ -176,7 +160,7 @@ impl Node {
     pub(crate) fn is_renamed_to(&self, location: &Location, is_owner: bool) -> bool {
         let state = self.state.lock();
         state.entries[usize::from(is_owner)].as_ref().is_some_and(|old| *old != location.entry)
-            || (self.kind == FileKind::Directory && state.location.parent != location.parent)
+            || (self.kind == FileKind::Directory && self.get_location().parent != location.parent)
     }
 
     pub(crate) fn get_pin(&self) -> Option<Arc<PinnedReader>> {
@@ -184,14 +168,10 @@ impl Node {
     }
 
     /// Returns the location of the entry `name` of this directory.
-    pub(crate) fn locate_child(&self, name: &[u8]) -> Location {
-        let path = format!("{}/{}", self.state.lock().location.path, escape_name(name));
-        Location {
-            entry: (self.get_file_id(), name.to_vec()),
-            parent: self.number,
-            directory: self.directory.clone(),
-            path,
-        }
+    pub(crate) fn locate_child(&self, name: &[u8]) -> Arc<Location> {
+        let path = format!("{}/{}", self.get_location().path, escape_name(name));
+        let entry = (self.get_file_id(), name.to_vec());
+        Arc::new(Location { entry, parent: self.number, directory: self.directory.clone(), path })
     }
 }
 
@@ -258,29 +238,17 @@ impl NodeTable {
         &mut self,
         key: NodeKey,
         Content { kind, file, directory }: Content,
-        location: &Location,
+        location: &Arc<Location>,
     ) -> Arc<Node> {
         let number = self.compute_number(&key);
         if let Some((node, lookup_count)) = self.by_number.get_mut(&number) {
             *lookup_count += 1;
             return node.clone();
         }
-        let state = Mutex::new(NodeState {
-            location: location.clone(),
-            entries: Default::default(),
-            attributes: Attributes::default(),
-            recent_sizes: VecDeque::new(),
-            extended_size: 0,
-            scan: None,
-            is_lease_declined: false,
-            checked_rename_id: None,
-            is_lookup_cached: false,
-            is_unlinked: false,
-            pin: Weak::new(),
-        });
-        let (stat_number, open_lock) = (self.compute_stat_number(&key), Default::default());
+        let (stat_number, state) = (self.compute_stat_number(&key), Mutex::default());
+        let location = Mutex::new(location.clone());
         let node =
-            Arc::new(Node { number, stat_number, key, kind, file, directory, state, open_lock });
+            Arc::new(Node { number, stat_number, key, kind, file, directory, state, location });
         self.by_number.insert(number, (node.clone(), 1));
         self.by_key.insert(key, node.clone());
         node

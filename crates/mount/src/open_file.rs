@@ -119,7 +119,6 @@ impl Volume {
 
     /// Returns the pin of `node`, whose lookup has just found it current, or else a new one.
     async fn join_pin(&self, node: &Node) -> Result<Arc<PinnedReader>> {
-        let _open_guard = node.open_lock.lock().await;
         if let Some(pin) = node.get_pin() {
             return Ok(pin);
         }
@@ -128,11 +127,14 @@ impl Volume {
             session.flush_changes(FlushScope::Ready).await?;
         }
         let pin = Arc::new(node.file.pin_latest().await?);
-        if !find_session().is_some_and(|session| session.inspect_state(|state| state.has_writers()))
-        {
-            node.state.lock().pin = Arc::downgrade(&pin);
+        let has_writers = find_session()
+            .is_some_and(|session| session.inspect_state(|state| state.has_writers()));
+        let slot = &mut node.state.lock().pin;
+        // A concurrent open may have pinned the node first.
+        if slot.strong_count() == 0 && !has_writers {
+            *slot = Arc::downgrade(&pin);
         }
-        Ok(pin)
+        Ok(slot.upgrade().unwrap_or(pin))
     }
 
     /// Opens the regular file `number`.

@@ -49,7 +49,7 @@ impl Volume {
             may_replace: flags.is_empty(),
             caller: self.kernel.get_process_id(caller),
         };
-        let key = (rename.caller, rename.parent.locate_child(name).entry);
+        let key = (rename.caller, (rename.parent.get_file_id(), name.to_vec()));
         if rename.is_backup() {
             self.backup_renames.lock().put(key.clone(), ());
         }
@@ -72,7 +72,7 @@ impl Volume {
     ) -> Result<Precondition> {
         let (caller, location) = (self.kernel.get_process_id(thread_id), parent.locate_child(name));
         self.write_back.check_lost_locks(caller, &[(&location.path, None)]).await?;
-        let key = (caller, location.entry);
+        let key = (caller, location.entry.clone());
         if !self.backup_renames.lock().contains(&key) {
             return Ok(Precondition::Any);
         }
@@ -201,10 +201,10 @@ impl Rename<'_> {
                 Ok(Precondition::Absent)
             }
             _ => {
-                let source_path = self.parent.locate_child(self.name).path;
+                let source_path = &self.parent.locate_child(self.name).path;
                 let outcome = format!("unsaved data is in {source_path}");
-                let path = new_parent.locate_child(new_name).path;
-                Err(base.refuse_save(&volume.write_back.bases, &path, &outcome))
+                let path = &new_parent.locate_child(new_name).path;
+                Err(base.refuse_save(&volume.write_back.bases, path, &outcome))
             }
         }
     }

@@ -72,7 +72,7 @@ pub struct Volume {
     pub(crate) write_back: Arc<WriteBack>,
     pub(crate) recent_paths: Mutex<RecentPaths>,
     /// The regular file that each recent thread has last looked up, and under which name.
-    pub(crate) file_lookups: Mutex<LruCache<u32, (INodeNo, Location)>>,
+    pub(crate) file_lookups: Mutex<LruCache<u32, (INodeNo, Arc<Location>)>>,
     pub(crate) kernel: Arc<dyn Kernel>,
     /// The mounting user, who appears as the owner of files that have none.
     pub(crate) user_id: u32,
@@ -95,7 +95,7 @@ impl Volume {
             parent: INodeNo::ROOT,
             path: escape_name(mount_point.as_os_str().as_encoded_bytes()),
         };
-        nodes.register_lookup(NodeKey::from_root(&root), root.into(), &location);
+        nodes.register_lookup(NodeKey::from_root(&root), root.into(), &location.into());
         let write_back =
             WriteBack::new(options.recovery_directory.clone(), directories.clone(), kernel.clone());
         Self {

@@ -104,7 +104,7 @@ impl Volume {
         };
         let (table, file_id) = (self.write_back.bases.clone(), node.get_file_id());
         let (read_pass, has_written) = Default::default();
-        let (path, display_path) = (self.build_base_path(&location), location.path);
+        let (path, display_path) = (self.build_base_path(&location), location.path.clone());
         table.lock().capabilities.put(file_id, node.file.get_capability().clone());
         if let Some(mut exited) = table.lock().begin_eviction() {
             let (table, kernel) = (table.clone(), self.kernel.clone());

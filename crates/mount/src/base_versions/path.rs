@@ -38,14 +38,13 @@ impl Volume {
             && ancestors.len() < MAX_ANCESTOR_COUNT
             && let Ok(directory) = self.get_node(number)
         {
-            let state = directory.state.lock();
-            let ((ancestor_id, name), below) =
-                (&state.location.entry, ancestors.last().map_or(&location.entry, |path| &path.key));
+            let Location { entry: (ancestor_id, name), parent, .. } = &*directory.get_location();
+            let below = ancestors.last().map_or(&location.entry, |path| &path.key);
             ancestors.push(AncestorPath {
                 key: (*ancestor_id, [name, &b"/"[..], &below.1].concat()),
                 child_id: directory.get_file_id(),
             });
-            number = state.location.parent;
+            number = *parent;
         }
         BasePath { entry: location.entry.clone(), ancestors }
     }

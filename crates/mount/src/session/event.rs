@@ -12,7 +12,7 @@ use truckee_client::{Error, FileStatus, Lease, VersionView};
 use super::admission::WaitingChange;
 use super::attempt::{Attempt, Commit};
 use super::descriptor::{Descriptor, Revision};
-use super::locking::{LockBlocker, LockSelector};
+use super::locking::LockBlocker;
 use crate::attribute_change::AttributeChange;
 use crate::changes::ChangeSet;
 use crate::errno::Result;
@@ -126,7 +126,7 @@ pub(super) enum Event {
     TakeUnusedLeases(Reply<Vec<Arc<Lease>>>),
     Lock((FileHandle, LockRequest), Option<Arc<Lease>>, Reply<Result<Option<LockBlocker>>>),
     /// The reply says whether that ended the last lock that needs the exclusive lease.
-    Unlock(LockSelector, Reply<Result<bool>>),
+    Unlock(Vec<LockRequest>, Reply<Result<bool>>),
 
     // The results of jobs.
     Tick,

@@ -15,7 +15,7 @@ use super::state::State;
 use super::{FlushScope, Session};
 use crate::errno::Result;
 use crate::kernel::ProcessId;
-use crate::lock_table::{HeldLock, LockKind, LockRequest, LockTable, MAX_LOCK_COUNT};
+use crate::lock_table::{HeldLock, LockKind, LockRequest, MAX_LOCK_COUNT};
 
 /// How long a request that must not block waits for a holder that may already have closed its
 /// descriptor. The kernel reports the last close only after `close` has returned.
@@ -27,25 +27,6 @@ pub(super) enum LockBlocker {
     /// A lock in this revision of the table.
     LocalLock(HeldLock, Weak<()>),
     MissingLease(LeaseMode),
-}
-
-/// The locks that a call removes.
-#[derive(Clone, Copy)]
-pub(super) enum LockSelector {
-    Range(LockRequest),
-    Descriptor(FileHandle),
-}
-
-impl LockSelector {
-    /// Returns whether that ends the last lock that needs the exclusive lease.
-    fn remove_from(self, locks: &mut LockTable) -> bool {
-        let was_exclusive = locks.needs_lease(LeaseMode::Exclusive);
-        match self {
-            Self::Range(request) => locks.remove_range(&request),
-            Self::Descriptor(handle) => locks.remove_handle(handle),
-        }
-        was_exclusive && !locks.needs_lease(LeaseMode::Exclusive)
-    }
 }
 
 impl State {
@@ -97,8 +78,8 @@ impl State {
         self.file.set_locked_ranges(self.locks.list_ranges(pending));
     }
 
-    pub(super) fn remove_locks(&mut self, selector: LockSelector) -> Result<bool> {
-        let is_last = selector.remove_from(&mut self.locks);
+    pub(super) fn remove_locks(&mut self, requests: &[LockRequest]) -> Result<bool> {
+        let is_last = self.locks.remove_locks(requests);
         self.update_locked_ranges(None);
         let was_lost = self.locks.count_locks() == 0 && std::mem::take(&mut self.are_locks_lost);
         if was_lost { Err(Errno::ESTALE.into()) } else { Ok(is_last) }
@@ -122,7 +103,7 @@ impl Session {
             && held.is_some_and(|lock| lock.lock_type == LockType::Read);
         // As in Linux, an upgrade of a `flock` removes the lock first, so two upgrades cannot deadlock.
         if is_conversion || request.lock_type == LockType::Unlock {
-            self.remove_locks(LockSelector::Range(request)).await?;
+            self.remove_locks(vec![request]).await?;
             if !is_conversion {
                 let Some(LockRequest { pid, .. }) = held else { return Ok(()) };
                 self.flush_changes(FlushScope::Descriptor { handle, pid: Some(pid) }).await?;
@@ -226,14 +207,14 @@ impl Session {
         Ok(Arc::new(lease))
     }
 
-    /// Removes the locks of `selector`. If that ends the last one that needs the exclusive lease, it
+    /// Removes the locks of `requests`. If that ends the last one that needs the exclusive lease, it
     /// commits the changes, so that the next holder on any client sees them.
-    async fn remove_locks(self: &Arc<Self>, selector: LockSelector) -> Result<()> {
+    async fn remove_locks(self: &Arc<Self>, requests: Vec<LockRequest>) -> Result<()> {
         if !self.has_locks() {
             return Ok(());
         }
         let dirty_inodes: BTreeSet<_> = self.inspect_state(|state| {
-            let is_last = selector.remove_from(&mut state.locks.clone());
+            let is_last = state.locks.clone().remove_locks(&requests);
             let mapped = state
                 .descriptors
                 .values()
@@ -242,7 +223,7 @@ impl Session {
         });
         self.invalidate_inodes(dirty_inodes).await;
         let _unlock_guard = self.unlock_mutex.lock().await;
-        let is_last = self.send_request(|reply| Event::Unlock(selector, reply)).await;
+        let is_last = self.send_request(|reply| Event::Unlock(requests, reply)).await;
         self.locks_changed.notify_waiters();
         // A rewrite that began outside the lock keeps the lease, and stays incomplete.
         let has_holder =
@@ -276,15 +257,20 @@ impl Session {
                 .and(self.inspect_state(|state| state.get_descriptor(handle)?.check_health()));
         }
         let request = LockRequest::for_whole_file(LockKind::Posix, owner, LockType::Unlock, 0);
-        result = result.and(self.remove_locks(LockSelector::Range(request)).await);
+        result = result.and(self.remove_locks(vec![request]).await);
         self.send_event(Event::Close { handle, process });
         result
     }
 
     /// Forgets `handle`, and releases the locks and leases that only it needed.
     pub(crate) async fn release_descriptor(self: &Arc<Self>, handle: FileHandle) {
+        // The kernel sends no request to unlock an open file description that it releases.
+        let locks = self.inspect_state(|state| {
+            let locks = state.locks.list_locks().filter(|held| held.handle == handle);
+            locks.map(|held| held.lock).collect()
+        });
         // No caller waits for the result, and a failed commit is logged.
-        _ = self.remove_locks(LockSelector::Descriptor(handle)).await;
+        _ = self.remove_locks(locks).await;
         self.send_event(Event::Release(handle));
         self.release_unused_leases().await;
     }

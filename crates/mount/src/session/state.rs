@@ -147,7 +147,7 @@ impl State {
                 if descriptor.node.is_writable() {
                     self.file = descriptor.node.file.clone();
                 }
-                self.path = descriptor.node.get_location().path;
+                self.path.clone_from(&descriptor.node.get_location().path);
                 self.descriptors.insert(handle, *descriptor);
             }
             Event::Read { handle, bytes, view, is_explicit } => {
@@ -204,7 +204,7 @@ impl State {
             }
             Event::TakeUnusedLeases(reply) => reply.send(self.take_unused_leases()),
             Event::Lock(new, lease, reply) => reply.send(self.try_lock(new, lease)),
-            Event::Unlock(selector, reply) => reply.send(self.remove_locks(selector)),
+            Event::Unlock(requests, reply) => reply.send(self.remove_locks(&requests)),
 
             Event::Tick => {
                 self.has_timer = false;

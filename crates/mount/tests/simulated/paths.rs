@@ -74,7 +74,7 @@ fn lookups_after_a_listing_share_their_round_trips() {
         sleep(IDLE_DURATION).await;
         let (handle, mut names) = (reader.open_listing(INodeNo::ROOT).unwrap(), Vec::new());
         let listing = reader.read_listing(handle, 0, |entry| {
-            names.push(String::from_utf8(entry.name.into()).unwrap());
+            names.push(String::from_utf8(entry.name.clone()).unwrap());
             false
         });
         listing.await.unwrap();

@@ -134,7 +134,7 @@ impl FileSystem for SystemCalls {
         let handle = volume.open_listing(directory.number).map_err(convert_failure)?;
         // One request returns up to 2,048 entries, which is more than the workload creates.
         let result = volume.read_listing(handle, 0, |entry| {
-            names.extend((!entry.name.starts_with(b".")).then(|| Name::from_bytes(entry.name)));
+            names.extend((!entry.name.starts_with(b".")).then(|| Name::from_bytes(&entry.name)));
             false
         });
         let result = result.await.map_err(convert_failure);
