@@ -87,7 +87,11 @@ fn unfinished_write_of_a_killed_export_is_no_rival() {
     run_simulation(async {
         let mut fixture = Fixture::start(8192).await;
         let mut outcomes = BTreeSet::new();
-        for write_count in 0..24 {
+        // Which shares get the proposal is random, so a sweep may miss the rare outcome.
+        for write_count in (0..16).flat_map(|_| 0..24) {
+            if write_count == 0 && outcomes.contains(&(1, 2)) {
+                break;
+            }
             let mut client = fixture.connect_client(true).await;
             client.write_range(0, &[1; 4096]).await.unwrap();
             fixture.grid.get_network().kill_after_writes(fixture.export_node, write_count);
