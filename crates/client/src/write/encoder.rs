@@ -22,9 +22,7 @@ use crate::range_reader::RangeReader;
 /// The old segments that are read at once for edits that replace only a part of them.
 const MAX_CONCURRENT_READS: usize = 128;
 /// The batches of a large edit that are coded at once, each as a task.
-const MAX_ENCODER_COUNT: u64 = 8;
-/// A smaller batch is not worth waking another thread.
-const MIN_PARALLEL_BATCH_BYTES: u64 = 256 << 10;
+const MAX_ENCODER_COUNT: usize = 8;
 
 /// The data of one proposal.
 pub(super) struct EncodedPlan {
@@ -88,9 +86,8 @@ pub(super) async fn encode_plan(
     let mut upload = Upload::new(remote, key, *timeout, staged);
     let (file_id, encoding) = (remote.get_file_id(), remote.get_encoding());
     let segment_count: u64 = data_runs.iter().map(|run| run.count_segments()).sum();
-    let batch_segment_count = (segment_count.div_ceil(MAX_ENCODER_COUNT).next_power_of_two())
-        .max(encoding.count_segments(MIN_PARALLEL_BATCH_BYTES))
-        .min(get_max_range_segments(&encoding));
+    // Servers write a much shorter run twice, first to their log.
+    let batch_segment_count = get_max_range_segments(&encoding);
     let start_encoder = |chunks: Vec<SegmentRange>| {
         let plaintexts: Vec<_> =
             chunks.iter().map(|chunk| plan.build_plaintext(*chunk, &old_segments)).collect();
@@ -111,7 +108,7 @@ pub(super) async fn encode_plan(
         task.map(|result| result.expect("the encoder does not panic")).right_future()
     };
     let batches = stream::iter(list_batches(&data_runs, batch_segment_count));
-    let mut encoders = batches.map(start_encoder).buffered(MAX_ENCODER_COUNT as usize);
+    let mut encoders = batches.map(start_encoder).buffered(MAX_ENCODER_COUNT);
     let mut leaves = Vec::new();
     while let Some((chunks, plaintexts, mut batch)) = encoders.next().await {
         for (chunk, plaintext) in chunks.into_iter().zip(plaintexts) {
