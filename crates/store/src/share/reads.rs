@@ -38,16 +38,6 @@ impl ShareGuard<'_> {
         self.open_view(view, IoMode::Async(priority))
     }
 
-    /// Returns the current content of a staging for reads that do not block.
-    pub fn get_staging_view(
-        &self,
-        staging_id: StagingId,
-        priority: IoPriority,
-    ) -> Result<TreeView> {
-        let tree = self.core.state.get_staging(staging_id)?.tree.clone();
-        Ok(self.build_view(tree, IoMode::Async(priority)))
-    }
-
     /// Returns the hash of `node` in a staging. Blocks.
     pub(crate) fn get_staged_hash(&self, staging_id: StagingId, node: NodeId) -> Result<Hash> {
         let tree = self.core.state.get_staging(staging_id)?.tree.clone();

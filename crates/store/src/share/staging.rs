@@ -132,11 +132,6 @@ impl ShareGuard<'_> {
         self.core.state.stagings.contains_key(&staging_id)
     }
 
-    /// Returns the segment after the run that was staged last, if the staging exists.
-    pub fn get_staging_end(&self, staging_id: StagingId) -> Option<u64> {
-        Some(self.core.state.stagings.get(&staging_id)?.end_segment)
-    }
-
     /// Starts a staging, replacing any with the same `staging_id`.
     pub fn create_staging(&mut self, staging_id: StagingId, base: StagingBase) -> Result<()> {
         self.check_writable()?;

@@ -55,7 +55,11 @@ impl TransferMonitor {
         if self.stalled_ticks >= MAX_STALLED_TICKS
             || is_memory_low && self.slow_ticks >= MAX_SLOW_TICKS
         {
-            return Err(io::Error::new(io::ErrorKind::TimedOut, "the caller transfers too slowly"));
+            let message = format!(
+                "the caller transferred under {MIN_BYTES_PER_TICK} bytes in each of {} ticks",
+                self.slow_ticks
+            );
+            return Err(io::Error::new(io::ErrorKind::TimedOut, message));
         }
         Ok(())
     }
