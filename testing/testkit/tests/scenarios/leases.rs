@@ -397,6 +397,6 @@ fn liar_cannot_restart_the_wait_for_a_lease_release() {
         };
         grid.set_interceptor(0, Some(Arc::new(preempt)));
         grid.get_network().set_extra_delay(grid.get_node(0), Duration::from_millis(20));
-        assert_leased(other.write(0, "lost").await);
+        assert_leased(timeout(Duration::from_secs(1), other.write(0, "lost")).await.unwrap());
     });
 }
