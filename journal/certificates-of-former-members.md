@@ -40,3 +40,18 @@ the alarm stands. A silent member counts for the root, so stopping a server does
 
 A successor names only the signed form of its parent. So three servers with a certified version, which returned after a rival branch had
 advanced, caught up over it without an alarm. They now compare it with the signed root first.
+
+## Which forgeries are inside the fault model
+
+The model allows f liars in each placement, and a manager signs only what the members have decided. W keys of one former placement exceed that: they could
+also serve any stale version to a client that has not seen the move. So does a stolen manager key, which can move the file before its revocation. We still
+require that a foreign certificate counts only if over f current members hold its root or body. Three uses broke that rule:
+
+| Use | Effect | Now |
+|---|---|---|
+| A revoked manager signs a rival placement of the current or a later epoch, with invented members | Its recovery ballot was exempt from the check for earlier epochs, so one liar hid an acknowledged write | The report is invalid |
+| A late joiner decides on f + 1 reports | "At most f lack the body" held with only the liars as holders | Over f must also hold it. With at most 2f reports two bodies can remain, and the joiner waits |
+| A sync adopts an earlier epoch's ballot | After a power loss, two liars and one holder of the losing body made honest shares replace the acknowledged one | A sync ignores such ballots, since the handover has adopted every earlier decision |
+
+Each has a test that fails without its fix. The model's certificates have no placement, so it checks only that the last two changes break nothing: 15,000 seeds of
+each of six families. A revoked manager's certificate for an earlier epoch cannot be refused, because it equals one from before the revocation.

@@ -53,3 +53,24 @@ An acknowledged write that is lost before any intact server has its root raises 
 |---|---|---|
 | A client without a quorum gets an acknowledgement, because another party decided its proposal | It applied once anybody had repeated a proposal of that version, even without success, and to writes of other files. Cutting the outage there also excused every concurrent operation | The version's first root must come from another party. The parts of the outage overlap, so only operations that enclose that write escape |
 | A store that has lost both copies of a structure gets a new disk | Rot in two index pages excused a lost superblock, and any error at all at a start | The error must name the kind of structure whose copies have rotted |
+
+## A dead writer's proposal on five servers
+
+A directed test on real processes kills a writer after five of ten acceptances. It stops two holders, restarts the five
+non-holders, and makes a third holder silent or lying. It demanded the previous version, and the grid often returned the new one.
+
+The test was wrong. Take a second execution in which eight servers accept, the writer acknowledges, and three of the restarted servers
+are on undetected old disks. That is below 2W - N, so the read must return the new version. Every running server has the same state in
+both executions, so it must in the first one too. The write had no outcome there, which allows either version. A scenario now runs both.
+
+The same test had hidden a real fault: with the third holder silent, the first read failed after 7 s in 3 of 7 runs.
+
+| Wait for the silent holder | Duration | Now |
+|---|---|---|
+| The first inspection, while the peers still ask their witnesses | 2 s | Unchanged |
+| A search for a newer placement, because those peers count as rolled back | 2 s | Skipped if W members answer in the same epoch and another is silent |
+| The second inspection, which only collects roots, with its own search | Up to 4 s | 0.5 s |
+| The fetch, if that holder answered before it paused | 5 s | Unchanged |
+
+Ten of ten reads then succeeded, in 2.1 to 6.0 s on a busy machine. A shorter fetch would add margin. But a share may skip a proposal
+after a failed fetch, so that would trade the bound on old disks for latency.

@@ -228,14 +228,17 @@ holders still count as running, and a later fault can stop more, so a rare seed 
 
 **Seed 2350636** ended with a missing share that no fault explained. The share had never existed. `create_file` returned
 with five of six shares, as it may when one server is slow. Installing a liar restarted the sixth server in the same instant,
-which dropped its `Create` request. The client never resends that, and only a manager refills the share. The harness assumed N
+which dropped its `Create` request. The client never resent that, and only a manager refilled the share. The harness assumed N
 shares when `create_file` returns. Excusing a share that was never created would hide a client that skips a server. So the
 faults now start once all N shares exist, and a seed fails if that takes 5 s.
+
+The client has since learned to repeat such a request. A plain copy could give a wiped server its vote back, so the repetition creates an
+unsynced share. That equals a restart on a disk from just after the creation, which the sync rule already covers.
 
 ## Five failures in 203,280 seeds
 
 Of 200,400 plain and 2,880 managed seeds on commit 1658d94, five failed. None reported a lost write or a wrong read. Two
-were product faults, which are fixed and have their seeds as tests. The other three seeds still fail.
+were product faults, which are fixed and have their seeds as tests. The other three were wrong assumptions of the harness.
 
 **Seed 3434008, a product fault, fixed.** Two servers stopped answering writes for good after their disks had been full for
 19 ms. A direct write that fails is logged inline, and only then charged to the overlay. A checkpoint releases only what was
@@ -248,14 +251,23 @@ Its first ballot stalled for 6.5 s, polling two servers, whose refusals alone ar
 and began the 500 ms wait for a release. The deadline came first, and that path ignored the refusals. It now reports the lease,
 unless a proposal of the write is undecided. The stall of the first ballot remains.
 
-**Seeds 3052238 and 3271664, a harness fault, not fixed.** Both report `ConditionIgnored` for a write of an exclusive handle
+**Seeds 3052238 and 3271664, a harness fault.** Both report `ConditionIgnored` for a write of an exclusive handle
 that skipped one version, 2 and 4 respectively. In both traces that client itself proposed the skipped version, with no changes,
 while it decided the handle's write. A writer does so after a lease refusal or a full disk, to make the failure definite.
-`is_gapless` in the workload expects it only of full disks. Dropping the condition in every plan with leases would loosen the
-check. A check as strict must accept only skipped versions that are the handle's own empty ones, which needs their authors in the history.
+The workload expected it only of full disks, and dropped the condition in those plans. Doing so with leases too would loosen the
+check. It now keeps the condition in every plan, and advances the base only over empty versions that the same client proposed.
 
-**Managed seed 3460004, a documented product limit that the harness does not expect, not fixed.** Two holders were marked lost, a
+**Managed seed 3460004, a documented product limit that the harness did not expect.** Two holders were marked lost, a
 third was wiped, and a writer died during its proposal. That left exactly W voters, which could not decide the proposal.
 The manager refuses to move such a file until the wiped holder is [marked lost](../docs/manager.md#recovery), and its log
 named that holder for 400 s. The simulated operator recovers only files with fewer than W undamaged members, so it never acted.
-Letting it act here would weaken the check that files heal without an operator, and this file does need one.
+The limit is real: two holders and five non-holders also result if the three absent servers and two liars accepted it. The operator now also acts
+if the ledger shows an open classic proposal, and fewer than R + k - 1 members are undamaged.
+
+## Three failures in 57,000 seeds
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 4023824 | Several writers waited for a lease. A liar, which alone had promised their ballots, preempted each with another's. Every new ballot restarted the 500 ms wait, until the write failed as unavailable | A preemption does not end that wait while over f shares still report the lease |
+| 4052835 | Harness: a client with a 60 ms timeout got the documented `Contended` after halted disks | It counts as a refusal, and still fails a seed with tolerable faults |
+| Unbounded 4503125 | [A fork report that two shares ignored](old-disks-past-the-bound.md) | One request carries both roots |

@@ -208,3 +208,20 @@ fn proposal_that_five_restarted_shares_lack_is_recovered_because_it_may_be_ackno
         });
     }
 }
+
+/// Each inspection, each search for a placement and the fetch once waited for that holder in turn.
+#[test]
+fn holder_that_pauses_during_the_sync_of_five_peers_does_not_fail_a_read() {
+    for delay_ms in 0..20 {
+        run_simulation(async {
+            let grid = start_grid(10, delay_ms);
+            let (file, holders) = create_current_file(&grid).await;
+            abandon_proposal(&grid, &file, &holders[5..]).await;
+            kill_servers(&grid, &holders[..2]);
+            start_servers(&grid, &holders[5..]);
+            sleep(Duration::from_millis(delay_ms)).await;
+            grid.get_network().set_paused(grid.get_node(holders[2]), true);
+            assert_usable(&grid, &file).await;
+        });
+    }
+}

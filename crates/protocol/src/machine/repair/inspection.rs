@@ -9,6 +9,8 @@ use crate::{FileRequest, MembershipState, ShareSet};
 enum Phase {
     AwaitingAll,
     AwaitingQuorum,
+    /// A repeated inspection needs no quorum.
+    AwaitingRoots,
     Locating,
 }
 
@@ -37,13 +39,15 @@ impl InspectionMachine {
         &self.round
     }
 
-    /// Starts another inspection, and returns the answers of this one.
+    /// Starts another inspection, which waits only for [`Timer::PeerStraggler`], and returns the
+    /// answers of this one.
     pub(super) fn restart_inspection(
         &mut self,
         host: &impl ShareHost,
         actions: &mut Vec<RepairAction>,
     ) -> PeerRound {
-        std::mem::replace(self, Self::start(host, self.round.live_shares, actions)).round
+        let round = Self::start(host, self.round.live_shares, actions).round;
+        std::mem::replace(self, Self { round, phase: Phase::AwaitingRoots }).round
     }
 
     pub(super) fn has_moved(&self, host: &impl ShareHost) -> bool {
@@ -58,14 +62,20 @@ impl InspectionMachine {
         actions: &mut Vec<RepairAction>,
     ) -> Result<Option<RepairOutcome>, H::Error> {
         let is_located = event == RepairEvent::Completed;
-        if (self.phase, &event) == (Phase::AwaitingAll, &RepairEvent::Timeout(Timer::PeerStraggler))
-        {
-            self.phase = Phase::AwaitingQuorum;
+        if event == RepairEvent::Timeout(Timer::PeerStraggler) {
+            match self.phase {
+                Phase::AwaitingAll => self.phase = Phase::AwaitingQuorum,
+                Phase::AwaitingRoots => self.round.close_round(),
+                Phase::AwaitingQuorum | Phase::Locating => {}
+            }
         }
         self.round.record_event(host, event)?;
         match self.phase {
             _ if self.has_moved(host) => return Ok(Some(RepairOutcome::Moved)),
             Phase::Locating => return Ok(is_located.then_some(RepairOutcome::Done)),
+            Phase::AwaitingRoots => {
+                return Ok(self.round.is_closed().then_some(RepairOutcome::Done));
+            }
             _ if self.round.is_closed() => {}
             Phase::AwaitingQuorum if self.round.build_sync_round(host).has_quorum() => {
                 self.round.close_round()
@@ -79,6 +89,17 @@ impl InspectionMachine {
                 && report.placement.epoch == placement.epoch
         });
         if placement.quorums.is_sync_quorum(self.round.select_voters().union(joiners)) {
+            return Ok(Some(RepairOutcome::Done));
+        }
+        // Peers that have just started count as rolled back for a second. A search would wait for the
+        // silent member, and delay the next attempt. That member reports any move when it returns.
+        let mut members =
+            self.round.select_shares(|report| report.placement.epoch == placement.epoch);
+        members = members.union(self.round.find_own_index(host).into_iter().collect());
+        let answered_shares = members.union(self.round.get_answered_shares());
+        if placement.quorums.is_write_quorum(members)
+            && !self.round.live_shares.difference(answered_shares).is_empty()
+        {
             return Ok(Some(RepairOutcome::Done));
         }
         // The file may have moved on while every known peer was replaced.
