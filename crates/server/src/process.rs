@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
+use tokio::runtime::{Builder, Handle};
+use tokio_util::sync::{CancellationToken, DropGuard};
 use truckee_config::ServerConfig;
 use truckee_format::Entropy;
 use truckee_metrics::MetricsListener;
@@ -15,6 +17,15 @@ use crate::{Server, ServerError, ServerOptions};
 
 /// The longest wait for the checkpoint at a shutdown.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Starts a runtime on its own thread, which ends when the guard is dropped.
+fn start_rebuild_thread() -> std::io::Result<(Handle, DropGuard)> {
+    let (runtime, token) =
+        (Builder::new_current_thread().enable_all().build()?, CancellationToken::new());
+    let (handle, stop) = (runtime.handle().clone(), token.clone().cancelled_owned());
+    std::thread::Builder::new().name("rebuild".into()).spawn(move || runtime.block_on(stop))?;
+    Ok((handle, token.drop_guard()))
+}
 
 /// Serves until `shutdown` completes or the store fails. It listens only once the store is open.
 ///
@@ -31,7 +42,11 @@ pub async fn run_server(
     // Container runtimes commonly refuse io_uring.
     let ring_task = (disk.start_io_uring())
         .inspect_err(|error| tracing::warn!(%error, "io_uring is unavailable, so each disk request takes a thread"));
-    let options = ServerOptions::from_config(&config);
+    let (rebuild_runtime, _rebuild_thread) = start_rebuild_thread().map_err(ServerError::Thread)?;
+    let options = ServerOptions {
+        rebuild_runtime: Some(rebuild_runtime),
+        ..ServerOptions::from_config(&config)
+    };
     let (key, server_pool) = (config.private_key.clone(), pool.clone());
     let opening = tokio::task::spawn_blocking(move || {
         Server::open(key, Arc::new(disk), server_pool, Entropy::from_system(), options)

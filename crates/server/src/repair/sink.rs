@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::runtime::Handle;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout};
+use tokio_util::task::AbortOnDropHandle;
 use truckee_format::{Change, Hash, NodeId, RecordRun, SegmentRange, StagingId, Version};
 use truckee_protocol::{MAX_INLINE_BYTES, MAX_NODE_COUNT, ServerStatus, get_max_range_segments};
 use truckee_quorum::{FetchError, RebuiltRecords, RemoteFile, TreeSource, TreeWalk, group_leaves};
@@ -136,6 +138,8 @@ impl<'a> Sink<'a> {
             .min(MIN_CONCURRENT_FETCHES * max_length / lengths.max().unwrap_or(1));
         let replaces_data =
             self.base == StagingBase::Applied && self.superseded_version != Some(Version(0));
+        let runtime =
+            &self.repair.server.options.rebuild_runtime.clone().unwrap_or_else(Handle::current);
         let fetch_group = move |segments, hole: Option<NodeId>| async move {
             if let Some(node) = hole {
                 return Ok(RebuiltRecords {
@@ -143,9 +147,17 @@ impl<'a> Sink<'a> {
                     runs: Vec::new(),
                 });
             }
-            let start_time = Instant::now();
-            let mut result = remote.rebuild_records(source, segments, index).await;
-            pacer.record_fetch(start_time.elapsed());
+            let (remote, source, start_time) = (remote.clone(), source.clone(), Instant::now());
+            let task = AbortOnDropHandle::new(runtime.spawn(async move {
+                (remote.rebuild_records(&source, segments, index).await, start_time.elapsed())
+            }));
+            let (mut result, duration) = match task.await {
+                Ok(output) => output,
+                // The runtime stops only with the server, which then drops this task too.
+                Err(error) if error.is_cancelled() => std::future::pending().await,
+                Err(error) => std::panic::resume_unwind(error.into_panic()),
+            };
+            pacer.record_fetch(duration);
             result.iter_mut().filter(|_| replaces_data).for_each(|it| it.add_holes(segments));
             result
         };
