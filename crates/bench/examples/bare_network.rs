@@ -6,7 +6,11 @@
 //! ```text
 //! bare_network serve ADDRESS
 //! bare_network load CLIENT_COUNT OPERATIONS_PER_SECOND SECONDS ADDRESS...
+//! bare_network repair MIB_PER_SECOND SECONDS ADDRESS...
 //! ```
+//!
+//! In `load`, the address `-` is a server that is down. `repair` runs on each server, and fetches what a
+//! target does to rebuild shares at that rate.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +30,8 @@ use truckee_bench::PreciseTimer;
 const STUDIO_SIZES: [(u32, u32); 7] =
     [(1, 30), (2, 20), (4, 15), (8, 12), (16, 10), (32, 8), (64, 5)];
 const RECORD_BYTES: u32 = 1504;
+/// The segments in one fetch of a repair.
+const REPAIR_SEGMENT_COUNT: u32 = 256;
 const WARMUP: Duration = Duration::from_secs(3);
 
 /// The sizes of a request and of its reply, and where to report that reply.
@@ -92,9 +98,16 @@ async fn run_load(
     duration: Duration,
     addresses: &[String],
 ) -> Result<()> {
+    let up_count = addresses.iter().filter(|address| *address != "-").count();
+    anyhow::ensure!(up_count >= 8, "an edit needs 8 servers, and only {up_count} are up");
     let mut clients = Vec::new();
-    for _ in 0..client_count {
-        let chosen: Vec<_> = addresses.sample(&mut rand::rng(), 10).collect();
+    while clients.len() < client_count {
+        let chosen: Vec<_> =
+            addresses.sample(&mut rand::rng(), 10).filter(|address| *address != "-").collect();
+        // Two racks hold at most two shares of a file.
+        if chosen.len() < 8 {
+            continue;
+        }
         let connections = futures::future::try_join_all(
             chosen.into_iter().map(|address| open_connection(address)),
         )
@@ -139,6 +152,20 @@ async fn run_load(
     Ok(())
 }
 
+async fn run_repair(mib_per_second: f64, duration: Duration, addresses: &[String]) -> Result<()> {
+    let sources = addresses.sample(&mut rand::rng(), 6).map(|address| open_connection(address));
+    let connections = futures::future::try_join_all(sources).await?;
+    let reply_bytes = REPAIR_SEGMENT_COUNT * RECORD_BYTES;
+    let period =
+        Duration::from_secs_f64(f64::from(reply_bytes) / f64::from(1 << 20) / mib_per_second);
+    let (mut interval, end_time) = (tokio::time::interval(period), Instant::now() + duration);
+    for sources in connections.chunks(3).cycle().take_while(|_| Instant::now() < end_time) {
+        interval.tick().await;
+        run_round(sources, 3, |_| (400, reply_bytes)).await;
+    }
+    Ok(())
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     match &std::env::args().skip(1).collect::<Vec<_>>()[..] {
@@ -159,8 +186,11 @@ async fn main() -> Result<()> {
             )
             .await
         }
+        [mode, rate, seconds, addresses @ ..] if mode == "repair" && addresses.len() >= 10 => {
+            run_repair(rate.parse()?, Duration::from_secs(seconds.parse()?), addresses).await
+        }
         _ => bail!(
-            "expected `serve ADDRESS`, or `load CLIENT_COUNT RATE SECONDS` and at least ten addresses"
+            "expected `serve ADDRESS`, or `load CLIENT_COUNT RATE SECONDS` or `repair RATE SECONDS` with at least ten addresses"
         ),
     }
 }
