@@ -69,7 +69,7 @@ impl Timer {
         match self {
             Self::Hedge | Self::Straggler => hedge_delay,
 
-            Self::Confirm => hedge_delay,
+            Self::Confirm => (hedge_delay / 4).max(Duration::from_millis(2)),
             Self::PublishRoot => Duration::from_millis(2),
             Self::DeferredRoot => Duration::from_millis(400),
             Self::Commit => 2 * hedge_delay,

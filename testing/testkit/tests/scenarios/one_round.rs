@@ -151,8 +151,8 @@ fn edit_takes_two_rounds_with_two_racks_down_and_a_silent_server() {
         let mut fixture = Fixture::start().await;
         (0..2).for_each(|server| fixture.grid.kill_server(server));
         fixture.grid.get_network().set_paused(fixture.grid.get_node(2), true);
-        // Only the first edit waits for the hedge delay, which is three measured round trips.
-        assert!((5..=6).contains(&fixture.count_edit_round_trips(0, 4 * KIB).await));
+        // Only the first edit waits for the silent server, for three quarters of a round trip.
+        assert!((2..=3).contains(&fixture.count_edit_round_trips(0, 4 * KIB).await));
         fixture.take_counts().await;
         fixture.assert_edit_cost(2, 3, Duration::ZERO).await;
         let expected = [("confirm", 7 * EDIT_COUNT), ("propose", 7 * EDIT_COUNT), ("publish", 7)];
