@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 /// A busy server starts a fetch once in this many durations of a fetch. Load on its sources, its
 /// network or itself makes fetches longer, and so rarer.
-const BUSY_INTERVAL_FACTOR: u32 = 4;
+const BUSY_INTERVAL_FACTOR: u32 = 8;
 /// It does not slow down below this rate, which rebuilds 2 of 40 racks with 9.4 TB on each server in
 /// under a day. See journal/repair-scheduling.md.
 const MIN_BUSY_BYTES_PER_SECOND: u64 = 7 << 20;
@@ -95,7 +95,7 @@ mod tests {
         const FULL_BYTES: usize = MIN_BUSY_BYTES_PER_SECOND as usize / 8;
         for (is_busy, fetch_ms, is_move, expected_ms) in [
             (false, 5, false, 0),
-            (true, 5, false, 20),
+            (true, 5, false, 40),
             (true, 500, false, 125),
             (false, 5, true, 1000),
         ] {

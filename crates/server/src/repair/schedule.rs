@@ -23,9 +23,6 @@ use crate::scheduler::{Permit, WorkClass};
 const MAX_SMALL_COPIES: usize = 3;
 /// The same for copies that have outgrown memory and write to a staging, which take much longer.
 const MAX_LARGE_COPIES: usize = 3;
-/// While clients use the server, a fetch covers this fraction of the largest request, so that it
-/// delays their replies less.
-const BUSY_REQUEST_DIVISOR: u64 = 4;
 /// How often a copy that is delayed checks that its file still has a spare voter.
 const URGENCY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -122,13 +119,6 @@ impl<'a> CopySchedule<'a> {
         self.repair.server.scheduler.admit_background(class, byte_count).await
     }
 
-    /// Returns the most segments that one fetch should cover now.
-    pub(super) fn get_fetch_length(&self) -> u64 {
-        let max_length = get_max_range_segments(&self.repair.remote.get_encoding());
-        let is_busy = self.repair.server.scheduler.has_foreground();
-        if is_busy { max_length.div_ceil(BUSY_REQUEST_DIVISOR) } else { max_length }
-    }
-
     /// Waits until the copy may fetch `segments`.
     pub(super) async fn wait_for_turn(&self, segments: SegmentRange) {
         let (pacer, State { kind, is_large, .. }) =
@@ -144,8 +134,10 @@ impl<'a> CopySchedule<'a> {
         if self.is_urgent() {
             return;
         }
-        let [byte_count, full_bytes] = [segments.count_segments(), self.get_fetch_length()]
-            .map(|length| length as usize * self.repair.remote.get_encoding().record_bytes());
+        let encoding = self.repair.remote.get_encoding();
+        let [byte_count, full_bytes] =
+            [segments.count_segments(), get_max_range_segments(&encoding)]
+                .map(|length| length as usize * encoding.record_bytes());
         let start_time =
             pacer.reserve_fetch(byte_count, full_bytes, is_move, is_busy, Instant::now());
         if start_time > Instant::now() {

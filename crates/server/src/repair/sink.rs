@@ -23,10 +23,9 @@ const MIN_CONCURRENT_FETCHES: u64 = 4;
 const MAX_CONCURRENT_FETCHES: u64 = 64;
 /// If more groups differ, they are fetched whole. That sends more bytes, and reads fewer from disks.
 const MAX_COMPARED_GROUPS: usize = 64;
-/// The size of fetches is chosen again after this many subtrees.
-const MAX_BATCH_LENGTH: usize = 1024;
 /// Rebuilt pieces are joined into runs of about this size, which the store writes without logging them.
-const MIN_FLUSH_BYTES: usize = 740 << 10;
+/// One full fetch of the default encoding reaches it.
+const MIN_FLUSH_BYTES: usize = 370 << 10;
 /// How long a copy waits for the checkpoint that frees the ranges it has released.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The least time between two releases that are not needed yet. Each starts a checkpoint.
@@ -110,9 +109,7 @@ impl<'a> Sink<'a> {
             if segment_count as usize * encoding.record_bytes() > MAX_INLINE_BYTES {
                 self.start_staging().await?;
             }
-            for chunk in batch.chunks(MAX_BATCH_LENGTH) {
-                self.copy_batch(remote, source, chunk).await?;
-            }
+            self.copy_batch(remote, source, &batch).await?;
         }
         self.flush_to_staging().await?;
         match self.staging_id {
@@ -129,8 +126,8 @@ impl<'a> Sink<'a> {
         batch: &[Change],
     ) -> RepairResult {
         let (schedule, index) = (&*self.schedule.clone(), self.get_share().get_share_index());
-        let (pacer, max_length) =
-            (&self.repair.server.repair_limits.fetch_pacer, schedule.get_fetch_length());
+        let pacer = &self.repair.server.repair_limits.fetch_pacer;
+        let max_length = get_max_range_segments(&remote.get_encoding());
         let groups = group_leaves(batch, max_length);
         let lengths =
             groups.iter().filter(|(_, hole)| hole.is_none()).map(|(run, _)| run.count_segments());
@@ -235,11 +232,11 @@ impl<'a> Sink<'a> {
             first.get_segments(&encoding).is_some_and(|range| range.end == second.first_segment)
                 && first.first_segment / chunk_length == second.first_segment / chunk_length
         }) {
-            let parts: Vec<&[u8]> = adjacent.iter().map(|run| &run.records[..]).collect();
-            let run = RecordRun {
-                first_segment: adjacent[0].first_segment,
-                records: parts.concat().into(),
-            };
+            let mut run = adjacent[0].clone();
+            if adjacent.len() > 1 {
+                let parts: Vec<&[u8]> = adjacent.iter().map(|run| &run.records[..]).collect();
+                run.records = parts.concat().into();
+            }
             self.stage_run(staging_id, &run).await?;
         }
         self.inline_bytes = 0;
