@@ -146,7 +146,9 @@ impl ReadCache {
         if is_cacheable(&root.encoding, range)
             && let Some(mut state) = self.lock_if_enabled()
         {
-            state.segments.insert_segments(root.file_id, range.start, leaves, plaintext);
+            if state.segments.admit_read(root.file_id, range.start, plaintext.len()) {
+                state.segments.insert_segments(root.file_id, range.start, leaves, plaintext);
+            }
             drop(state);
             self.record_tree(&root.file_id, list_leaves(range.start, leaves), siblings);
         }

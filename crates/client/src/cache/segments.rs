@@ -1,5 +1,6 @@
 //! The plaintext of the segments that a client has seen.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,6 +9,8 @@ use truckee_format::{FileId, Hash};
 
 /// The memory of a segment's entry, apart from its plaintext.
 const ENTRY_OVERHEAD_BYTES: usize = 192;
+/// The cache remembers one missed read for each multiple of this capacity.
+const BYTES_PER_RECENT_MISS: usize = 32 << 10;
 
 /// The plaintext of each segment of a range, or `None` for a hole.
 #[derive(Default)]
@@ -39,11 +42,34 @@ struct Segment {
 pub(super) struct SegmentCache {
     segments: WeightedLru<(FileId, u64), Segment>,
     capacity_bytes: usize,
+    /// The hashes of the positions of recent reads that were not admitted, indexed by themselves.
+    recent_misses: Box<[u64]>,
 }
 
 impl SegmentCache {
     pub(super) fn new(capacity_bytes: usize) -> Self {
-        Self { segments: WeightedLru::default(), capacity_bytes }
+        let recent_misses = vec![0; 1 + capacity_bytes / BYTES_PER_RECENT_MISS].into();
+        Self { segments: WeightedLru::default(), capacity_bytes, recent_misses }
+    }
+
+    /// Returns whether a read of `byte_count` bytes is worth a copy. A full cache admits only a range that
+    /// was read recently, since most others are evicted before their next read.
+    pub(super) fn admit_read(
+        &mut self,
+        file_id: FileId,
+        first_segment: u64,
+        byte_count: usize,
+    ) -> bool {
+        let position = (file_id, first_segment);
+        if self.segments.get_total_bytes() as usize + byte_count + ENTRY_OVERHEAD_BYTES
+            <= self.capacity_bytes
+            || self.segments.get_value(&position).is_some()
+        {
+            return true;
+        }
+        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(position);
+        let index = hash as usize % self.recent_misses.len();
+        std::mem::replace(&mut self.recent_misses[index], hash) == hash
     }
 
     /// Makes room for `byte_count` bytes, and returns the last evicted buffer.
@@ -114,5 +140,22 @@ impl SegmentCache {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use truckee_format::PublicKey;
+
+    use super::*;
+
+    #[test]
+    fn full_cache_admits_a_range_at_its_second_read() {
+        let (file_id, mut cache) = (FileId(PublicKey([1; 32])), SegmentCache::new(100 << 10));
+        assert!(cache.admit_read(file_id, 0, 4096));
+        cache.insert_segments(file_id, 0, &[Hash([1; 32]); 25], &[0; 100 << 10]);
+        let is_admitted =
+            [24, 100, 100, 101].map(|segment| cache.admit_read(file_id, segment, 4096));
+        assert_eq!(is_admitted, [true, false, true, false]);
     }
 }
