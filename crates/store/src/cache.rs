@@ -31,23 +31,30 @@ fn add_overhead(value_bytes: usize) -> u64 {
     value_bytes as u64 + ENTRY_OVERHEAD_BYTES
 }
 
+struct SequentialValue<V> {
+    value: V,
+    /// The tier's `inserted_bytes` before this value.
+    offset: u64,
+    was_read: bool,
+}
+
 /// The values of transfers, evicted in the order of their insertion.
 ///
 /// Consecutive values may be slices of one buffer. So a removed value stays charged until all older ones
 /// are gone.
 struct SequentialTier<V> {
-    /// Each value with the `inserted_bytes` before it.
-    values: LruCache<u64, (V, u64)>,
+    values: LruCache<u64, SequentialValue<V>>,
     inserted_bytes: u64,
 }
 
 impl<V> SequentialTier<V> {
     fn get_used_bytes(&self) -> u64 {
-        self.values.peek_lru().map_or(0, |(_, (_, offset))| self.inserted_bytes - offset)
+        self.values.peek_lru().map_or(0, |(_, oldest)| self.inserted_bytes - oldest.offset)
     }
 
     fn insert_value(&mut self, address: u64, value: V, value_bytes: usize) {
-        self.values.put(address, (value, self.inserted_bytes));
+        self.values
+            .put(address, SequentialValue { value, offset: self.inserted_bytes, was_read: false });
         self.inserted_bytes += add_overhead(value_bytes);
     }
 }
@@ -78,7 +85,8 @@ impl<V> Entries<V> {
 
     fn remove_value(&mut self, address: u64) -> Option<V> {
         self.summaries.remove_value(&address);
-        self.whole.remove_value(&address).or_else(|| Some(self.sequential.values.pop(&address)?.0))
+        let sequential = self.sequential.values.pop(&address).filter(|entry| entry.was_read);
+        self.whole.remove_value(&address).or(sequential.map(|entry| entry.value))
     }
 
     fn evict_excess(&mut self, summarize_value: Summarizer<V>) {
@@ -146,10 +154,12 @@ impl<V: Clone> Cache<V> {
 
     pub fn get_value(&self, address: u64) -> Option<V> {
         let Entries { whole, sequential, .. } = &mut *self.entries.lock();
-        whole
-            .get_value(&address)
-            .cloned()
-            .or_else(|| Some(sequential.values.peek(&address)?.0.clone()))
+        if let Some(value) = whole.get_value(&address) {
+            return Some(value.clone());
+        }
+        let entry = sequential.values.peek_mut(&address)?;
+        entry.was_read = true;
+        Some(entry.value.clone())
     }
 
     pub fn get_summary(&self, address: u64) -> Option<V> {
@@ -185,7 +195,7 @@ impl<V: Clone> Cache<V> {
         let Entries { whole, sequential, .. } = &mut *self.entries.lock();
         whole
             .peek_value(&address)
-            .or_else(|| Some(&mut sequential.values.peek_mut(&address)?.0))
+            .or_else(|| Some(&mut sequential.values.peek_mut(&address)?.value))
             .map(visit)
     }
 
@@ -195,7 +205,7 @@ impl<V: Clone> Cache<V> {
         whole.list_keys().chain(summaries.list_keys()).chain(sequential).copied().collect()
     }
 
-    /// Removes the value or its summary. Returns the value.
+    /// Removes the value or its summary. Returns the value, unless it is a transfer's and has had no hit.
     pub fn remove_value(&self, address: u64) -> Option<V> {
         self.entries.lock().remove_value(address)
     }
