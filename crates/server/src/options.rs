@@ -60,7 +60,8 @@ impl ServerOptions {
                     .metadata_cache_bytes
                     .unwrap_or(defaults.store.metadata_cache_bytes),
                 ..defaults.store
-            },
+            }
+            .limit_caches(config.max_cache_bytes.unwrap_or(u64::MAX)),
             sweep_interval: overrides.sweep_interval.unwrap_or(defaults.sweep_interval),
             scrub_interval: overrides.scrub_interval.unwrap_or(defaults.scrub_interval),
             scrub_bytes_per_second: overrides

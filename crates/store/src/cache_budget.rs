@@ -1,12 +1,24 @@
 //! Divides a memory budget between the store's three caches.
 
-use crate::Store;
 use crate::context::Context;
+use crate::{Store, StoreOptions};
 
 /// Records and their leaves get at least this fraction of the budget.
 const MIN_RECORD_DIVISOR: u64 = 16;
 /// The records of uploads and long reads get at most this fraction.
 const MAX_SEQUENTIAL_DIVISOR: u64 = 8;
+
+impl StoreOptions {
+    /// Lowers the least sizes of the caches until they fit a budget of `max_bytes`.
+    pub fn limit_caches(self, max_bytes: u64) -> Self {
+        if self.record_cache_bytes.saturating_add(self.metadata_cache_bytes) <= max_bytes {
+            return self;
+        }
+        let record_cache_bytes = self.record_cache_bytes.min(max_bytes / MIN_RECORD_DIVISOR);
+        let metadata_cache_bytes = self.metadata_cache_bytes.min(max_bytes - record_cache_bytes);
+        Self { record_cache_bytes, metadata_cache_bytes, ..self }
+    }
+}
 
 impl Store {
     /// Returns the memory of the cached metadata, leaf hashes and records.

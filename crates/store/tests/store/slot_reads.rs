@@ -65,6 +65,23 @@ async fn read_needs_no_evicted_tile_and_the_budget_bounds_the_caches() {
     assert!(running.store.get_cached_bytes() <= min_bytes);
 }
 
+#[tokio::test(start_paused = true)]
+async fn limit_overrides_the_least_cache_sizes() {
+    const MAX_BYTES: u64 = 512 << 10;
+    let options = StoreOptions::default().limit_caches(MAX_BYTES);
+    let running = RunningStore::open(Arc::new(MemoryDisk::new(1)), options).unwrap();
+    let share = running.create_share(FILE_ID);
+    let content = apply_candidate(&share, Content::default().build_write(0, 1000));
+    running.checkpoint_all().await;
+    running.store.set_cache_budget(MAX_BYTES);
+    content.verify_version(&share).unwrap();
+    assert!(
+        (MAX_BYTES / 2..=MAX_BYTES + MAX_BYTES / 8).contains(&running.store.get_cached_bytes())
+    );
+    running.store.set_cache_budget(MAX_BYTES);
+    assert!(running.store.get_cached_bytes() <= MAX_BYTES);
+}
+
 /// Like [`measure_read`], with a proof.
 fn measure_proof(disk: &MemoryDisk, share: &Share, content: &Content, start: u64, end: u64) -> u64 {
     let (initial_bytes, view) =
