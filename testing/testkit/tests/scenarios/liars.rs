@@ -187,6 +187,10 @@ fn known_liar_is_no_longer_asked_for_blocks_of_any_file() {
                 liar.intercept_request(handler, caller, request)
             };
             grid.set_interceptor(0, Some(Arc::new(count_request)));
+            // A refused edit would rank the liar last before any read has asked it.
+            for (file, contents) in files.iter().filter(|_| lie == Lie::RefuseArbitrarily) {
+                assert!(file.read(0, 4 * KIB).await.unwrap().data == *contents);
+            }
             // 600 reads in 10 minutes. Each follows an edit, so a liar that drops edits is never current.
             for (file, contents) in files.iter().cycle().take(600) {
                 file.write(0, contents.clone()).await.unwrap();
