@@ -176,7 +176,8 @@ fn cache_evicts_the_least_recently_used_segments_at_its_capacity() {
         let client = fixture.grid.create_client();
         client.set_cache_capacity(256 << 10);
         let file = client.open_file(fixture.writer.get_capability()).await.unwrap();
-        fixture.read_segments(&file, 0..100).await;
+        // A full cache admits a segment at its second read.
+        fixture.read_segments(&file, (0..100).flat_map(|segment| [segment; 2])).await;
         assert_eq!(fixture.read_segments(&file, 60..100).await.record_count, 0);
         assert_eq!(fixture.read_segments(&file, 0..50).await.record_count, 150);
     });
