@@ -8,6 +8,7 @@ use truckee_format::{Hash, ShareIndex, SignedProposal, SignedRoot, SigningKey, V
 use truckee_protocol::{FileRequest, HeadRequest, Request, ShareSet};
 use truckee_transport::Lane;
 
+use crate::remote_file::State;
 use crate::{RemoteFile, Round};
 
 /// A client that wrote this recently is expected to write the next version too.
@@ -48,7 +49,9 @@ impl RemoteFile {
     /// Reads on this handle do not wait for it, so `is_new_body` must be false if any earlier ballot
     /// has proposed its body.
     pub fn remember_own_proposal(&self, proposal: &Arc<SignedProposal>, is_new_body: bool) {
-        let own_writes = &mut self.0.state.lock().own_writes;
+        let State { own_writes, verified_proposal, .. } = &mut *self.0.state.lock();
+        // Replies in flight still report the previous proposal, whose signature needs no check.
+        *verified_proposal = own_writes.proposal.take();
         own_writes.proposal = is_new_body.then(|| proposal.clone());
         own_writes.last_root.iter_mut().for_each(|own| own.unsent_shares = ShareSet::default());
     }

@@ -54,7 +54,7 @@ pub(crate) struct State {
     pub(crate) own_writes: OwnWrites,
     pub(crate) holder_audits: Option<HolderAudits>,
     /// The last proposal whose signature was checked. Most shares report the same one.
-    verified_proposal: Option<Arc<SignedProposal>>,
+    pub(crate) verified_proposal: Option<Arc<SignedProposal>>,
     /// When a read last saw another client's fast proposal.
     pub(crate) last_foreign_proposal_time: Option<Instant>,
     /// Whether the last freshness round has seen one.
