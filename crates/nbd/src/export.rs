@@ -35,7 +35,7 @@ const MAX_STATUS_BYTES: u64 = 256 << 20;
 /// The most runs of data in one block status reply.
 const MAX_STATUS_RANGES: usize = 4096;
 /// A shorter read costs less than waking another thread for it.
-const MIN_TRANSFER_READ_BYTES: u64 = 128 << 10;
+const MIN_TRANSFER_READ_BYTES: u64 = 512 << 10;
 /// Copying programs keep many reads in flight themselves, and `nbdcopy` seeks every 128 MiB.
 const MAX_PREFETCH_DISTANCE_BYTES: u64 = 4 << 20;
 
