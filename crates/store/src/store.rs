@@ -18,6 +18,7 @@ use crate::maintenance::Maintenance;
 use crate::reader::{IoMode, Reader, run_inline};
 use crate::registry::Registry;
 use crate::share::{Entry, Status};
+use crate::space::run_deferred_punches;
 use crate::{
     Disk, IoPriority, LogPosition, MAX_CONTROL_BYTES, Result, Share, StoreError, StoreOptions,
 };
@@ -100,6 +101,7 @@ impl Store {
             let mut loops = FuturesUnordered::from_iter([
                 maintenance.run_group_commit().boxed(),
                 run_direct_writes(context).boxed(),
+                run_deferred_punches(context).boxed(),
                 maintenance.run_checkpoints().boxed(),
                 maintenance.run_ticks().boxed(),
                 maintenance.run_leak_searches().boxed(),

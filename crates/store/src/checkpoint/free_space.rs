@@ -154,14 +154,19 @@ impl SpaceChanges {
     ) -> SavedAllocator {
         let allocator = volume.allocator.lock();
         let mut pool = allocator.pool.clone();
-        pool.extend(self.incoming.list_extents());
+        pool.extend(self.incoming.list_extents().chain(allocator.punching.list_extents()));
         pool.extend(allocator.get_logged_groups()[covered_group_count..].iter().copied());
         let (end, spilled_bytes) = (allocator.end, self.spilled_bytes);
         SavedAllocator { end, spilled_bytes, pool: pool.list_extents().collect() }
     }
 
     /// Makes the freed extents available, once no checkpoint and no reader refers to them. Blocks.
-    pub fn commit_changes<V: Clone>(mut self, volume: &Volume<V>, min_punch_bytes: u64) {
+    pub fn commit_changes<V: Clone>(
+        mut self,
+        volume: &Volume<V>,
+        min_punch_bytes: u64,
+        may_defer: bool,
+    ) {
         let has_few_extents = self.freed.count_extents() <= FEW_EXTENT_COUNT;
         let min_punch_bytes = if has_few_extents { RECORD_PUNCH_BYTES } else { min_punch_bytes };
         self.freed_addresses.iter().for_each(|address| drop(volume.cache.remove_value(*address)));
@@ -170,7 +175,10 @@ impl SpaceChanges {
         allocator.pool.extend(self.incoming.list_extents());
         allocator.spilled_bytes = self.spilled_bytes;
         drop(allocator);
-        self.freed.list_extents().for_each(|freed| volume.punch_free_pages(freed, min_punch_bytes));
+        self.freed
+            .list_extents()
+            .filter(|freed| !(may_defer && volume.defer_punch(*freed)))
+            .for_each(|freed| volume.punch_free_pages(freed, min_punch_bytes));
         let spilled = self.spilled.into_iter().filter(|extent| extent.length >= min_punch_bytes);
         spilled.for_each(|extent| volume.punch_extent(extent));
     }

@@ -161,8 +161,13 @@ impl Transaction {
     pub(super) fn commit_space(self) {
         // A repair that takes the lock later finds its epoch expired.
         drop(self.reader.context.repair_lock.lock());
-        self.record_space.commit_changes(&self.reader.context.records, RECORD_PUNCH_BYTES);
-        self.metadata_space.commit_changes(&self.reader.context.metadata, METADATA_PUNCH_BYTES);
+        let context = &self.reader.context;
+        self.record_space.commit_changes(
+            &context.records,
+            RECORD_PUNCH_BYTES,
+            context.may_defer_punches(),
+        );
+        self.metadata_space.commit_changes(&context.metadata, METADATA_PUNCH_BYTES, false);
     }
 
     /// Frees what a failed checkpoint has allocated. Blocks.

@@ -4,6 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::deferred_punches::DeferredPunches;
 use super::{Extent, ExtentSet, MAX_FILE_COUNT};
 use crate::disk::{PAGE_BYTES, SECTOR_BYTES};
 use crate::error::check_limit;
@@ -35,6 +36,9 @@ pub(crate) struct Allocator {
     pub pool: ExtentSet,
     /// Free extents of the saved pool that a search for leaks may still read.
     pub frozen: Vec<Extent>,
+    /// Free extents that have left the pool for the duration of their punch.
+    pub punching: ExtentSet,
+    pub deferred_punches: DeferredPunches,
     /// No address from this one on was ever allocated.
     pub end: u64,
     /// The size of the free extents in the B-tree.
@@ -87,7 +91,10 @@ impl Allocator {
 
     pub fn get_free_bytes(&self) -> u64 {
         let frozen_bytes: u64 = self.frozen.iter().map(|extent| extent.length).sum();
-        self.pool.get_total_bytes() + self.spilled_bytes + frozen_bytes
+        self.pool.get_total_bytes()
+            + self.punching.get_total_bytes()
+            + self.spilled_bytes
+            + frozen_bytes
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -127,6 +134,7 @@ impl Allocator {
     pub fn claim_extent(&mut self, extent: Extent) {
         self.grow_to(extent.get_end());
         self.pool.remove_extent(extent);
+        self.deferred_punches.remove_extent(extent);
         self.next_address = extent.get_end();
     }
 

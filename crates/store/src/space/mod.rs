@@ -1,11 +1,13 @@
 //! Address spaces on the disk, and their allocation.
 
 mod allocator;
+mod deferred_punches;
 mod extent_set;
 mod reserve;
 mod volume;
 
 pub(crate) use allocator::{Allocator, SavedAllocator};
+pub(crate) use deferred_punches::run_deferred_punches;
 pub(crate) use extent_set::{Extent, ExtentSet};
 pub(crate) use reserve::ReserveFile;
 pub(crate) use volume::{Volume, create_first_file};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
 
 use super::{Allocator, Extent, MAX_FILE_COUNT, SavedAllocator};
 use crate::cache::Cache;
@@ -50,6 +51,7 @@ pub(crate) struct Volume<V> {
     /// several concurrent syncs of a descriptor.
     sync_lock: Mutex<()>,
     pub allocator: Mutex<Allocator>,
+    pub punch_deferred: Notify,
     pub cache: Cache<V>,
     pub written_bytes: Counter,
     pub foreground_reads: ForegroundActivity,
@@ -76,6 +78,7 @@ impl<V: Clone> Volume<V> {
             files: RwLock::new(files),
             sync_lock: Mutex::default(),
             allocator: Mutex::new(Allocator::new(file_bytes)),
+            punch_deferred: Notify::new(),
             cache,
             written_bytes: Counter::default(),
             foreground_reads: ForegroundActivity::default(),
@@ -184,6 +187,7 @@ impl<V: Clone> Volume<V> {
         let Some(pages) = pages else { return };
         // The pages leave the pool meanwhile, so that no concurrent write is punched.
         allocator.pool.remove_extent(pages);
+        allocator.punching.insert_extent(pages);
         drop(allocator);
         for address in (pages.address..pages.get_end()).step_by(MAX_PUNCH_BYTES as usize) {
             self.punch_extent(Extent {
@@ -191,7 +195,18 @@ impl<V: Clone> Volume<V> {
                 length: MAX_PUNCH_BYTES.min(pages.get_end() - address),
             });
         }
-        self.allocator.lock().pool.insert_extent(pages);
+        let mut allocator = self.allocator.lock();
+        allocator.punching.remove_extent(pages);
+        allocator.pool.insert_extent(pages);
+    }
+
+    /// Leaves the punch of the free `extent` to the background task, and returns whether it did.
+    pub fn defer_punch(&self, extent: Extent) -> bool {
+        let is_deferred = self.allocator.lock().deferred_punches.add_extent(extent);
+        if is_deferred {
+            self.punch_deferred.notify_one();
+        }
+        is_deferred
     }
 
     /// Punches what an earlier process wrote to addresses that are free. Blocks.

@@ -88,3 +88,24 @@ async fn reordered_entries_survive_a_power_loss_at_every_operation() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn freed_extents_are_punched_later_beside_small_edits_unless_space_is_short() {
+    for (capacity_bytes, is_deferred) in [(4 << 30, true), (64 << 20, false)] {
+        let (disk, running, large_share) = start_store();
+        disk.set_capacity(capacity_bytes);
+        let (small_share, mut small) = (running.create_share(SMALL_FILE_ID), Content::default());
+        let mut large = Content::default();
+        // The later writes reuse extents whose punches are pending.
+        for _ in 0..4 {
+            small = apply_candidate(&small_share, build_small_edit(&small));
+            large = apply_candidate(&large_share, large.build_write(0, 1024));
+            running.store.wait_until_checkpointed().await.unwrap();
+        }
+        let allocated_bytes = disk.get_allocated_bytes();
+        sleep(Duration::from_secs(10)).await;
+        let punched_bytes = allocated_bytes.saturating_sub(disk.get_allocated_bytes());
+        assert_eq!(punched_bytes > 1 << 20, is_deferred, "{punched_bytes} bytes");
+        large.verify_version(&running.cycle_power(&disk).await.get_share()).unwrap();
+    }
+}
