@@ -3,6 +3,7 @@
 //! A request that must wait stops its connection, so the wait reaches the caller through TCP. `queues`
 //! has the rule, without I/O or a clock, and `class` its limits.
 
+mod bulk_pacer;
 mod class;
 mod load;
 mod queues;

@@ -7,6 +7,7 @@ use tokio::time::Instant;
 use truckee_format::PublicKey;
 use truckee_protocol::ConnectionId;
 
+use super::bulk_pacer::BulkPacer;
 use super::class::WorkClass;
 use super::load::Load;
 
@@ -55,6 +56,7 @@ struct ClassQueue {
     waiting_flows: BTreeSet<(u64, PublicKey)>,
     resume_time: Option<Instant>,
     last_start_time: Option<Instant>,
+    last_finish_time: Option<Instant>,
     /// The queued work that a caller waits for.
     waiting_request_count: usize,
     /// When work last finished, or first arrived after an idle time. It is `None` while idle.
@@ -98,6 +100,7 @@ pub(super) struct FairQueues<T> {
     foreground_keys: RecentSenders<PublicKey>,
     foreground_connections: RecentSenders<Option<ConnectionId>>,
     busy_until: Option<Instant>,
+    bulk_pacer: BulkPacer,
 }
 
 impl<T> Default for FairQueues<T> {
@@ -109,6 +112,7 @@ impl<T> Default for FairQueues<T> {
             foreground_keys: RecentSenders::EMPTY,
             foreground_connections: RecentSenders::EMPTY,
             busy_until: None,
+            bulk_pacer: BulkPacer::default(),
         }
     }
 }
@@ -268,10 +272,21 @@ impl<T> FairQueues<T> {
         let queue = &mut self.classes[class as usize];
         queue.active_cost -= cost;
         queue.progress_time = (!queue.is_idle()).then_some(now);
-        if !class.is_small() {
-            let resume_time =
-                self.is_contended(work, now).then(|| now + class.compute_pause(now - start_time));
-            self.classes[class as usize].resume_time = resume_time;
+        queue.last_finish_time = Some(now);
+        if work.is_foreground {
+            let bulk = &self.classes[WorkClass::BulkWrite as usize];
+            let overlaps_bulk_write =
+                bulk.active_cost > 0 || bulk.last_finish_time > Some(start_time);
+            self.bulk_pacer.record_request(class, now - start_time, overlaps_bulk_write);
+        } else if !class.is_small() {
+            let pause = match class {
+                WorkClass::BulkWrite if self.foreground_keys.has_other_sender(work.key, now) => {
+                    self.bulk_pacer.compute_pause(now - start_time)
+                }
+                _ => class.compute_pause(now - start_time),
+            };
+            self.classes[class as usize].resume_time =
+                self.is_contended(work, now).then(|| now + pause);
         }
     }
 }

@@ -86,3 +86,26 @@ fn background_work_pauses_by_its_class_only_beside_a_foreground() {
         assert_eq!(pause_ms, Some(expected_pause_ms), "{class:?}");
     }
 }
+
+#[test]
+fn bulk_pauses_follow_the_delay_of_another_credential() {
+    let (mut queues, mut now) = (FairQueues::<u8>::default(), Instant::now());
+    let (edit, bulk) = (build_work(SmallWrite, 1), build_work(BulkWrite, 2));
+    let millisecond = Duration::from_millis(1);
+    // In each cycle one edit overlaps a bulk write of 10 ms, and another takes 1 ms in its pause.
+    for (overlapping_ms, expected_pause_ms) in [(2, 10), (9, 70), (2, 10)] {
+        let mut pause_ms = 0;
+        for _ in 0..4000 {
+            assert!([edit, bulk].iter().all(|work| queues.try_start_work(work, 0.0, now)));
+            queues.finish_work(&edit, now, now + overlapping_ms * millisecond);
+            let end_time = now + 10 * millisecond;
+            queues.finish_work(&bulk, now, end_time);
+            assert!(queues.try_start_work(&edit, 0.0, end_time));
+            queues.finish_work(&edit, end_time, end_time + millisecond);
+            now = queues.classes[BulkWrite as usize].resume_time.unwrap();
+            assert!(!queues.try_start_work(&bulk, 0.0, now - millisecond));
+            pause_ms = (now - end_time).as_millis();
+        }
+        assert_eq!(pause_ms, expected_pause_ms, "edits of {overlapping_ms} ms");
+    }
+}
