@@ -185,10 +185,11 @@ impl<'a> Evidence<'a> {
         candidate: &ProposalBody,
         get_false_holders: impl Fn(&ProposalBody) -> ShareSet,
     ) -> bool {
-        self.list_held_proposals().any(|(rank, held)| {
-            held.body != *candidate
-                && !self.is_excluded(&held.body, rank, get_false_holders(&held.body))
-        })
+        self.reports.len() <= 2 * self.encoding.tolerated_liars()
+            && self.list_held_proposals().any(|(rank, held)| {
+                held.body != *candidate
+                    && !self.is_excluded(&held.body, rank, get_false_holders(&held.body))
+            })
     }
 
     /// Returns a held proposal that may be decided, if any. Over 2f reports leave at most one body.
