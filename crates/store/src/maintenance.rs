@@ -22,6 +22,8 @@ use crate::{IoPriority, LogPosition, Result, StoreError};
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// The least time between two warnings about failed checkpoints.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// A checkpoint starts once the reservations exceed the free space divided by this.
+const RESERVATION_DIVISOR: u64 = 16;
 
 fn request_checkpoint_if_needed(context: &Context) {
     if context.needs_checkpoint() {
@@ -31,7 +33,17 @@ fn request_checkpoint_if_needed(context: &Context) {
 }
 
 fn is_short_of_space(context: &Context) -> bool {
-    context.get_space().is_ok_and(|space| context.is_short_of_space(space.free_bytes))
+    has_large_reservations(context)
+        || context.get_space().is_ok_and(|space| context.is_short_of_space(space.free_bytes))
+}
+
+/// Returns whether the reservations take so much of the file system's free space that, with those of
+/// other servers on it, they could take all of it before a checkpoint ends.
+fn has_large_reservations(context: &Context) -> bool {
+    let reserved_bytes = context.reserved_bytes.get_total();
+    reserved_bytes > context.options.headroom_bytes
+        && (context.disk.get_space())
+            .is_ok_and(|space| reserved_bytes > space.free_bytes / RESERVATION_DIVISOR)
 }
 
 pub(crate) struct Maintenance {
@@ -124,7 +136,7 @@ impl Maintenance {
             sleep(TICK_INTERVAL).await;
             let is_disk_full = context.was_disk_full.swap(false, Ordering::Relaxed);
             let has_active_shares = self.expire_shares(is_disk_full);
-            if is_disk_full {
+            if is_disk_full || has_large_reservations(context) {
                 context.expedite_checkpoint();
             }
             if !self.is_reserve_released.load(Ordering::Relaxed) {
