@@ -4,7 +4,6 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use tokio::runtime::Handle;
 use truckee_config::{DEFAULT_LOG_BYTES, ServerConfig};
 use truckee_store::StoreOptions;
 
@@ -42,9 +41,6 @@ pub struct ServerOptions {
     pub abandonment_timeout: Duration,
     /// The system's clock, unless a simulation replaces it.
     pub wall_clock: Arc<dyn WallClock>,
-    /// The runtime that receives, verifies and rebuilds the records of copies, so that requests do
-    /// not wait for that work. With `None`, the server's own runtime does.
-    pub rebuild_runtime: Option<Handle>,
 }
 
 impl ServerOptions {
@@ -85,7 +81,6 @@ impl Default for ServerOptions {
             move_bytes_per_second: u64::MAX,
             abandonment_timeout: Duration::from_secs(3600),
             wall_clock: Arc::new(SystemClock),
-            rebuild_runtime: None,
         }
     }
 }

@@ -18,7 +18,8 @@ use crate::{Server, ServerError, ServerOptions};
 /// The longest wait for the checkpoint at a shutdown.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Starts a runtime on its own thread, which ends when the guard is dropped.
+/// Starts the runtime that receives, verifies and rebuilds the records of copies, so that requests do
+/// not wait for that work. Its thread ends when the guard is dropped.
 fn start_rebuild_thread() -> std::io::Result<(Handle, DropGuard)> {
     let (runtime, token) =
         (Builder::new_current_thread().enable_all().build()?, CancellationToken::new());
@@ -43,10 +44,8 @@ pub async fn run_server(
     let ring_task = (disk.start_io_uring())
         .inspect_err(|error| tracing::warn!(%error, "io_uring is unavailable, so each disk request takes a thread"));
     let (rebuild_runtime, _rebuild_thread) = start_rebuild_thread().map_err(ServerError::Thread)?;
-    let options = ServerOptions {
-        rebuild_runtime: Some(rebuild_runtime),
-        ..ServerOptions::from_config(&config)
-    };
+    pool.set_bulk_runtime(rebuild_runtime);
+    let options = ServerOptions::from_config(&config);
     let (key, server_pool) = (config.private_key.clone(), pool.clone());
     let opening = tokio::task::spawn_blocking(move || {
         Server::open(key, Arc::new(disk), server_pool, Entropy::from_system(), options)

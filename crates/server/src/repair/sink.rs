@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::runtime::Handle;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -12,6 +11,7 @@ use truckee_format::{Change, Hash, NodeId, RecordRun, SegmentRange, StagingId, V
 use truckee_protocol::{MAX_INLINE_BYTES, MAX_NODE_COUNT, ServerStatus, get_max_range_segments};
 use truckee_quorum::{FetchError, RebuiltRecords, RemoteFile, TreeSource, TreeWalk, group_leaves};
 use truckee_store::{Share, StagingBase, StoreError};
+use truckee_transport::Lane;
 
 use super::difference::Difference;
 use super::schedule::CopySchedule;
@@ -135,8 +135,7 @@ impl<'a> Sink<'a> {
             .min(MIN_CONCURRENT_FETCHES * max_length / lengths.max().unwrap_or(1));
         let replaces_data =
             self.base == StagingBase::Applied && self.superseded_version != Some(Version(0));
-        let runtime =
-            &self.repair.server.options.rebuild_runtime.clone().unwrap_or_else(Handle::current);
+        let runtime = &remote.get_pool().get_runtime(Lane::Bulk);
         let fetch_group = move |segments, hole: Option<NodeId>| async move {
             if let Some(node) = hole {
                 return Ok(RebuiltRecords {

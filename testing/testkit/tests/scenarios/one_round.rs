@@ -154,6 +154,8 @@ fn edit_takes_two_rounds_with_two_racks_down_and_a_silent_server() {
         // Only the first edit waits for the silent server, for three quarters of a round trip.
         assert!((2..=3).contains(&fixture.count_edit_round_trips(0, 4 * KIB).await));
         fixture.take_counts().await;
+        // The servers save their witness tables now, and those syncs are no cost of an edit.
+        sleep(3 * ROUND_TRIP).await;
         fixture.assert_edit_cost(2, 3, Duration::ZERO).await;
         let expected = [("confirm", 7 * EDIT_COUNT), ("propose", 7 * EDIT_COUNT), ("publish", 7)];
         assert_eq!(fixture.take_counts().await, expected);
