@@ -55,3 +55,11 @@ the mount's idea of anything above a working directory may be out of date.
 A program that renames `f` to `f~` before it saves replaces nothing, so two such saves both won. Refusing the second step
 would leave `f` missing. The mount refuses the first, if the new name extends the old one. It does not refuse an `unlink`
 or another rename, which programs apply to lock files and queue entries that they have read and others have changed.
+
+## Two races in the name of a base
+
+"Just looked up" meant within 2 s, so a slower path walk hid the replacement of a directory. The path now always starts at the root. For a
+process in a directory that another client has renamed, that is the old path, as `getcwd` gives it. The worst case is then a refusal that a read clears.
+
+The name came from the node, because an `open` request has none. In 1 of 700 simulated seeds, a rename on the same mount fell between a lookup and its `open`.
+The read counted for the new name, and a stale save under the old one succeeded. The name is now that of the opening thread's last lookup.

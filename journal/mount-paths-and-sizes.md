@@ -41,6 +41,9 @@ A `FUSE_NOTIFY_STORE` with no bytes at each open was tried first, and does not r
 It had seemed to work only because the invalidations went at the same time. An inode of size 0 gets no page read, so a
 lookup that contradicts a reused answer still invalidates. Reuse then stops for a second, in which the argument holds.
 
+That reuse is gone. `O_PATH` sends only the lookup, so `fstat` reused it after another mount's write: 4 of 300 sizes were stale, and now none.
+With cache leases, seven measured operations take the same round trips without it. Only a file or directory that another client keeps changing costs one more.
+
 A single `SEEK_END` on an old descriptor can still lose its reply to another thread's older one. Raising `i_size` there too
 would expose the zero-filled end of a cached page, which at an open the kernel drops anyway.
 

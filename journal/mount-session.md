@@ -40,6 +40,8 @@ The session had three mutexes with an order among them, and 91 places that took 
 The `committer` lock became a rule: `must_defer` holds back the events that must know a commit's outcome. The `writer` lock became a
 queue of waiting changes. No existing test of the mount needed a change for this step.
 
+The record of the kernel's pages had nine events of its own. None could be deferred or unblock another, so they are now plain calls under the same mutex.
+
 ## The size after a mapping
 
 I first suspected a race, but it failed every time with one thread. A `getattr` that found stale pages invalidated them before it replied,
@@ -55,6 +57,27 @@ at the size from `fstat`. `filemap_fault` raises `SIGBUS` past `i_size` before i
 | `fstat` reports the old size | It hides an acknowledged write, and a `read` of that many bytes silently truncates the new version |
 | Raise `i_size`, with or without dropping the pages | The first thread's `sendfile` silently mixes two versions |
 | Keep both sizes | Chosen, because it returns no wrong data. A test reproduces the fault |
+
+The source of Linux 6.18 still has that check first in `filemap_fault`. `fuse_file_mmap` sends no request, and a descriptor never changes its inode.
+So one inode cannot serve two sizes: the limit is Linux's, and the choice among the three results is ours.
+
+## Callers outside the PID namespace
+
+They all have the ID 0, so a child's `close` at `exec` published its parent's unfinished rewrite. `fuse_direct_io` and `fuse_flush` also name the caller's table of
+descriptors, as the lock owner. So the mount records the owners that have written a descriptor, and removes each at its `close`, before Linux can reuse its address.
+
+An `open` names no owner. Ignoring every `close` before the first write would let `: > f` succeed uncommitted, so such a `close` still acknowledges the truncation.
+In return, an opener that has not written does not end the rewrite of a child that still writes.
+
+## A truncating open of a locked file
+
+A shell closes a copy of its descriptor before `flock 9`, and ignores the result, so `exec 9>f` must wait in the `open`. At first only files of up to 512 bytes waited.
+
+| Option | Verdict |
+|---|---|
+| Defer the truncation to the first write or lock | `: > f` would be dropped in silence |
+| Wait only if the process has not read the file | A script that first reads the holder's PID gets `EBUSY` |
+| Every truncating open waits for a write lock, unless it has `O_NONBLOCK` | Chosen. Linux treats an open of a leased file likewise. A writer without a lock still causes `EBUSY` |
 
 ## Stale descriptors by range
 

@@ -48,14 +48,23 @@ positional writes were never checked, so they succeeded into a backup that vim r
 
 A renamer that has not read the file sets no mark, so a log's writers follow a rotation, as on a local disk. A rotator that reads
 the log before it renames it cannot be told from an editor, and other mounts' writers get `ESTALE`. The mark does not say which name
-was lost, so a descriptor of a former backup is also refused if another client moves that file before the node's first commit.
+was lost, so at first a descriptor of a former backup was also refused if another client moved that file before the node's first commit.
+
+| Option | Verdict |
+|---|---|
+| Put a digest of the lost name in the mark | A second backup rename overwrites it, and a descriptor of the first name then writes the backup. Not built |
+| Check the name when the file is opened for writing | Chosen. It is the same lookup, made earlier |
+
+A descriptor that was already open during an aborted or undone backup rename is still refused, if a plain rename follows before its next commit.
 
 ### Between the two renames
 
 While `f` was missing, a stale save's rename to `f` succeeded, in about 1 of 2,500 racing saves. Refusing every save to a missing name
 would be permanent, because the saver cannot read the file again. So the refusal needs a marked file among the first 64 names that
-extend `f`, and a base that was written, replaced or marked. A stale saver that creates `f` with `open` in that interval still
-succeeds. The backup save then fails, and the newer version stays in the backup.
+extend `f`, and a base that was written or replaced. A creation by `open` gets the same check, unless it has `O_EXCL` or `O_APPEND`.
+
+At first a base that was only marked counted as stale too. That refused a saver who had read the latest bytes, and who could not read them again.
+Now that saver wins, and the second step of the backup save fails.
 
 ## Equal renames
 
