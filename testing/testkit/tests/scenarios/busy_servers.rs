@@ -1,11 +1,14 @@
 //! Servers whose disks cannot keep up make their callers wait, and are not mistaken for absent ones.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep};
 use truckee_client::{Encoding, Error, File};
+use truckee_protocol::{FileRequest, Request};
 use truckee_testkit::{GridOptions, SimulatedGrid, run_simulation};
+use truckee_transport::{Caller, Handler};
 
 use crate::support::{KIB, MIB, assert_contents, create_filled_file, reopen_file};
 
@@ -148,5 +151,28 @@ fn busy_servers_with_hung_disks_are_unavailable_within_ten_seconds() {
             assert!(start_time.elapsed().as_secs() < 9, "{:?}", start_time.elapsed());
         };
         join(load, join(write_later(&files[0], 4 * KIB), write_later(&files[1], 16 * MIB))).await;
+    });
+}
+
+/// These requests need no turn, so the scheduler's queues do not see their wait.
+#[test]
+fn write_outlasts_a_stall_of_all_disks_in_its_second_round() {
+    run_simulation(async {
+        let grid = SimulatedGrid::start(GridOptions::from_rack_count(10));
+        let file = &create_files(&grid, 1, Duration::ZERO).await[0];
+        (0..3).for_each(|server| grid.kill_server(server));
+        for server in 3..10 {
+            let disk = grid.get_disk(server);
+            let stall_disk = move |handler: &dyn Handler, caller: &Caller, request: Request| {
+                if matches!(request, Request::File(_, FileRequest::Confirm(_))) {
+                    disk.set_max_delay(Duration::from_secs(20));
+                }
+                handler.handle_request(caller, request)
+            };
+            grid.set_interceptor(server, Some(Arc::new(stall_disk)));
+        }
+        let start_time = Instant::now();
+        file.write(0, vec![1; 4096]).await.unwrap();
+        assert!(start_time.elapsed() > Duration::from_secs(10), "{:?}", start_time.elapsed());
     });
 }
