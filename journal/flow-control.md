@@ -74,7 +74,10 @@ bulk lane was not tried. A later run held 29 of 36 MiB/s.
 
 The window's refusal was designed for an open loop. The independent check then ran 45 threads on one mount, all of which look up names in
 its root directory. One slow round shrank that file's window, and 263 calls in 180 s got `EIO`, some while a quorum answered.
-Programs do not retry that, and their threads already bound the queue. So only library clients, the load generator among them, still refuse.
+Programs do not retry that, and their threads already bound the queue. A switch turned the refusal off for mounts, so the load generator no
+longer measured what a mount does. Now every client lets 512 reads wait, which no set of threads that we know reaches. Sending every
+overdue read, as mounts did, was not kept: in an open loop they would all queue ahead of the file's edits. The price is that an overloaded
+open loop's reads wait longer before the first refusal.
 
 ## Liars that claim to be busy
 
@@ -83,4 +86,20 @@ two dead servers delayed an error to 35 s. An extension now needs over f members
 require them to be busy simultaneously, since the fast servers drain first and a write then awaits only the slowest. The cost is that
 an operation fails at its timeout if it needs one of at most f overloaded honest servers.
 
-The same test with a staged upload still takes 14.3 s to fail: one timeout for the step, and one for refills of the dropped shares.
+The same test with a staged upload took 14.3 s to fail: one timeout for the step, and one for refills. Refills now get a fifth.
+
+## Busy, or stalled
+
+A server with a hung disk also has waiting requests, so it said "busy" and its callers waited 100 s. Its report now has the time since
+its disk last finished anything, and the client counts its timeout from then.
+
+One limit for all steps would not do. At 7 s, a stall of 11 s makes every proposal in flight indeterminate. At 40 s, a refusal misses the
+promised 10 s. So a write waits longer only once it is proposed, when no quick answer could be definite.
+
+Two paths still made a write indeterminate on live servers:
+
+- Confirmations and commits need no turn, so a stall that held only those made no server busy. A simulated test shows that: it fails
+  with "confirming the write" unless waits for a sync are timed too.
+- Extensions came in steps of 4 s. A backoff or a fetch that followed a long wait got only the rest of a step. This one is from reading the code.
+
+The run with four indeterminate writes kept no error text, so we cannot say which path it took.

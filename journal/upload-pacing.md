@@ -41,11 +41,31 @@ disk that fails late in a long upload would be waited for through minutes.
 Two wrong guesses, both caught by tests:
 
 - We compared stagings only after a lost connection. A server that loses power between two steps loses answered appends,
-  and the pool reconnects without any error. After ten such restarts no share was complete. Stagings are now compared every 4 s.
+  and the pool reconnects without any error. After ten such restarts no share was complete. Stagings were then compared every 4 s, until steps became durable.
 - Any dropped share got two refills of at least 3 s. A server 25 times slower then made a 2 s upload take 8.2 s. A drop for
   slowness now uses up one of the two attempts, and the timeout grows with the upload's age.
 
 The upload pauses during a refill. If moves replace all but k - 1 of its members between two steps, it fails as unavailable.
+
+## A restart of all servers
+
+A refill needs k complete stagings. When every server was killed at once, each had lost different answered appends, so none was complete.
+The client also dropped all ten shares at their first refused connection.
+
+| Option | Verdict |
+|---|---|
+| Keep answered appends until a later sync step | Not built: a second window for the same 40 MB |
+| Answer each step after its sync, and resend it until a quorum has it | Chosen. The periodic comparison is gone. Beside any small request, appends were already answered this way |
+
+The first version synced only appends. A power loss in the first second then took the staging's creation with it.
+
+## `check` directly after a write
+
+On a saturated disk, `check --verify` after `put` called two of ten shares stale. The upload had dropped them as four times slower,
+and `check` gave their catch-up 2 s. Never dropping a live share would break the limit of twice the time beside one slow server.
+So `check` waits instead: 30 s for a share whose connection is alive, and still 2 s for a refused connection or a full disk.
+
+At first it waited only for servers that said they were busy. A catch-up on a slow disk makes no request wait long enough for that.
 
 ## Creation
 

@@ -1,6 +1,7 @@
 //! Servers whose disks cannot keep up make their callers wait, and are not mistaken for absent ones.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -174,5 +175,33 @@ fn write_outlasts_a_stall_of_all_disks_in_its_second_round() {
         let start_time = Instant::now();
         file.write(0, vec![1; 4096]).await.unwrap();
         assert!(start_time.elapsed() > Duration::from_secs(10), "{:?}", start_time.elapsed());
+    });
+}
+
+#[test]
+fn flush_waits_until_a_busy_server_has_taken_the_write() {
+    run_simulation(async {
+        let grid = SimulatedGrid::start(GridOptions::from_rack_count(10));
+        let files = create_files(&grid, 11, Duration::ZERO).await;
+        grid.get_disk(0).set_max_delay(Duration::from_millis(200));
+        join_all(files[1..].iter().map(|file| write_repeatedly(file, 1, MIB))).await;
+        sleep(Duration::from_millis(500)).await;
+        let (file_id, is_taken) =
+            (files[0].get_capability().get_file_id(), Arc::new(AtomicBool::new(false)));
+        let shared_flag = is_taken.clone();
+        let record_proposal = move |handler: &dyn Handler, caller: &Caller, request: Request| {
+            if matches!(request, Request::File(id, FileRequest::Propose { .. }) if id == file_id) {
+                shared_flag.store(true, Ordering::Relaxed);
+            }
+            handler.handle_request(caller, request)
+        };
+        grid.set_interceptor(0, Some(Arc::new(record_proposal)));
+        let client = grid.create_client();
+        let file = client.open_file(files[0].get_capability()).await.unwrap();
+        file.write(0, vec![1; MIB as usize]).await.unwrap();
+        let start_time = Instant::now();
+        client.flush_requests().await;
+        assert!(is_taken.load(Ordering::Relaxed));
+        assert!(start_time.elapsed() > Duration::from_secs(1), "{:?}", start_time.elapsed());
     });
 }
