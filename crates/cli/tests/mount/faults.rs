@@ -51,12 +51,16 @@ fn indeterminate_commit_is_resolved_without_a_conflict() {
     let file = open_locked_file(&mount, "file");
     // Paused servers keep their connections, so the proposal is sent and gets too few replies.
     let servers = grid.list_servers();
-    grid.signal_servers(&servers[..7], Signal::STOP);
-    file.write_all_at(b"in doubt", 0).unwrap();
-    let result = file.sync_all();
-    grid.signal_servers(&servers[..7], Signal::CONT);
-    assert_errno(result, Errno::IO);
-    assert!(mount.read_log().contains("indeterminate"));
+    // After a stall the mount may have closed them, and then sends nothing.
+    wait_until("a commit is indeterminate", || {
+        retry_on_errno(Errno::IO, || file.sync_all()).unwrap();
+        grid.signal_servers(&servers[..7], Signal::STOP);
+        file.write_all_at(b"in doubt", 0).unwrap();
+        let result = file.sync_all();
+        grid.signal_servers(&servers[..7], Signal::CONT);
+        assert_errno(result, Errno::IO);
+        mount.read_log().contains("indeterminate")
+    });
 
     file.write_all_at(b"no", 0).unwrap();
     wait_until("fsync succeeds", || file.sync_all().is_ok());
