@@ -13,6 +13,9 @@ use super::load::Load;
 
 /// How long a small request makes other callers' work count as contended.
 const FOREGROUND_DURATION: Duration = Duration::from_secs(3);
+/// Bulk work yields to its own credential for this long, plus as long as the foreground has lasted. So
+/// the lookups that precede an upload do not slow it down.
+const MIN_OWN_FOREGROUND_DURATION: Duration = Duration::from_millis(50);
 /// A server is busy once work has waited this long.
 pub(super) const BUSY_WAIT_TIME: Duration = Duration::from_millis(250);
 /// It stays busy for this long, so that callers do not flip between their two modes.
@@ -99,6 +102,8 @@ pub(super) struct FairQueues<T> {
     classes: [ClassQueue; CLASS_COUNT],
     foreground_keys: RecentSenders<PublicKey>,
     foreground_connections: RecentSenders<Option<ConnectionId>>,
+    /// The first and the last small request since a gap of [`FOREGROUND_DURATION`].
+    foreground_period: Option<(Instant, Instant)>,
     busy_until: Option<Instant>,
     bulk_pacer: BulkPacer,
 }
@@ -111,6 +116,7 @@ impl<T> Default for FairQueues<T> {
             classes: Default::default(),
             foreground_keys: RecentSenders::EMPTY,
             foreground_connections: RecentSenders::EMPTY,
+            foreground_period: None,
             busy_until: None,
             bulk_pacer: BulkPacer::default(),
         }
@@ -166,9 +172,15 @@ impl<T> FairQueues<T> {
     /// Small requests yield to other credentials. Other work also yields to its own credential's
     /// other connections.
     fn is_contended(&self, work: &Work, now: Instant) -> bool {
+        let has_other_key = self.foreground_keys.has_other_sender(work.key, now);
+        let is_ongoing = self.foreground_period.is_some_and(|(first_time, last_time)| {
+            now < last_time + MIN_OWN_FOREGROUND_DURATION + (last_time - first_time)
+        });
         match work.class.is_small() {
-            true => self.foreground_keys.has_other_sender(work.key, now),
-            false => self.has_other_connection(work.connection_id, now),
+            true => has_other_key,
+            false => {
+                (has_other_key || is_ongoing) && self.has_other_connection(work.connection_id, now)
+            }
         }
     }
 
@@ -205,6 +217,10 @@ impl<T> FairQueues<T> {
     /// Starts newly arrived `work` unless it must be queued, and returns whether it did.
     pub(super) fn try_start_work(&mut self, work: &Work, fill: f64, now: Instant) -> bool {
         if work.is_foreground {
+            let period = self
+                .foreground_period
+                .filter(|(_, last_time)| now < *last_time + FOREGROUND_DURATION);
+            self.foreground_period = Some((period.map_or(now, |(first_time, _)| first_time), now));
             self.foreground_keys.record_sender(work.key, now);
             self.foreground_connections.record_sender(work.connection_id, now);
         }

@@ -38,7 +38,7 @@ async fn write_repeatedly(file: &File, write_count: u8, write_bytes: u64) -> Dur
 
 #[test]
 fn writes_wait_beyond_their_timeout_for_slow_disks() {
-    for (client_count, write_count, write_bytes) in [(60, 4, 128 * KIB), (40, 2, MIB)] {
+    for (client_count, write_count, write_bytes) in [(60, 4, 128 * KIB), (70, 2, MIB)] {
         run_simulation(async {
             let options = GridOptions::default();
             let (timeout, grid) = (options.client.timeout, SimulatedGrid::start(options));

@@ -34,6 +34,22 @@ fn windows_shrink_only_while_somebody_else_sends_small_requests() {
 }
 
 #[test]
+fn upload_yields_to_its_own_credential_only_while_small_requests_continue() {
+    for (caller, request_seconds, expected_count) in
+        [(1, &[9][..], 8), (1, &[0, 9], 8), (1, &[8, 9], 1), (2, &[9], 1)]
+    {
+        let (mut queues, start_time) = (FairQueues::default(), Instant::now());
+        let read = Work { connection_id: Some(ConnectionId(7)), ..build_work(SmallRead, caller) };
+        for seconds in request_seconds {
+            assert!(queues.try_start_work(&read, 0.0, start_time + Duration::from_secs(*seconds)));
+        }
+        let (upload, now) = (build_work(BulkWrite, 1), start_time + Duration::from_secs(10));
+        let count = fill_window(&mut queues, &upload, now);
+        assert_eq!(count, expected_count, "caller={caller} request_seconds={request_seconds:?}");
+    }
+}
+
+#[test]
 fn credentials_get_equal_bytes_whatever_their_backlog_and_request_size() {
     let (mut queues, now) = (FairQueues::default(), Instant::now());
     let (large, small) =
