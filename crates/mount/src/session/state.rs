@@ -98,6 +98,7 @@ impl State {
         take(&mut self.deferred_events).into_iter().for_each(|event| self.apply_event(event));
         self.admit_changes();
         self.start_commit(self.commits.is_in_doubt() && !self.deferred_events.is_empty());
+        self.upload_next_batch();
         let needs_pin =
             || !self.has_lease() && self.descriptors.values().any(Descriptor::needs_pin);
         if !self.has_timer && (!self.queue.is_empty() || needs_pin()) {

@@ -1,4 +1,5 @@
-//! Uploads a rewrite while the program is still writing it in order. Other writes commit as they go.
+//! Uploads a rewrite while the program is still writing it in order, and any other full batch of
+//! consecutive writes during the commit before it.
 //!
 //! The batch keeps its data, so an upload that fails or becomes obsolete is simply dropped.
 
@@ -12,12 +13,14 @@ use tokio_util::task::AbortOnDropHandle;
 use truckee_client::{Edit, File, Result, StreamPosition};
 
 use super::attempt::{MIN_STREAMED_BYTES, load_chunk};
+use super::batch::BatchKind;
+use super::state::State;
 use crate::changes::ChangeSet;
 
-/// This much is sent only with the commit, because many programs fill in a header last.
+/// The start of a file is sent only with the commit, because many programs fill in a header last.
 const HEADER_BYTES: u64 = 256 << 10;
 
-/// Whether a batch is a truncation and one series of consecutive writes.
+/// Whether a batch is known to be one series of consecutive writes.
 #[derive(Default)]
 pub(super) enum WritePattern {
     Consecutive(Range<u64>, Option<Upload>),
@@ -56,8 +59,7 @@ impl WritePattern {
         match self {
             Self::Consecutive(bytes, _) if write.start == bytes.end => bytes.end = write.end,
             Self::Consecutive(bytes, _)
-                if write.start >= bytes.start
-                    && write.end <= bytes.end.min(bytes.start + HEADER_BYTES) => {}
+                if write.start >= bytes.start && write.end <= bytes.end.min(HEADER_BYTES) => {}
             _ => *self = Self::Other,
         }
     }
@@ -70,7 +72,7 @@ impl WritePattern {
     /// shares them, a write copies their index, so it waits for `min_bytes` of new data.
     pub(super) fn feed_upload(&mut self, file: &File, changes: &Arc<ChangeSet>, min_bytes: u64) {
         let Self::Consecutive(bytes, upload) = self else { return };
-        let body = bytes.start + HEADER_BYTES..bytes.end;
+        let body = bytes.start.max(HEADER_BYTES)..bytes.end;
         match upload {
             Some(upload) if upload.source.borrow().1 + min_bytes <= body.end => {
                 upload.source.send_replace((changes.clone(), body.end));
@@ -87,13 +89,29 @@ impl WritePattern {
         let Self::Consecutive(bytes, Some(Upload { source, task })) = self else { return None };
         source.send_replace((changes.clone(), bytes.end));
         drop(source);
-        let (mut edit, mut header) =
-            (task.await.ok()?.ok()?, bytes.start..bytes.start + HEADER_BYTES);
+        let (mut edit, mut header) = (task.await.ok()?.ok()?, bytes.start..HEADER_BYTES);
         while !header.is_empty() {
             let (offset, data) = load_chunk(changes.select_chunk(header.clone())).await.ok()??;
             header.start += data.len() as u64;
             edit = edit.write(offset, data);
         }
         Some(edit.set_size(changes.get_size()))
+    }
+}
+
+impl State {
+    /// Starts the upload of the second batch, so that the servers do not idle between two commits.
+    pub(super) fn upload_next_batch(&mut self) {
+        let old_size = self.queue.batches.front().map_or(0, |first| first.changes.get_size());
+        if let Some(batch) = self.queue.batches.get_mut(1)
+            && batch.kind == BatchKind::Positional
+            && batch.changes.is_memory_full()
+            && matches!(batch.pattern, WritePattern::Other)
+            && let Some(start) = batch.changes.find_single_write(old_size)
+            && let Some(last) = batch.changes.list_chunks().last()
+        {
+            batch.pattern = WritePattern::Consecutive(start..last.range.end, None);
+            batch.pattern.feed_upload(&self.file, &batch.changes, 0);
+        }
     }
 }

@@ -50,3 +50,32 @@ fn rewrite_is_uploaded_before_its_close_and_again_only_if_its_body_changes() {
         });
     }
 }
+
+#[test]
+fn overlapping_uploads_of_consecutive_batches_keep_every_byte() {
+    for has_outage in [false, true] {
+        run_simulation(async {
+            let fixture = Fixture::start().await;
+            let (local, remote) = (fixture.start_volume().await, fixture.start_volume().await);
+            let file = Descriptor::create_file(&local, "file", O_WRONLY).await;
+            // The first commit starts at 8 MiB, and the second batch is full at 48 MiB more.
+            let expected = fixture.grid.fork_generator().generate_bytes(90 * WRITE_BYTES);
+            let list_requests = || (0..).step_by(WRITE_BYTES).zip(expected.chunks(WRITE_BYTES));
+            let write_file = async {
+                for (offset, data) in list_requests() {
+                    file.write_bytes(offset, data.to_vec()).await.unwrap();
+                }
+            };
+            let inject_outage = async {
+                sleep(Duration::from_millis(200)).await;
+                fixture.inject_outage(u32::from(has_outage) * Duration::from_secs(10)).await;
+            };
+            tokio::join!(write_file, inject_outage);
+            file.close_file().await;
+            let reader = Descriptor::open_file(&remote, "file", O_RDONLY).await;
+            for (offset, data) in list_requests() {
+                assert!(reader.read_bytes(offset, WRITE_BYTES as u32).await == data);
+            }
+        });
+    }
+}
