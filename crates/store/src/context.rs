@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use crate::cache::Cache;
 use crate::checkpoint::{Catalog, Leaks};
 use crate::counter::Counter;
+use crate::direct_writer::RecentActivity;
 use crate::disk::{Disk, DiskSpace};
 use crate::fill::CheckpointProgress;
 use crate::group_reader::GroupPart;
@@ -76,6 +77,7 @@ pub(crate) struct Context {
     pub retained_bytes: Counter,
     /// The records of direct writes whose entries are not committed yet.
     pub unwritten_bytes: Counter,
+    pub direct_writes: RecentActivity,
     pub share_cache_bytes: Counter,
     pub blocking_read_count: Counter,
     pub checkpoint_count: Counter,
@@ -120,6 +122,7 @@ impl Context {
             checkpoint_progress: Mutex::default(),
             retained_bytes: Counter::default(),
             unwritten_bytes: Counter::default(),
+            direct_writes: RecentActivity::default(),
             share_cache_bytes: Counter::default(),
             blocking_read_count: Counter::default(),
             checkpoint_count: Counter::default(),

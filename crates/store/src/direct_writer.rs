@@ -18,8 +18,11 @@ use crate::reader::{IoMode, run_inline};
 use crate::share::DirectWrite;
 use crate::{IoPriority, Result};
 
-/// How long the disk counts as contended after a small edit or a client's read.
-const CONTENTION_TIME: Duration = Duration::from_secs(1);
+/// How long a request counts as recent.
+const ACTIVITY_TIME: Duration = Duration::from_secs(1);
+/// A checkpoint starts after this many bytes of direct writes, so that the extents which they have
+/// replaced are reused. Overwriting those is faster than allocating new space and punching the old.
+const CHECKPOINT_BYTES: u64 = 128 << 20;
 
 #[derive(Clone, Copy)]
 struct WriteLimits {
@@ -35,17 +38,17 @@ const UNCONTENDED_LIMITS: WriteLimits =
 const CONTENDED_LIMITS: WriteLimits =
     WriteLimits { job_count: 1, request_bytes: 128 << 10, unsynced_bytes: 384 << 10 };
 
-/// The time of the last request of a kind whose latency matters.
+/// The time of the last request of one kind.
 #[derive(Default)]
-pub(crate) struct ForegroundActivity(Mutex<Option<Instant>>);
+pub(crate) struct RecentActivity(Mutex<Option<Instant>>);
 
-impl ForegroundActivity {
+impl RecentActivity {
     pub fn record_request(&self) {
         *self.0.lock() = Some(Instant::now());
     }
 
-    fn is_recent(&self) -> bool {
-        self.0.lock().is_some_and(|time| time.elapsed() < CONTENTION_TIME)
+    pub fn is_recent(&self) -> bool {
+        self.0.lock().is_some_and(|time| time.elapsed() < ACTIVITY_TIME)
     }
 }
 
@@ -105,6 +108,12 @@ async fn write_entries(
         write.record_result(context, is_written);
     }
     context.log.finish_direct_writes(&entries);
+    context.direct_writes.record_request();
+    if context.records.allocator.lock().get_logged_bytes() > CHECKPOINT_BYTES
+        && context.running_checkpoint_count.get_total() == 0
+    {
+        context.expedite_checkpoint();
+    }
     Ok(())
 }
 

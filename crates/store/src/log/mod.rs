@@ -27,7 +27,7 @@ use tokio::sync::Notify;
 use truckee_format::{FileId, encode_to_vec};
 
 use crate::block::BlockPointer;
-use crate::direct_writer::ForegroundActivity;
+use crate::direct_writer::RecentActivity;
 use crate::disk::{Disk, DiskFile, SECTOR_BYTES};
 use crate::error::check_limit;
 use crate::reader::IoMode;
@@ -172,7 +172,7 @@ pub(crate) struct Log {
     /// Wakes the loop of direct writes.
     pub entry_deferred: Notify,
     /// Proposals whose records are all in the log.
-    pub small_edits: ForegroundActivity,
+    pub small_edits: RecentActivity,
     /// Wakes all waiters when the durable position advances, an end mark is durable or the log fails.
     durability_changed: Notify,
     zero_fill_requested: Notify,
@@ -195,7 +195,7 @@ impl Log {
             failure: OnceLock::new(),
             work_added: Notify::new(),
             entry_deferred: Notify::new(),
-            small_edits: ForegroundActivity::default(),
+            small_edits: RecentActivity::default(),
             durability_changed: Notify::new(),
             zero_fill_requested: Notify::new(),
             zero_fill_finished: Notify::new(),

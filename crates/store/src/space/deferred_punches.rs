@@ -68,7 +68,7 @@ impl DeferredPunches {
 impl Context {
     pub fn may_defer_punches(&self) -> bool {
         let deferred_bytes = self.records.allocator.lock().deferred_punches.get_total_bytes();
-        self.is_disk_contended()
+        (self.is_disk_contended() || self.direct_writes.is_recent())
             && self.get_space().is_ok_and(|it| it.free_bytes > MIN_FREE_BYTES + deferred_bytes)
     }
 }

@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use super::{Allocator, Extent, MAX_FILE_COUNT, SavedAllocator};
 use crate::cache::Cache;
 use crate::counter::Counter;
-use crate::direct_writer::ForegroundActivity;
+use crate::direct_writer::RecentActivity;
 use crate::disk::{Disk, DiskFile, PAGE_BYTES, write_ranges};
 use crate::log::Log;
 use crate::reader::IoMode;
@@ -54,7 +54,7 @@ pub(crate) struct Volume<V> {
     pub punch_deferred: Notify,
     pub cache: Cache<V>,
     pub written_bytes: Counter,
-    pub foreground_reads: ForegroundActivity,
+    pub foreground_reads: RecentActivity,
 }
 
 impl<V: Clone> Volume<V> {
@@ -81,7 +81,7 @@ impl<V: Clone> Volume<V> {
             punch_deferred: Notify::new(),
             cache,
             written_bytes: Counter::default(),
-            foreground_reads: ForegroundActivity::default(),
+            foreground_reads: RecentActivity::default(),
         })
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use truckee_format::{FileId, SegmentRange};
-use truckee_store::{MemoryDisk, PowerLoss, StoreOptions};
+use truckee_store::{Disk, MemoryDisk, PowerLoss, StoreOptions};
 
 use crate::fixture::*;
 
@@ -108,4 +108,20 @@ async fn freed_extents_are_punched_later_beside_small_edits_unless_space_is_shor
         assert_eq!(punched_bytes > 1 << 20, is_deferred, "{punched_bytes} bytes");
         large.verify_version(&running.cycle_power(&disk).await.get_share()).unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sustained_overwrite_reuses_its_extents() {
+    let disk = MemoryDisk::new(1);
+    let running = RunningStore::open(Arc::new(disk.clone()), StoreOptions::default()).unwrap();
+    let (share, mut content) = (running.create_share(FILE_ID), Content::default());
+    for _ in 0..200 {
+        content = apply_candidate(&share, content.build_write(0, 1024));
+        running.sync_share(&share).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert!(running.store.get_usage().data_written_bytes >= 300 << 20);
+    let file_bytes = disk.open_file(RECORDS_PATH).unwrap().get_length().unwrap();
+    assert!(file_bytes < 200 << 20, "the records file has {file_bytes} bytes");
+    content.verify_version(&running.cycle_power(&disk).await.get_share()).unwrap();
 }
