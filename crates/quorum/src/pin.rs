@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
 use truckee_format::SignedRoot;
-use truckee_protocol::{FileRequest, PIN_LIFETIME, Refusal, ShareSet};
+use truckee_protocol::{FileRequest, PIN_LIFETIME, Quorums, Refusal, ShareSet};
 use truckee_transport::Lane;
 
 use crate::{Event, Failure, RemoteFile, Round, Unavailable};
@@ -28,6 +28,8 @@ impl VersionPin {
     }
 
     /// Pins the version with `root` on at least k shares, and on all that answer promptly.
+    ///
+    /// Once a share has dropped the version, it needs k + f, since liars may be among the holders.
     pub async fn acquire(
         file: &RemoteFile,
         root: &Arc<SignedRoot>,
@@ -37,13 +39,17 @@ impl VersionPin {
         let mut round = Round::new(file, Lane::Interactive, deadline);
         let mut placement = round.get_placement();
         round.send_to_shares(placement.get_all_shares(), &pin.build_request());
-        let needed_count = placement.encoding.needed_shares();
-        round.wait_for_busy_servers(needed_count);
+        let encoding = placement.encoding;
+        round.wait_for_busy_servers(encoding.needed_shares());
         let straggler_deadline = Instant::now() + file.estimate_hedge_delay(&placement);
-        let mut holders = ShareSet::default();
+        let (mut holders, mut has_refusal) = (ShareSet::default(), false);
         loop {
-            let has_enough = holders.count_shares() >= needed_count;
             let is_superseded = file.get_highest_version() > root.version;
+            let needed_count = match is_superseded && has_refusal {
+                true => Quorums::get_block_quorum(&encoding),
+                false => encoding.needed_shares(),
+            };
+            let has_enough = holders.count_shares() >= needed_count;
             if placement.quorums.is_write_quorum(holders)
                 || (has_enough && round.get_awaited_shares().is_empty())
             {
@@ -56,6 +62,7 @@ impl VersionPin {
                 Event::Reply(index, _) => holders.insert(index),
                 Event::Failed(_, Failure::Refused(Refusal::ViewUnavailable(Some(root)))) => {
                     file.authenticate_root(&root);
+                    has_refusal |= root.version > pin.root.version;
                 }
                 Event::Failed(..) => {}
                 Event::Moved => {

@@ -5,15 +5,15 @@ use std::time::Duration;
 use tokio::time::Instant;
 use truckee_format::{StagingId, WriteId};
 
-/// How long the blocks of a proposal that did not fit are not fetched again.
+/// How long the blocks of a proposal that did not fit are not fetched again, unless space is freed.
 const REFETCH_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct SpaceRefusals {
     /// The last staging that did not fit.
     pub(crate) staging_id: Option<StagingId>,
-    /// The last proposal whose fetched blocks did not fit, and the time of that.
-    pub(crate) proposal: Option<(WriteId, Instant)>,
+    /// The last proposal whose fetched blocks did not fit, with the time and the free bytes then.
+    pub(crate) proposal: Option<(WriteId, Instant, u64)>,
     /// The server's free bytes after the last catch-up, if that did not fit.
     pub(crate) catch_up_free_bytes: Option<u64>,
 }
@@ -23,7 +23,13 @@ impl SpaceRefusals {
         self.catch_up_free_bytes.is_some_and(|free_bytes| get_free_bytes() <= free_bytes)
     }
 
-    pub(crate) fn has_refused_proposal(&self, write_id: WriteId) -> bool {
-        self.proposal.is_some_and(|(id, time)| id == write_id && time.elapsed() < REFETCH_INTERVAL)
+    pub(crate) fn has_refused_proposal(
+        &self,
+        write_id: WriteId,
+        get_free_bytes: impl FnOnce() -> u64,
+    ) -> bool {
+        self.proposal.is_some_and(|(id, time, free_bytes)| {
+            id == write_id && time.elapsed() < REFETCH_INTERVAL && get_free_bytes() <= free_bytes
+        })
     }
 }

@@ -17,7 +17,7 @@ use truckee_format::{FileId, SignedProposal, Version};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::recovery::RecoveryOutcome;
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{Epoch, MembershipState, RecoveryBallot, ShareSet, get_root_version};
+use truckee_protocol::{Epoch, MembershipState, Rank, RecoveryBallot, ShareSet, get_root_version};
 
 use crate::Server;
 use crate::hosted_share::{HostedShare, LockedShare};
@@ -49,6 +49,8 @@ pub(crate) struct RecoveryState {
     pub(crate) last_promise_time: Option<Instant>,
     /// When the share last accepted or confirmed a writer's fast proposal.
     last_writer_time: Option<Instant>,
+    /// The promised recovery ballot, and when the share first saw a writer's ballot above it.
+    preemption: Option<(Rank, Instant)>,
     /// The start of the wait for the next attempt.
     wait_start_time: Option<Instant>,
     /// The consecutive failed attempts.
@@ -71,7 +73,8 @@ impl RecoveryState {
 
 impl LockedShare<'_> {
     /// Returns whether the share may promise `ballot` without preempting a live writer.
-    pub(crate) fn is_writer_silent(&self, ballot: &RecoveryBallot) -> bool {
+    pub(crate) fn is_writer_silent(&mut self, ballot: &RecoveryBallot) -> bool {
+        let preemption_time = self.update_preemption_time(ballot);
         let (state, silence) =
             (&self.state.recovery, Timer::WriterSilence.get_duration(Duration::ZERO, 0));
         // A promise counts only if its ballot has a proposal, so a writer that reaches only a minority
@@ -79,7 +82,25 @@ impl LockedShare<'_> {
         let promise_time = state
             .last_promise_time
             .filter(|_| ballot.origin.ballot.content == ballot.promised.content);
-        state.last_writer_time.max(promise_time).is_none_or(|time| time.elapsed() >= silence)
+        let last_time = state.last_writer_time.max(promise_time).max(preemption_time);
+        last_time.is_none_or(|time| time.elapsed() >= silence)
+    }
+
+    /// Returns when a writer preempted the promised recovery ballot, if `ballot` shows that one has.
+    ///
+    /// That counts once for each promise. So writers and coordinators alternate, and a liar cannot
+    /// preempt every takeover before its proposal.
+    fn update_preemption_time(&mut self, ballot: &RecoveryBallot) -> Option<Instant> {
+        let control = self.get_control();
+        let rank = control.fast_votes.recovery_promise.as_ref()?.get_rank();
+        if rank.ballot >= ballot.promised.content {
+            return None;
+        }
+        let is_promised = control.promised.as_ref() == Some(&ballot.promised);
+        let state = &mut self.state.recovery;
+        let time = if is_promised { state.last_promise_time? } else { Instant::now() };
+        state.preemption.take_if(|(preempted, _)| *preempted != rank);
+        Some(state.preemption.get_or_insert((rank, time)).1)
     }
 
     fn watch_share(&mut self) {

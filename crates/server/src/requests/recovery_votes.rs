@@ -68,6 +68,7 @@ impl Server {
         let _vote_guard = vote_lock
             .map_err(|_| Refusal::Overloaded("one recovery vote for a share at a time".into()))?;
         let origin = &request.ballot.origin;
+        let get_free_bytes = || self.get_status().free_bytes;
         let (needs_blocks, is_full) = {
             let mut share = hosted.lock(self);
             share.get_machine().check_recovery(&request)?;
@@ -76,7 +77,10 @@ impl Server {
                 && !origin.body.deleted
                 && !report.holds_blocks(&origin.body);
             let is_full = report.is_catch_up_blocked
-                || share.state.space_refusals.has_refused_proposal(origin.body.write_id);
+                || share
+                    .state
+                    .space_refusals
+                    .has_refused_proposal(origin.body.write_id, get_free_bytes);
             if needs_blocks && !is_full {
                 share.get_acceptor().check_parent(&origin.body)?;
             }
@@ -97,7 +101,7 @@ impl Server {
             {
                 Err(Refusal::DiskFull) => {
                     hosted.lock(self).state.space_refusals.proposal =
-                        Some((origin.body.write_id, Instant::now()));
+                        Some((origin.body.write_id, Instant::now(), get_free_bytes()));
                     cast_vote(None)?
                 }
                 result => result?,

@@ -26,6 +26,8 @@ pub(super) struct Tally {
 struct VersionRecord {
     tallies: BTreeMap<(Epoch, Rank, Hash), Tally>,
     root: Option<Root>,
+    /// The proposals that have an authentic root. There are several only in a fork.
+    committed_digests: BTreeSet<Hash>,
     /// The servers that a request has brought the root, each with the last such time.
     root_recipients: BTreeMap<ServerId, Instant>,
     /// When the first proposal arrived.
@@ -198,9 +200,9 @@ impl Ledger {
         })
     }
 
-    pub(super) fn record_report(&mut self, report: &AcceptorReport, server: ServerId) {
+    pub(super) fn record_held_blocks(&mut self, report: &AcceptorReport, server: ServerId) {
         let accepted = report.accepted.iter().filter(|_| !report.lacks_blocks);
-        let applied = report.latest_root.iter().map(|root| (root.file_id, root.version));
+        let applied = report.latest_root.iter().map(|root| (root.file_id, report.applied_version));
         for key in accepted.map(|it| (it.body.file_id, it.body.version)).chain(applied) {
             self.versions.entry(key).or_default().reported_holders.insert(server);
         }
@@ -309,7 +311,7 @@ impl Ledger {
         })
     }
 
-    /// Lists the roots of `version`, in any branch, that keep their parent's contents.
+    /// Lists the authentic roots of `version`, in any branch, that keep their parent's contents.
     pub(super) fn list_empty_roots(
         &self,
         file_id: FileId,
@@ -318,6 +320,9 @@ impl Ledger {
         let get_contents = |root: &Root| (root.size, root.tree_root, root.deleted);
         self.roots.values().filter(move |root| {
             (root.file_id, root.version) == (file_id, version)
+                && self.versions[&(file_id, version)]
+                    .committed_digests
+                    .contains(&root.proposal_digest)
                 && self.roots.get(&root.parent).map(get_contents) == Some(get_contents(root))
         })
     }
@@ -330,6 +335,20 @@ impl Ledger {
         tallies.any(|tally| !tally.is_fast && !tally.acceptors.is_empty())
     }
 
+    /// Returns whether hash votes have decided a file's latest version, and fewer than k servers outside
+    /// `old_disks` have accepted its blocks.
+    pub(super) fn needs_blocks_of(&self, file_id: FileId, old_disks: &[ServerId]) -> bool {
+        let mut tallies = self.list_records(file_id).flat_map(|(_, record)| &record.tallies).rev();
+        let get_placement = |epoch: &Epoch| &self.placements[&(file_id, *epoch)];
+        let decision =
+            tallies.find(|((epoch, ..), tally)| self.is_decisive(get_placement(epoch), tally));
+        decision.is_some_and(|((epoch, ..), tally)| {
+            let holders = tally.block_holders.iter().filter(|id| !old_disks.contains(id));
+            tally.block_holders != tally.acceptors
+                && holders.count() < get_placement(epoch).encoding.needed_shares()
+        })
+    }
+
     pub(super) fn has_root(&self, root: &Root) -> bool {
         let record = self.versions.get(&(root.file_id, root.version));
         record.is_some_and(|record| record.root.as_ref() == Some(root))
@@ -339,6 +358,7 @@ impl Ledger {
     pub(super) fn record_root(&mut self, root: &Root) {
         self.check_decision(root.file_id, root.version, Some(root.proposal_digest));
         let record = self.versions.entry((root.file_id, root.version)).or_default();
+        record.committed_digests.insert(root.proposal_digest);
         if record.root.get_or_insert_with(|| root.clone()) != root {
             self.record_violation(format!("version {} has two roots", root.version));
         }

@@ -344,7 +344,10 @@ impl Interceptor for ObservedServer {
                 observer.observations.lock().created_shares.insert((file_id, id));
             }
             if let Ok(Reply::Share(report) | Reply::PeerShare { report, .. }) = response {
-                observer.observations.lock().ledger.record_report(&report.acceptor, id);
+                observer.observations.lock().ledger.record_held_blocks(&report.acceptor, id);
+            }
+            if let Ok(Reply::Promised { report, .. }) = response {
+                observer.observations.lock().ledger.record_held_blocks(report, id);
             }
             if let (Some(file_id), Some(ballot)) = (file_id, get_promised_ballot(response)) {
                 observer.observations.lock().ledger.record_promise(file_id, id, ballot.content);

@@ -84,6 +84,12 @@ pub(super) async fn roll_back_disks(world: &World, random: &mut Random, duration
             tracing::info!(running_count, "limiting the rollback to f disks");
         }
     }
+    // A version that full disks have decided survives only f faults: see docs/full-disks.md.
+    let old_ids = Vec::from_iter(old_disks.iter().map(|server| grid.get_server_id(*server)));
+    let mut file_ids = world.files.iter().map(|file| file.capability.get_file_id());
+    if world.observer.inspect_ledger(|it| file_ids.any(|id| it.needs_blocks_of(id, &old_ids))) {
+        old_disks.truncate(world.plan.encoding.tolerated_liars());
+    }
     down.iter().for_each(|server| grid.kill_server(*server));
     old_disks.iter().for_each(|server| world.restore_snapshot(*server, random));
     missing.iter().for_each(|server| grid.start_server(*server));

@@ -294,7 +294,11 @@ impl<H: WriterHost> Transition<'_, H> {
         match round.takeover.decide_step() {
             TakeoverStep::Recover { candidate, .. } => candidate.body.deleted,
             TakeoverStep::Proceed | TakeoverStep::Wait => {
-                operation.prepares_deletion || operation.write.iter().any(|it| it.body.deleted)
+                // A ballot that is exempt from a lease proposes an empty version instead.
+                let is_admitted =
+                    |write: &Write| write.ignores_leases || round.session.rival_lease.is_none();
+                operation.prepares_deletion
+                    || operation.write.iter().any(|it| it.body.deleted && is_admitted(it))
             }
         }
     }
