@@ -271,3 +271,17 @@ if the ledger shows an open classic proposal, and fewer than R + k - 1 members a
 | 4023824 | Several writers waited for a lease. A liar, which alone had promised their ballots, preempted each with another's. Every new ballot restarted the 500 ms wait, until the write failed as unavailable | A preemption does not end that wait while over f shares still report the lease |
 | 4052835 | Harness: a client with a 60 ms timeout got the documented `Contended` after halted disks | It counts as a refusal, and still fails a seed with tolerable faults |
 | Unbounded 4503125 | [A fork report that two shares ignored](old-disks-past-the-bound.md) | One request carries both roots |
+
+## Eight failures in 220,000 seeds
+
+They ran on commit 8f1cf1e. None was a lost write or a wrong read, and all pass with the fixes applied to that commit.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 5104332, 5189903 | Most shares had dropped a version before its pin arrived. The pin succeeded on two honest shares and the liars, and its reads failed | After such a refusal a pin needs k + f shares, or the reader pins the newer version |
+| 5174527 | A share remembered for 60 s that a proposal did not fit, although its disk had been freed | It also remembers the free bytes |
+| 5187820 | A liar answered each new ballot by coordinating a recovery above it, before the writer could propose | The first preemption of each recovery promise gets 0.5 s. Giving that to every promise would let a writer without a quorum postpone recovery for ever |
+| 5074498 | A deletion needs no current shares, but under a new lease its ballot had to propose an empty version, which does. It ended as indeterminate | That ballot waits for the lagging shares |
+| 5169684 | Harness: the new check of exclusive writes believed a liar's forged empty root, and reported a wrong size | Only authentic roots count |
+| 5195848 | Harness: the seventh holder had adopted the blocks in a sync, and showed them only in a promise | The ledger reads promises too, and counts the applied version instead of the latest |
+| Unbounded 5511819 | Hash votes decided an unacknowledged version on five holders, and three of those were rolled back. It survives only f faults | The planner then rolls back f disks, and the limits list the case |

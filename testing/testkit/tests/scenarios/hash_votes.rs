@@ -219,3 +219,24 @@ fn write_returns_if_its_write_back_fails_before_its_blocks_are_stored() {
         assert_contents(&reopen_file(&grid, &file).await, &[7; 64 << 10]).await;
     });
 }
+
+#[test]
+fn recovery_fetches_a_refused_proposal_again_once_space_is_freed() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let (grid, edit) = (&writer.grid, writer.build_edit(1));
+        set_free_bytes(grid, &writer.holders[4..], FULL_DISK_FREE_BYTES);
+        writer.propose_edit(0..4, &edit, 1).await;
+        for index in 4..10 {
+            let (epoch, proposal) = (writer.placement.epoch, writer.sign_proposal(&edit, 1));
+            writer
+                .send_request(index, FileRequest::ProposeHashes { epoch, proposal })
+                .await
+                .unwrap();
+        }
+        let file = reopen_file(grid, &writer.file).await;
+        assert!(matches!(file.read(0, 1).await, Err(Error::Unavailable(_))));
+        set_free_bytes(grid, &writer.holders[4..], EMPTY_DISK_FREE_BYTES);
+        assert_contents(&file, &edit.contents).await;
+    });
+}

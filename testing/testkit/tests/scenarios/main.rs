@@ -26,6 +26,7 @@ mod interrupted_moves;
 mod keyless_recovery;
 mod lease_waiters;
 mod leases;
+mod liar_races;
 mod liars;
 mod log_damage;
 mod old_disks;

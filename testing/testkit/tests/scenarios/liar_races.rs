@@ -1,0 +1,85 @@
+//! Tolerable faults that win a race against a client must not fail its operation.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use truckee_client::{Error, LeaseMode};
+use truckee_format::Version;
+use truckee_protocol::{FileRequest, Refusal, Reply, Request};
+use truckee_quorum::{RemoteFile, VersionPin};
+use truckee_testkit::run_simulation;
+use truckee_transport::{Caller, Handler, Outcome};
+
+use crate::raw_writer::RawWriter;
+use crate::support::{map_response, reopen_file};
+
+#[test]
+fn pin_of_a_dropped_version_needs_k_honest_holders() {
+    for holder_count in [4, 5] {
+        run_simulation(async {
+            let writer = RawWriter::start().await;
+            let edit = writer.build_edit(1);
+            let root = writer.sign_root(&edit, &writer.propose_edit(0..10, &edit, 1).await);
+            let refuse = move |_: &dyn Handler, _: &Caller, _: Request| {
+                Outcome::Ready(Err(Refusal::ViewUnavailable(Some(root.clone()))))
+            };
+            for server in &writer.holders[holder_count..] {
+                writer.grid.set_interceptor(*server, Some(Arc::new(refuse.clone())));
+            }
+            let client = &writer.manager.client;
+            let (pool, entropy) = (client.get_pool().clone(), client.get_entropy().clone());
+            let remote = RemoteFile::new(pool, entropy, writer.placement.clone());
+            let deadline = Instant::now() + Duration::from_secs(7);
+            let pin = VersionPin::acquire(&remote, &writer.parent, deadline).await;
+            assert_eq!(pin.is_ok(), holder_count == 5);
+        });
+    }
+}
+
+#[test]
+fn coordinator_preempts_a_second_ballot_only_after_half_a_second() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let edit = writer.build_edit(1);
+        let preempt_ballot = async |counter| {
+            let request = FileRequest::Recover(writer.build_recovery(&edit, counter, 1));
+            writer.send_as_member(1, request).await.is_ok()
+        };
+        assert!(preempt_ballot(2).await);
+        assert!(!preempt_ballot(3).await);
+        writer.send_promise(1, 3).await.unwrap();
+        assert!(!preempt_ballot(3).await);
+        sleep(Duration::from_millis(500)).await;
+        // Further ballots without a proposal postpone no recovery.
+        writer.send_promise(1, 4).await.unwrap();
+        assert!(preempt_ballot(4).await);
+    });
+}
+
+#[test]
+fn deletion_that_meets_a_lease_and_lagging_shares_fails_definitely() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        writer.file.write(0, vec![1; 4096]).await.unwrap();
+        let holder = reopen_file(&writer.grid, &writer.file).await;
+        let _lease = holder.acquire_lease(LeaseMode::Shared).await.unwrap();
+        let catch_up_time = Instant::now() + Duration::from_secs(1);
+        let report_lag = move |handler: &dyn Handler, caller: &Caller, request: Request| {
+            map_response(handler.handle_request(caller, request), move |mut response| {
+                if let Ok(Reply::Promised { report, .. }) = &mut response
+                    && Instant::now() < catch_up_time
+                {
+                    report.applied_version = Version(1);
+                }
+                response
+            })
+        };
+        for server in &writer.holders[..4] {
+            writer.grid.set_interceptor(*server, Some(Arc::new(report_lag)));
+        }
+        let result = writer.file.delete().await;
+        assert!(matches!(result, Err(Error::Leased { .. })), "{result:?}");
+        assert_eq!(holder.get_status().await.unwrap().version, Version(3), "the empty version");
+    });
+}
