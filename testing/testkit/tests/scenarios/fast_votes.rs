@@ -126,6 +126,10 @@ fn recovery_step_needs_seven_distinct_votes_of_the_step_before() {
         let with_step = |step| RecoveryRequest { step, ..request.clone() };
         let lower_promises =
             writer.collect_votes(0..7, &writer.build_recovery(&edit, 11, 10)).await;
+        for index in 0..7 {
+            writer.send_promise(index, 12).await.unwrap();
+        }
+        sleep(WRITER_SILENCE).await;
         let promises = writer.collect_votes(0..7, &request).await;
         let change_promises = |change: fn(&mut VoteCertificate)| {
             let mut certificate = VoteCertificate::clone(&promises);
