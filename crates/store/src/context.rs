@@ -28,7 +28,7 @@ pub(crate) const METADATA_VOLUME_NAME: &str = "metadata";
 /// The most disk space that one write may take from the headroom.
 const MAX_RESERVE_WRITE_BYTES: u64 = 1 << 20;
 
-/// When the mutations since the last cut began, and when their checkpoint is due.
+/// When the mutations since the last snapshot began, and when their checkpoint is due.
 #[derive(Clone, Copy)]
 pub(crate) struct Schedule {
     pub first_time: Instant,
@@ -47,8 +47,8 @@ pub(crate) struct Context {
     pub leaf_cache: Cache<GroupLeaves>,
     /// The tables of the latest checkpoint.
     pub catalog: Mutex<Arc<Catalog>>,
-    /// Every share guard holds it shared, so that a checkpoint can cut all shares at one position.
-    pub cut_lock: RwLock<()>,
+    /// Every share guard holds it shared, so that a checkpoint can snapshot all shares at one position.
+    pub snapshot_lock: RwLock<()>,
     /// The number of cuts since the store was opened.
     pub generation: AtomicU64,
     /// A checkpoint may be writing the dirty groups of the generations below this one.
@@ -105,7 +105,7 @@ impl Context {
             options,
             log,
             catalog: Mutex::default(),
-            cut_lock: RwLock::default(),
+            snapshot_lock: RwLock::default(),
             generation: AtomicU64::new(0),
             frozen_generation: AtomicU64::new(0),
             read_epoch: Mutex::default(),

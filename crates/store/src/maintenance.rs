@@ -148,12 +148,12 @@ impl Maintenance {
         }
     }
 
-    /// Waits until the versions that `cut` ends have been retained for long enough. Under pressure
-    /// that is an eighth of `age`, the time in which the cut's mutations arrived.
-    async fn wait_for_retention(&self, cut: &CheckpointSnapshot, age: Duration) {
+    /// Waits until the versions that `snapshot` ends have been retained for long enough. Under pressure
+    /// that is an eighth of `age`, the time in which the snapshot's mutations arrived.
+    async fn wait_for_retention(&self, snapshot: &CheckpointSnapshot, age: Duration) {
         let (context, start_time) = (&self.registry.context, Instant::now());
         let retention = context.options.retention;
-        while cut.has_retained_versions() && self.flush_count.get_total() == 0 {
+        while snapshot.has_retained_versions() && self.flush_count.get_total() == 0 {
             let delay = match context.needs_checkpoint() || is_short_of_space(context) {
                 _ if context.is_overlay_nearly_full() => Duration::ZERO,
                 true => retention.min(age / 8),
@@ -174,9 +174,10 @@ impl Maintenance {
             .schedule
             .lock()
             .map_or(Duration::ZERO, |schedule| schedule.first_time.elapsed());
-        let cut = CheckpointSnapshot::take_from(&self.registry, *self.checkpointed_position.lock());
+        let snapshot =
+            CheckpointSnapshot::take_from(&self.registry, *self.checkpointed_position.lock());
         if mode != IoMode::Blocking {
-            self.wait_for_retention(&cut, age).await;
+            self.wait_for_retention(&snapshot, age).await;
         }
         let is_urgent = || {
             self.flush_count.get_total() > 0
@@ -190,7 +191,7 @@ impl Maintenance {
         // The mutations arrived in `age`, so the fill falls during this window.
         let pacing =
             Pacing { window: age / 2, is_urgent: &is_urgent, report_progress: &report_progress };
-        let position = cut.write_checkpoint(context, mode, &pacing).await?;
+        let position = snapshot.write_checkpoint(context, mode, &pacing).await?;
         *self.checkpointed_position.lock() = position;
         if !context.get_catalog().garbage.is_empty() {
             context.schedule_checkpoint(Duration::ZERO);

@@ -26,7 +26,7 @@ struct LoadedShares {
     eviction_cursor: Option<FileId>,
 }
 
-/// Lock order: the cut lock, a share's lock, `loaded`, `active`. The exception is the lock of a share
+/// Lock order: the snapshot lock, a share's lock, `loaded`, `active`. The exception is the lock of a share
 /// that is still private to the thread that loads it.
 pub(crate) struct Registry {
     pub context: Arc<Context>,
@@ -81,7 +81,7 @@ impl Registry {
         {
             header = reader.read_block::<Header>(BlockKind::Header, pointer).await?;
         }
-        let _cut_lock = self.context.cut_lock.read_recursive();
+        let _snapshot_lock = self.context.snapshot_lock.read_recursive();
         let mut loaded = self.loaded.lock();
         // Within the reader's epoch, a share that has changed meanwhile is still loaded.
         reader.check_epoch()?;
@@ -128,7 +128,7 @@ impl Registry {
         share_index: ShareIndex,
         control: Blob,
     ) -> Result<Arc<Share>> {
-        let _cut_lock = self.context.cut_lock.read_recursive();
+        let _snapshot_lock = self.context.snapshot_lock.read_recursive();
         let _loaded_predecessor = self.get_share(file_id)?;
         let mut loaded = self.loaded.lock();
         if loaded.shares.get(&file_id).is_some_and(|share| !share.is_removed()) {

@@ -58,7 +58,7 @@ impl CheckpointSnapshot {
     /// Takes a snapshot of each share that has changed after `checkpointed_position`.
     pub fn take_from(registry: &Registry, checkpointed_position: LogPosition) -> Self {
         let context = &registry.context;
-        let _cut_lock = context.cut_lock.write();
+        let _snapshot_lock = context.snapshot_lock.write();
         let generation = context.generation.fetch_add(1, Ordering::Relaxed) + 1;
         context.frozen_generation.store(generation, Ordering::Relaxed);
         *context.schedule.lock() = None;
@@ -86,7 +86,7 @@ impl CheckpointSnapshot {
         self.snapshots.iter().any(|snapshot| snapshot.has_retained_versions)
     }
 
-    /// Writes the checkpoint and returns its position. After an error, a new cut can be written.
+    /// Writes the checkpoint and returns its position. After an error, a new snapshot can be written.
     pub async fn write_checkpoint(
         mut self,
         context: &Arc<Context>,
@@ -105,7 +105,7 @@ impl CheckpointSnapshot {
             let plan = self.build_plan(&mut transaction, may_overwrite);
             Ok((self, transaction, plan))
         };
-        let (cut, mut transaction, mut plan) = mode.run_job(context, build_plan).await?;
+        let (snapshot, mut transaction, mut plan) = mode.run_job(context, build_plan).await?;
         if plan.is_ok() {
             pacing.report_phase(Phase::Writing(0.0));
             plan = transaction.writes.write_all(context, mode, pacing).await.and(plan);
@@ -141,7 +141,7 @@ impl CheckpointSnapshot {
         drain_readers(context, mode).await;
         let publish = move |context: &Arc<Context>| {
             transaction.publish_locations();
-            cut.publish_plan(context, plan);
+            snapshot.publish_plan(context, plan);
             Ok(transaction)
         };
         let transaction = mode.run_job(context, publish).await?;

@@ -75,7 +75,7 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    /// Returns `None` if the share has no mutation after `position`. The caller holds the cut lock.
+    /// Returns `None` if the share has no mutation after `position`. The caller holds the snapshot lock.
     pub fn take_after(share: Arc<Share>, position: LogPosition) -> Option<Self> {
         let mut core = share.core.lock();
         core.state.accepted.iter_mut().for_each(|accepted| accepted.payload.freeze_fragments());
@@ -99,7 +99,7 @@ impl Snapshot {
     }
 
     /// Ends the retention of older versions, whose records the checkpoint may overwrite. Those that
-    /// were pinned since the cut become part of the snapshot.
+    /// were pinned since the snapshot become part of the snapshot.
     pub fn end_retention(&mut self) {
         let (mut guard, version) = (self.share.lock(), self.state.get_applied_version());
         guard.core.retained = guard.core.retained.split_off(&version);

@@ -65,7 +65,7 @@ pub struct Share {
 pub struct ShareGuard<'a> {
     share: &'a Share,
     core: MutexGuard<'a, Core>,
-    _cut_lock: RwLockReadGuard<'a, ()>,
+    _snapshot_lock: RwLockReadGuard<'a, ()>,
 }
 
 impl fmt::Debug for Share {
@@ -102,8 +102,8 @@ impl Share {
 
     /// Locks the share. The lock is not reentrant, and must not be held across an `await`.
     pub fn lock(&self) -> ShareGuard<'_> {
-        let _cut_lock = self.context.cut_lock.read_recursive();
-        ShareGuard { share: self, core: self.core.lock(), _cut_lock }
+        let _snapshot_lock = self.context.snapshot_lock.read_recursive();
+        ShareGuard { share: self, core: self.core.lock(), _snapshot_lock }
     }
 
     pub(crate) fn get_status(&self) -> Status {
