@@ -1,9 +1,10 @@
 //! Carries the records of a large frame by reference.
 //!
 //! Borsh copies every byte string in both directions. So the sender encodes the frame with empty records
-//! and appends them as its *attachment*, and the receiver gives the frame a slice of its buffer.
+//! and appends them as its *attachment*, and the receiver gives the frame slices of its buffer.
+//! Several records, such as the runs of a long edit, share an attachment if their lengths are equal.
 
-use std::io;
+use std::{io, mem, slice};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -15,44 +16,55 @@ use super::{Frame, create_format_error};
 const MIN_ATTACHMENT_BYTES: usize = 16 << 10;
 /// A slice keeps its whole buffer allocated. It is copied if the rest exceeds this fraction of it.
 const MAX_WASTE_DIVISOR: usize = 8;
+/// A server writes a run of this length at once, so its slice does not outlive the others.
+const MIN_TRANSIENT_BYTES: usize = 256 << 10;
 
-/// Returns the records that an attachment of `frame` supplies.
-fn find_records(frame: &mut Frame) -> Option<&mut Bytes> {
-    let records = match frame {
+/// Iterates over the records of `frame` that an attachment may supply.
+fn list_records(frame: &mut Frame) -> impl Iterator<Item = &mut Bytes> {
+    let (runs, data): (&mut [_], _) = match frame {
         Frame::Request { request: Request::File(_, request), .. } => match request {
-            FileRequest::Propose { payload, .. } => &mut payload.runs.first_mut()?.records,
-            FileRequest::Stage { step: StagingStep::Append(run), .. } => &mut run.records,
-            _ => return None,
+            FileRequest::Propose { payload, .. } => (&mut payload.runs, None),
+            FileRequest::Stage { step: StagingStep::Append(run), .. } => {
+                (slice::from_mut(run), None)
+            }
+            _ => (&mut [], None),
         },
-        Frame::Response { response: Ok(Reply::Range(data)), .. } => &mut data.records,
-        Frame::Response { response: Ok(Reply::Head(head)), .. } => &mut head.data.as_mut()?.records,
-        _ => return None,
+        Frame::Response { response: Ok(Reply::Range(data)), .. } => (&mut [], Some(data)),
+        Frame::Response { response: Ok(Reply::Head(head)), .. } => (&mut [], head.data.as_mut()),
+        _ => (&mut [], None),
     };
-    Some(&mut records.0)
+    runs.iter_mut().map(|run| &mut run.records.0).chain(data.map(|data| &mut data.records.0))
 }
 
-/// Removes the attachment from `frame`. It is empty unless the frame has long records.
-pub(super) fn take_attachment(frame: &mut Frame) -> Bytes {
-    let records = find_records(frame).filter(|records| records.len() >= MIN_ATTACHMENT_BYTES);
-    records.map(std::mem::take).unwrap_or_default()
+/// Removes the longest records from `frame`, if they are long enough for an attachment.
+pub(super) fn take_attachment(frame: &mut Frame) -> Vec<Bytes> {
+    let length = list_records(frame).map(|records| records.len()).max().unwrap_or(0);
+    if length < MIN_ATTACHMENT_BYTES || list_records(frame).any(|records| records.is_empty()) {
+        return Vec::new();
+    }
+    list_records(frame).filter(|records| records.len() == length).map(mem::take).collect()
 }
 
-/// Decodes `body`. If `buffer` contains it, the frame's records may be a slice of that.
+/// Decodes `body`. If `buffer` contains it, the frame's records may be slices of that.
 pub(super) fn decode_frame(mut body: &[u8], buffer: Option<&Bytes>) -> io::Result<Frame> {
     let mut frame = Frame::deserialize(&mut body).map_err(create_format_error)?;
-    if !body.is_empty() {
-        let Some(records) = find_records(&mut frame).filter(|records| records.is_empty()) else {
-            return Err(create_format_error(format!(
-                "{} bytes after a frame's fields",
-                body.len()
-            )));
-        };
-        *records = match buffer {
-            Some(buffer) if buffer.len() - body.len() <= body.len() / MAX_WASTE_DIVISOR => {
-                buffer.slice_ref(body)
-            }
-            _ => Bytes::copy_from_slice(body),
-        };
+    if body.is_empty() {
+        return Ok(frame);
+    }
+    let empty_count = list_records(&mut frame).filter(|records| records.is_empty()).count();
+    if !body.len().is_multiple_of(empty_count) {
+        let length = body.len();
+        return Err(create_format_error(format!(
+            "attachment of {length} bytes for {empty_count} empty records"
+        )));
+    }
+    let length = body.len() / empty_count;
+    let buffer = buffer.filter(|buffer| {
+        length >= MIN_TRANSIENT_BYTES || buffer.len() - length <= length / MAX_WASTE_DIVISOR
+    });
+    let empty_records = list_records(&mut frame).filter(|records| records.is_empty());
+    for (records, part) in empty_records.zip(body.chunks(length)) {
+        *records = buffer.map_or_else(|| Bytes::copy_from_slice(part), |it| it.slice_ref(part));
     }
     Ok(frame)
 }
@@ -77,7 +89,7 @@ mod tests {
         for (byte_count, is_slice) in [(100, false), (MIN_ATTACHMENT_BYTES, true)] {
             let body = build_body(&build_frame(0), &vec![7; byte_count]);
             let mut frame = decode_frame(&body, Some(&body)).unwrap();
-            assert!(*find_records(&mut frame).unwrap() == vec![7; byte_count]);
+            assert!(*list_records(&mut frame).next().unwrap() == vec![7; byte_count]);
             assert_eq!(!body.is_unique(), is_slice);
         }
     }

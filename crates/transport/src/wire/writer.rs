@@ -48,9 +48,10 @@ impl FrameWriter {
     pub(crate) fn push_frame(&mut self, mut frame: Frame) {
         let attachment = take_attachment(&mut frame);
         acquire_buffer(&mut self.tail, CHUNK_BYTES);
-        encode_frame(&frame, attachment.len(), &mut self.tail);
-        if !attachment.is_empty() || self.tail.len() >= CHUNK_BYTES {
-            self.push_encoded(attachment);
+        encode_frame(&frame, attachment.iter().map(Bytes::len).sum(), &mut self.tail);
+        attachment.into_iter().for_each(|records| self.push_encoded(records));
+        if self.tail.len() >= CHUNK_BYTES {
+            self.seal_tail();
         }
     }
 
