@@ -7,6 +7,8 @@ use crate::{Store, StoreOptions};
 const MIN_RECORD_DIVISOR: u64 = 16;
 /// The records of uploads and long reads get at most this fraction.
 const MAX_SEQUENTIAL_DIVISOR: u64 = 8;
+/// They also get at most this. An upload takes a page fault for each 4 KiB by which they grow.
+const MAX_SEQUENTIAL_BYTES: u64 = 1 << 30;
 
 impl StoreOptions {
     /// Lowers the least sizes of the caches until they fit a budget of `max_bytes`.
@@ -53,7 +55,7 @@ impl Store {
         let leaf_bytes = min_leaf_bytes.max(leaf_cache.get_used_bytes());
         records.cache.set_capacity(
             unused_bytes.max(options.record_cache_bytes).saturating_sub(leaf_bytes),
-            budget_bytes / MAX_SEQUENTIAL_DIVISOR,
+            MAX_SEQUENTIAL_BYTES.min(budget_bytes / MAX_SEQUENTIAL_DIVISOR),
         );
     }
 }
