@@ -99,7 +99,7 @@ impl Snapshot {
     }
 
     /// Ends the retention of older versions, whose records the checkpoint may overwrite. Those that
-    /// were pinned since the snapshot become part of the snapshot.
+    /// were pinned after the snapshot was taken become part of it.
     pub fn end_retention(&mut self) {
         let (mut guard, version) = (self.share.lock(), self.state.get_applied_version());
         guard.core.retained = guard.core.retained.split_off(&version);
