@@ -38,10 +38,13 @@ impl AlignedBuffer {
         buffer
     }
 
+    pub fn is_aligned(bytes: &[u8]) -> bool {
+        bytes.as_ptr().addr().is_multiple_of(SECTOR_BYTES)
+    }
+
     /// Returns `bytes`, or a copy if they are not aligned.
     pub fn align_bytes(bytes: Bytes) -> Bytes {
-        let is_aligned = bytes.as_ptr().addr().is_multiple_of(SECTOR_BYTES);
-        if is_aligned { bytes } else { Self::from_slice(&bytes).into_bytes() }
+        if Self::is_aligned(&bytes) { bytes } else { Self::from_slice(&bytes).into_bytes() }
     }
 
     pub fn into_bytes(self) -> Bytes {

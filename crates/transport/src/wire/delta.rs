@@ -1,8 +1,8 @@
 //! Codes a writer's requests against the previous proposal of their connection.
 //!
 //! A root repeats most of its proposal, and the next proposal most of that root. In full, the two add
-//! three fifths to the record of a 4 KiB edit. The coding is lossless: the sender expands each delta, and
-//! sends the whole request unless the result equals it.
+//! three fifths to the record of a 4 KiB edit. The coding is lossless: a request is sent whole unless every
+//! omitted field has the value that the receiver derives.
 
 use std::io;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{
     Change, Encoding, EncryptedMetadata, FileId, Hash, NodeId, Payload, Proposal, ProposalBody,
-    RootProof, Signature, Signed, SignedProposal, SignedRoot, Version, WriteId,
+    Root, RootProof, Signature, Signed, SignedProposal, SignedRoot, Version, WriteId,
 };
 use truckee_protocol::{CacheLeaseId, Epoch, FileRequest, HeadRequest, Request};
 
@@ -67,23 +67,55 @@ struct Reference {
     root: Option<CarriedRoot>,
 }
 
+/// Returns whether `body.build_root` gives `root`, apart from its two arguments.
+fn is_root_of(root: &Root, body: &ProposalBody) -> bool {
+    let Root {
+        file_id,
+        version,
+        tree_root: _,
+        size,
+        encoding: _,
+        proposal_digest,
+        write_id,
+        parent,
+        deleted,
+        metadata,
+    } = root;
+    (file_id, version, size, write_id) == (&body.file_id, &body.version, &body.size, &body.write_id)
+        && (parent, deleted, metadata) == (&body.parent, &body.deleted, &body.metadata)
+        && *proposal_digest == body.compute_digest()
+}
+
 impl Reference {
-    /// Returns the delta that `request` has if it follows the reference.
+    /// Returns `None` unless [`Self::expand_delta`] can restore `request`.
     fn build_delta(&self, id: u64, request: &FileRequest) -> Option<RequestDelta> {
         let previous = &self.proposal.body;
-        let (root, siblings, proposal) = match request {
-            FileRequest::PublishRoot { root, siblings, .. } => (root, siblings, None),
+        let (epoch, root, siblings, proposal) = match request {
+            FileRequest::PublishRoot { epoch, root, siblings } => (epoch, root, siblings, None),
             FileRequest::Propose {
+                epoch,
                 parent: Some(root),
                 parent_siblings,
                 proposal,
                 payload,
                 proof_subtrees,
                 cache_lease,
-                ..
             } if payload.count_record_bytes() <= MAX_RECORD_BYTES => {
-                let ProposalBody { write_id, size, metadata, changes, .. } = &proposal.body;
-                let delta = ProposalDelta {
+                let ProposalBody {
+                    file_id,
+                    version,
+                    parent,
+                    write_id,
+                    size,
+                    deleted,
+                    metadata,
+                    changes,
+                } = &proposal.body;
+                let is_successor = proposal.ballot == self.proposal.ballot
+                    && (*file_id, *deleted) == (previous.file_id, false)
+                    && previous.version.0.checked_add(1) == Some(version.0)
+                    && *parent == root.compute_digest();
+                let delta = is_successor.then(|| ProposalDelta {
                     write_id: *write_id,
                     size: (*size != previous.size).then_some(*size),
                     metadata: (*metadata != previous.metadata).then(|| metadata.clone()),
@@ -92,34 +124,33 @@ impl Reference {
                     payload: payload.clone(),
                     proof_subtrees: proof_subtrees.clone(),
                     cache_lease: *cache_lease,
-                };
-                (root, parent_siblings, Some(delta))
+                })?;
+                (epoch, root, parent_siblings, Some(delta))
             }
             _ => return None,
         };
-        let RootProof::Signature(signature) = root.proof else { return None };
-        let is_new =
-            self.root.as_ref().is_none_or(|known| (&known.0, &known.1) != (root, siblings));
-        let (tree_root, encoding) = (root.tree_root, root.encoding);
-        let root = is_new.then(|| RootDelta {
-            tree_root,
-            encoding,
-            signature,
-            siblings: siblings.clone(),
-        });
+        let root = match (&self.root, &root.proof) {
+            _ if *epoch != self.epoch => return None,
+            (Some(known), _) if (&known.0, &known.1) == (root, siblings) => None,
+            (_, &RootProof::Signature(signature)) if is_root_of(root, previous) => {
+                let Root { tree_root, encoding, .. } = root.content;
+                Some(RootDelta { tree_root, encoding, signature, siblings: siblings.clone() })
+            }
+            _ => return None,
+        };
         Some(RequestDelta { id_step: (id - self.id).try_into().ok()?, root, proposal })
     }
 
-    fn expand_delta(&self, delta: &RequestDelta) -> Option<FileRequest> {
+    fn expand_delta(&self, delta: RequestDelta) -> Option<FileRequest> {
         let (epoch, previous) = (self.epoch, &self.proposal.body);
-        let (root, siblings) = match &delta.root {
+        let (root, siblings) = match delta.root {
             None => self.root.clone()?,
             Some(RootDelta { tree_root, encoding, signature, siblings }) => {
-                let content = previous.build_root(*encoding, *tree_root);
-                (Arc::new(Signed::from_parts(content, *signature).into()), siblings.clone())
+                let content = previous.build_root(encoding, tree_root);
+                (Arc::new(Signed::from_parts(content, signature).into()), siblings)
             }
         };
-        let Some(delta) = &delta.proposal else {
+        let Some(delta) = delta.proposal else {
             return Some(FileRequest::PublishRoot { epoch, root, siblings });
         };
         let body = ProposalBody {
@@ -129,8 +160,8 @@ impl Reference {
             write_id: delta.write_id,
             size: delta.size.unwrap_or(previous.size),
             deleted: false,
-            metadata: delta.metadata.as_ref().unwrap_or(&previous.metadata).clone(),
-            changes: delta.changes.clone(),
+            metadata: delta.metadata.unwrap_or_else(|| previous.metadata.clone()),
+            changes: delta.changes,
         };
         let proposal = Proposal { ballot: self.proposal.ballot.clone(), body };
         Some(FileRequest::Propose {
@@ -138,8 +169,8 @@ impl Reference {
             parent: Some(root),
             parent_siblings: siblings,
             proposal: Arc::new(Signed::from_parts(proposal, delta.signature)),
-            payload: delta.payload.clone(),
-            proof_subtrees: delta.proof_subtrees.clone(),
+            payload: delta.payload,
+            proof_subtrees: delta.proof_subtrees,
             cache_lease: delta.cache_lease,
         })
     }
@@ -192,8 +223,7 @@ impl DeltaCoder {
             .0
             .as_ref()
             .filter(|it| (&it.file_id, &it.writer_proof) == (file_id, writer_proof))?;
-        let delta = reference.build_delta(*id, request)?;
-        (reference.expand_delta(&delta)? == *request).then_some(delta)
+        reference.build_delta(*id, request)
     }
 
     /// Returns the frame to send in place of the request `frame`.
@@ -205,12 +235,12 @@ impl DeltaCoder {
 
     /// Returns the frame that the received `frame` stands for.
     pub(crate) fn expand_frame(&mut self, mut frame: Frame) -> io::Result<Frame> {
-        if let Frame::RequestDelta(delta) = &frame {
+        if let Frame::RequestDelta(delta) = frame {
             let expanded = self.0.as_ref().and_then(|reference| {
                 Some(Frame::Request {
                     id: reference.id.checked_add(delta.id_step.into())?,
                     writer_proof: reference.writer_proof,
-                    request: Request::File(reference.file_id, reference.expand_delta(delta)?),
+                    request: Request::File(reference.file_id, reference.expand_delta(*delta)?),
                 })
             });
             frame = expanded
@@ -314,7 +344,8 @@ mod tests {
 
     #[test]
     fn proposal_that_does_not_follow_the_reference_is_sent_whole() -> io::Result<()> {
-        let modifications: [fn(&mut Proposal); 4] = [
+        let modifications: [fn(&mut Proposal); 5] = [
+            |proposal| proposal.body.file_id.0.0[0] ^= 1,
             |proposal| proposal.ballot.content.counter += 1,
             |proposal| proposal.body.version.0 += 1,
             |proposal| proposal.body.parent = Hash::HOLE,
@@ -329,6 +360,31 @@ mod tests {
         fixture.transfer_proposal(|_| {})?;
         fixture.request_id += u64::from(u16::MAX);
         assert!(fixture.transfer_proposal(|_| {})? > 2300);
+        Ok(())
+    }
+
+    #[test]
+    fn root_of_another_proposal_or_epoch_is_sent_whole() -> io::Result<()> {
+        let modifications: [fn(&mut Root, &mut Epoch); 9] = [
+            |root, _| root.file_id.0.0[0] ^= 1,
+            |root, _| root.version.0 += 1,
+            |root, _| root.size += 1,
+            |root, _| root.proposal_digest.0[0] ^= 1,
+            |root, _| root.write_id.0 += 1,
+            |root, _| root.parent.0[0] ^= 1,
+            |root, _| root.deleted = true,
+            |root, _| root.metadata.0[0] ^= 1,
+            |_, epoch| epoch.0 += 1,
+        ];
+        for modify_request in modifications {
+            let (mut fixture, mut epoch) = (Fixture::default(), Epoch(0));
+            fixture.transfer_proposal(|_| {})?;
+            let (mut root, siblings) = (fixture.root.take().unwrap(), build_siblings());
+            modify_request(&mut Arc::make_mut(&mut root).content, &mut epoch);
+            assert!(
+                fixture.transfer_request(FileRequest::PublishRoot { epoch, root, siblings })? > 500
+            );
+        }
         Ok(())
     }
 

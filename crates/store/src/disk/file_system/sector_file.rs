@@ -152,6 +152,9 @@ impl DiskFile for SectorFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if AlignedBuffer::is_aligned(bytes) {
+            return self.write_sectors(offset, bytes);
+        }
         self.write_sectors(offset, &AlignedBuffer::from_slice(bytes))
     }
 
