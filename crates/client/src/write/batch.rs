@@ -13,6 +13,7 @@ use super::driver::Driver;
 use super::encoder::{EncodedPlan, encode_plan};
 use super::host::WriteContext;
 use super::plan::Plan;
+use super::precoder::EncodedChunk;
 use super::upload::Records;
 use super::{VersionPrecondition, find_root};
 use crate::{ContentId, Edit, Error, PendingWrite, Result, WriteReceipt};
@@ -22,6 +23,7 @@ pub(super) struct QueuedEdit {
     pub(super) precondition: Option<VersionPrecondition>,
     pub(super) sender: oneshot::Sender<Result<WriteReceipt>>,
     pub(super) arrival_time: Instant,
+    pub(super) precoded: Option<EncodedChunk>,
 }
 
 impl QueuedEdit {
@@ -302,8 +304,11 @@ impl<'a> Batch<'a> {
             change_count as u64,
             MAX_CHANGE_COUNT as u64,
         )?;
+        let precoded = self.edits.iter_mut().filter_map(|queued| queued.precoded.take());
+        let precoded = precoded.map(|chunk| (chunk.range.start, chunk)).collect();
         let first = &self.edits[0].edit;
-        let encoding = encode_plan(&self.context, head, &plan, layout, first.staged.clone());
+        let encoding =
+            encode_plan(&self.context, head, &plan, layout, first.staged.clone(), precoded);
         let EncodedPlan { changes, records } = self.driver.run_alongside(encoding).await?;
         let mut body = self.context.build_empty_body(head);
         (body.size, body.changes, body.deleted) = (plan.get_size(), changes, first.deletes_file);
