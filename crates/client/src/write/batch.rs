@@ -13,7 +13,6 @@ use super::driver::Driver;
 use super::encoder::{EncodedPlan, encode_plan};
 use super::host::WriteContext;
 use super::plan::Plan;
-use super::precoder::EncodedChunk;
 use super::upload::Records;
 use super::{VersionPrecondition, find_root};
 use crate::{ContentId, Edit, Error, PendingWrite, Result, WriteReceipt};
@@ -23,7 +22,6 @@ pub(super) struct QueuedEdit {
     pub(super) precondition: Option<VersionPrecondition>,
     pub(super) sender: oneshot::Sender<Result<WriteReceipt>>,
     pub(super) arrival_time: Instant,
-    pub(super) precoded: Option<EncodedChunk>,
 }
 
 impl QueuedEdit {
@@ -304,11 +302,8 @@ impl<'a> Batch<'a> {
             change_count as u64,
             MAX_CHANGE_COUNT as u64,
         )?;
-        let precoded = self.edits.iter_mut().filter_map(|queued| queued.precoded.take());
-        let precoded = precoded.map(|chunk| (chunk.range.start, chunk)).collect();
         let first = &self.edits[0].edit;
-        let encoding =
-            encode_plan(&self.context, head, &plan, layout, first.staged.clone(), precoded);
+        let encoding = encode_plan(&self.context, head, &plan, layout, first.staged.clone());
         let EncodedPlan { changes, records } = self.driver.run_alongside(encoding).await?;
         let mut body = self.context.build_empty_body(head);
         (body.size, body.changes, body.deleted) = (plan.get_size(), changes, first.deletes_file);

@@ -15,7 +15,6 @@ use truckee_transport::Lane;
 use super::StagedBlocks;
 use super::host::WriteContext;
 use super::plan::{Layout, Plan};
-use super::precoder::EncodedChunk;
 use super::upload::{Records, Upload};
 use crate::Result;
 use crate::range_reader::RangeReader;
@@ -73,81 +72,57 @@ fn list_batches(runs: &[SegmentRange], max_count: u64) -> Vec<Vec<SegmentRange>>
     batches
 }
 
-/// Codes the plaintext of all `chunks` in one batch.
-pub(super) fn encode_chunks(
-    remote: &RemoteFile,
-    key: &ReadKey,
-    chunks: Vec<(SegmentRange, Bytes)>,
-) -> Vec<EncodedChunk> {
-    let joined = match &chunks[..] {
-        [(_, plaintext)] => plaintext.clone(),
-        _ => Vec::from_iter(chunks.iter().map(|(_, plaintext)| &plaintext[..])).concat().into(),
-    };
-    let indexes: Vec<_> = chunks.iter().flat_map(|(range, _)| range.start..range.end).collect();
-    let mut batch =
-        remote.get_codec().encode_scattered(key, remote.get_entropy(), &indexes, &joined);
-    let take_chunk = |(range, plaintext): (SegmentRange, Bytes)| EncodedChunk {
-        range,
-        plaintext,
-        encoded: batch.take_segments(range.count_segments() as usize),
-    };
-    chunks.into_iter().map(take_chunk).collect()
-}
-
 /// Codes `plan`, which follows `head` and has `layout`. Records that do not fit inline are staged.
-///
-/// It uses each of `precoded`, which is keyed by first segment, that equals a whole run of the plan.
 pub(super) async fn encode_plan(
     context: &WriteContext,
     head: Option<&Arc<SignedRoot>>,
     plan: &Plan,
     layout: Layout,
     staged: Option<Arc<StagedBlocks>>,
-    mut precoded: BTreeMap<u64, EncodedChunk>,
 ) -> Result<EncodedPlan> {
     let WriteContext { remote, key, timeout, .. } = context;
     let Layout { data_runs, partial_segments, ready_changes: mut changes } = layout;
     let old_segments = read_old_segments(context, head, partial_segments).await?;
     let mut upload = Upload::new(remote, key, *timeout, staged);
     let (file_id, encoding) = (remote.get_file_id(), remote.get_encoding());
-    precoded.retain(|start, chunk| {
-        let index = data_runs.partition_point(|run| run.start < *start);
-        data_runs.get(index) == Some(&chunk.range)
-            && plan.build_plaintext(chunk.range, &old_segments) == chunk.plaintext
-    });
-    let uncoded_runs =
-        Vec::from_iter(data_runs.iter().copied().filter(|run| !precoded.contains_key(&run.start)));
-    let segment_count: u64 = uncoded_runs.iter().map(|run| run.count_segments()).sum();
+    let segment_count: u64 = data_runs.iter().map(|run| run.count_segments()).sum();
     // Servers write a much shorter run twice, first to their log.
     let batch_segment_count = get_max_range_segments(&encoding);
-    let start_encoder = |ranges: Vec<SegmentRange>| {
-        let chunks = ranges
-            .into_iter()
-            .map(|range| (range, plan.build_plaintext(range, &old_segments)))
-            .collect();
+    let start_encoder = |chunks: Vec<SegmentRange>| {
+        let plaintexts: Vec<_> =
+            chunks.iter().map(|chunk| plan.build_plaintext(*chunk, &old_segments)).collect();
+        let joined =
+            if let [only] = &plaintexts[..] { only.clone() } else { plaintexts.concat().into() };
+        let indexes: Vec<_> = chunks.iter().flat_map(|chunk| chunk.start..chunk.end).collect();
+        let encode = move |remote: &RemoteFile, key: &ReadKey| {
+            let batch =
+                remote.get_codec().encode_scattered(key, remote.get_entropy(), &indexes, &joined);
+            (chunks, plaintexts, batch)
+        };
         if segment_count < 2 * batch_segment_count {
-            return ready(encode_chunks(remote, key.get_read_key(), chunks)).left_future();
+            return ready(encode(remote, key.get_read_key())).left_future();
         }
         let runtime = remote.get_pool().get_runtime(Lane::Bulk);
         let (remote, key) = (remote.clone(), key.get_read_key().clone());
-        let task = runtime.spawn(async move { encode_chunks(&remote, &key, chunks) });
+        let task = runtime.spawn(async move { encode(&remote, &key) });
         task.map(|result| result.expect("the encoder does not panic")).right_future()
     };
-    let batches = stream::iter(list_batches(&uncoded_runs, batch_segment_count));
-    let mut chunks = batches.map(start_encoder).buffered(MAX_ENCODER_COUNT).flat_map(stream::iter);
+    let batches = stream::iter(list_batches(&data_runs, batch_segment_count));
+    let mut encoders = batches.map(start_encoder).buffered(MAX_ENCODER_COUNT);
     let mut leaves = Vec::new();
-    for run in data_runs {
-        leaves.clear();
-        while (leaves.len() as u64) < run.count_segments() {
-            let EncodedChunk { range, plaintext, encoded } = match precoded.remove(&run.start) {
-                Some(chunk) => chunk,
-                None => chunks.next().await.expect("every other run is in a batch"),
-            };
-            context.cache.record_encoding(file_id, &encoding, range, &encoded.leaves, &plaintext);
+    while let Some((chunks, plaintexts, mut batch)) = encoders.next().await {
+        for (chunk, plaintext) in chunks.into_iter().zip(plaintexts) {
+            let encoded = batch.take_segments(chunk.count_segments() as usize);
+            context.cache.record_encoding(file_id, &encoding, chunk, &encoded.leaves, &plaintext);
             leaves.extend(&encoded.leaves);
-            upload.add_segments(range.start, encoded).await?;
+            upload.add_segments(chunk.start, encoded).await?;
         }
-        changes.extend(compute_changes(run.start, &leaves));
+    }
+    let mut leaves = &leaves[..];
+    for run in data_runs {
+        let own_leaves;
+        (own_leaves, leaves) = leaves.split_at(run.count_segments() as usize);
+        changes.extend(compute_changes(run.start, own_leaves));
     }
     changes.sort_by_key(|change| change.node.get_segments().start);
     Ok(EncodedPlan { changes, records: upload.finish().await? })

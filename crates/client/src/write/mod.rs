@@ -1,7 +1,7 @@
 //! Drives the writer machine of `truckee_protocol`, which makes every protocol decision.
 //!
 //! `queue` groups edits, and `batch` gives each group its outcome. `plan` turns edits into segments,
-//! `encoder` or `precoder` codes them, and `upload` and `stager` deliver their records. `driver` runs the machine:
+//! `encoder` codes them, and `upload` and `stager` deliver their records. `driver` runs the machine:
 //! `host` signs for it, `exchange` sends its requests, `takeover` fetches what earlier writers left,
 //! and `contention` spaces the attempts of rival writers.
 //!
@@ -16,7 +16,6 @@ mod encoder;
 mod exchange;
 mod host;
 mod plan;
-mod precoder;
 mod queue;
 mod root_delay;
 mod staged_blocks;

@@ -4,7 +4,6 @@
 //! also carries the previous root. A task drives the queue only while it has edits or an unsent root.
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +18,6 @@ use super::VersionPrecondition;
 use super::batch::{Batch, QueuedEdit};
 use super::driver::Driver;
 use super::host::{Host, WriteContext};
-use super::precoder::PrecodingStep;
 use crate::client::SharedFile;
 use crate::{Edit, Error, Result, WriteReceipt};
 
@@ -35,7 +33,7 @@ pub(crate) type Acquisition = (Result<Option<Arc<SignedRoot>>>, LeaseRefusals);
 pub(crate) struct Writer {
     timeout: Duration,
     queue: Mutex<Queue>,
-    /// Wakes the task that drives the queue.
+    /// Wakes a task that only waits to deliver its last root.
     arrival: Notify,
 }
 
@@ -161,7 +159,6 @@ impl Writer {
                 precondition,
                 sender,
                 arrival_time: Instant::now(),
-                precoded: None,
             });
             self.start_driver(&mut queue);
         }
@@ -174,27 +171,8 @@ impl Writer {
         }
     }
 
-    /// Codes the edits of the next batch as they arrive. No edit may leave the queue meanwhile.
-    async fn precode_edits(&self, context: &WriteContext) -> Infallible {
-        let (encoding, mut next_index) = (context.remote.get_encoding(), 0);
-        loop {
-            let bounds = (&mut next_index, MAX_BATCH_EDITS);
-            let Some(step) =
-                PrecodingStep::select_writes(&self.queue.lock().edits, bounds, &encoding)
-            else {
-                self.arrival.notified().await;
-                continue;
-            };
-            // The running batch's requests and replies go first.
-            tokio::task::yield_now().await;
-            let chunks = step.encode_writes(context);
-            let edits = &mut self.queue.lock().edits;
-            chunks.for_each(|(index, chunk)| edits[index].precoded = Some(chunk));
-        }
-    }
-
     async fn drive_queue(self: Arc<Self>, mut driver: Box<Driver>) {
-        let (context, mut max_count) = (driver.host.context.clone(), MAX_BATCH_EDITS);
+        let mut max_count = MAX_BATCH_EDITS;
         loop {
             driver.deliver_root_until(self.wait_for_work()).await;
             let (acquisition, edits) = {
@@ -210,11 +188,7 @@ impl Writer {
                 let _ = sender.send((result, driver.machine.get_lease_refusals().clone()));
             }
             let edit_count = edits.len();
-            let result = tokio::select! {
-                biased;
-                result = Batch::new(&mut driver, edits).run() => result,
-                never = self.precode_edits(&context) => match never {},
-            };
+            let result = Batch::new(&mut driver, edits).run().await;
             max_count =
                 if result.oversized_edits.is_empty() { MAX_BATCH_EDITS } else { edit_count / 2 };
             let mut queue = self.queue.lock();

@@ -35,7 +35,6 @@ mod overload;
 mod overridden_decisions;
 mod pending_versions;
 mod power_loss;
-mod queued_edits;
 mod racing_writers;
 mod raw_writer;
 mod read_cache;
