@@ -19,8 +19,19 @@ The last batch and the end mark can share a page too, which would look like a to
 copies carry the first one's offset, which lets replay ignore a stale second copy.
 
 Reading unreadable sectors as zeros has two traps. A device that fails every read would look like an empty log, so the count is
-limited. And an unreadable sector exactly where the log ends may hide acknowledged batches. Without an end mark that still loses all shares:
-it takes a crash within a second of a write, and a fault in that very page.
+limited. And an unreadable sector exactly where the log ends may hide acknowledged batches. Without an end mark, the files in them are unknown.
+
+## Wider damage still lost every share
+
+| Option | Why not, or its cost |
+|---|---|
+| List every file since the checkpoint in each batch | Grows with the number of active files, and the last batch has no successor |
+| Write that list elsewhere when a file first changes | A second write in the first edit after each checkpoint |
+| End the log before the damage, and report a rollback | Chosen. A prefix of the log is an old disk, which the protocol already handles |
+
+The flag is in the superblock before the discarded batches are zeroed, and stays until `boot-history` has the rollback. An interrupted checkpoint may have
+overwritten slots whose entries are now gone; those count as rot. On a real grid with 1 MiB of one log zeroed, all 32 shares verified 5 s after the start, and
+the server had written 17 MiB for 96 MiB of records. Five such servers of ten, with the others restarted, need `admin trust-disks`.
 
 ## An unreadable record failed every checkpoint
 
