@@ -43,3 +43,9 @@ avoid it, but would fetch each block twice.
 
 A lone read is at its minimum of system calls: one send and one receive for each of six servers on both sides, and no timer call. Half
 its CPU is the kernel's, and no function of ours takes over 1.2% of the client's. Only fewer servers, which needs a lease, would change it much.
+
+## Admission
+
+A full cache now admits a range at its second miss, by a table of 768 recent positions. A cache with room still admits at once, so a small
+working set is fetched once. Two exports read one file at the same time, with the studio's sizes and uniform offsets. In four runs they took
+285, 251, 261 and 244 us for each read without admission, and 258, 240, 236 and 214 with it. The hit ratio under Zipf offsets was not measured again.

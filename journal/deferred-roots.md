@@ -46,6 +46,11 @@ both ends, and at this size the cost is in the packet, not its length.
 better than 1.45. Neither way to avoid the wait was built. Returning a proposal that eight shares hold gives no root, and the mount
 and HTTP need one. Acknowledging edits only after their root is on W shares adds a round trip to each.
 
+A later trial measured the first way, by ending the round at eight durable acceptances. It took 1.23 round trips when the reader asked eight shares,
+1.15 with nine and 1.12 with ten, against 1.45 with six; each also sends the one waiting request. It was not kept. It would serve only `File::read`, for
+40% more requests. It also lets a reader make a decision visible before the writer knows it. The writer's own reads could then no longer ignore
+its proposal in flight, so they would wait for its sync, and fail while it is undecided. That changes the safety argument, and lengthens the tail of every artist's reads.
+
 **20,000 edits a second of one file through NBD.** Medians of three alternating runs of 8 to 10 s, with ten servers on one quiet
 32-core machine. The later commit has every change to the store and the transport too. The runs took half the CPU, but NBD is no
 faster, and what limits it was not isolated. The skew of the last row merges edits within a batch, so it is not comparable with the others.
