@@ -6,8 +6,8 @@ use std::sync::Arc;
 use truckee_format::{Encoding, ShareIndex, SignedProposal, Version, WriteId, encode_to_vec};
 use truckee_protocol::machine::share::{Control, MemoryShare, ShareHost};
 use truckee_protocol::{
-    AcceptorReport, Confirmation, Epoch, Evidence, FastVotes, PlacementCertificate, Quorums, Rank,
-    Refusal, VoteSubject,
+    AcceptorReport, AuditVerdict, Confirmation, Epoch, Evidence, FastVotes, PlacementCertificate,
+    Quorums, Rank, Refusal, VoteSubject,
 };
 
 use crate::fixtures::{build_body, build_default_placement, create_file_key, sign_proposal};
@@ -136,4 +136,19 @@ fn extension_precedes_the_released_bytes_of_a_control_record() {
     assert!(
         borsh::from_slice::<Control>(&[&[0x80, 0, 0, 0, 0], &released_bytes[..]].concat()).is_err()
     );
+}
+
+/// The fixture is stored data. Never regenerate it.
+#[test]
+fn control_record_with_every_trailer_field_keeps_its_bytes() {
+    let (mut share, rival) = (create_holder(&sign_fast_proposal(1, 1)), sign_fast_proposal(2, 2));
+    let vote = share.get_current_vote().unwrap();
+    share.get_machine().accept_hashes(Epoch(0), &rival).unwrap();
+    share.get_machine().record_audit_verdict(&vote.subject, AuditVerdict::Overridden).unwrap();
+    let stored_bytes = include_bytes!("control_with_trailer.bin");
+    assert_eq!(encode_to_vec(&share.control), stored_bytes);
+    let control: Control = borsh::from_slice(stored_bytes).unwrap();
+    assert_eq!(control.get_hash_only_proposal(None), Some(&rival));
+    assert_eq!(control.trailer.retained_votes, [vote]);
+    assert_eq!(control.trailer.forked_version, Some(Version(1)));
 }
