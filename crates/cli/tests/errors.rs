@@ -117,12 +117,15 @@ fn foreign_credential_is_refused() {
 
     // Loading a configuration checks the credential, so only the library can present this one.
     (config.private_key, config.credential) = (foreign.private_key, foreign.credential);
-    let error = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let pool = config.connect_pool().unwrap();
-        let client = truckee_client::Client::new(pool, Entropy::from_system(), Default::default());
-        client.open_file(&capability.parse().unwrap()).await.err().unwrap().to_string()
+    common::wait_until("all servers answer within the timeout", || {
+        let error = tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let pool = config.connect_pool().unwrap();
+            let client =
+                truckee_client::Client::new(pool, Entropy::from_system(), Default::default());
+            client.open_file(&capability.parse().unwrap()).await.err().unwrap().to_string()
+        });
+        error.contains("12 of 12") && error.contains("credential")
     });
-    assert!(error.contains("12 of 12") && error.contains("credential"), "{error}");
     grid.assert_contents(capability, b"original");
 }
 

@@ -181,7 +181,7 @@ fn find_hole_end(data: &RangeData, range: SegmentRange, tree_root: &Hash) -> Opt
 impl Survivors {
     async fn call_server(&self, server: ServerId, request: FileRequest) -> Result<Reply, Failure> {
         let response =
-            self.pool.send(server, Lane::Bulk, Request::File(self.file_id, request), None);
+            self.pool.send_with_retries(server, Lane::Bulk, Request::File(self.file_id, request));
         let response = timeout(self.timeout, response).await.map_err(|_| Failure::Silent)?;
         response.map_err(Failure::Call)?.map_err(|refusal| {
             Failure::from_refusal(refusal, &self.pool.get_roster(), &self.file_id)

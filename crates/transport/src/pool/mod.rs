@@ -29,6 +29,8 @@ use crate::wire::measure_bytes;
 use crate::{Network, RosterCell};
 use peer::{Call, Peer, QueuedCall};
 
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
 /// Selects one of the two connections to a server, so that transfers do not delay small requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
@@ -196,6 +198,22 @@ impl Pool {
             return PendingResponse(receiver);
         };
         peer.send_request(lane, request, writer_key)
+    }
+
+    /// Sends an idempotent `request`, and again whenever its connection times out. The caller sets the
+    /// time limit, which may then be longer than the pool's.
+    pub async fn send_with_retries(
+        &self,
+        server: ServerId,
+        lane: Lane,
+        request: Request,
+    ) -> Result<Response, CallError> {
+        loop {
+            match self.send(server, lane, request.clone(), None).await {
+                Err(CallError::TimedOut) => tokio::time::sleep(RETRY_DELAY).await,
+                result => return result,
+            }
+        }
     }
 
     /// Asks `server` for its status. By the time of any response, the pool and the server both have

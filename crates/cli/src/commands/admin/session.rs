@@ -8,20 +8,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use truckee_config::{Authority, ClientConfig, GridDirectory, load_roster, save_roster_if_newer};
 use truckee_format::Entropy;
 use truckee_manager::{Manager, ManagerOptions};
 use truckee_protocol::{
-    Reply, Response, Role, Roster, ServerEntry, ServerId, ServerState, ServerStatus, VerifiedRoster,
+    Reply, Request, Role, Roster, ServerEntry, ServerId, ServerState, ServerStatus, VerifiedRoster,
 };
 use truckee_quorum::{Failure, Unavailable};
-use truckee_transport::{CallError, Pool};
+use truckee_transport::{Lane, Pool};
 
 use crate::options::GlobalOptions;
 use crate::output::print_message;
-
-const PROBE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A grid's directory, locked against other `admin` commands, and connections to its servers.
 pub struct AdminSession {
@@ -118,19 +116,11 @@ impl AdminSession {
         }
     }
 
-    /// Repeats a probe whose connection times out, since that timeout is shorter than the command's.
-    async fn probe_until_answered(&self, server: ServerId) -> Result<Response, CallError> {
-        loop {
-            match self.pool.probe(server).await {
-                Err(CallError::TimedOut) => sleep(PROBE_RETRY_DELAY).await,
-                result => return result,
-            }
-        }
-    }
-
     async fn probe_roster(&self, roster: Arc<VerifiedRoster>) -> ProbeReport {
         let probe_server = async |entry: &ServerEntry| {
-            let result = match timeout(self.timeout, self.probe_until_answered(entry.id)).await {
+            let probe =
+                self.pool.send_with_retries(entry.id, Lane::Interactive, Request::GetStatus);
+            let result = match timeout(self.timeout, probe).await {
                 Ok(Ok(Ok(Reply::Status(status)))) => Ok(status),
                 Ok(Ok(Ok(_))) => Err(Failure::InvalidReply),
                 Ok(Ok(Err(refusal))) => Err(Failure::Refused(refusal)),
