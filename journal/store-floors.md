@@ -28,8 +28,9 @@ Groups of 8 would give about 50, and double the index, so that more reads would 
 ## Ten servers on one disk
 
 `fio` makes 72,000 to 79,000 scattered writes of 1,536 bytes a second on the test disk. An edit needs 10.4, so the floor without any log is 7,000 to 7,600 edits a second, and three times Ceph would be 9,300.
-With the mix's sizes and syncs, `fio` makes 51,000 requests a second, and a cold operation needs about 5: 10,000 a second, against a target of 21,600.
-Only appending slots in place of overwriting them would pass that, and every read of an aged file would pay for it. A server with its own disk is not near either limit.
+One run of 8 s reached 5,129, with a slowest request of 410 ms. An operation of the mix writes 67 KiB, and the disk takes 1,387 MiB/s in sequence, so its floor is 21,200 a second with all reads cached,
+against a target of 21,600. The next two runs reached 14,492 and 17,422, with slowest requests of 336 and 98 ms.
+Only appending slots in place of overwriting them would pass those floors, and every read of an aged file would pay for it. A server with its own disk is not near either limit.
 
 ## A deleted file
 
