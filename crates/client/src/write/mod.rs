@@ -1,6 +1,6 @@
 //! Drives the writer machine of `truckee_protocol`, which makes every protocol decision.
 //!
-//! `queue` groups edits, and `batch` gives each group its outcome. `plan` turns edits into segments,
+//! `queue` groups edits with `batch_delay`, and `batch` gives each group its outcome. `plan` turns edits into segments,
 //! `encoder` codes them, and `upload` and `stager` deliver their records. `driver` runs the machine:
 //! `host` signs for it, `exchange` sends its requests, `takeover` fetches what earlier writers left,
 //! and `contention` spaces the attempts of rival writers.
@@ -9,6 +9,7 @@
 //! refills a share that rejoins.
 
 mod batch;
+mod batch_delay;
 mod change_list;
 mod contention;
 mod driver;

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use truckee_format::{SignedRoot, WriteKey};
 use truckee_protocol::machine::writer::WriterMachine;
 use truckee_protocol::{LeaseClaim, LeaseRefusals};
 
 use super::VersionPrecondition;
-use super::batch::{Batch, QueuedEdit};
+use super::batch::{Batch, BatchResult, QueuedEdit};
+use super::batch_delay::BatchDelay;
 use super::driver::Driver;
 use super::host::{Host, WriteContext};
 use crate::client::SharedFile;
@@ -26,6 +27,8 @@ const MAX_QUEUED_BYTES: usize = 256 << 20;
 const MAX_BATCH_EDITS: usize = 256;
 /// Edits are merged up to this much data, which still travels inline with the default encoding.
 const MAX_BATCH_BYTES: usize = 4 << 20;
+/// A batch with this much data waits for no further edit.
+const MAX_DELAYED_BYTES: usize = 1 << 20;
 
 /// The latest root at the grant, and what the shares said about other leases.
 pub(crate) type Acquisition = (Result<Option<Arc<SignedRoot>>>, LeaseRefusals);
@@ -54,6 +57,14 @@ struct Queue {
 impl Queue {
     fn is_empty(&self) -> bool {
         self.edits.is_empty() && self.acquisition.is_none()
+    }
+
+    /// Returns whether further edits would make the next batch cheaper.
+    fn can_extend_batch(&self) -> bool {
+        self.acquisition.is_none()
+            && self.edits.len() < MAX_BATCH_EDITS
+            && self.byte_count < MAX_DELAYED_BYTES
+            && self.edits.front().is_none_or(|first| !first.edit.requires_own_batch())
     }
 
     fn pop_edit_if(&mut self, predicate: impl FnOnce(&QueuedEdit) -> bool) -> Option<QueuedEdit> {
@@ -171,8 +182,25 @@ impl Writer {
         }
     }
 
+    /// Waits up to `duration` for `edit_count` new edits, and returns how many have arrived. Returns
+    /// `None` if the batch needs no more.
+    async fn wait_for_edits(&self, edit_count: usize, duration: Duration) -> Option<usize> {
+        let initial_count = self.queue.lock().edits.len();
+        let count_arrivals = || {
+            let queue = self.queue.lock();
+            queue.can_extend_batch().then(|| queue.edits.len() - initial_count)
+        };
+        let wait = async {
+            while count_arrivals().is_some_and(|count| count < edit_count) {
+                self.arrival.notified().await;
+            }
+        };
+        let _ = timeout(duration, wait).await;
+        count_arrivals()
+    }
+
     async fn drive_queue(self: Arc<Self>, mut driver: Box<Driver>) {
-        let mut max_count = MAX_BATCH_EDITS;
+        let (mut max_count, mut batch_delay) = (MAX_BATCH_EDITS, BatchDelay::new());
         loop {
             driver.deliver_root_until(self.wait_for_work()).await;
             let (acquisition, edits) = {
@@ -187,19 +215,30 @@ impl Writer {
                 let result = Box::pin(driver.acquire_lease(claim)).await;
                 let _ = sender.send((result, driver.machine.get_lease_refusals().clone()));
             }
-            let edit_count = edits.len();
+            let (edit_count, start_time) = (edits.len(), Instant::now());
             let result = Batch::new(&mut driver, edits).run().await;
             max_count =
                 if result.oversized_edits.is_empty() { MAX_BATCH_EDITS } else { edit_count / 2 };
-            let mut queue = self.queue.lock();
-            queue.restore_edits(result.oversized_edits);
-            // Edits that waited out an outage behind this batch do not wait for a second one.
-            if let Some(cause) = result.outage {
-                while let Some(queued) =
-                    queue.pop_edit_if(|next| next.arrival_time.elapsed() >= self.timeout / 4)
-                {
-                    queued.send_error(cause.clone().into());
-                }
+            self.finish_batch(result);
+            if !driver.has_unacknowledged_batch()
+                && let Some(duration) = batch_delay.choose_timeout(edit_count, start_time.elapsed())
+                && let Some(count) =
+                    driver.run_alongside(self.wait_for_edits(edit_count, duration)).await
+            {
+                batch_delay.record_wait(edit_count, count);
+            }
+        }
+    }
+
+    fn finish_batch(&self, result: BatchResult) {
+        let mut queue = self.queue.lock();
+        queue.restore_edits(result.oversized_edits);
+        // Edits that waited out an outage behind this batch do not wait for a second one.
+        if let Some(cause) = result.outage {
+            while let Some(queued) =
+                queue.pop_edit_if(|next| next.arrival_time.elapsed() >= self.timeout / 4)
+            {
+                queued.send_error(cause.clone().into());
             }
         }
     }

@@ -3,6 +3,7 @@
 mod abandoned_uploads;
 mod busy_reads;
 mod busy_servers;
+mod busy_writers;
 mod byte_model;
 mod cache_leases;
 mod capabilities;

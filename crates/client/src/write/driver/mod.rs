@@ -191,6 +191,10 @@ impl Driver {
         }
     }
 
+    pub(super) fn has_unacknowledged_batch(&self) -> bool {
+        self.decided_batch.is_some()
+    }
+
     fn send_receipts(&mut self) {
         let version = self.machine.get_committed_version();
         if let Some(batch) = self.decided_batch.take_if(|batch| batch.root.version <= version) {
