@@ -24,6 +24,9 @@ A fixed run limit was not enough. Each write of a 4 KiB edit frees 2.5 KiB, so a
 The target of 250 ms is not met reliably. Planning and publishing make no progress, and took up to 150 and 330 ms on the overloaded machine.
 That trace also showed the fill resting at exactly 0.8: the checkpoint paused below the value at which flow control delayed writers.
 
+Each of those phases now counts as 2.5% of the progress, so that a writer waits for one of them and not for their sum. In a later trace, the
+slowest 4 KiB write took 64 ms although single servers made no progress for up to 164 ms. The change was not measured by itself.
+
 Holding back half of the log halves a checkpoint, so the log must be longer. A longer default would slow every first start and waste small
 quotas, so it grows while the server runs, once it has proved short. With 192 MiB, 4 KiB edits write 14.2 bytes for each byte, against 16.5
 with 64 MiB. They wrote 13.6 without a run limit: that is its price.
@@ -48,3 +51,10 @@ At 1,250 operations a second on ten servers, context switches for each operation
 
 On virtual machines, 16% of a server's CPU was in page faults while its caches grew. The overlay caused some in the steady state too,
 because mimalloc returned it to the kernel after each checkpoint. A delay of a minute cut a server's faults from about 1,150 to 300 a second, with no higher peak.
+
+With 512,000 scattered edits of four sparse files, one of which was trimmed after each 20,480, the peak was 360 MiB, reached within the first 82,000.
+
+## Reservations on a shared file system
+
+Ten servers on a 6 GB file system that was a quarter full refused 10% of the studio's edits for lack of space. Each reserves 45 KiB an edit, and compared
+the free space only with its own reservations. Ending the pacing when space is short left 5%. A checkpoint at a sixteenth of the free space left none.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use truckee_format::{SEGMENT_LIMIT, SegmentRange, StagingId};
-use truckee_store::{MemoryDisk, StagingBase, StoreError, StoreOptions};
+use truckee_store::{Disk, MemoryDisk, StagingBase, StoreError, StoreOptions};
 
 use crate::fixture::*;
 
@@ -270,4 +270,21 @@ async fn pages_that_span_two_free_extents_are_punched() {
     running.store.remove_share(FILE_ID).unwrap();
     running.checkpoint_all().await;
     assert_record_space(&disk, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reservations_leave_most_free_space_to_other_servers() {
+    const FREE_BYTES: u64 = 100 << 20;
+    let disk = MemoryDisk::new(1);
+    let options = StoreOptions { headroom_bytes: 1 << 20, ..StoreOptions::default() };
+    let running = RunningStore::open(Arc::new(disk.clone()), options).unwrap();
+    let share = running.create_share(FILE_ID);
+    let mut content = apply_candidate(&share, Content::default().build_write(0, 16));
+    disk.set_capacity(disk.get_allocated_bytes() + FREE_BYTES);
+    for _ in 0..3000 {
+        content = apply_candidate(&share, content.build_write(0, 1));
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        let free_bytes = disk.get_space().unwrap().free_bytes;
+        assert!(free_bytes > FREE_BYTES / 8 * 7, "only {free_bytes} bytes are free");
+    }
 }
