@@ -14,7 +14,7 @@ Healing 282 TB on 570 servers in a day needs 5.5 MiB/s on every one. The 512 slo
 |---|---|
 | A fixed rate | Too slow on an idle grid, and arbitrary on a busy one |
 | A share of the disk's time alone | A copy receives three times what it writes, and hashes ten times. The disk is not its main cost |
-| Fetches in flight for a quarter of the time | Chosen. A fetch's duration includes the sources' queues, the network and the decoding |
+| Fetches in flight for a quarter of the time, [later an eighth](repair-tail.md) | Chosen. A fetch's duration includes the sources' queues, the network and the decoding |
 
 At a 5 ms round trip that rule alone gives under 5 MiB/s, so the pauses shrink to keep 7 MiB/s. Below that floor, healing
 within a day wins over the clients' latency.
