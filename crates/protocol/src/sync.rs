@@ -70,6 +70,8 @@ pub struct SyncRound<'a> {
     silent_shares: ShareSet,
     reports: BTreeMap<ShareIndex, (SyncState, Option<Arc<SignedProposal>>)>,
     fast_votes: BTreeMap<ShareIndex, FastVotes>,
+    /// The members that hold only the hashes of their proposal.
+    hash_holders: ShareSet,
     /// The proposals whose fetch has failed, each with the members that turned out not to hold it.
     rejected_candidates: Vec<(Arc<SignedProposal>, ShareSet)>,
 }
@@ -97,6 +99,7 @@ impl<'a> SyncRound<'a> {
             silent_shares: live,
             reports: BTreeMap::new(),
             fast_votes: BTreeMap::new(),
+            hash_holders: ShareSet::default(),
             rejected_candidates: Vec::new(),
         }
     }
@@ -134,6 +137,11 @@ impl<'a> SyncRound<'a> {
     pub fn collect_votes(&self, proposal: &SignedProposal) -> FastVotes {
         let holders = self.select_holders(|held| held.body == proposal.body);
         FastVotes::merge_votes(holders.iter().filter_map(|index| self.fast_votes.get(&index)))
+    }
+
+    /// Records that `shares` lack the blocks of the proposals in their reports.
+    pub fn set_hash_holders(&mut self, shares: ShareSet) {
+        self.hash_holders = shares;
     }
 
     /// Records that `shares` have answered without votes to report, so waiting for them is useless.
@@ -274,12 +282,16 @@ impl<'a> SyncRound<'a> {
     /// Returns the highest proposal that `own` does not cover and k members hold, with those members.
     fn find_candidate(&self, own: &AcceptorReport) -> Option<(Arc<SignedProposal>, ShareSet)> {
         let proposals = self.reports.values().filter_map(|(_, held)| held.as_ref());
+        // Once every member has answered, no further supplier of the blocks can appear.
+        let non_suppliers =
+            if self.silent_shares.is_empty() { self.hash_holders } else { ShareSet::default() };
         proposals
             .filter(|held| !own.covers_votes(held, &self.collect_votes(held)))
             .filter(|held| !self.is_rejected(held))
             .map(|held| (held.clone(), self.select_holders(|other| other.body == held.body)))
             .filter(|(_, holders)| {
-                holders.count_shares() >= self.placement.encoding.needed_shares()
+                holders.difference(non_suppliers).count_shares()
+                    >= self.placement.encoding.needed_shares()
             })
             .max_by_key(|(held, _)| held.ballot.content)
     }

@@ -182,3 +182,13 @@ fn witnesses_are_few_and_in_other_racks() {
         assert!(!racks.contains(&entry.rack));
     }
 }
+
+#[test]
+fn rolled_back_share_skips_a_proposal_whose_blocks_fewer_than_k_of_all_members_have() {
+    let (placement, proposal) = (build_default_placement(), sign_proposal(1, build_body(None, 1)));
+    let mut round = build_round(&placement, RolledBack, &[(2, RolledBack), (4, Synced)]);
+    (7..10).for_each(|index| round.add_report(ShareIndex(index), Synced, Some(proposal.clone())));
+    assert!(matches!(round.decide_step(&AcceptorReport::default()), SyncStep::Adopt { .. }));
+    round.set_hash_holders(collect_shares([9]));
+    assert_eq!(round.decide_step(&AcceptorReport::default()), SyncStep::Vote);
+}

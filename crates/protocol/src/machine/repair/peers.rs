@@ -141,6 +141,7 @@ impl PeerRound {
                 round.add_fast_votes(*index, report.acceptor.fast_votes.clone());
             }
         }
+        round.set_hash_holders(self.select_shares(|report| report.acceptor.lacks_blocks));
         if host.get_membership_state() == MembershipState::Joining {
             round.inherit_sync_state();
         }

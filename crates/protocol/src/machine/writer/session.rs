@@ -90,7 +90,7 @@ impl Session {
         let lacks_space = write.needs_space
             && self.head.as_ref().is_none_or(|head| write.body.size >= head.size)
             && !placement.quorums.is_write_quorum(shares_with_space);
-        if lacks_space || (self.is_deletion_only && !write.body.deleted) {
+        if lacks_space || (self.is_deletion_only && !write.body.deleted && !self.is_deleted()) {
             return Err(AdmissionError::DiskFull { full_count: self.full_shares.count_shares() });
         }
         Ok(())
