@@ -162,9 +162,22 @@ impl<'a> Search<'a> {
         alternative.event_index += 1;
         self.alternatives.push(alternative);
         if matches!(write.outcome, WriteOutcome::Acknowledged { version, .. } if version == event.version)
+            && !self.has_later_winner(branch.event_index)
         {
             self.prefer_last_alternative(branch);
         }
+    }
+
+    /// Returns whether another client's later write was acknowledged with the version of that event.
+    /// After a rollback, the following versions normally descend from the later one.
+    fn has_later_winner(&self, event_index: usize) -> bool {
+        let event = self.events[event_index];
+        let later_events =
+            self.events[event_index..].iter().take_while(|it| it.version == event.version);
+        later_events.map(|it| self.operations[it.operation_index]).any(|other| {
+            other.client != self.operations[event.operation_index].client
+                && other.get_acknowledgement().is_some_and(|(version, _)| version == event.version)
+        })
     }
 
     /// Continues with the alternative that was just pushed, which is past the current event.

@@ -433,10 +433,17 @@ impl RecordedFile<'_> {
         let (start_time, pinned) = (world.advance_clock(), pinned.map(|version| version.0));
         tracing::info!(client, file, start_time, offset, length, ?pinned, "reading");
         let handle = world.recorder.begin_read(client, file, start_time, offset, length, pinned);
-        if self.file.get_cached_view().is_some() {
-            world.state.lock().leased_read_times.insert((client, file), start_time);
-        }
+        let record_cache_lease = || {
+            if self.file.get_cached_view().is_some() {
+                let mut state = world.state.lock();
+                let time = state.leased_read_times.entry((client, file)).or_default();
+                *time = start_time.max(*time);
+            }
+        };
+        record_cache_lease();
         let result = read.await;
+        // The read may have waited for the last grants of an earlier round.
+        record_cache_lease();
         tracing::info!(client, start_time, result = ?result.as_ref().map(|read| read.version).map_err(Error::to_string));
         let (event, outcome) = match &result {
             Ok(read) => (
