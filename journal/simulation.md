@@ -285,3 +285,14 @@ They ran on commit 8f1cf1e. None was a lost write or a wrong read, and all pass 
 | 5169684 | Harness: the new check of exclusive writes believed a liar's forged empty root, and reported a wrong size | Only authentic roots count |
 | 5195848 | Harness: the seventh holder had adopted the blocks in a sync, and showed them only in a promise | The ledger reads promises too, and counts the applied version instead of the latest |
 | Unbounded 5511819 | Hash votes decided an unacknowledged version on five holders, and three of those were rolled back. It survives only f faults | The planner then rolls back f disks, and the limits list the case |
+
+## Four failures in 221,000 seeds
+
+All four pass with the fixes applied to the commit on which they failed.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 6098252 | A write lost to a deletion that it had recovered beside lagging shares, and reported "no space" | It reports the deletion |
+| Old-disk 6401788 | Two shares held a proposal's blocks and one its hashes. Three rolled-back shares counted k holders, and retried the fetch for ever | Once all members have answered, only holders of blocks count |
+| 6145037 | Harness: a read waited for the last grant of a cache lease whose round preceded the outage | A read counts as leased if the lease is valid at its start or its end, still within one term |
+| Unbounded 6510299 | Checker: it tried the hidden branch of a fork first, and reached its search limit | It tries the later winner first. The limit is unchanged |

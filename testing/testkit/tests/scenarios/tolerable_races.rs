@@ -14,6 +14,24 @@ use truckee_transport::{Caller, Handler, Outcome};
 use crate::raw_writer::RawWriter;
 use crate::support::{map_response, reopen_file};
 
+/// Makes the promises of four shares show `version` as applied, for one second.
+fn report_lagging_shares(writer: &RawWriter, version: Version) {
+    let catch_up_time = Instant::now() + Duration::from_secs(1);
+    let report_lag = move |handler: &dyn Handler, caller: &Caller, request: Request| {
+        map_response(handler.handle_request(caller, request), move |mut response| {
+            if let Ok(Reply::Promised { report, .. }) = &mut response
+                && Instant::now() < catch_up_time
+            {
+                report.applied_version = version;
+            }
+            response
+        })
+    };
+    for server in &writer.holders[..4] {
+        writer.grid.set_interceptor(*server, Some(Arc::new(report_lag)));
+    }
+}
+
 #[test]
 fn pin_of_a_dropped_version_needs_k_honest_holders() {
     for holder_count in [4, 5] {
@@ -64,22 +82,29 @@ fn deletion_that_meets_a_lease_and_lagging_shares_fails_definitely() {
         writer.file.write(0, vec![1; 4096]).await.unwrap();
         let holder = reopen_file(&writer.grid, &writer.file).await;
         let _lease = holder.acquire_lease(LeaseMode::Shared).await.unwrap();
-        let catch_up_time = Instant::now() + Duration::from_secs(1);
-        let report_lag = move |handler: &dyn Handler, caller: &Caller, request: Request| {
-            map_response(handler.handle_request(caller, request), move |mut response| {
-                if let Ok(Reply::Promised { report, .. }) = &mut response
-                    && Instant::now() < catch_up_time
-                {
-                    report.applied_version = Version(1);
-                }
-                response
-            })
-        };
-        for server in &writer.holders[..4] {
-            writer.grid.set_interceptor(*server, Some(Arc::new(report_lag)));
-        }
+        report_lagging_shares(&writer, Version(1));
         let result = writer.file.delete().await;
         assert!(matches!(result, Err(Error::Leased { .. })), "{result:?}");
         assert_eq!(holder.get_status().await.unwrap().version, Version(3), "the empty version");
+    });
+}
+
+#[test]
+fn write_that_recovers_a_deletion_beside_lagging_shares_reports_the_deletion() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let mut deletion = writer.build_edit(1);
+        (deletion.body.deleted, deletion.body.size, deletion.body.changes) = (true, 0, Vec::new());
+        deletion.body.metadata = Default::default();
+        for index in 0..10 {
+            let (epoch, proposal) = (writer.placement.epoch, writer.sign_proposal(&deletion, 1));
+            writer
+                .send_request(index, FileRequest::ProposeHashes { epoch, proposal })
+                .await
+                .unwrap();
+        }
+        report_lagging_shares(&writer, Version(0));
+        let result = writer.file.write(0, vec![1; 4096]).await;
+        assert!(matches!(result, Err(Error::Deleted)), "{result:?}");
     });
 }
