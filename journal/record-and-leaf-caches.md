@@ -60,3 +60,7 @@ uniform reads of the studio's sizes, and divided by three shares for each read, 
 One file is the worst case, and misses the target of 1.2: a single server sends every proof for all of its data. By calculation 41% of its tiles
 fit, so it takes 1.59 reads and the other two shares 1, for a mean of 1.20. Hedges and ranges that span two extents would add the rest.
 Tiles that held only their 64 hashes would give 1.10. With many files, a server proves for about a tenth of them at a time.
+
+## Verification
+
+`check --verify` reached the disks only because long reads were not cached. Its requests now tell the server to skip its caches.

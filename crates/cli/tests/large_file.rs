@@ -163,6 +163,12 @@ impl Scenario {
 fn edited_file_equals_its_model_through_two_double_rack_failures() {
     let size = std::env::var("TRUCKEE_TEST_FILE_SIZE").unwrap_or("256MiB".into());
     let grid = Grid::start();
+    // The caches would otherwise grow with the machine's memory, which MAX_RESIDENT_BYTES does not.
+    for server in grid.list_servers() {
+        let path = server.data_directory.with_file_name("server.toml");
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(path, format!("{text}max_cache_size = \"192 MiB\"\n")).unwrap();
+    }
     measure_restart(&grid, "empty");
     let scenario = Scenario::put_random_file(grid, size.parse::<ByteSize>().unwrap().0);
     let (grid, capability) = (&scenario.grid, &scenario.capability);

@@ -114,6 +114,17 @@ fn configured_scrubber_heals_damage_and_counts_it() {
 }
 
 #[test]
+fn verification_finds_damage_behind_the_server_cache() {
+    let grid = Grid::start();
+    let target = grid.put_data(&generate_data(8 << 20));
+    grid.wait_until_current(&target);
+    grid.run(&["check", &target, "--verify"]).expect_text();
+    corrupt_record(&grid.list_share_servers(&target)[0]);
+    let _failure = grid.run_until(&["check", &target, "--verify"], 1, "");
+    grid.run_until(&["check", &target, "--verify"], 0, "").expect_text();
+}
+
+#[test]
 fn stalled_catch_up_appears_in_the_log_the_metrics_and_the_status() {
     let grid = Grid::start_with_options(&["--servers", "10", "--no-manager"]);
     let (target, servers) = (grid.put_data(b"first"), grid.list_servers());

@@ -6,7 +6,7 @@ use futures::stream::{self, StreamExt};
 use tokio::time::Instant;
 use truckee_format::{SegmentRange, ShareIndex, Version};
 use truckee_protocol::{
-    FileRequest, MembershipState, Refusal, Reply, ShareSet, get_max_range_segments,
+    FileRequest, MembershipState, Omissions, Refusal, Reply, ShareSet, get_max_range_segments,
 };
 use truckee_quorum::{Event, Failure, RangeCollector, Round, TreeSource, TreeWalk, group_leaves};
 use truckee_transport::{CallError, Lane};
@@ -235,7 +235,7 @@ impl File {
             view: source.view,
             root: source.root.clone(),
             range,
-            omissions: Default::default(),
+            omissions: Omissions { skips_server_cache: true, ..Omissions::default() },
         };
         round.send_to_shares(shares, &request);
         let mut problems = Vec::new();

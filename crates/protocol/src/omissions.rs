@@ -25,6 +25,8 @@ pub struct Omissions {
     pub cached_proof: Option<CachedProof>,
     /// Leaves out the leaves and the records, if this is the [`compute_subtree_hash`] of the leaves.
     pub cached_records: Option<Hash>,
+    /// Leaves the server's caches unused, so that the answer shows what its disk holds.
+    pub skips_server_cache: bool,
 }
 
 impl Omissions {

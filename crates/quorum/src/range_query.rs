@@ -49,9 +49,9 @@ impl RangeQuery {
 
     pub(crate) fn build_omissions(&self) -> Omissions {
         Omissions {
-            omits_proof: false,
             cached_proof: self.proof.as_ref().map(|proof| proof.summary),
             cached_records: self.cached_leaves.as_deref().map(compute_subtree_hash),
+            ..Omissions::default()
         }
     }
 

@@ -43,6 +43,7 @@ impl PendingRead {
         let convert_error = |error| hosted.lock(server).handle_store_error(error);
         match subject {
             ReadSubject::Range(range, version, omissions) => {
+                let view = if omissions.skips_server_cache { view.skip_cache() } else { view };
                 let result = match omissions.get_proof_level(version) {
                     0 => view.read_records(range).await,
                     _ => view.read_range(range, true).await,

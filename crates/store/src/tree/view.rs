@@ -154,6 +154,12 @@ pub struct TreeView {
 }
 
 impl TreeView {
+    /// Makes the view read the disk even if a cache has the content.
+    pub fn skip_cache(mut self) -> Self {
+        self.reader.reader = self.reader.reader.skip_cache();
+        self
+    }
+
     /// Returns the lowest group or tile with index 0 that contains both the tree and `range`.
     fn build_top(&self, range: SegmentRange) -> (NodeId, Link) {
         let level = find_covering_level(range.end).max(self.tree.level);
@@ -238,7 +244,7 @@ impl TreeView {
     ///
     /// Returns the damaged nodes, ascending and disjoint; they can extend beyond `range`.
     pub async fn find_damage(mut self, range: SegmentRange) -> Result<Vec<NodeId>> {
-        self.reader.reader = self.reader.reader.skip_cache();
+        self = self.skip_cache();
         let (mut damaged, mut groups) = (Vec::new(), Vec::new());
         let mut stack = vec![(self.tree.get_top_node(), self.tree.top.clone())];
         while damaged.len() < MAX_NODE_COUNT
