@@ -14,8 +14,9 @@ const DELAY_FACTOR: u32 = 3;
 const DELAY_ALLOWANCE: Duration = Duration::from_millis(1);
 /// What a delayed request adds to the pause factor.
 const FACTOR_STEP: f64 = 0.1;
-/// The pause factor is stable when this fraction of the requests is delayed.
-const TARGET_DELAYED_FRACTION: f64 = 0.01;
+/// The pause factor is stable when this fraction of the requests is delayed. It is below 1% because
+/// most requests are reads, and most delayed ones are edits.
+const TARGET_DELAYED_FRACTION: f64 = 0.0025;
 /// The usual duration moves this fraction of the way to each sample.
 const SMOOTHING_DIVISOR: u32 = 64;
 

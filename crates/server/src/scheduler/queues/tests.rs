@@ -111,7 +111,7 @@ fn bulk_pauses_follow_the_delay_of_another_credential() {
     // In each cycle one edit overlaps a bulk write of 10 ms, and another takes 1 ms in its pause.
     for (overlapping_ms, expected_pause_ms) in [(2, 10), (9, 70), (2, 10)] {
         let mut pause_ms = 0;
-        for _ in 0..4000 {
+        for _ in 0..16_000 {
             assert!([edit, bulk].iter().all(|work| queues.try_start_work(work, 0.0, now)));
             queues.finish_work(&edit, now, now + overlapping_ms * millisecond);
             let end_time = now + 10 * millisecond;
