@@ -17,6 +17,9 @@ use crate::{ContentId, File, PinnedReader, Result, VersionView};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 const DEFAULT_MAX_DISTANCE_BYTES: u64 = 24 << 20;
+const GROWTH_FACTOR: u64 = 4;
+/// For a run from the start of a file that has not changed meanwhile, which is likely to read all of it.
+const WHOLE_FILE_GROWTH_FACTOR: u64 = 32;
 /// The chunks of one [`PrefetchBudget`]. Past that, reads go on without prefetch.
 const MAX_CHUNK_COUNT: usize = 256;
 /// Prefetch starts after this many consecutive bytes, not counting the current request.
@@ -205,16 +208,28 @@ impl Prefetcher {
             window.chunks.back().is_some_and(|last| last.start + CHUNK_BYTES >= end)
         };
         if !is_covered(window) {
-            self.extend_window(window, &view, bytes.start / CHUNK_BYTES * CHUNK_BYTES);
+            self.extend_window(
+                window,
+                &view,
+                bytes.start / CHUNK_BYTES * CHUNK_BYTES,
+                GROWTH_FACTOR,
+            );
         }
         let chunks = window.chunks.iter().take_while(|chunk| chunk.start < end);
         is_covered(window).then(|| chunks.cloned().collect())
     }
 
-    /// Starts to fetch the next chunks of `view`, from `first_start` on if `window` is empty.
-    fn extend_window(&self, window: &mut Window, view: &VersionView, first_start: u64) {
+    /// Starts to fetch the next chunks of `view`, from `first_start` on if `window` is empty. They
+    /// reach `growth_factor` times the length of the run past its end.
+    fn extend_window(
+        &self,
+        window: &mut Window,
+        view: &VersionView,
+        first_start: u64,
+        growth_factor: u64,
+    ) {
         let (status, run) = (view.get_status(), &window.run);
-        let distance = run.end.saturating_sub(run.start).saturating_mul(4);
+        let distance = run.end.saturating_sub(run.start).saturating_mul(growth_factor);
         let end = status.size.min(run.end.saturating_add(distance.min(self.max_distance_bytes)));
         let mut start = window.chunks.back().map_or(first_start, |last| last.start + CHUNK_BYTES);
         while start < end
@@ -242,7 +257,12 @@ impl Prefetcher {
             // The servers then read the next chunk while the consumer works, and not during its round.
             let window = &mut *self.window.lock();
             if let Some(first_start) = window.chunks.front().map(|first| first.start) {
-                self.extend_window(window, &view, first_start);
+                let growth_factor = if window.run.start < HEADER_BYTES {
+                    WHOLE_FILE_GROWTH_FACTOR
+                } else {
+                    GROWTH_FACTOR
+                };
+                self.extend_window(window, &view, first_start, growth_factor);
             }
         }
         let mut slices = Vec::new();
