@@ -1,4 +1,6 @@
-# Checks of release 0.2.0
+# Checks before release 0.2.0
+
+They ran on a test build of 389823d.
 
 ## Upgrade
 

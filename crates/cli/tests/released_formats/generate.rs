@@ -20,6 +20,7 @@ const ARCHIVE_SCRIPT: &str = r#"
     for log in servers/*/data/log; do fallocate --dig-holes "$log"; done
     rm -f manager.address manager.log manager.pid manager.repair-delay servers/*/server.log \
         servers/*/server.pid
+    mkdir -p "$(dirname "$1")"
     XZ_OPT=-9e tar --create --xz --sparse --sort=name --owner=0 --group=0 --numeric-owner --file "$1" *
 "#;
 
