@@ -15,7 +15,7 @@ into a read-ahead buffer, rustls's deframer, a vector for its record, the frame 
 | rustls's unbuffered API, or its kernel-TLS hand-over | In 0.23 neither has the exporter that writer proofs need |
 | Extracting rustls's keys | It gives no way to update them after 2^24 records, so a busy connection would have to close |
 | rustls's handshake, and our own records from its traffic secrets | Kept. AWS-LC does the AES-GCM and HKDF, and tests run it against rustls |
-| `Blob`s that are slices of the frame | Not built. Borsh decodes through `Read`, and a retained record would pin its whole frame |
+| `Blob`s that are slices of the frame | [Built later](message-cost.md) for long records. Borsh decodes through `Read`, and a short record would pin its whole frame |
 
 A received byte is now copied twice, and a sent byte once.
 
