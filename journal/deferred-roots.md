@@ -40,7 +40,7 @@ root. So a server starts that read when it accepts the proposal. With a cached p
 **20 kB.** The ten records are 15.0 kB. Each server also gets roughly 330 bytes of signed proposal, 270 of parent root, 130 of siblings
 and 100 of file identifier and writer proof. By calculation, removing the fields that repeat within a message saves 1.5 kB, and coding
 each proposal against the previous one on its connection reaches about 21 kB. Neither was built: the second needs state for each file on
-both ends, and at this size the cost is in the packet, not its length.
+both ends, and at this size the cost is in the packet, not its length. A later entry [builds it](edit-wire-bytes.md).
 
 **1.2 round trips.** A busy writer's next root reaches a server half a cycle after the read on average, so waiting cannot do much
 better than 1.45. Neither way to avoid the wait was built. Returning a proposal that eight shares hold gives no root, and the mount
@@ -53,7 +53,7 @@ its proposal in flight, so they would wait for its sync, and fail while it is un
 
 **20,000 edits a second of one file through NBD.** Medians of three alternating runs of 8 to 10 s, with ten servers on one quiet
 32-core machine. The later commit has every change to the store and the transport too. The runs took half the CPU, but NBD is no
-faster, and what limits it was not isolated. The skew of the last row merges edits within a batch, so it is not comparable with the others.
+faster, and what limits it was isolated [later](one-busy-file.md). The skew of the last row merges edits within a batch, so it is not comparable with the others.
 
 | Edits a second | 38dc9cb | c06e825 |
 |---|---|---|

@@ -31,7 +31,7 @@ each operation of the mix fell from 1,378 to 1,325 us, which is within what such
 Deferring the remaining path to a batch was designed and not built. A share could then not check a root against its tree when it applies it, and a
 damaged tile would surface only after it had reported the version as applied, so it would have to take versions back. Each read with a proof would force the
 batch anyway. In the profile of one of 40 servers, grafting, following links, single hashes and freeing nodes were 2.4% of the CPU, reads
-included, and all small allocations another 2.3%. That bounds the gain.
+included, and all small allocations another 2.3%. That bounds the gain, and a [later trial](edit-path-cpu.md) found none.
 
 ## Not changed
 

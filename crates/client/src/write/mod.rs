@@ -1,9 +1,10 @@
 //! Drives the writer machine of `truckee_protocol`, which makes every protocol decision.
 //!
-//! `queue` groups edits with `batch_delay`, and `batch` gives each group its outcome. `plan` turns edits into segments,
-//! `encoder` codes them, and `upload` and `stager` deliver their records. `driver` runs the machine:
-//! `host` signs for it, `exchange` sends its requests, `takeover` fetches what earlier writers left,
-//! and `contention` spaces the attempts of rival writers.
+//! `queue` groups edits with `batch_delay`, and `batch` gives each group its outcome. `plan` turns
+//! edits into segments, `encoder` codes them, and `upload` and `stager` deliver their records.
+//!
+//! `driver` runs the machine: `host` signs for it, `exchange` sends its requests, `takeover` fetches
+//! what earlier writers left, and `contention` spaces the attempts of rival writers.
 //!
 //! `stager` sends through a `staging_window`, which its `straggler_budget` paces. `staged_blocks`
 //! refills a share that rejoins.
