@@ -55,3 +55,9 @@ Punches are now [deferred](flow-control.md), and a checkpoint follows each 128 M
 On virtual machines the event loop sometimes spent over 3 ms in `io_uring_enter`. If a direct write completes before its submission returns, the submitter runs the
 flush. A linked sync would need the loop between the write and the flush. `IOSQE_ASYNC` on every commit raised a lone edit from 21 to 31 context switches, and its CPU by 7 to 10%.
 So the ring uses it only for the 2,048 commits after a submission that took over 1 ms.
+
+## Overtaking and rollback detection
+
+A start reported the highest position in its log, while a running server publishes the end of its durable prefix. A snapshot that held entry 11 without
+the overtaken entry 10 therefore recovered position 11, and a witness's later 11 proved no rollback. A review found it; no seed had.
+A start now reports the end of the prefix too. Giving each overtaken entry a further position would also work, but each would then need a checkpoint of its own.

@@ -20,8 +20,8 @@ impl Store {
         self.get_context().log.check_health().err()
     }
 
-    /// Returns the position at which the log ended when the store was opened. It is at least every
-    /// earlier durable position, unless the disk has lost synced writes.
+    /// Returns the position up to which the log was complete when the store was opened. It is at least
+    /// every earlier durable position, unless the disk has lost synced writes.
     pub fn get_recovered_position(&self) -> u64 {
         self.get_context().log.get_recovered_position().0
     }

@@ -6,6 +6,7 @@ mod durability;
 mod file_list;
 mod growth;
 mod recovery;
+mod replayed_prefix;
 mod scanner;
 mod superblock;
 mod zero_fill;
@@ -22,6 +23,7 @@ pub(crate) use deferred::EntryWrites;
 use file_list::EarlierFiles;
 use parking_lot::Mutex;
 pub(crate) use recovery::Replayed;
+use replayed_prefix::ReplayedPrefix;
 use superblock::Superblock;
 use tokio::sync::Notify;
 use truckee_format::{FileId, encode_to_vec};
@@ -62,8 +64,7 @@ struct WrittenBatch {
 
 struct LogState {
     superblock: Superblock,
-    /// The first position that was assigned after this open.
-    open_position: LogPosition,
+    replayed_prefix: ReplayedPrefix,
     next_position: LogPosition,
     /// No commit starts for the entries after this position alone.
     requested_position: LogPosition,
@@ -95,7 +96,7 @@ impl LogState {
     fn new(superblock: Superblock) -> Self {
         Self {
             superblock,
-            open_position: superblock.min_next_position,
+            replayed_prefix: ReplayedPrefix::new(superblock.min_next_position),
             next_position: superblock.min_next_position,
             requested_position: LogPosition::default(),
             deferred: DeferredEntries::default(),

@@ -82,9 +82,9 @@ impl Log {
         Ok(Self::new(file, disk.open_log_file(LOG_PATH)?, superblock))
     }
 
-    /// Returns the last position that `replay_entries` found.
+    /// Returns the position up to which `replay_entries` found every entry of the previous open.
     pub fn get_recovered_position(&self) -> LogPosition {
-        LogPosition(self.state.lock().open_position.0.saturating_sub(POSITION_GAP + 1))
+        self.state.lock().replayed_prefix.get_last_position()
     }
 
     /// Returns whether a start has discarded durable entries since the last `clear_rollback`.
@@ -126,7 +126,7 @@ impl Log {
             }
         }
         state.next_position.0 += POSITION_GAP;
-        (state.open_position, state.end_position) = (state.next_position, state.next_position);
+        state.end_position = state.next_position;
         state.superblock.min_next_position = state.next_position;
         // The next writes remove the evidence of damage, so `is_rolled_back` becomes durable first.
         state.superblock.write_to(&*self.file)?;
@@ -189,6 +189,7 @@ impl LogState {
                     if self.superblock.checkpoint.is_none_or(|pointer| pointer.stamp < position.0) {
                         apply_entry(file_id, position, Replayed::Entry(entry))?;
                     }
+                    self.replayed_prefix.add_position(position);
                     file_ids.push(file_id);
                 }
                 self.push_written(end_offset, end_position, file_ids);
@@ -230,6 +231,7 @@ impl LogState {
             tracing::error!(offset = self.end_offset, %file_id, "a share's log entries are damaged");
             apply_entry(file_id, end_position.get_previous(), Replayed::Corruption)?;
         }
+        self.replayed_prefix.extend_to(end_position);
         self.push_written(end_offset, end_position, file_ids);
         Ok(())
     }

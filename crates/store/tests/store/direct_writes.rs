@@ -34,6 +34,29 @@ async fn small_edit_waits_neither_for_direct_writes_nor_for_their_checkpoint() {
     assert_eq!(running.get_share().lock().get_latest_root(), None);
 }
 
+/// A witness proves a rollback only with a position above the recovered one.
+#[tokio::test(start_paused = true)]
+async fn recovered_position_reveals_the_loss_of_an_overtaken_entry() {
+    let (disk, running, large_share) = start_store();
+    let small_share = running.create_share(SMALL_FILE_ID);
+    disk.set_write_interval(Duration::from_millis(100));
+    apply_candidate(&large_share, Content::default().build_write(0, 256));
+    apply_candidate(&small_share, build_small_edit(&Content::default()));
+    running.sync_share(&small_share).await;
+    assert!(!running.store.is_durable(large_share.lock().get_log_position()));
+    let mut snapshots = vec![(disk.take_snapshot(), running.store.get_durable_position())];
+    running.sync_share(&large_share).await;
+    snapshots.push((disk.take_snapshot(), running.store.get_durable_position()));
+    assert!(snapshots[0].1 < snapshots[1].1);
+    running.kill_process().await;
+    for (snapshot, durable_position) in snapshots {
+        disk.restore_snapshot(&snapshot);
+        let running = RunningStore::open_small(&disk);
+        assert_eq!(running.store.get_recovered_position(), durable_position);
+        running.kill_process().await;
+    }
+}
+
 /// Checkpoints cut between overtaken and overtaking entries. Bursts also fill the ring.
 #[tokio::test(start_paused = true)]
 async fn reordered_entries_survive_a_power_loss_at_every_operation() {
