@@ -44,16 +44,18 @@ impl File {
                 Err(Error::Unavailable(cause) | Error::Indeterminate { cause, .. }) => {
                     return Err(Error::Indeterminate { pending, cause });
                 }
-                // That error says that nothing was written, which holds only for the empty version.
+                // These errors say that nothing was written, which holds only for the empty version.
                 Err(Error::DiskFull { full_count }) => {
-                    let failure = ("a member".into(), Failure::Refused(Refusal::DiskFull));
-                    let cause = Unavailable {
-                        operation: "finishing the write",
-                        needed_count: self.shared.remote.get_placement().quorums.write.into(),
-                        usable_count: 0,
-                        failures: vec![failure; full_count],
-                    };
-                    return Err(Error::Indeterminate { pending, cause });
+                    return Err(self.build_unresolved_error(
+                        pending,
+                        Refusal::DiskFull,
+                        full_count,
+                    ));
+                }
+                Err(Error::Contended { .. } | Error::Overloaded) => {
+                    let refusal = Refusal::Overloaded("concurrent writes of this file".into());
+                    let member_count = self.shared.remote.get_placement().members.len();
+                    return Err(self.build_unresolved_error(pending, refusal, member_count));
                 }
                 Err(error) => return Err(error),
             }
@@ -64,6 +66,22 @@ impl File {
             size,
             content_id,
         }))
+    }
+
+    /// Returns [`Error::Indeterminate`] for a resolution that `refusal_count` members have refused.
+    fn build_unresolved_error(
+        &self,
+        pending: PendingWrite,
+        refusal: Refusal,
+        refusal_count: usize,
+    ) -> Error {
+        let cause = Unavailable {
+            operation: "finishing the write",
+            needed_count: self.shared.remote.get_placement().quorums.write.into(),
+            usable_count: 0,
+            failures: vec![("a member".into(), Failure::Refused(refusal)); refusal_count],
+        };
+        Error::Indeterminate { pending, cause }
     }
 
     /// Returns the committed root of the version of `pending`, after proposing an empty one if it has

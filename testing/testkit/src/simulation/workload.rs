@@ -404,9 +404,7 @@ impl RecordedFile<'_> {
                 (Event::ResolvedApplied, Resolution::Applied { time_ns: world.advance_clock() })
             }
             Ok(false) => (Event::ResolvedNotApplied, Resolution::NotApplied),
-            Err(error @ (Error::Indeterminate { .. } | Error::Contended { .. })) => {
-                return Ok(Err(error));
-            }
+            Err(error @ Error::Indeterminate { .. }) => return Ok(Err(error)),
             Err(_) if world.get_level() == truckee_checker::Level::Integrity => return Ok(Ok(())),
             Err(error) => bail!("unexpected error resolving {}: {error}", write.pending),
         };

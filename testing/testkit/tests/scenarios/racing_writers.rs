@@ -7,11 +7,15 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use truckee_client::{Edit, Encoding, Error, Version};
+use truckee_client::{ClientOptions, Edit, Encoding, Error, Version};
+use truckee_format::Ballot;
+use truckee_protocol::{FileRequest, Refusal, Request, Role};
 use truckee_testkit::{GridOptions, Latency, SimulatedGrid, run_simulation};
+use truckee_transport::{Caller, Handler};
 
 use crate::support::{
-    RACK_COUNTS, assert_contents, assert_shares_sound, drop_requests, reopen_file, start_grid,
+    RACK_COUNTS, assert_contents, assert_shares_sound, drop_requests, map_response, reopen_file,
+    start_grid,
 };
 
 const WRITER_COUNT: u8 = 6;
@@ -185,4 +189,43 @@ fn pending_write_is_not_resolved_against_another_file() {
         assert!(matches!(other_file.resolve_write(pending).await, Err(Error::Rejected { .. })));
         assert!(file.resolve_write(pending).await.unwrap());
     });
+}
+
+/// `Contended` would state that the write is not applied, although a later takeover commits it.
+#[test]
+fn resolution_that_rivals_keep_preempting_stays_indeterminate() {
+    for seed in 0..8 {
+        run_simulation(async {
+            let grid = start_grid(10, seed);
+            let file = grid.create_client().create_file(Encoding::default(), 0).await.unwrap();
+            let holders = grid.list_holders(&file);
+            drop_requests(&grid, &holders[6..], |_| true);
+            let result = file.write(0, "edit").await;
+            let Err(Error::Indeterminate { pending, .. }) = result else { panic!("{result:?}") };
+            for server in &holders {
+                let key = file.get_capability().get_write_key().unwrap().get_signing_key().clone();
+                let preempt_ballot =
+                    move |handler: &dyn Handler, caller: &Caller, request: Request| {
+                        let Request::File(_, FileRequest::Promise { ballot, .. }) = &request else {
+                            return handler.handle_request(caller, request);
+                        };
+                        let rival =
+                            key.sign_record(Ballot { counter: ballot.counter + 1, writer_id: 1 });
+                        let outcome = handler.handle_request(caller, request);
+                        map_response(outcome, |_| Err(Refusal::Preempted(rival)))
+                    };
+                grid.set_interceptor(*server, Some(Arc::new(preempt_ballot)));
+                // Busy servers extend the deadline past the limit on contention.
+                grid.get_disk(*server).set_max_delay(Duration::from_secs(6));
+            }
+            let options = ClientOptions { timeout: Duration::from_secs(6) };
+            let client = grid.create_custom_client(Role::Client, options);
+            let resolver = client.open_file(file.get_capability()).await.unwrap();
+            let result = resolver.resolve_write(pending).await;
+            assert!(matches!(result, Err(Error::Indeterminate { .. })), "{result:?}");
+            drop_requests(&grid, &holders, |_| false);
+            holders.iter().for_each(|server| grid.get_disk(*server).set_max_delay(Duration::ZERO));
+            assert!(file.resolve_write(pending).await.unwrap());
+        });
+    }
 }
