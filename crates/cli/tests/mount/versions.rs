@@ -26,6 +26,18 @@ fn build_version(value: u8) -> Vec<u8> {
     vec![value; 2 * MIB + usize::from(value % 3) * 300_001]
 }
 
+/// Returns whether `method` may produce `data` after a gap: one call then returns a short count after a
+/// request of over 1,020 KiB, and the next call gets a newer version.
+fn is_interrupted_copy(method: &str, data: &[u8]) -> bool {
+    let prefix_length = data.iter().take_while(|byte| **byte == data[0]).count();
+    ((1020 << 10) + 1..=build_version(data[0]).len()).contains(&prefix_length)
+        && match method {
+            "read" => prefix_length == data.len(),
+            "sendfile" => false,
+            _ => !data.contains(&0) && data.len() <= build_version(data[data.len() - 1]).len(),
+        }
+}
+
 #[test]
 fn each_way_to_copy_a_file_gives_one_version() {
     let (grid, root) = start_grid();
@@ -57,20 +69,15 @@ fn each_way_to_copy_a_file_gives_one_version() {
         });
         let readers = ["read", "sendfile", "cp", "cat"].map(|method| {
             scope.spawn(move || {
-                for (data, duration) in (0..15).map(|_| measure_duration(|| copy_file(method))) {
-                    let (expected, may_have_gap) =
-                        (build_version(data[0]), duration >= MAX_REQUEST_GAP);
-                    // After a gap, one call returns a short count, and the next gets the new version.
-                    let is_interrupted = may_have_gap
-                        && match method {
-                            "read" => expected.starts_with(&data),
-                            method => method != "sendfile",
-                        };
-                    assert!(
-                        data == expected || is_interrupted,
-                        "{method} mixed {} bytes",
-                        data.len()
-                    );
+                for _ in 0..15 {
+                    wait_until(&format!("{method} copies exactly one version"), || {
+                        let (data, duration) = measure_duration(|| copy_file(method));
+                        let is_exact = data == build_version(data[0]);
+                        let is_interrupted =
+                            duration >= MAX_REQUEST_GAP && is_interrupted_copy(method, &data);
+                        assert!(is_exact || is_interrupted, "{method} mixed {} bytes", data.len());
+                        is_exact
+                    });
                 }
             })
         });

@@ -7,7 +7,7 @@ use fuser::LockType::{self, Read, Unlock, Write};
 use fuser::{Errno, INodeNo, LockOwner, OpenFlags};
 use libc::{O_RDWR, O_TRUNC, O_WRONLY};
 use tokio::join;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use truckee_mount::{LockKind, LockRequest, ThreadId, Volume};
 use truckee_testkit::run_simulation;
@@ -29,6 +29,11 @@ async fn lock_byte(
 ) -> Result<(), Errno> {
     let request = build_request(owner, lock_type, byte);
     file.volume.set_lock(file.handle, request, true, Default::default()).await.map_err(|it| it.0)
+}
+
+async fn try_write_lock(file: &Descriptor<'_>) -> Result<(), Errno> {
+    let request = build_request(2, Write, 0);
+    file.volume.set_lock(file.handle, request, false, Default::default()).await.map_err(|it| it.0)
 }
 
 /// Runs `test` with a descriptor of one file on each of two mounts.
@@ -180,4 +185,31 @@ fn truncating_open_waits_without_a_timeout_only_for_a_write_lock() {
             assert_eq!(join!(open_with_truncation(second.volume, flags), unlock_later).0, expected);
         });
     }
+}
+
+/// The process tests wait for a release, so the lease's expiry would satisfy them too.
+#[test]
+fn non_blocking_lock_succeeds_directly_after_another_mounts_unlock() {
+    for lock_type in [Read, Write] {
+        run_with_two_mounts(async |_, first, second| {
+            first.set_lock(1, lock_type).await.unwrap();
+            assert_eq!(try_write_lock(second).await, Err(Errno::EAGAIN));
+            first.set_lock(1, Unlock).await.unwrap();
+            assert_eq!(try_write_lock(second).await, Ok(()));
+        });
+    }
+}
+
+#[test]
+fn write_waits_five_seconds_for_another_mounts_writer_whose_close_releases_the_lease() {
+    run_with_two_mounts(async |_, first, second| {
+        let writer = Descriptor::open_file(first.volume, "lock", O_WRONLY).await;
+        writer.write_bytes(0, "first").await.unwrap();
+        let start_time = Instant::now();
+        assert_eq!(second.write_bytes(0, "second").await, Err(Errno::EBUSY));
+        assert_eq!(start_time.elapsed().as_secs(), 5);
+        writer.close_file().await;
+        writer.release_file().await;
+        assert_eq!(try_write_lock(second).await, Ok(()));
+    });
 }

@@ -103,3 +103,19 @@ fn long_queue_of_reads_fails_within_the_timeout_in_an_outage() {
         assert!(start_time.elapsed() < Duration::from_secs(8), "{:?}", start_time.elapsed());
     });
 }
+
+#[test]
+fn long_queue_of_reads_is_served_or_refused_at_once_if_the_servers_slow_down_further() {
+    run_simulation(async {
+        let (grid, client, file) = create_file(Duration::from_millis(2)).await;
+        let set_delay =
+            |delay| grid.get_network().set_extra_delay(client.process.get_node(), delay);
+        set_delay(Duration::from_millis(60));
+        assert_eq!(offer_reads(&file).await.0, READ_COUNT);
+        set_delay(Duration::from_millis(400));
+        let (success_count, duration) = offer_reads(&file).await;
+        assert_eq!(success_count, ADMITTED_READ_COUNT);
+        // After a third of the timeout, 36 reads complete in each round trip of 0.8 s.
+        assert!(duration < Duration::from_secs(15), "{duration:?}");
+    });
+}
