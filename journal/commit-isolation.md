@@ -29,7 +29,7 @@ for 3 s on a busy machine:
 | 128 KiB at a time, a sync after 384 KiB | 2.6 / 192 | 518 |
 | 64 KiB at a time | 1.5 / 2.8 | 879 |
 
-A deep queue bought no throughput. The outlier may have been another program's discard. These are single 9 s runs of commit c8d97d5 on an idle
+A deep queue bought no throughput. The outlier may have been another program's discard. These are single 9 s runs of a build near b4d8d3f on an idle
 machine with ten servers, 160 light edits a second, and 64 large writes in flight. The idle median was 1.8 ms.
 
 | While small requests are active | Light edit p50, ms | Bulk MiB/s |
@@ -49,6 +49,11 @@ A tail of 150 ms remained, while `fio` beside the grid saw no commit over 16 ms.
 which `fio` refuted: p99 1.4 to 1.8 ms, against 0.8 to 1.4 for overwrites. The cause was the punching of 30 s of replaced extents. It slowed every commit for seconds, so that edits queued,
 and it held the records file's lock for 175 ms a GiB. Without any punch, the overwriter reached 305 MiB/s instead of 191.
 Punches are now [deferred](flow-control.md), and a checkpoint follows each 128 MiB of direct writes, so that an overwriter reuses its extents first.
+
+## Result
+
+With the server's pacing of bulk work, in three runs of 20 s of 0c7d2fe, the light edit's p99 was 24, 20 and 46 ms, against 2.7, 3.8 and 3.9 idle. That misses the target of three times.
+`fio` beside it had a p99 of 4.5 to 9.4 ms, so the device explains only a part; the runs include the pacer's first seconds. The bulk writer got 91 to 118 MiB/s, and 240 to 393 alone.
 
 ## The event loop
 

@@ -28,8 +28,17 @@ Groups of 8 would give about 50, and double the index, so that more reads would 
 ## Ten servers on one disk
 
 `fio` makes 72,000 to 79,000 scattered writes of 1,536 bytes a second on the test disk. An edit needs 10.4, so the floor without any log is 7,000 to 7,600 edits a second, and three times Ceph would be 9,300.
-One run of 8 s reached 5,129, with a slowest request of 410 ms. An operation of the mix writes 67 KiB, and the disk takes 1,387 MiB/s in sequence, so its floor is 21,200 a second with all reads cached,
-against a target of 21,600. The next two runs reached 14,492 and 17,422, with slowest requests of 336 and 98 ms.
+An operation of the mix writes 67 KiB, and the disk takes 1,387 MiB/s in sequence, so its floor is 21,200 a second with all reads cached, against a target of 21,600.
+
+These are `truckee bench` jobs of 8 s on an idle machine, with 128 requests in flight and uniform offsets in eight files of 256 MiB.
+
+| Job | Near b4d8d3f: a second (slowest, ms) | 0c7d2fe, six jobs of each |
+|---|---|---|
+| 4 KiB writes | 5,129 (410) | 4,258 to 6,072 (41 to 126) |
+| Mix | 14,492 (336); 17,422 (98) | 6,972 to 13,070 (142 to 230) |
+
+The two columns ran on different machines, and we did not find out whether that or a change between them lowered the mix. With 64 writes of 1 MiB in flight,
+the slowest took 416 to 624 ms; that queue alone takes 160 to 270 ms.
 Only appending slots in place of overwriting them would pass those floors, and every read of an aged file would pay for it. A server with its own disk is not near either limit.
 
 ## A deleted file
