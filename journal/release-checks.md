@@ -1,6 +1,6 @@
 # Checks before release 0.2.0
 
-They ran on a test build of 389823d.
+They ran on a test build of 389823d. The upgrade from d553b42 was repeated on 0c7d2fe.
 
 ## Upgrade
 
