@@ -8,7 +8,7 @@ that had arrived, so a 4 KiB edit waited for tens of megabytes. A client could n
 the writer. Three separate fixes covered parts of this: a write delay, a read gate at 400 ms, and a quarter rate for moves.
 docs/flow-control.md describes what replaced them.
 
-## Results
+## First results
 
 Ten servers on one quiet 32-core machine with one shared disk, release builds of commits b3a497c and cd7e1fb, three alternating runs.
 Medians, with ranges. The light client sends 500 operations of 4 KiB a second. The greedy credential has 32 clients with eight 1 MiB writes each.
@@ -103,3 +103,54 @@ Two paths still made a write indeterminate on live servers:
 - Extensions came in steps of 4 s. A backoff or a fetch that followed a long wait got only the rest of a step. This one is from reading the code.
 
 The run with four indeterminate writes kept no error text, so we cannot say which path it took.
+
+## The greedy writer again
+
+Edits no longer [share a commit](commit-isolation.md) with bulk writes, but the tail stayed. We tried fixed pauses after each bulk write, as multiples of
+its duration. These are single runs of 8 s on a quiet machine. The light client sends 250 reads and 250 edits of 4 KiB a second; idle, their p99 are 1.8 and 2.9 ms.
+
+| Pause | Read p99, ms | Edit p50 / p99 | Bulk MiB/s | The same three, with edits merged only to 1 MiB |
+|---|---|---|---|---|
+| 0 | 20.7 | 11.1 / 111 | 259 | 3.1, 3.9 / 87, 190 |
+| 1 | 5.1 | 4.1 / 95 | 160 | 3.5, 3.2 / 90, 110 |
+| 3 | 4.8 | 2.6 / 121 | 120 | 3.7, 2.4 / 62, 86 |
+| 7 | 4.4 | 1.9 / 63 | 81 | 2.8, 2.0 / 54, 64 |
+| 15 | 4.4 | 1.7 / 30 | 65 | |
+
+Pauses fix the reads and the median. Shorter time slices on the event loop, which the last column stands for, gain under 2 ms
+more, so a request is still hashed in one piece. Neither fixes the edits' tail.
+
+One cause of that tail is discards. In a test without the product, ten files punched 48 MiB each, as checkpoints did. A synced write to
+another file then waited 115 ms. In pieces of 8 MiB it waited 40 to 52 ms, and in pieces of 1 MiB with pauses 11 to 12, against 10 to 16 without punches.
+Pausing inside the checkpoint would delay the next one, so a separate task punches. It skips extents that were reused meanwhile.
+
+With deferred punches and no pauses, edit p99 was 70 ms at 274 MiB/s. The pause now adapts between 1 and 7. It applies only beside another
+credential, because a mount's own lookups would otherwise halve its transfers.
+
+## All rows on one machine
+
+Commit 40fa8f9, with ten or twelve servers on one disk of an otherwise idle machine. Its host took CPU time away during a part of the second run
+and in the third, whose idle edit p99 was 43 ms. We left out the third run's latencies.
+
+| Row | Result |
+|---|---|
+| Greedy writer, two runs of 12 s: edit p99 | 9.1 and 35.8 ms, against 3.1 and 2.8 idle |
+| Read p99 | 7.5 and 4.4 ms, against 2.0 and 1.8 |
+| Bulk rate | 112 and 148 MiB/s |
+| 4 MiB writes, 25 clients for 10 s | 544, 579 and 320 MiB/s |
+| 300 clients for 15 s | 451, 336 and 358 MiB/s; no error; 259 MiB at most with caches of 192 MiB |
+| Random writes through the mount, with 30 ms added to each disk write and sync | 14,969 in 15 s; no error; the slowest took 2.7 s |
+| A `put` of 14 MiB after 140 killed ones | 0.13 s against 0.11; a paused server then caught up in 0.16 s |
+| A `put` through a rolling restart, three restarts of all servers, or two moves | Each finished, and `check --verify` passed |
+| Median `put` of 4 KiB: healthy, one of 12 paused, one with 400 ms writes | 16, 28 and 26 ms |
+| The same for 5 MiB | 72, 82 and 152 ms |
+| Two of 12 servers paused at 1,500 operations a second | The slowest took 19 ms |
+| Four times the closed loop's 2,716 operations a second, all servers on one core | 2,870 a second, counting the 11 s in which the queues drained; no write failed; admitted reads took 11 s |
+
+The pacer first aimed at 1% of all requests, which is 2% of these edits. At 0.25%, three runs of 20 s with 160 edits a second and eight greedy files
+gave a p99 of 24, 20 and 46 ms, and a median of 2.1. So three times the idle p99 is met in one run of five. Rare stalls of 50 to 80 ms remain, which delay
+edits and not reads. We have not traced them. `fio` alone, with synced 4 KiB writes beside ten writers of 1.4 MB blocks, has a p99 of 5.7 ms and a maximum of 48 at
+100 MiB/s, and a p99 of 17 ms at 2 GB/s.
+
+300 clients reach 66% of the median rate of 25, where the target is 90%. Two earlier pairs, before punches were deferred, gave 90 and 98% of a lower rate.
+On a busy machine the device was 96% utilized by 25 clients and 85% by 120, at equal rates. We did not find why 300 are slower.
