@@ -10,6 +10,9 @@ use truckee_transport::Lane;
 
 use crate::{Event, Failure, RemoteFile, Round, Unavailable};
 
+/// Once a read quorum has answered, the pin of a superseded version gets this fraction of its timeout.
+const SUPERSEDED_TIMEOUT_DIVISOR: u32 = 8;
+
 /// A pin on every reachable share. It is renewed in the background and released on drop.
 pub struct VersionPin {
     file: RemoteFile,
@@ -30,6 +33,7 @@ impl VersionPin {
     /// Pins the version with `root` on at least k shares, and on all that answer promptly.
     ///
     /// Once a share has dropped the version, it needs k + f, since liars may be among the holders.
+    /// It fails early if a superseded version depends on silent shares, so that the caller can pin a newer one.
     pub async fn acquire(
         file: &RemoteFile,
         root: &Arc<SignedRoot>,
@@ -42,6 +46,8 @@ impl VersionPin {
         let encoding = placement.encoding;
         round.wait_for_busy_servers(encoding.needed_shares());
         let straggler_deadline = Instant::now() + file.estimate_hedge_delay(&placement);
+        let superseded_deadline =
+            Instant::now() + (deadline - Instant::now()) / SUPERSEDED_TIMEOUT_DIVISOR;
         let (mut holders, mut has_refusal) = (ShareSet::default(), false);
         loop {
             let is_superseded = file.get_highest_version() > root.version;
@@ -55,6 +61,9 @@ impl VersionPin {
             {
                 return Ok(pin);
             }
+            let answered_shares = placement.get_all_shares().difference(round.get_awaited_shares());
+            let has_read_quorum = placement.quorums.is_read_quorum(answered_shares);
+            let wait_deadline = if has_read_quorum { superseded_deadline } else { deadline };
             match round
                 .receive_event((has_enough || is_superseded).then_some(straggler_deadline))
                 .await
@@ -73,7 +82,7 @@ impl VersionPin {
                 }
                 Event::Timer | Event::Ended if has_enough => return Ok(pin),
                 Event::Timer
-                    if Instant::now() < deadline
+                    if Instant::now() < wait_deadline
                         && holders.union(round.get_awaited_shares()).count_shares()
                             >= needed_count =>
                 {

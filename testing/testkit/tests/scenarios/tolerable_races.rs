@@ -34,7 +34,7 @@ fn report_lagging_shares(writer: &RawWriter, version: Version) {
 
 #[test]
 fn pin_of_a_dropped_version_needs_k_honest_holders() {
-    for holder_count in [4, 5] {
+    for (holder_count, silent_count) in [(4, 0), (5, 0), (4, 2), (5, 2)] {
         run_simulation(async {
             let writer = RawWriter::start().await;
             let edit = writer.build_edit(1);
@@ -45,12 +45,20 @@ fn pin_of_a_dropped_version_needs_k_honest_holders() {
             for server in &writer.holders[holder_count..] {
                 writer.grid.set_interceptor(*server, Some(Arc::new(refuse.clone())));
             }
+            let ignore_request = |_: &dyn Handler, _: &Caller, _: Request| {
+                Outcome::Pending(Box::pin(std::future::pending()))
+            };
+            for server in &writer.holders[10 - silent_count..] {
+                writer.grid.set_interceptor(*server, Some(Arc::new(ignore_request)));
+            }
             let client = &writer.manager.client;
             let (pool, entropy) = (client.get_pool().clone(), client.get_entropy().clone());
             let remote = RemoteFile::new(pool, entropy, writer.placement.clone());
             let deadline = Instant::now() + Duration::from_secs(7);
             let pin = VersionPin::acquire(&remote, &writer.parent, deadline).await;
             assert_eq!(pin.is_ok(), holder_count == 5);
+            // The caller needs time to pin the newer version.
+            assert!(deadline - Instant::now() > Duration::from_secs(5));
         });
     }
 }
