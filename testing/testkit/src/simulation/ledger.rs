@@ -265,6 +265,7 @@ impl Ledger {
 
     /// Considers the decided versions of `file_id` that were proposed by `proposal_time`. For each whose
     /// root or successor none of the servers in `start_times` has, it counts the acceptors among them.
+    /// Readers ignore a classic proposal, so one whose root W servers have synced also has the count 0.
     pub(super) fn count_rootless_holders(
         &self,
         file_id: FileId,
@@ -276,21 +277,30 @@ impl Ledger {
         let records = self
             .versions
             .range((file_id, durable_version.get_next())..=(file_id, Version(u64::MAX)));
-        let rootless_records = records.rev().map(|(_, record)| record).take_while(|record| {
+        let rootless_records = records.rev().take_while(|(_, record)| {
             start_times
                 .iter()
                 .all(|(id, start_time)| record.root_recipients.get(id) <= Some(start_time))
         });
-        rootless_records
-            .filter(|record| record.proposal_time <= Some(proposal_time))
-            .flat_map(|record| &record.tallies)
-            .filter(|((epoch, ..), tally)| {
-                self.is_decisive(&self.placements[&(file_id, *epoch)], tally)
-            })
-            .map(|(_, tally)| {
-                tally.acceptors.iter().filter(|id| start_times.contains_key(id)).count()
-            })
-            .collect()
+        let mut counts = Vec::new();
+        for ((_, version), record) in
+            rootless_records.filter(|(_, record)| record.proposal_time <= Some(proposal_time))
+        {
+            let roots = self.list_durable_roots(file_id).filter(|it| it.1.version >= *version);
+            let root_holders = roots.map(|(id, _)| id).collect();
+            for ((epoch, ..), tally) in &record.tallies {
+                let placement = &self.placements[&(file_id, *epoch)];
+                if !self.is_decisive(placement, tally) {
+                    continue;
+                }
+                counts
+                    .push(tally.acceptors.iter().filter(|id| start_times.contains_key(id)).count());
+                let is_final =
+                    self.count_votes(placement, &root_holders) >= placement.quorums.write.into();
+                counts.extend((is_final && !tally.is_fast).then_some(0));
+            }
+        }
+        counts
     }
 
     /// Returns whether a fast version is acknowledged, none of `running_servers` has received its root,
