@@ -116,7 +116,15 @@ impl ShareHost for LockedShare<'_> {
     }
 
     fn log_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), StoreError> {
-        self.store.record_root(root.clone())?;
+        let skips_versions = (self.store.get_applied_root())
+            .is_some_and(|applied| !applied.deleted && root.version > applied.version.get_next());
+        if root.deleted && skips_versions {
+            // It may end another branch. The repair task compares the histories, and then applies it.
+            self.store.raise_root(root.clone())?;
+            self.start_repair();
+        } else {
+            self.store.record_root(root.clone())?;
+        }
         self.hosted.head_change.notify_waiters();
         if self.has_retained_parent() {
             self.restart_recovery_timer();

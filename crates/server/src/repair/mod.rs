@@ -1,6 +1,7 @@
 //! Background work that brings each share to the state that its placement requires.
 
 mod catch_up;
+mod deletion;
 mod difference;
 mod driver;
 mod pacer;
@@ -24,7 +25,7 @@ pub(crate) use space::SpaceShortage;
 pub(crate) use sweep::run_sweeps;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
-use truckee_format::ShareIndex;
+use truckee_format::{ShareIndex, SignedRoot};
 use truckee_protocol::machine::repair::{
     HandoverMachine, ReleaseMachine, RepairOutcome, SyncMachine,
 };
@@ -83,6 +84,7 @@ enum Step {
     Join,
     ChangeIndex(ShareIndex),
     CatchUp,
+    ApplyDeletion(Arc<SignedRoot>),
     Release,
     ReportFork(Fork),
 }
@@ -114,6 +116,7 @@ async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, give_up_time: 
             Step::Join => Box::pin(repair.join_placement()).await,
             Step::ChangeIndex(index) => repair.change_share_index(index),
             Step::CatchUp => Box::pin(repair.catch_up_on_own_branch()).await,
+            Step::ApplyDeletion(root) => Box::pin(repair.apply_deletion(root)).await,
             Step::Release => Box::pin(repair.release_if_replaced()).await,
             Step::ReportFork(fork) => {
                 repair.remote.report_fork(&fork);
@@ -167,6 +170,7 @@ impl Repair<'_> {
         match share.get_membership_state() {
             _ if self.hosted.store_share.is_removed() => None,
             MembershipState::Released => None,
+            _ if let Some(root) = share.get_pending_deletion() => Some(Step::ApplyDeletion(root)),
             MembershipState::Retired => Some(Step::Release),
             MembershipState::Joining => Some(Step::Join),
             MembershipState::Target
@@ -237,6 +241,16 @@ impl Repair<'_> {
 
     /// Catches up, unless the peers' history shows that the applied version is on another branch.
     async fn catch_up_on_own_branch(&self) -> RepairResult {
+        self.check_branch().await?;
+        tokio::select! {
+            biased;
+            () = self.wait_for_deletion() => Ok(()),
+            result = self.catch_up() => result,
+        }
+    }
+
+    /// Fails if the peers' history contradicts the applied root.
+    async fn check_branch(&self) -> RepairResult {
         let own = self.hosted.lock(self.server).build_acceptor_report();
         let next_version = own.applied_version.get_next();
         // A latest root of `next_version` was compared on arrival. Peers keep only recent roots.
@@ -247,8 +261,7 @@ impl Repair<'_> {
             let result = self.hosted.lock(self.server).compare_with_head(&roots[0]);
             result.map_err(|_| RepairError::Forked)?;
         }
-        self.check_certified_branch().await?;
-        self.catch_up().await
+        self.check_certified_branch().await
     }
 
     /// A successor names only the writer-signed form of its parent, so it cannot contradict a certified

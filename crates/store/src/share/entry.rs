@@ -29,7 +29,7 @@ pub(crate) enum Entry {
     /// Replaces the accepted proposal with one that has the same body.
     Reaccept(Arc<SignedProposal>),
     RecordRoot(Arc<SignedRoot>),
-    /// Records a root whose proposal cannot be applied, because the tree is damaged.
+    /// Records a root without applying it.
     RaiseRoot(Arc<SignedRoot>),
     Install {
         root: Arc<SignedRoot>,

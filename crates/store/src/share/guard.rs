@@ -179,12 +179,19 @@ impl ShareGuard<'_> {
             }
         }
         let result = self.submit_entry(entry);
-        if matches!(result, Err(StoreError::Damaged { .. }))
-            && root.supersedes_root(self.core.state.latest_root.as_deref())
-        {
-            self.submit_entry(Entry::RaiseRoot(root))?;
+        if matches!(result, Err(StoreError::Damaged { .. })) {
+            self.raise_root(root)?;
         }
         result
+    }
+
+    /// Makes `root` the latest root if it supersedes that, and applies nothing.
+    pub fn raise_root(&mut self, root: Arc<SignedRoot>) -> Result<()> {
+        self.check_root(&root)?;
+        if root.supersedes_root(self.core.state.latest_root.as_deref()) {
+            self.submit_entry(Entry::RaiseRoot(root))?;
+        }
+        Ok(())
     }
 
     /// Atomically applies `root`, given every subtree in which it differs from the applied tree.

@@ -54,10 +54,14 @@ async fn fetch_history(grid: &SimulatedGrid, server: usize, file: &File) -> Vec<
 
 #[test]
 fn fork_fails_every_operation_and_keeps_both_branches() {
-    for write_count in [1, 2, 5] {
+    for (write_count, is_deleted) in [(1, false), (2, false), (5, false), (1, true), (5, true)] {
         run_simulation(async {
             let grid = start_grid(10, write_count as u64);
             let (file, holders) = create_fork(&grid, write_count).await;
+            if is_deleted {
+                reopen_file(&grid, &file).await.delete().await.unwrap();
+                sleep(Duration::from_secs(1)).await;
+            }
             grid.start_stopped_servers();
             for _ in 0..2 {
                 sleep(Duration::from_secs(30)).await;
@@ -71,7 +75,8 @@ fn fork_fails_every_operation_and_keeps_both_branches() {
             }
             let (client, capability) = (grid.create_client(), file.get_capability());
             assert_forked(client.salvage_file(capability).await);
-            for (server, expected) in [(holders[0], RIVAL), (holders[9], ACKNOWLEDGED)] {
+            let rival_branch = (!is_deleted).then_some((holders[0], RIVAL));
+            for (server, expected) in rival_branch.into_iter().chain([(holders[9], ACKNOWLEDGED)]) {
                 let salvaged = client.salvage_branch(capability, grid.get_server_id(server)).await;
                 let chunk = salvaged.unwrap().stream_contents().try_next().await.unwrap().unwrap();
                 assert_eq!(chunk.data, expected);

@@ -1,0 +1,38 @@
+//! Applies a deleting root that skips versions. It must not free the data of another branch of a fork.
+
+use std::sync::Arc;
+
+use truckee_format::SignedRoot;
+use truckee_protocol::machine::share::ShareHost;
+
+use super::{Repair, RepairError, RepairResult};
+use crate::hosted_share::LockedShare;
+
+impl LockedShare<'_> {
+    /// Returns the latest root if it deletes the file and is not applied.
+    pub(super) fn get_pending_deletion(&self) -> Option<Arc<SignedRoot>> {
+        self.store.get_latest_root().filter(|root| root.deleted && self.is_behind()).cloned()
+    }
+}
+
+impl Repair<'_> {
+    pub(super) async fn wait_for_deletion(&self) {
+        loop {
+            let head_changed = self.hosted.head_change.notified();
+            if self.hosted.lock(self.server).get_pending_deletion().is_some() {
+                return;
+            }
+            head_changed.await;
+        }
+    }
+
+    pub(super) async fn apply_deletion(&self, root: Arc<SignedRoot>) -> RepairResult {
+        // Only an alarm keeps the data. Silent peers must not keep a full disk full.
+        drop(self.check_branch().await);
+        self.adopt_findings()?;
+        let mut share = self.hosted.lock(self.server);
+        share.check_fork().map_err(|_| RepairError::Forked)?;
+        self.server.catch_up_failures.clear_failure(&root.file_id);
+        Ok(share.store.record_root(root)?)
+    }
+}
