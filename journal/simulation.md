@@ -296,3 +296,13 @@ All four pass with the fixes applied to the commit on which they failed.
 | Old-disk 6401788 | Two shares held a proposal's blocks and one its hashes. Three rolled-back shares counted k holders, and retried the fetch for ever | Once all members have answered, only holders of blocks count |
 | 6145037 | Harness: a read waited for the last grant of a cache lease whose round preceded the outage | A read counts as leased if the lease is valid at its start or its end, still within one term |
 | Unbounded 6510299 | Checker: it tried the hidden branch of a fork first, and reached its search limit | It tries the later winner first. The limit is unchanged |
+
+## Three failures in 221,600 seeds
+
+All three replay and pass with the fixes.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 7063997 | Four shares had dropped a version and four pinned it. The fifth holder could only be a silent liar, for which the pin waited out the read's timeout | Once R shares have answered, a superseded version gets an eighth of the timeout |
+| Unbounded 7511215 | One branch of a fork ended in a deletion. The other's shares applied it at once, which skipped the catch-up and its comparison of histories | A deletion that skips versions is recorded at once, and applied after that comparison. Comparing afterwards would raise the alarm too, but the data would be gone |
+| Unbounded 7508779 | Harness: four old disks lost a classic root, with its other three holders down. That is a documented limit, but the watcher counted three holders of the proposal, which readers ignore | A classic version whose root W servers have synced needs a holder of that root |
