@@ -149,8 +149,10 @@ and in the third, whose idle edit p99 was 43 ms. We left out the third run's lat
 
 The pacer first aimed at 1% of all requests, which is 2% of these edits. At 0.25%, three runs of 20 s with 160 edits a second and eight greedy files
 gave a p99 of 24, 20 and 46 ms, and a median of 2.1. So three times the idle p99 is met in one run of five. Rare stalls of 50 to 80 ms remain, which delay
-edits and not reads. We have not traced them. `fio` alone, with synced 4 KiB writes beside ten writers of 1.4 MB blocks, has a p99 of 5.7 ms and a maximum of 48 at
+edits and not reads. We have not found their cause. A trace of one server shows what is still unpaced: punches of metadata and of extents under 128 KiB, and
+truncations of the reserve file by up to 160 MiB. `fio` alone, with synced 4 KiB writes beside ten writers of 1.4 MB blocks, has a p99 of 5.7 ms and a maximum of 48 at
 100 MiB/s, and a p99 of 17 ms at 2 GB/s.
 
 300 clients reach 66% of the median rate of 25, where the target is 90%. Two earlier pairs, before punches were deferred, gave 90 and 98% of a lower rate.
-On a busy machine the device was 96% utilized by 25 clients and 85% by 120, at equal rates. We did not find why 300 are slower.
+On a busy machine the device was 96 to 98% utilized by 25 clients, and 93 to 95% by 150, which reached 103 and 86% of their rate.
+So the shared disk limits both. We did not find why it does less for 300.
