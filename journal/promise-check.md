@@ -171,3 +171,18 @@ One more pass ran on 8925d4a beside the whole test suite. It found no wrong answ
 that failed although a quorum should have answered, and three files had no final read. Two servers had not finished restarting after 37 s,
 when two more were wiped; the others had taken up to 14 s. Restarts beside the suite then took from 0.5 s to over 20 s, and two stack samples showed
 a sync and a blocking direct read. So the likely cause is a start that issues its disk requests one at a time. The two stores were not kept.
+
+## The data path, and a review of changed tests
+
+A further workload edits seven files through every interface, with writes of 4 KiB to 8 MiB and punched holes. Each file has one writer, so its
+versions are known. Readers scan it, map it, copy it with `sendfile` and seek its holes, and each answer must equal one version that was current
+during the call. Meanwhile other files are stored, read and deleted, so that cached extents are reused. Half of the servers have a 16 MiB log.
+
+| Found by | Fault | Fix |
+|---|---|---|
+| That workload, once in 1,625 mappings | A read-only mapping mixed two versions. Linux sends no request for `mmap` but drops the inode's pages, so the mount took a repeated first page read by the only descriptor for a new mapping. A second descriptor that was opened, mapped and released caused the same repetition | A reader whose inode has had another descriptor keeps its version. A directed run went from 8 mixed copies in 2,170 to none in 3,173 |
+| Reading a change that let the simulation accept `Contended` from a resolution | That error says that nothing was written, and `resolve` exited with 3, although a later takeover committed the write | The write stays indeterminate, and the simulation rejects that error again |
+
+The first guess for the mapping was wrong: that an `fstat` by a thread whose previous descriptor was not yet released had moved the pages. A log line at
+each cause showed only the repeated read. An eviction of a lone descriptor's first page still looks like a new mapping. Without the inference, a new
+mapping of an old descriptor would be stale instead, so it stays, and the mount's rules list it.

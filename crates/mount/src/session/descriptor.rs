@@ -75,6 +75,8 @@ pub(crate) struct Descriptor {
     pub(super) mapped_base: Option<Revision>,
     /// The thread and the offset of its first read into the page cache.
     pub(super) first_page_read: Option<(ThreadId, u64)>,
+    /// Whether its inode has had another descriptor since `first_page_read`.
+    pub(super) has_shared_pages: bool,
 }
 
 impl Descriptor {
@@ -105,6 +107,7 @@ impl Descriptor {
             close_time: None,
             mapped_base: None,
             first_page_read: None,
+            has_shared_pages: false,
         }
     }
 

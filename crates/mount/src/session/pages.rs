@@ -113,11 +113,16 @@ impl State {
         caller: ThreadId,
         offset: u64,
     ) -> Result<PageRead> {
-        let Descriptor { inode, can_write, ref mut first_page_read, .. } =
-            *self.edit_descriptor(handle)?;
+        let is_shared = self.list_descriptors(self.get_descriptor(handle)?.inode).count() > 1;
+        let Descriptor {
+            inode, can_write, ref mut first_page_read, ref mut has_shared_pages, ..
+        } = *self.edit_descriptor(handle)?;
+        if first_page_read.is_none() {
+            *has_shared_pages = is_shared;
+        }
         let is_repeated = first_page_read.is_some_and(|(_, first_offset)| first_offset == offset);
         first_page_read.get_or_insert((caller, offset));
-        let is_remapped = is_repeated && self.list_descriptors(inode).count() == 1;
+        let is_remapped = is_repeated && !is_shared;
         Ok(PageRead { handle, inode, can_write, is_remapped })
     }
 
@@ -136,9 +141,13 @@ impl State {
     /// gets theirs whichever is the latest, so it needs no freshness round.
     pub(super) fn find_pinned_source(&self, read: PageRead) -> Option<PageSource> {
         let pages = self.pages.get(&read.inode)?;
-        // A process must see what its own mount has written through the same inode.
-        let needs_latest =
-            read.is_remapped || (self.is_changing() && !self.can_keep_pages(read.inode));
+        let needs_latest = if self.can_keep_pages(read.inode) {
+            // Another descriptor's `open` or `mmap` also drops the pages, in the middle of a copy.
+            read.is_remapped && !self.descriptors.get(&read.handle)?.has_shared_pages
+        } else {
+            // A process must see what its own mount has written through the same inode.
+            read.is_remapped || self.is_changing()
+        };
         let reader = pages.pinned_reader.clone().filter(|_| !needs_latest)?;
         let is_fixed = !self.is_changing() && self.can_keep_pages(read.inode);
         (is_fixed || self.has_stale_pages(read.inode))

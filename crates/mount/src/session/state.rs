@@ -149,6 +149,9 @@ impl State {
                     self.file = descriptor.node.file.clone();
                 }
                 self.path.clone_from(&descriptor.node.get_location().path);
+                for other in self.descriptors.values_mut() {
+                    other.has_shared_pages |= other.inode == descriptor.inode;
+                }
                 self.descriptors.insert(handle, *descriptor);
             }
             Event::Read { handle, bytes, view, is_explicit } => {

@@ -78,3 +78,23 @@ fn each_seek_of_a_scan_takes_one_round_trip_and_sees_new_data() {
         }
     });
 }
+
+/// Linux drops an inode's pages at each `open` and `mmap`, so a copy in progress repeats its reads.
+#[test]
+fn repeated_first_page_read_keeps_its_version_after_another_descriptor_was_opened() {
+    for (has_other_descriptor, expected) in [(false, "new"), (true, "old")] {
+        run_simulation(async {
+            let fixture = Fixture::start().await;
+            let (remote, local) = (fixture.start_volume().await, fixture.start_volume().await);
+            let writer = Descriptor::create_file(&remote, "file", O_WRONLY | libc::O_SYNC).await;
+            writer.write_bytes(0, "old").await.unwrap();
+            let reader = Descriptor::open_file(&local, "file", O_RDONLY).await;
+            assert_eq!(local.read_pages(reader.handle, 0, 4096, CALLER).await.unwrap(), "old");
+            if has_other_descriptor {
+                Descriptor::open_file(&local, "file", O_RDONLY).await.release_file().await;
+            }
+            writer.write_bytes(0, "new").await.unwrap();
+            assert_eq!(local.read_pages(reader.handle, 0, 4096, CALLER).await.unwrap(), expected);
+        });
+    }
+}
