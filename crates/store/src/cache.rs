@@ -162,6 +162,11 @@ impl<V: Clone> Cache<V> {
         Some(entry.value.clone())
     }
 
+    /// Returns whether the value at `address` was inserted with [`AccessPattern::Sequential`].
+    pub fn is_sequential(&self, address: u64) -> bool {
+        self.entries.lock().sequential.values.contains(&address)
+    }
+
     pub fn get_summary(&self, address: u64) -> Option<V> {
         self.entries.lock().summaries.get_value(&address).cloned()
     }

@@ -1,10 +1,10 @@
 //! Cached reads of whole groups, and of some of their slots.
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 
 use crate::Result;
-use crate::cache::AccessPattern;
+use crate::cache::{AccessPattern, Cache};
 use crate::disk::SECTOR_BYTES;
 use crate::reader::Reader;
 use crate::space::Extent;
@@ -39,6 +39,32 @@ impl GroupPart {
     fn get_bytes(&self, extent: Extent) -> Option<&[u8]> {
         let start = extent.address.checked_sub(self.address)? as usize;
         self.bytes.get(start..start + extent.length as usize)
+    }
+}
+
+impl Cache<GroupPart> {
+    /// Applies a write of `extent` to the cached part of its group. `encode_slots` returns its bytes.
+    pub fn patch_group<'a>(
+        &self,
+        group_address: u64,
+        extent: Extent,
+        encode_slots: impl FnOnce() -> &'a [u8],
+    ) {
+        let is_slice = self.is_sequential(group_address);
+        let Some(mut part) = self.remove_value(group_address) else { return };
+        if is_slice {
+            // It would keep its transfer's whole buffer in memory, with no charge.
+            part.bytes = Bytes::copy_from_slice(&part.bytes);
+        }
+        if let Some(Extent { address, length }) = extent.intersect(part.get_extent()) {
+            let mut bytes = BytesMut::from(part.bytes);
+            bytes[(address - part.address) as usize..][..length as usize].copy_from_slice(
+                &encode_slots()[(address - extent.address) as usize..][..length as usize],
+            );
+            part.bytes = bytes.freeze();
+        }
+        let byte_count = part.measure_memory();
+        self.insert_value(group_address, part, byte_count);
     }
 }
 
@@ -145,5 +171,24 @@ impl Reader {
             parts.sort_unstable_by_key(|part| part.address);
         }
         Ok(GroupContents { parts, access })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn patched_part_releases_the_buffer_of_its_transfer() {
+        for (address, expected) in [(2, [0, 0, 7, 7]), (4, [0; 4])] {
+            let cache = Cache::new(0, |_| None);
+            cache.set_capacity(1 << 20, 1 << 20);
+            let part = GroupPart { address: 0, bytes: Bytes::from(vec![0; 1 << 20]).slice(..4) };
+            cache.insert_by_access(0, part, 4, AccessPattern::Sequential);
+            assert!(cache.get_value(0).is_some());
+            cache.patch_group(0, Extent { address, length: 4 }, || &[7; 4]);
+            let bytes = cache.remove_value(0).unwrap().bytes.try_into_mut().unwrap();
+            assert_eq!((&bytes[..], bytes.capacity()), (&expected[..], 4));
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 
 use super::pacing::{Pacer, Pacing};
 use crate::Result;
@@ -161,21 +161,15 @@ impl Writes {
         let (cache, mut slots) = (&context.records.cache, Vec::new());
         for write in self.slots.iter().filter(|write| write.is_in_place) {
             let (group_address, extent) = (write.location.get_address(), write.get_extent());
-            let cached = cache.remove_value(group_address);
-            let Some(mut part) = cached.filter(|_| write.list_sources().next().is_none()) else {
+            if write.list_sources().next().is_some() {
+                cache.remove_value(group_address);
                 continue;
-            };
-            if let Some(Extent { address, length }) = extent.intersect(part.get_extent()) {
+            }
+            cache.patch_group(group_address, extent, || {
                 slots.clear();
                 write.encode_slots(&GroupContents::default(), &mut slots);
-                let mut bytes = BytesMut::from(part.bytes);
-                bytes[(address - part.address) as usize..][..length as usize].copy_from_slice(
-                    &slots[(address - extent.address) as usize..][..length as usize],
-                );
-                part.bytes = bytes.freeze();
-            }
-            let byte_count = part.measure_memory();
-            cache.insert_value(group_address, part, byte_count);
+                &slots
+            });
         }
     }
 

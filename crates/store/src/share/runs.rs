@@ -137,10 +137,8 @@ impl DirectWrite {
     }
 
     /// Offers the written groups, whose stored form is `bytes`, and their leaves to the caches.
-    pub fn cache_groups(&self, context: &Context, bytes: Bytes) {
+    pub fn cache_groups(&self, context: &Context, mut bytes: Bytes) {
         let (geometry, access) = (self.geometry, AccessPattern::Sequential);
-        // With an owner, a checkpoint that patches the last slice copies it and frees the buffer.
-        let mut bytes = Bytes::from_owner(bytes);
         for index in 0..self.groups.len() {
             let address = self.stored.locate_group(geometry, index).get_address();
             let part = GroupPart { address, bytes: bytes.split_to(geometry.get_group_bytes()) };
