@@ -183,6 +183,9 @@ during the call. Meanwhile other files are stored, read and deleted, so that cac
 | That workload, once in 1,625 mappings | A read-only mapping mixed two versions. Linux sends no request for `mmap` but drops the inode's pages, so the mount took a repeated first page read by the only descriptor for a new mapping. A second descriptor that was opened, mapped and released caused the same repetition | A reader whose inode has had another descriptor keeps its version. A directed run went from 8 mixed copies in 2,170 to none in 3,173 |
 | Reading a change that let the simulation accept `Contended` from a resolution | That error says that nothing was written, and `resolve` exited with 3, although a later takeover committed the write | The write stays indeterminate, and the simulation rejects that error again |
 
-The first guess for the mapping was wrong: that an `fstat` by a thread whose previous descriptor was not yet released had moved the pages. A log line at
-each cause showed only the repeated read. An eviction of a lone descriptor's first page still looks like a new mapping. Without the inference, a new
+A rarer second cause then mixed one copy in 1,119 under load. A thread's `fstat` moves the pages that it has read, and its closed descriptor was
+ignored for only 100 ms, although readahead can delay the release for longer. Such a descriptor is now ignored while another thread has one. With a log line
+at that rule, a run of 2,678 mappings showed it once, after 138 ms, and no mixed copy. The cost is that such a mapping follows a change only after a new `open`.
+
+An eviction of a lone descriptor's first page still looks like a new mapping. Without the inference, a new
 mapping of an old descriptor would be stale instead, so it stays, and the mount's rules list it.

@@ -259,7 +259,11 @@ impl State {
             }
             // The caller's previous copy may not have been released yet.
             let is_closing = close_time.is_some_and(|time| time.elapsed() < RELEASE_DELAY);
+            // Readahead in flight delays that release without a bound.
+            let belongs_to_other_thread = close_time.is_some()
+                && state.list_descriptors(inode).any(|other| other.thread != descriptor.thread);
             let is_reader = first_page_read.is_some_and(|(thread, _)| is_caller(thread))
+                && !belongs_to_other_thread
                 && !(is_closing && state.list_descriptors(inode).count() > 1);
             let needs_latest = is_seek
                 || !state.can_keep_pages(inode)

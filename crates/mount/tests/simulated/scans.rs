@@ -1,6 +1,8 @@
 //! Passes over a whole file by the page cache and by `lseek`.
 
-use fuser::Whence;
+use std::time::Duration;
+
+use fuser::{INodeNo, OpenFlags, Whence};
 use libc::{O_RDONLY, O_WRONLY};
 use truckee_mount::ThreadId;
 use truckee_testkit::run_simulation;
@@ -97,4 +99,24 @@ fn repeated_first_page_read_keeps_its_version_after_another_descriptor_was_opene
             assert_eq!(local.read_pages(reader.handle, 0, 4096, CALLER).await.unwrap(), expected);
         });
     }
+}
+
+/// Readahead in flight delays the release of a closed descriptor for any length of time.
+#[test]
+fn stat_after_a_close_does_not_move_the_pages_that_another_thread_copies() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let (remote, local) = (fixture.start_volume().await, fixture.start_volume().await);
+        let writer = Descriptor::create_file(&remote, "file", O_WRONLY | libc::O_SYNC).await;
+        writer.write_bytes(0, vec![1; 8192]).await.unwrap();
+        let number = local.look_up_entry(INodeNo::ROOT, b"file", CALLER).await.unwrap().ino;
+        let (closed, copier) = (Descriptor::open_file(&local, "file", O_RDONLY).await, ThreadId(2));
+        let handle = local.open_file(number, OpenFlags(O_RDONLY), copier).await.unwrap();
+        assert_eq!(local.read_pages(closed.handle, 0, 4096, CALLER).await.unwrap()[0], 1);
+        closed.close_file().await;
+        writer.write_bytes(0, vec![2; 8192]).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        local.get_attributes(number, None, CALLER).await.unwrap();
+        assert_eq!(local.read_pages(handle, 4096, 4096, copier).await.unwrap()[0], 1);
+    });
 }
