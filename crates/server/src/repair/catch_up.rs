@@ -23,6 +23,7 @@ const PIN_TIMEOUT: Duration = Duration::from_millis(500);
 impl Repair<'_> {
     /// Catches up, and records the outcome for the server's health report.
     pub(super) async fn catch_up(&self) -> RepairResult {
+        let start_version = self.get_applied_version();
         let result = self.copy_latest_version().await;
         let is_full = matches!(result, Err(RepairError::Store(StoreError::DiskFull)));
         self.hosted.lock(self.server).state.space_refusals.catch_up_free_bytes =
@@ -38,7 +39,7 @@ impl Repair<'_> {
         }
         match &result {
             // The manager reports a move's target that fails, and chooses another.
-            Err(error) if is_voting => {
+            Err(error) if is_voting && self.get_applied_version() == start_version => {
                 let is_disk_error =
                     matches!(error, RepairError::Store(StoreError::DiskFull | StoreError::Io(_)));
                 failures.record_failure(file_id, error.to_string(), is_disk_error);

@@ -17,15 +17,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
 
 pub(crate) use proposal_fetch::fetch_proposal_blocks;
+use schedule::LargePasses;
 pub(crate) use schedule::RepairLimits;
 pub(crate) use scrub::run_scrubber;
 pub(crate) use space::SpaceShortage;
 pub(crate) use sweep::run_sweeps;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
-use truckee_format::{ShareIndex, SignedRoot};
+use tokio::time::{Instant, sleep, timeout};
+use truckee_format::{ShareIndex, SignedRoot, Version};
 use truckee_protocol::machine::repair::{
     HandoverMachine, ReleaseMachine, RepairOutcome, SyncMachine,
 };
@@ -44,6 +46,8 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How long a task goes on failing. The next request or sweep starts another.
 const GIVE_UP_TIME: Duration = Duration::from_secs(30);
+/// A share that has applied no proposal for this long has no further one queued.
+const QUEUED_PROPOSAL_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long one fetch from peers may take.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -77,6 +81,7 @@ struct Repair<'a> {
     hosted: &'a Arc<HostedShare>,
     /// The peers in the share's placement.
     remote: RemoteFile,
+    large_passes: Mutex<LargePasses>,
 }
 
 enum Step {
@@ -107,10 +112,17 @@ async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, give_up_time: 
         server,
         hosted,
         remote: RemoteFile::new(server.pool.clone(), server.entropy.clone(), placement),
+        large_passes: Mutex::default(),
     };
     server.repair_metrics.active_repairs.inc();
     let (mut retry_delay, mut failing_since) = (FIRST_RETRY_DELAY, None);
+    let mut was_catch_up = false;
     while let Some(step) = repair.choose_step() {
+        let (is_catch_up, start_version) =
+            (matches!(step, Step::CatchUp), repair.get_applied_version());
+        if !(std::mem::replace(&mut was_catch_up, is_catch_up) && is_catch_up) {
+            repair.end_large_passes();
+        }
         let result = match step {
             Step::Sync => Box::pin(repair.sync_with_peers()).await,
             Step::Join => Box::pin(repair.join_placement()).await,
@@ -131,6 +143,12 @@ async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, give_up_time: 
             (retry_delay, failing_since) = (FIRST_RETRY_DELAY, None);
             continue;
         };
+        repair.end_large_passes();
+        if is_catch_up && repair.get_applied_version() > start_version {
+            repair.wait_for_queued_proposals(start_version).await;
+            failing_since = None;
+            continue;
+        }
         server.repair_metrics.failed_steps.inc();
         tracing::debug!(file_id = %hosted.get_file_id(), %error, "a repair step failed");
         if failing_since.get_or_insert_with(Instant::now).elapsed() >= give_up_time {
@@ -149,6 +167,28 @@ async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, give_up_time: 
 }
 
 impl Repair<'_> {
+    fn get_applied_version(&self) -> Version {
+        self.hosted.store_share.lock().get_applied_version()
+    }
+
+    fn end_large_passes(&self) {
+        *self.large_passes.lock() = LargePasses::default();
+    }
+
+    /// Waits while the share advances from `version` by itself. A slow server can learn of a root whose
+    /// proposals are still in its queue, and copying them as well would slow it further.
+    async fn wait_for_queued_proposals(&self, mut version: Version) {
+        while self.hosted.lock(self.server).is_behind() && self.get_applied_version() > version {
+            version = self.get_applied_version();
+            if timeout(QUEUED_PROPOSAL_TIMEOUT, self.hosted.placement_change.notified())
+                .await
+                .is_ok()
+            {
+                return;
+            }
+        }
+    }
+
     fn choose_step(&self) -> Option<Step> {
         let mut share = self.hosted.lock(self.server);
         self.remote.adopt_placement(&share.get_control().placement);

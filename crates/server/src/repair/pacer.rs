@@ -60,23 +60,27 @@ impl FetchPacer {
     }
 
     /// Returns when a fetch that rebuilds `byte_count` bytes may start. A full one rebuilds `full_bytes`.
+    /// `busy_rate_factor` multiplies the rate of a busy server, and is `None` on an idle one.
     pub(super) fn reserve_fetch(
         &self,
         byte_count: usize,
         full_bytes: usize,
         is_move: bool,
-        is_busy: bool,
+        busy_rate_factor: Option<u32>,
         now: Instant,
     ) -> Instant {
         let mut start_time = now;
         let state = &mut *self.state.lock();
-        if is_busy {
+        if let Some(rate_factor) = busy_rate_factor {
             let full_interval = (BUSY_INTERVAL_FACTOR * state.smoothed_fetch_duration)
                 .min(compute_transfer_time(full_bytes, MIN_BUSY_BYTES_PER_SECOND));
             let fraction =
                 byte_count.max(full_bytes / MIN_CHARGE_DIVISOR) as f64 / full_bytes as f64;
-            start_time =
-                reserve_interval(&mut state.next_start_time, full_interval.mul_f64(fraction), now);
+            start_time = reserve_interval(
+                &mut state.next_start_time,
+                full_interval.mul_f64(fraction) / rate_factor,
+                now,
+            );
         }
         if is_move {
             let interval = compute_transfer_time(byte_count, self.max_move_bytes_per_second);
@@ -93,17 +97,19 @@ mod tests {
     #[test]
     fn interval_follows_the_load_the_fetch_duration_and_the_limit_for_moves() {
         const FULL_BYTES: usize = MIN_BUSY_BYTES_PER_SECOND as usize / 8;
-        for (is_busy, fetch_ms, is_move, expected_ms) in [
-            (false, 5, false, 0),
-            (true, 5, false, 40),
-            (true, 500, false, 125),
-            (false, 5, true, 1000),
+        for (busy_rate_factor, fetch_ms, is_move, expected_ms) in [
+            (None, 5, false, 0),
+            (Some(1), 5, false, 40),
+            (Some(2), 5, false, 20),
+            (Some(1), 500, false, 125),
+            (None, 5, true, 1000),
         ] {
             let pacer = FetchPacer::new(FULL_BYTES as u64);
             let now = Instant::now();
             (0..200).for_each(|_| pacer.record_fetch(Duration::from_millis(fetch_ms)));
-            let reserve_fetch =
-                || pacer.reserve_fetch(FULL_BYTES, FULL_BYTES, is_move, is_busy, now) - now;
+            let reserve_fetch = || {
+                pacer.reserve_fetch(FULL_BYTES, FULL_BYTES, is_move, busy_rate_factor, now) - now
+            };
             assert_eq!(
                 [reserve_fetch(), reserve_fetch()].map(|it| it.as_millis()),
                 [0, expected_ms]

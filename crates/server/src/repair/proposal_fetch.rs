@@ -127,7 +127,7 @@ pub(crate) async fn fetch_proposal_blocks<T>(
     let mut peers = placement.get_all_shares();
     peers.remove(hosted.store_share.get_share_index());
     let remote = RemoteFile::new(server.pool.clone(), server.entropy.clone(), placement);
-    let repair = Repair { server, hosted, remote };
+    let repair = Repair { server, hosted, remote, large_passes: Default::default() };
     let mut sink = Sink::new(&repair, StagingBase::Empty).await;
     if let Err(error) =
         Box::pin(repair.copy_proposal(&repair.remote, &proposal.body, peers, &mut sink)).await

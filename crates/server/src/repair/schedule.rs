@@ -1,10 +1,11 @@
 //! Decides when one copy gets memory, and when it may fetch and write.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
 use truckee_format::{SegmentRange, Version};
 use truckee_protocol::machine::share::ShareHost;
@@ -23,6 +24,8 @@ use crate::scheduler::{Permit, WorkClass};
 const MAX_SMALL_COPIES: usize = 3;
 /// The same for copies that have outgrown memory and write to a staging, which take much longer.
 const MAX_LARGE_COPIES: usize = 3;
+/// Each pass of a copy after the second may go twice as fast, up to this many doublings.
+const MAX_RATE_DOUBLINGS: u32 = 4;
 /// How often a copy that is delayed checks that its file still has a spare voter.
 const URGENCY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -40,19 +43,29 @@ enum CopyKind {
 /// The limits that all copies of one server share.
 pub(crate) struct RepairLimits {
     /// One for each [`CopyKind`].
-    small_copies: [Semaphore; 3],
-    large_copies: [Semaphore; 3],
+    small_copies: [Arc<Semaphore>; 3],
+    large_copies: [Arc<Semaphore>; 3],
     pub(crate) fetch_pacer: FetchPacer,
 }
 
 impl RepairLimits {
     pub(crate) fn new(max_move_bytes_per_second: u64) -> Self {
         Self {
-            small_copies: [MAX_SMALL_COPIES; 3].map(Semaphore::new),
-            large_copies: [MAX_LARGE_COPIES; 3].map(Semaphore::new),
+            small_copies: [MAX_SMALL_COPIES; 3].map(Semaphore::new).map(Arc::new),
+            large_copies: [MAX_LARGE_COPIES; 3].map(Semaphore::new).map(Arc::new),
             fetch_pacer: FetchPacer::new(max_move_bytes_per_second),
         }
     }
+}
+
+/// The consecutive large copies of one share, each of which fetches the edits made during the last.
+///
+/// The share keeps its permit between them. If a server's shares took turns instead, their edits together
+/// could outrun the paced rate, and none would finish.
+#[derive(Default)]
+pub(super) struct LargePasses {
+    permit: Option<OwnedSemaphorePermit>,
+    repetition_count: u32,
 }
 
 pub(super) struct CopySchedule<'a> {
@@ -89,18 +102,27 @@ impl<'a> CopySchedule<'a> {
         self.get_kind() == CopyKind::Urgent
     }
 
-    pub(super) async fn admit_small_copy(&self) -> Option<SemaphorePermit<'a>> {
+    pub(super) async fn admit_small_copy(&self) -> Option<OwnedSemaphorePermit> {
         self.acquire_permit(&self.repair.server.repair_limits.small_copies).await
     }
 
-    pub(super) async fn admit_large_copy(&self) -> Option<SemaphorePermit<'a>> {
+    pub(super) async fn admit_large_copy(&self) {
         self.state.lock().is_large = true;
-        self.acquire_permit(&self.repair.server.repair_limits.large_copies).await
+        let passes = &self.repair.large_passes;
+        if passes.lock().permit.is_some() {
+            passes.lock().repetition_count += 1;
+        } else {
+            let permit = self.acquire_permit(&self.repair.server.repair_limits.large_copies).await;
+            passes.lock().permit = permit;
+        }
     }
 
-    async fn acquire_permit(&self, semaphores: &'a [Semaphore; 3]) -> Option<SemaphorePermit<'a>> {
+    async fn acquire_permit(
+        &self,
+        semaphores: &[Arc<Semaphore>; 3],
+    ) -> Option<OwnedSemaphorePermit> {
         if !self.is_urgent() {
-            let mut permit = pin!(semaphores[self.get_kind() as usize].acquire());
+            let mut permit = pin!(semaphores[self.get_kind() as usize].clone().acquire_owned());
             let mut wait_time = Duration::ZERO;
             while !self.is_urgent() {
                 if let Ok(permit) = timeout(wait_time, &mut permit).await {
@@ -110,7 +132,7 @@ impl<'a> CopySchedule<'a> {
                 wait_time = URGENCY_CHECK_INTERVAL;
             }
         }
-        semaphores[CopyKind::Urgent as usize].acquire().await.ok()
+        semaphores[CopyKind::Urgent as usize].clone().acquire_owned().await.ok()
     }
 
     /// Waits until the copy may write `byte_count` bytes.
@@ -138,8 +160,16 @@ impl<'a> CopySchedule<'a> {
         let [byte_count, full_bytes] =
             [segments.count_segments(), get_max_range_segments(&encoding)]
                 .map(|length| length as usize * encoding.record_bytes());
+        let doubling_count = self
+            .repair
+            .large_passes
+            .lock()
+            .repetition_count
+            .saturating_sub(1)
+            .min(MAX_RATE_DOUBLINGS);
+        let busy_rate_factor = is_busy.then_some(1 << doubling_count);
         let start_time =
-            pacer.reserve_fetch(byte_count, full_bytes, is_move, is_busy, Instant::now());
+            pacer.reserve_fetch(byte_count, full_bytes, is_move, busy_rate_factor, Instant::now());
         if start_time > Instant::now() {
             sleep_until(start_time).await;
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::SemaphorePermit;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use truckee_format::{Change, Hash, NodeId, RecordRun, SegmentRange, StagingId, Version};
@@ -41,7 +41,7 @@ pub(super) struct Sink<'a> {
     pub(super) runs: Vec<RecordRun>,
     inline_bytes: usize,
     pub(super) staging_id: Option<StagingId>,
-    permit: Option<SemaphorePermit<'a>>,
+    small_copy_permit: Option<OwnedSemaphorePermit>,
     pub(super) staged_bytes: u64,
     /// The applied version, if the copy is of a later one.
     pub(super) superseded_version: Option<Version>,
@@ -52,7 +52,7 @@ pub(super) struct Sink<'a> {
 impl<'a> Sink<'a> {
     pub(super) async fn new(repair: &'a Repair<'a>, base: StagingBase) -> Self {
         let schedule = Arc::new(CopySchedule::new(repair, base));
-        let permit = schedule.admit_small_copy().await;
+        let small_copy_permit = schedule.admit_small_copy().await;
         Self {
             schedule,
             repair,
@@ -61,7 +61,7 @@ impl<'a> Sink<'a> {
             runs: Vec::new(),
             inline_bytes: 0,
             staging_id: None,
-            permit,
+            small_copy_permit,
             staged_bytes: 0,
             superseded_version: None,
             superseded_ranges: SupersededRanges::default(),
@@ -175,6 +175,10 @@ impl<'a> Sink<'a> {
         &mut self,
         RebuiltRecords { changes, runs }: RebuiltRecords,
     ) -> RepairResult {
+        let applied_version = self.get_share().lock().get_applied_version();
+        if self.superseded_version.is_some_and(|version| version != applied_version) {
+            return Err(RepairError::Outdated);
+        }
         let byte_count: usize = runs.iter().map(|run| run.records.len()).sum();
         self.repair.server.repair_metrics.rebuilt_bytes.inc_by(byte_count as u64);
         self.repair.server.repair_metrics.rebuild_rate.add_bytes(byte_count);
@@ -192,8 +196,8 @@ impl<'a> Sink<'a> {
     async fn start_staging(&mut self) -> RepairResult {
         if self.staging_id.is_none() {
             // Waiting for a long copy to end must not hold up the small ones.
-            self.permit = None;
-            self.permit = self.schedule.admit_large_copy().await;
+            self.small_copy_permit = None;
+            self.schedule.admit_large_copy().await;
             let staging_id = StagingId(self.repair.server.entropy.generate_u128());
             self.repair.hosted.store_share.lock().create_staging(staging_id, self.base)?;
             self.staging_id = Some(staging_id);

@@ -176,6 +176,7 @@ impl Sweep<'_> {
             server,
             hosted,
             remote: RemoteFile::new(server.pool.clone(), server.entropy.clone(), placement.clone()),
+            large_passes: Default::default(),
         };
         // This adopts any root or newer placement that a peer has.
         let attempt = repair.run_machine(|share, actions| {

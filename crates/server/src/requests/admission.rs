@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use truckee_protocol::{DiskAccess, Request, Role};
+use truckee_protocol::{DiskAccess, FileRequest, Request, Role};
 use truckee_transport::{Admission, Caller, RequestPermit};
 
 use crate::Server;
@@ -12,13 +12,24 @@ use crate::scheduler::{Work, WorkClass};
 /// A request with more record bytes is bulk work. The default encoding's 256 KiB reads and edits fit.
 const MAX_SMALL_BYTES: usize = 132 << 10;
 
+/// Returns whether `request` proposes only small edits. A loaded client merges many into one proposal,
+/// and slowing that down as bulk work would make its next one larger still.
+fn has_only_small_edits(request: &FileRequest) -> bool {
+    matches!(request, FileRequest::Propose { payload, .. }
+        if payload.runs.iter().all(|run| run.records.len() <= MAX_SMALL_BYTES))
+}
+
 impl Server {
-    /// Returns the work of a request with `access`, if the scheduler orders it.
-    fn classify_request(&self, caller: &Caller, access: DiskAccess) -> Option<Work> {
-        let (class, byte_count) = match access {
+    /// Returns the work of `request`, if the scheduler orders it.
+    fn classify_request(&self, caller: &Caller, request: &FileRequest) -> Option<Work> {
+        let (class, byte_count) = match request.get_disk_access() {
             DiskAccess::None | DiskAccess::Vote => return None,
             DiskAccess::Read(count @ ..=MAX_SMALL_BYTES) => (WorkClass::SmallRead, count),
-            DiskAccess::Write(count @ ..=MAX_SMALL_BYTES) => (WorkClass::SmallWrite, count),
+            DiskAccess::Write(count)
+                if count <= MAX_SMALL_BYTES || has_only_small_edits(request) =>
+            {
+                (WorkClass::SmallWrite, count)
+            }
             DiskAccess::Read(count) => (WorkClass::BulkRead, count),
             DiskAccess::Write(count) => (WorkClass::BulkWrite, count),
         };
@@ -35,7 +46,7 @@ impl Server {
     pub(super) fn admit_request(self: &Arc<Self>, caller: &Caller, request: &Request) -> Admission {
         let Request::File(_, request) = request else { return Admission::Granted(None) };
         let access = request.get_disk_access();
-        let work = self.classify_request(caller, access);
+        let work = self.classify_request(caller, request);
         let needs_log_space = access == DiskAccess::Vote && !self.store.has_log_space()
             || access.needs_log_space() && self.store.get_checkpoint_error().is_some();
         let erase_type = |permit| Some(Box::new(permit) as RequestPermit);
