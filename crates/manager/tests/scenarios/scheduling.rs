@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
 use truckee_format::SegmentRange;
 use truckee_manager::ManagerOptions;
 use truckee_protocol::{FileRequest, HeadRequest, Request, ServerState};
@@ -86,5 +87,48 @@ fn file_without_a_spare_voter_overtakes_the_moves_in_progress() {
         sleep(2 * REPAIR_DELAY).await;
         assert_eq!((manager.count_all_moves(), manager.get_progress().active_files), (3, 1));
         files[1].assert_intact(&grid).await;
+    });
+}
+
+#[test]
+fn catch_up_finishes_although_a_servers_files_change_faster_than_its_paced_rate() {
+    const FILE_BYTES: u64 = 8 << 20;
+    const EDIT_BYTES: u64 = 128 * KIB;
+    run_simulation(async {
+        let mut options = build_grid_options(10, 10, 0);
+        options.latency = Latency { base: Duration::from_millis(4), ..Latency::default() };
+        options.server.store.log_bytes = 32 << 20;
+        let grid = SimulatedGrid::start(options);
+        let files = ModeledFile::create_many(&grid, 12, 4 * KIB).await;
+        sleep(Duration::from_secs(1)).await;
+        grid.kill_server(0);
+        for modeled in &files {
+            modeled.file.write(0, vec![1; FILE_BYTES as usize]).await.unwrap();
+        }
+        grid.start_server(0);
+
+        // Together these edits change about 14 MiB of the server's records each second.
+        let edit_files = join_all(files.iter().map(async |modeled| {
+            for offset in (0..FILE_BYTES).step_by(EDIT_BYTES as usize).cycle() {
+                let edit = modeled.file.write(offset, vec![2; EDIT_BYTES as usize]);
+                tokio::join!(edit, sleep(Duration::from_millis(40))).0.unwrap();
+            }
+        }));
+        let count_received_bytes = || grid.get_server_pool(0).unwrap().get_traffic().bytes_received;
+        let wait_for_last_fetch = async {
+            let mut previous_bytes = 0;
+            sleep(Duration::from_secs(3)).await;
+            while count_received_bytes() > previous_bytes + EDIT_BYTES {
+                previous_bytes = count_received_bytes();
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = edit_files => unreachable!("the edits never end"),
+            result = timeout(Duration::from_secs(20), wait_for_last_fetch) => result.unwrap(),
+        }
+        assert!(count_received_bytes() > files.len() as u64 * FILE_BYTES);
+        wait_until_healthy(&grid).await;
     });
 }
