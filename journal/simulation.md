@@ -306,3 +306,19 @@ All three replay and pass with the fixes.
 | 7063997 | Four shares had dropped a version and four pinned it. The fifth holder could only be a silent liar, for which the pin waited out the read's timeout | Once R shares have answered, a superseded version gets an eighth of the timeout |
 | Unbounded 7511215 | One branch of a fork ended in a deletion. The other's shares applied it at once, which skipped the catch-up and its comparison of histories | A deletion that skips versions is recorded at once, and applied after that comparison. Comparing afterwards would raise the alarm too, but the data would be gone |
 | Unbounded 7508779 | Harness: four old disks lost a classic root, with its other three holders down. That is a documented limit, but the watcher counted three holders of the proposal, which readers ignore | A classic version whose root W servers have synced needs a holder of that root |
+
+## Totals of the last five runs
+
+Each run used new seeds, on a commit with the fixes of the run before it.
+
+| Seeds | Failed in the product | Failed in the harness or the checker |
+|---|---|---|
+| 57,000 | 2 | 1 |
+| 220,000 | 5 | 3 |
+| 221,616 | 2 | 2 |
+| 221,616 | 2 | 1 |
+| 221,616, on commit 6dc8cf8 | 0 | 0 |
+| **About 942,000** | **11** | **7** |
+
+The last run had 200,016 plain seeds, 4,800 managed ones, 4,800 with old disks and 12,000 with old disks past the bound.
+The file system simulation passed 3,000 new seeds on commit 192a8c1.
