@@ -250,7 +250,12 @@ impl Prefetcher {
         bytes: Range<u64>,
     ) -> Result<Option<(VersionView, Bytes)>> {
         let view = self.source.fetch_view().await?;
-        if chunks.iter().any(|chunk| chunk.content_id != view.get_status().content_id) {
+        let status = view.get_status();
+        // The chunks were selected by the size of an earlier view, which may have been smaller.
+        let covers_end = chunks
+            .last()
+            .is_some_and(|last| last.start + CHUNK_BYTES >= bytes.end.min(status.size));
+        if !covers_end || chunks.iter().any(|chunk| chunk.content_id != status.content_id) {
             return Ok(None);
         }
         {
