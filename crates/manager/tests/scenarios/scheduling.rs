@@ -92,8 +92,8 @@ fn file_without_a_spare_voter_overtakes_the_moves_in_progress() {
 
 #[test]
 fn catch_up_finishes_although_a_servers_files_change_faster_than_its_paced_rate() {
-    const FILE_BYTES: u64 = 8 << 20;
-    const EDIT_BYTES: u64 = 128 * KIB;
+    const FILE_BYTES: u64 = 12 << 20;
+    const EDIT_BYTES: u64 = 256 * KIB;
     run_simulation(async {
         let mut options = build_grid_options(10, 10, 0);
         options.latency = Latency { base: Duration::from_millis(4), ..Latency::default() };
@@ -107,7 +107,7 @@ fn catch_up_finishes_although_a_servers_files_change_faster_than_its_paced_rate(
         }
         grid.start_server(0);
 
-        // Together these edits change about 14 MiB of the server's records each second.
+        // Together these edits change about 28 MiB of the server's records each second.
         let edit_files = join_all(files.iter().map(async |modeled| {
             for offset in (0..FILE_BYTES).step_by(EDIT_BYTES as usize).cycle() {
                 let edit = modeled.file.write(offset, vec![2; EDIT_BYTES as usize]);

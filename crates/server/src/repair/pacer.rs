@@ -12,7 +12,7 @@ const BUSY_INTERVAL_FACTOR: u32 = 8;
 /// under a day. See journal/repair-scheduling.md.
 const MIN_BUSY_BYTES_PER_SECOND: u64 = 7 << 20;
 /// A short fetch is charged at least this fraction of a full one, for its requests and disk reads.
-const MIN_CHARGE_DIVISOR: usize = 16;
+const MIN_CHARGE_DIVISOR: usize = 6;
 const SMOOTHING_DIVISOR: u32 = 8;
 
 pub(crate) struct FetchPacer {

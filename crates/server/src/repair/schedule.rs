@@ -24,7 +24,7 @@ use crate::scheduler::{Permit, WorkClass};
 const MAX_SMALL_COPIES: usize = 3;
 /// The same for copies that have outgrown memory and write to a staging, which take much longer.
 const MAX_LARGE_COPIES: usize = 3;
-/// Each pass of a copy after the second may go twice as fast, up to this many doublings.
+/// Each pass of a catch-up after the second may go twice as fast, up to this many doublings.
 const MAX_RATE_DOUBLINGS: u32 = 4;
 /// How often a copy that is delayed checks that its file still has a spare voter.
 const URGENCY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -167,7 +167,7 @@ impl<'a> CopySchedule<'a> {
             .repetition_count
             .saturating_sub(1)
             .min(MAX_RATE_DOUBLINGS);
-        let busy_rate_factor = is_busy.then_some(1 << doubling_count);
+        let busy_rate_factor = is_busy.then_some(if is_move { 1 } else { 1 << doubling_count });
         let start_time =
             pacer.reserve_fetch(byte_count, full_bytes, is_move, busy_rate_factor, Instant::now());
         if start_time > Instant::now() {

@@ -131,8 +131,12 @@ impl<'a> Sink<'a> {
         let groups = group_leaves(batch, max_length);
         let lengths =
             groups.iter().filter(|(_, hole)| hole.is_none()).map(|(run, _)| run.count_segments());
-        let concurrency = MAX_CONCURRENT_FETCHES
-            .min(MIN_CONCURRENT_FETCHES * max_length / lengths.max().unwrap_or(1));
+        // Many short fetches at once would use up the sources' I/Os.
+        let delays_clients =
+            self.staging_id.is_some() && self.repair.server.scheduler.has_foreground();
+        let concurrency =
+            if delays_clients { MIN_CONCURRENT_FETCHES } else { MAX_CONCURRENT_FETCHES }
+                .min(MIN_CONCURRENT_FETCHES * max_length / lengths.max().unwrap_or(1));
         let replaces_data =
             self.base == StagingBase::Applied && self.superseded_version != Some(Version(0));
         let runtime = &remote.get_pool().get_runtime(Lane::Bulk);
