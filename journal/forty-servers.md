@@ -53,7 +53,7 @@ again after each drop of the cache.
 
 ## After upload pacing, flow control and the new checkpoint
 
-Two clusters ran the same load. docs/separate-machines.md has the second, on commit 4586a64, which is the slower one. The first, on 869cd4e:
+Two clusters ran the same load. The last section has the second, on commit 4586a64, which is the slower one. The first, on 869cd4e:
 
 | State | Edit p50 / p99 | Read p50 / p99 | Bare TCP edit / read p99 |
 |---|---|---|---|
@@ -73,10 +73,26 @@ The loop ran once that was fixed.
 
 ## Power loss with log version 3
 
-The first attempt showed nothing: the test had not synced its copies of `server.toml`, so no server restarted. The second is in the manual.
+The first attempt showed nothing: the test had not synced its copies of `server.toml`, so no server restarted. The second is in the last section.
 It did not repeat the migration, for which the run before log version 3 stands:
 
 A grid of release 0.1.0 lost power under load, so that unsynced writes were dropped. It restarted on that build, and
 lost power again during every server's [migration](../docs/migration.md). Then, under 2,400 operations a second with racing
 writers, one server lost power once and the whole grid three times. Of 228,000 operations, 6% took over a second and
 none failed but for 21 conflicts. No answer was wrong, and all 180 files verified. This is one run.
+
+## The figures of commit 4586a64
+
+Before the work in [the repair's tail](repair-tail.md), on unselected client machines:
+
+| State | Edit p50 / p99 | Read p50 / p99 | Server CPU, ms |
+|---|---|---|---|
+| Directly after the uploads | 5.4 / 16.9 | 4.3 / 13.8 | 1.84 |
+| Capped | 5.4 / 16.0 | 4.3 / 12.8 | 1.70 |
+| Capped, two racks silent | 5.5 / 16.6 | 3.9 / 11.8 | 1.54 |
+| Capped, their repair | 6.5 / 31.7 | 4.4 / 12.9 | 2.48 |
+| Capped, four times the load | 22 / 83 | 9.9 / 40 | 0.81 |
+| Closed loop: 39,275 a second | 26 / 54 | 17 / 43 | 0.57 |
+| Bare TCP | 3.4 / 8.4 | 3.8 / 11.2 | |
+
+An operation read 61 KiB in 2.7 requests. Three power losses of the whole grid left no wrong answer in 204,000 operations.
