@@ -14,7 +14,7 @@ We read these from the servers' counters and logs, and fixed them together, so n
 |---|---|---|
 | A loaded client merges its edits. Over 132 KiB, the proposal counted as a bulk write and got the [greedy writer's pauses](flow-control.md), which made the next one larger | Servers lagged at 60% of a core | A proposal of short runs is a small write, whatever its total |
 | A lagging server learns a newer root from a peer, and copies versions whose proposals are still in its queue | Copies failed because the applied version had advanced | The copy stops at that point, and waits while the share advances by itself |
-| An edit dirties about 36 KB of whole groups, so 250 edits a second exceed the paced 7 MiB/s. A server's shares took turns, and none finished | Steady rebuilding at 5 to 10 MiB/s | A share keeps its turn until it is current. Each pass after the second may go twice as fast |
+| An edit dirties about 36 KB of whole groups, so 250 edits a second exceed the paced 7 MiB/s. A server's shares took turns, and none finished | Steady rebuilding at 5 to 10 MiB/s | A share keeps its turn until it is current. Each pass of a catch-up after the second may go twice as fast |
 
 An unpaced catch-up would also finish, but that is what took edit p99 to 144 ms after uploads. Comparing by leaf would copy less, but [reads more](repair-scheduling.md#disk-reads).
 

@@ -57,3 +57,20 @@ The stacks also showed the loop inside a device flush, and commits behind other 
 Bare TCP with the same failed servers had an edit p99 of 7.8 ms on the median client, and 6.8 ms with the repair's traffic added. So the network is not the cause.
 What remains is the CPU of a repair: 22 ms for each rebuilt MiB on these machines, in a build without link-time optimization. Under half of it is on the second thread. The rest is
 three sources' reads, encryption and sends, and the target's hashing and writes.
+
+## Capped disks, and the later passes
+
+The same twenty servers then ran with 3,000 I/Os a second and 30 files of 1 GiB. Variants of the confirmation's timer, the fetch size and the checkpoint's batch size
+were within 1.4 ms of each other in the first pass. So with fewer slow edits, the earlier confirmation's gain is within the noise too.
+
+The tail is in the later passes, in which a target fetches the groups that were edited during its copy. At 7 MiB/s those are 200 fetches a second, up to 64 at once.
+One sample in ten of 100 ms was near or over the cap, and commits waited 40 ms. A short fetch is now charged a sixth of a full one instead of a sixteenth, four are in flight, and
+a move never speeds up. Each row is one run, on different machines:
+
+| Edit p99, ms | Healthy | Two racks down | First pass | Worst 20 s | Slowest edit | Moves |
+|---|---|---|---|---|---|---|
+| Before | 11 | 14 | 16-18 | 1,040 | 2,392 | 37 in 160 s |
+| After | 15.5 | 18 | 20-22 | 55 | 87 | 28 in 205 s |
+
+Over the whole repair that is 31.5 ms, or twice the healthy figure, so the target is missed. The repair also ends more slowly. Not tried: pacing the walk's requests for
+hashes, writing scattered groups directly instead of through the log, and sending a target the writer's proposals so that it needs no later pass.
