@@ -66,3 +66,5 @@ faster, and what limits it was isolated [later](one-busy-file.md). The skew of t
 At five edits a second for each file, in an optimized debug build on a busy machine, `sendto` is 31% of the client's CPU, coding 4% and
 signing 4%. A sequential MiB through NBD costs the client 4.9 ms: 31% socket calls, 16% hashing, 14% copies, 11% AES and 8% the
 erasure code. The writer's own logic was not worth changing in either.
+
+On separate machines with a round trip of 10 ms, another client's read took 16.7 ms on average beside 1,000 edits a second, and 11.2 ms without them. That is 1.49 round trips, in one run of 12 s.

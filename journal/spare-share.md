@@ -16,3 +16,6 @@ servers report a queue. It asks seven shares, four of them for blocks. Two send 
 It halves the tail where single servers stall, for about 11% more CPU and a quarter more device reads. It is off by default: the project's
 figures are the tail of an edit and operations for each CPU-second, and it improves neither. Servers have CPU to spare at the studio's
 load, so a load signal alone would have left it on exactly where that cost is measured.
+
+On 20 separate servers at the studio's load, three alternating pairs of 20 s gave a read p99 of 17.4, 13.2 and 12.0 ms without it, and 14.7, 12.9 and 11.8 ms with it.
+Edit p99 fell as much in the first pair, so no gain in the tail shows there. The median read was 0.1 to 0.6 ms faster, for 7% more requests.
