@@ -63,3 +63,11 @@ process in a directory that another client has renamed, that is the old path, as
 
 The name came from the node, because an `open` request has none. In 1 of 700 simulated seeds, a rename on the same mount fell between a lookup and its `open`.
 The read counted for the new name, and a stale save under the old one succeeded. The name is now that of the opening thread's last lookup.
+
+## A second backup inside the first
+
+The promise check lost two acknowledged saves in 211,000 operations. Its history fits this order. A mount renamed `f` to `f~`, and was paused. Two others saved `f`, and one
+of them then renamed it to `f~` too. The first mount resumed and created `f` unchecked, because it had removed the name itself.
+
+A saver's own backup rename no longer skips the check, which finds that the base was replaced. [Two cases remain](../docs/mount-rules.md). Both would need the
+directory to remember the last entry of a missing name, so that the creation can be conditional on it.

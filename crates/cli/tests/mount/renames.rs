@@ -190,6 +190,23 @@ fn open_descriptor_of_a_restored_backup_follows_a_plain_rename() {
 }
 
 #[test]
+fn delayed_backup_save_fails_between_the_renames_of_a_later_one() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let [first_path, second_path] = mounts.each_ref().map(|mount| mount.get_path("file"));
+    fs::write(&first_path, "base").unwrap();
+    assert_eq!(fs::read(&first_path).unwrap(), b"base");
+    move_to_backup(&first_path).unwrap();
+
+    fs::write(&second_path, "newer").unwrap();
+    assert_eq!(fs::read(&second_path).unwrap(), b"newer");
+    move_to_backup(&second_path).unwrap();
+    assert_errno(fs::write(&first_path, "stale"), Errno::STALE);
+    fs::write(&second_path, "newest").unwrap();
+    assert_eq!(fs::read(&first_path).unwrap(), b"newest");
+}
+
+#[test]
 fn only_a_stale_save_fails_between_the_renames_of_a_backup_save() {
     let (grid, root) = start_grid();
     let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));

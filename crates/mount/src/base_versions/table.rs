@@ -79,8 +79,8 @@ struct Removal {
     placement_count: u64,
     /// The bases that were current. They follow this mount's next file of that name.
     bases: Vec<Arc<Base>>,
-    /// The contents that it moved, if it was the backup rename of a save.
-    backup_contents: Option<Contents>,
+    /// Whether it was the backup rename of a save.
+    is_backup: bool,
 }
 
 pub(crate) struct BaseTable {
@@ -174,19 +174,18 @@ impl BaseTable {
         let removal = Removal {
             placement_count: self.placement_count,
             bases: self.list_bases(contents).filter(|base| base.entry == *entry).collect(),
-            backup_contents: is_backup.then_some(contents),
+            is_backup,
         };
         self.removals.put(entry.clone(), removal);
     }
 
     /// Returns whether this mount has removed `entry` since the read of `save_base`, except by a
-    /// backup rename of other contents.
+    /// backup rename. After that, other clients may have saved the name and moved it to a backup again.
     pub(crate) fn is_removed_locally(&mut self, entry: &EntryKey, save_base: &SaveBase) -> bool {
         let read_count = self.find_record(save_base).map_or(0, |record| record.placement_count);
-        self.removals.peek(entry).is_some_and(|removal| {
-            removal.placement_count > read_count
-                && removal.backup_contents.is_none_or(|moved| moved == save_base.get_contents())
-        })
+        self.removals
+            .peek(entry)
+            .is_some_and(|removal| removal.placement_count > read_count && !removal.is_backup)
     }
 
     /// Records that this mount has put `contents` under `entry`, in a save that `save_base` applied to.
