@@ -165,11 +165,20 @@ fn format_1_grid_is_readable_and_writable() {
     check_common_contents(&grid);
 }
 
-#[test]
-fn format_2_grid_is_readable_and_writable() {
-    let grid = start_archived_grid(2);
+fn check_grid_with_certified_root(format: u8) {
+    let grid = start_archived_grid(format);
     // Four non-holders cannot exclude a fast proposal, so the servers recover it.
     check_unsigned_version(&grid, UNCOMMITTED_CAPABILITY_PATH, UNCOMMITTED_WRITE);
     check_unsigned_version(&grid, RECOVERED_CAPABILITY_PATH, UNCOMMITTED_WRITE);
     check_common_contents(&grid);
+}
+
+#[test]
+fn format_2_grid_is_readable_and_writable() {
+    check_grid_with_certified_root(2);
+}
+
+#[test]
+fn format_3_grid_is_readable_and_writable() {
+    check_grid_with_certified_root(3);
 }
