@@ -21,6 +21,7 @@ pub(crate) enum KeySpace {
     Creation = 4,
     State = 5,
     LastArrival = 6,
+    PurgeProgress = 7,
 }
 
 impl KeySpace {

@@ -34,6 +34,9 @@ pub enum Error {
     /// `EINVAL`: the destination of a rename is inside the renamed directory.
     #[error("cannot move a directory into its own subtree")]
     IntoOwnSubtree,
+    /// `EINVAL`: a rename would replace a file's owning entry, which has this name, with a link.
+    #[error("cannot replace '{}' with a link to the same file", escape_name(.0))]
+    OntoOwner(Vec<u8>),
     /// `ESTALE`: the entry or its file does not satisfy the [`crate::Precondition`].
     #[error("conflict: another client has changed or replaced '{}'", escape_name(.0))]
     EntryChanged(Vec<u8>),
@@ -52,7 +55,7 @@ pub enum Error {
     #[error("a file to purge is still open")]
     InUse,
     /// `EIO`: either the grid failed during the decision of a transaction, which is applied wholly or
-    /// not at all, or a purge has begun and a later one resumes it.
+    /// not at all, or an operation of several steps has applied only some, and repeating it resumes it.
     #[error(
         "indeterminate: the change is unfinished; list the directory or its trash, and repeat it if needed: {0}"
     )]

@@ -51,6 +51,7 @@ mod subtree_state;
 mod transaction;
 mod trash;
 mod tree;
+mod tree_purge;
 
 pub use attributes::{
     Attributes, FileKind, READ_ONLY_REASON, check_modifiable, is_read_only_mode, mark_modified,

@@ -10,6 +10,10 @@ use crate::page::Record;
 use crate::tree::{Tree, TreeResult};
 use crate::{Directory, Entry, FileKind, MAX_LIST_ENTRIES, Result, TrashId, TrashedEntry};
 
+/// The key spaces whose records can own a file, in ascending order.
+pub(crate) const OWNING_KEY_SPACES: [KeySpace; 3] =
+    [KeySpace::Name, KeySpace::Trash, KeySpace::Creation];
+
 /// The record through which a directory owns a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Owner {
@@ -44,28 +48,40 @@ impl Directory {
         &self,
         own_id: Option<TransactionId>,
     ) -> Result<Vec<OwnedFile>> {
+        self.get_sealer()?;
+        let mut files = Vec::new();
+        for key_space in OWNING_KEY_SPACES {
+            let decode = |tree: &Tree, record: &Record| self.decode_owned_file(tree, record);
+            files.extend(self.scan_settled_records(key_space, own_id, decode).await?);
+        }
+        Ok(files.into_iter().flatten().collect())
+    }
+
+    /// Returns the file that `record`, which is in one of [`OWNING_KEY_SPACES`], owns.
+    pub(crate) fn decode_owned_file(
+        &self,
+        tree: &Tree,
+        record: &Record,
+    ) -> TreeResult<Option<OwnedFile>> {
         let sealer = self.get_sealer()?;
-        let describe_entry = |entry: &Entry, owner| -> Result<OwnedFile> {
-            Ok(OwnedFile { capability: entry.get_capability()?, kind: entry.kind, owner })
-        };
-        let decode_trash = |_: &Tree, record: &Record| {
+        let (entry, owner) = if record.key[0] == KeySpace::Name as u8 {
+            (self.decode_listed_entry(tree, record)?, Owner::Entry(record.key[1..].to_vec()))
+        } else if record.key[0] == KeySpace::Trash as u8 {
             let trashed = TrashedEntry::from_record(record, sealer)?;
-            let file = describe_entry(&trashed.entry, Owner::Trash(trashed.id))?;
-            Ok(trashed.entry.is_owner.then_some(file))
-        };
-        let decode_creation = |_: &Tree, record: &Record| {
+            (trashed.entry, Owner::Trash(trashed.id))
+        } else {
             let secret = sealer.unseal_value::<CreationRecord>(&record.value)?.write_secret;
             let capability = Capability::Write(WriteKey::from_secret(secret));
-            Ok(OwnedFile { capability, kind: FileKind::File, owner: Owner::Creation })
+            return Ok(Some(OwnedFile {
+                capability,
+                kind: FileKind::File,
+                owner: Owner::Creation,
+            }));
         };
-        let mut files = Vec::new();
-        for entry in self.list_owning_entries(own_id).await? {
-            files.push(describe_entry(&entry, Owner::Entry(entry.name.clone()))?);
+        if !entry.is_owner {
+            return Ok(None);
         }
-        let trash = self.scan_settled_records(KeySpace::Trash, own_id, decode_trash).await?;
-        files.extend(trash.into_iter().flatten());
-        files.extend(self.scan_settled_records(KeySpace::Creation, own_id, decode_creation).await?);
-        Ok(files)
+        Ok(Some(OwnedFile { capability: entry.get_capability()?, kind: entry.kind, owner }))
     }
 
     pub(crate) async fn list_owning_entries(

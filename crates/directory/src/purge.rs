@@ -2,16 +2,15 @@
 //!
 //! Each step can be repeated, so any client may resume an interrupted purge.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::stream::{self, StreamExt};
 use tokio::time::sleep;
 use truckee_client::{Error as ClientError, File, Lease, LeaseMode};
 
-use crate::page::DirectoryState;
 use crate::tree::Tree;
-use crate::{Directory, Entry, Error, FileKind, OwnedFile, Owner, Precondition, Result, TrashId};
+use crate::tree_purge::{Pass, TreeWalk};
+use crate::{Directory, Entry, Error, FileKind, Precondition, Result, TrashId, TrashedEntry};
 
 pub(crate) const MAX_CONCURRENT_FILES: usize = 32;
 const PURGE_PAGE_ENTRIES: usize = 256;
@@ -28,6 +27,11 @@ pub struct PurgeReport {
 }
 
 impl PurgeReport {
+    pub(crate) fn add_report(&mut self, other: Self) {
+        self.purged_count += other.purged_count;
+        self.first_error = self.first_error.take().or(other.first_error);
+    }
+
     pub(crate) fn record_result(&mut self, result: Result<usize>) {
         match result {
             Ok(count) => self.purged_count += count,
@@ -73,8 +77,12 @@ impl Directory {
 
     /// Deletes the files of one trash entry now, expired or not. Returns whether it was still there.
     pub async fn purge_entry(&self, id: TrashId) -> Result<bool> {
+        self.purge_after_check(id, Pass::CheckAll).await
+    }
+
+    async fn purge_after_check(&self, id: TrashId, check: Pass) -> Result<bool> {
         let (sealer, directories) = (self.get_sealer()?.clone(), self.directories.clone());
-        let _lease = Box::pin(self.lease_trashed_file(id)).await?;
+        let _lease = Box::pin(self.check_trashed_files(id, check)).await?;
         // The claim and a restore exclude each other, so a restored file is never deleted.
         let claim_entry = move |tree: &mut Tree| {
             let Some(mut trashed) = tree.get_trashed_entry(id, &sealer)? else { return Ok(None) };
@@ -91,18 +99,23 @@ impl Directory {
         };
         let finish_purge = async {
             if entry.is_owner {
-                Box::pin(self.destroy_tree(id, entry)).await?;
+                Box::pin(TreeWalk::new(self, id, Pass::Delete).visit_tree(&entry)).await?;
             }
             self.apply_change(move |tree| tree.remove_value(&id.to_key())).await
         };
         finish_purge.await.map(|()| true).map_err(Error::into_incomplete)
     }
 
-    /// Excludes other clients from the regular file of the entry `id`. If one of them is using it, the
-    /// purge thus fails while the entry can still be restored.
-    async fn lease_trashed_file(&self, id: TrashId) -> Result<Option<Lease>> {
+    /// Fails if a client is using a file of the entry `id`, which can then still be restored. The
+    /// result excludes other clients from a regular file.
+    async fn check_trashed_files(&self, id: TrashId, check: Pass) -> Result<Option<Lease>> {
         let sealer = self.get_sealer()?;
         match self.read_tree(|tree| tree.get_trashed_entry(id, sealer)).await? {
+            Some(TrashedEntry { entry, .. })
+                if entry.kind == FileKind::Directory && entry.is_owner =>
+            {
+                TreeWalk::new(self, id, check).visit_tree(&entry).await.map(|()| None)
+            }
             Some(trashed) if !self.directories.is_held(&trashed.entry.file_id) => {
                 self.lease_owned_file(&trashed.entry).await
             }
@@ -128,65 +141,12 @@ impl Directory {
     pub async fn delete_entry(&self, entry: &Entry) -> Result<()> {
         let _lease = self.lease_owned_file(entry).await?;
         self.remove_file(&entry.name, Precondition::File(entry.file_id)).await?;
-        for trashed in self.list_trash().await? {
+        for trashed in self.list_trash().await.map_err(Error::into_incomplete)? {
             if trashed.entry.file_id == entry.file_id {
                 self.purge_entry(trashed.id).await.map_err(Error::into_incomplete)?;
             }
         }
         Ok(())
-    }
-
-    /// Deletes the file of `entry` and all that it owns, children before their parents.
-    async fn destroy_tree(&self, id: TrashId, entry: Entry) -> Result<()> {
-        let (mut visited, mut directories) = (BTreeSet::new(), Vec::new());
-        let (capability, kind) = (entry.get_capability()?, entry.kind);
-        let mut pending = vec![vec![OwnedFile { capability, kind, owner: Owner::Trash(id) }]];
-        while let Some(files) = pending.pop() {
-            let (subdirectories, files): (Vec<_>, Vec<_>) =
-                files.into_iter().partition(|file| file.kind == FileKind::Directory);
-            let deletions = stream::iter(files).map(|file| self.destroy_file(file));
-            deletions.buffered(MAX_CONCURRENT_FILES).try_collect::<()>().await?;
-            for OwnedFile { capability, .. } in subdirectories {
-                if !visited.insert(capability.get_file_id()) {
-                    continue;
-                }
-                let freeze_directory = async {
-                    let directory =
-                        self.directories.open_below_root(&capability, Some(&self.root)).await?;
-                    directories.push(directory.get_file().clone());
-                    directory.freeze_directory().await
-                };
-                match freeze_directory.await {
-                    Err(error) if error.is_deleted() => {}
-                    result => pending.push(result?),
-                }
-            }
-        }
-        for file in directories.iter().rev() {
-            delete_file(file).await?;
-        }
-        Ok(())
-    }
-
-    async fn destroy_file(&self, file: OwnedFile) -> Result<()> {
-        if self.directories.is_held(&file.capability.get_file_id()) {
-            return Err(Error::InUse);
-        }
-        if file.owner == Owner::Creation {
-            return self.delete_unfinished_file(&file.capability).await;
-        }
-        match self.directories.get_client().open_file(&file.capability).await {
-            Err(ClientError::Deleted) => Ok(()),
-            file => delete_file(&file?).await,
-        }
-    }
-
-    /// Stops all changes, so that no entry can be renamed away, and returns the owned files.
-    async fn freeze_directory(&self) -> Result<Vec<OwnedFile>> {
-        // Unlike an intent, a marker of format 1 cannot be settled afterwards.
-        self.list_owning_entries(None).await?;
-        self.apply_change(|tree| tree.set_state(DirectoryState::Purging)).await?;
-        self.list_owned_files().await
     }
 
     /// Frees the trash and the creations that expire by `now_ms`, and returns the next expiry time.
@@ -211,7 +171,8 @@ impl Directory {
             let ids: Vec<TrashId> = page.iter().map(|trashed| trashed.id).collect();
             let (expired, retained) =
                 ids.split_at(ids.partition_point(|id| id.get_expiry_ms() <= now_ms));
-            let purges = stream::iter(expired.to_vec()).map(|id| self.purge_entry(id));
+            let purges = stream::iter(expired.to_vec())
+                .map(|id| self.purge_after_check(id, Pass::CheckRemaining));
             for result in purges.buffered(MAX_CONCURRENT_FILES).collect::<Vec<_>>().await {
                 retry_ms = retry_ms.or(result.is_err().then_some(now_ms + 1));
                 report.record_result(result.map(usize::from));

@@ -14,13 +14,14 @@ impl Directory {
     /// Gives the entry `name` the name `new_name` in `destination`, atomically, as POSIX `rename` does.
     ///
     /// `precondition` applies to the entry that is replaced, which goes to the trash. A directory
-    /// replaces only an empty directory or a directory link. If both names refer to one file, nothing
-    /// changes.
+    /// replaces only an empty directory or a directory link. Unlike in POSIX, an entry replaces a link
+    /// to its own file, because a link does not keep the file alive.
     ///
     /// # Errors
     ///
     /// [`truckee_client::Error::Leased`] if another client holds an exclusive lease on either file
-    /// for [`crate::DirectoryOptions::busy_timeout`].
+    /// for [`crate::DirectoryOptions::busy_timeout`]. [`Error::OntoOwner`] if the source is a link
+    /// to the file that `new_name` owns.
     pub async fn rename_entry(
         &self,
         name: &[u8],
@@ -54,14 +55,16 @@ impl Directory {
                 tokio::try_join!(biased; source, destination.find_entry(new_name))?;
             if let Some(marker) = &source.stored.marker {
                 Box::pin(self.settle_marker(name, marker, &destination.get_root())).await?;
-            } else if let Some(target) =
-                target.as_ref().filter(|entry| entry.file_id == source.file_id)
+            } else if (self.get_file_id(), name) == (destination.get_file_id(), new_name) {
+                return precondition.check_entry(name, Some(&source.stored));
+            } else if target
+                .as_ref()
+                .is_some_and(|old| old.file_id == source.file_id && old.is_owner)
             {
-                if self.have_coexisted(&source, destination, target).await? {
-                    return match precondition {
-                        Precondition::Absent => Err(Error::AlreadyExists(new_name.to_vec())),
-                        _ => Ok(()),
-                    };
+                // Two owners are one entry, which the lookups saw before and after a rename.
+                if !source.is_owner {
+                    precondition.check_entry(new_name, Some(&source.stored))?;
+                    return Err(Error::OntoOwner(new_name.to_vec()));
                 }
             } else {
                 let attempt = async {
@@ -84,19 +87,6 @@ impl Directory {
             }
             backoff.wait_for_retry().await?;
         }
-    }
-
-    /// Returns whether this directory's `source` and the `target` of `destination`, which refer to one
-    /// file, existed at once. Two lookups can also see one entry before and after a rename.
-    pub async fn have_coexisted(
-        &self,
-        source: &Entry,
-        destination: &Self,
-        target: &Entry,
-    ) -> Result<bool> {
-        Ok((self.get_file_id(), &source.name) == (destination.get_file_id(), &target.name)
-            || !(source.is_owner && target.is_owner)
-                && self.get_entry(&source.name).await?.stored == source.stored)
     }
 
     /// Fails unless `source` has `contents`, and returns the step that repeats this check.
@@ -143,7 +133,8 @@ impl Directory {
         let (plan, entry) = (displacement.clone(), moved.clone());
         let arrival_id = self.get_entropy().generate_u128();
         transaction.add_step(destination, move |tree| {
-            check_plan(tree.get_entry(&plan.name)?.is_none_or(|old| old.file_id != entry.file_id))?;
+            let old = tree.get_entry(&plan.name)?;
+            check_plan(!old.is_some_and(|old| old.file_id == entry.file_id && old.is_owner))?;
             plan.replace_entry(tree, &entry)?;
             tree.record_arrival(&entry, arrival_id)
         });

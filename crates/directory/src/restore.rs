@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use crate::backoff::Backoff;
 use crate::file_intent::FileState;
@@ -105,9 +105,15 @@ impl Directory {
     /// In a directory that was removed empty, it restores the last entry of each name, going back in
     /// time until the removals in the tree pause for more than 60 s.
     pub async fn restore_tree(&self, id: TrashId, name: &[u8]) -> Result<Entry> {
-        let mut earliest_time = self.get_restorable_entry(id, name).await?.get_removal_time();
+        let removal_time = self.get_restorable_entry(id, name).await?.get_removal_time();
         let entry = self.restore_entry(id, name).await?;
-        let mut pending = self.list_removed_children(&entry).await?;
+        self.restore_children(&entry, removal_time).await.map_err(Error::into_incomplete)?;
+        Ok(entry)
+    }
+
+    /// Restores what was removed below `entry` in the recursive removal that ended at `earliest_time`.
+    async fn restore_children(&self, entry: &Entry, mut earliest_time: SystemTime) -> Result<()> {
+        let mut pending = self.list_removed_children(entry).await?;
         while let Some((directory, trashed)) = pending.pop() {
             if trashed.get_removal_time() + MAX_REMOVAL_GAP < earliest_time {
                 continue;
@@ -118,7 +124,7 @@ impl Directory {
                 child => pending.extend(directory.list_removed_children(&child?).await?),
             }
         }
-        Ok(entry)
+        Ok(())
     }
 
     /// If `entry` is an empty directory, returns the last trash entry of each name, oldest first.

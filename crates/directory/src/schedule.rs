@@ -3,9 +3,11 @@
 //!
 //! A directory is scheduled before the change that needs it, so a crash leaves nothing unscheduled.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use futures::stream::{self, StreamExt};
 use truckee_format::encode_to_vec;
 
 use crate::creation::CREATION_LIFETIME_MS;
@@ -16,6 +18,9 @@ use crate::{Directory, Error, PurgeReport, Result, TrashId};
 
 /// How long after the start of a tree's removal or restoration a collector checks its state.
 const CLOSURE_DELAY_MS: u64 = 30_000;
+/// The directories that are visited at once, so that one slow purge does not block the others.
+const MAX_CONCURRENT_DIRECTORIES: usize = 8;
+const SCHEDULE_PAGE_RECORD_COUNT: usize = 256;
 
 fn build_schedule_key(due_ms: u64, suffix: &[u8]) -> Vec<u8> {
     KeySpace::PurgeSchedule.build_key(&[&due_ms.to_be_bytes(), suffix].concat())
@@ -29,15 +34,32 @@ impl Directory {
         report: &mut PurgeReport,
     ) -> Result<()> {
         let end_key = build_schedule_key(now_ms + 1, &[]);
-        let mut after = KeySpace::PurgeSchedule.build_key(&[]);
+        let (mut after, mut limit) = (KeySpace::PurgeSchedule.build_key(&[]), 1);
         loop {
-            let records = self.read_tree(|tree| tree.scan_values(&after, 1)).await?;
-            let Some(record) = records.into_iter().find(|record| record.key < end_key) else {
-                return Ok(());
-            };
-            after = record.key.to_vec();
-            let result = self.run_scheduled_purge(record, now_ms, report).await;
-            report.record_result(result.map(|()| 0));
+            let mut records = self.read_tree(|tree| tree.scan_values(&after, limit)).await?;
+            records.retain(|record| record.key < end_key);
+            let Some(last) = records.last() else { return Ok(()) };
+            // A short first scan keeps a purge without work cheap.
+            if std::mem::replace(&mut limit, SCHEDULE_PAGE_RECORD_COUNT) == 1 {
+                continue;
+            }
+            after = last.key.to_vec();
+            let mut groups = BTreeMap::<_, Vec<_>>::new();
+            for record in records {
+                let capability = self.get_sealer()?.unseal_capability(&record.value).ok();
+                groups.entry(capability.map(|key| key.get_file_id())).or_default().push(record);
+            }
+            let visits = stream::iter(groups.into_values()).map(|records| async move {
+                let mut report = PurgeReport::default();
+                for record in records {
+                    let result = self.run_scheduled_purge(record, now_ms, &mut report).await;
+                    report.record_result(result.map(|()| 0));
+                }
+                report
+            });
+            let reports: Vec<_> =
+                visits.buffer_unordered(MAX_CONCURRENT_DIRECTORIES).collect().await;
+            reports.into_iter().for_each(|other| report.add_report(other));
         }
     }
 

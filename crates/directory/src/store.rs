@@ -80,6 +80,8 @@ type ChangeFunction = dyn Fn(&mut Tree) -> TreeResult<Output> + Send + Sync;
 struct QueuedChange {
     function: Box<ChangeFunction>,
     sender: oneshot::Sender<Result<Output>>,
+    /// Whether the change also applies to a directory that is being purged.
+    is_purge_progress: bool,
 }
 
 #[derive(Default)]
@@ -91,9 +93,30 @@ struct Queue {
 /// What a batch of changes does to one version.
 struct BatchPlan {
     outputs: Vec<Result<Output>>,
+    /// For each change, whether it has modified a page.
+    has_effects: Vec<bool>,
     changed_pages: Pages,
     page_count: PageIndex,
     has_changed_names: bool,
+}
+
+impl BatchPlan {
+    /// Returns each change's result after the commit has failed with `error`. The pending write of
+    /// an indeterminate commit says nothing about a change that is not part of it.
+    fn split_failure(&self, error: &Error) -> Vec<Result<Output>> {
+        let select_error = |has_effect: &bool| match has_effect {
+            true => Err(error.clone()),
+            false => Err(error.clone().into_definite()),
+        };
+        self.has_effects.iter().map(select_error).collect()
+    }
+}
+
+/// Returns whether a clone of `base` has modified a page, which copies it.
+fn has_modified_pages(base: &Tree, clone: &Tree) -> bool {
+    let is_shared =
+        |(index, page)| base.changed_pages.get(index).is_some_and(|old| Arc::ptr_eq(old, page));
+    !clone.changed_pages.iter().all(is_shared)
 }
 
 fn get_page_offset(index: PageIndex) -> u64 {
@@ -103,14 +126,17 @@ fn get_page_offset(index: PageIndex) -> u64 {
 /// Applies each change atomically: one that fails leaves no trace.
 fn plan_batch(mut tree: Tree, changes: &[QueuedChange]) -> TreeResult<BatchPlan> {
     let (mut outputs, mut missing_pages) = (Vec::new(), BTreeSet::new());
-    let is_purging = tree.get_header_state()? == DirectoryState::Purging;
-    for change in changes {
+    let mut has_effects = vec![false; changes.len()];
+    for (change, has_effect) in changes.iter().zip(&mut has_effects) {
+        let is_frozen =
+            tree.get_header_state()? == DirectoryState::Purging && !change.is_purge_progress;
         let mut attempt = tree.clone();
         match (change.function)(&mut attempt) {
-            Ok(_) if is_purging && !attempt.changed_pages.is_empty() => {
+            Ok(_) if is_frozen && has_modified_pages(&tree, &attempt) => {
                 outputs.push(Err(Error::Removed));
             }
             Ok(output) => {
+                *has_effect = has_modified_pages(&tree, &attempt);
                 tree = attempt;
                 outputs.push(Ok(output));
             }
@@ -124,7 +150,7 @@ fn plan_batch(mut tree: Tree, changes: &[QueuedChange]) -> TreeResult<BatchPlan>
     }
     tree.upgrade_format()?;
     let Tree { changed_pages, page_count, has_changed_names, .. } = tree;
-    Ok(BatchPlan { outputs, changed_pages, page_count, has_changed_names })
+    Ok(BatchPlan { outputs, has_effects, changed_pages, page_count, has_changed_names })
 }
 
 /// One directory's file, with its page cache and its queue of changes.
@@ -211,7 +237,7 @@ impl PageStore {
         Some((snapshot.get_version(), snapshot.try_operation(|tree| operation(&tree)).ok()?))
     }
 
-    /// Returns whether the cached version is final, because the directory is being purged.
+    /// Returns whether the cached entries are final, because the directory is being purged.
     pub(crate) fn is_purging(&self) -> bool {
         let state = self.read_cached_tree(|tree| tree.get_header_state());
         matches!(state, Some((_, DirectoryState::Purging)))
@@ -222,6 +248,22 @@ impl PageStore {
         self: &Arc<Self>,
         change: impl Fn(&mut Tree) -> TreeResult<T> + Send + Sync + 'static,
     ) -> Result<T> {
+        self.queue_change(change, false).await
+    }
+
+    /// Like [`Self::change_tree`], for the only change that a directory accepts during its purge.
+    pub(crate) async fn change_purge_progress(
+        self: &Arc<Self>,
+        change: impl Fn(&mut Tree) -> TreeResult<()> + Send + Sync + 'static,
+    ) -> Result<()> {
+        self.queue_change(change, true).await
+    }
+
+    async fn queue_change<T: Send + Sync + 'static>(
+        self: &Arc<Self>,
+        change: impl Fn(&mut Tree) -> TreeResult<T> + Send + Sync + 'static,
+        is_purge_progress: bool,
+    ) -> Result<T> {
         let function = Box::new(move |tree: &mut Tree| Ok(Box::new(change(tree)?) as Output));
         let (sender, receiver) = oneshot::channel();
         {
@@ -229,7 +271,7 @@ impl PageStore {
             if queue.changes.len() >= MAX_QUEUED_CHANGES {
                 return Err(ClientError::Overloaded.into());
             }
-            queue.changes.push_back(QueuedChange { function, sender });
+            queue.changes.push_back(QueuedChange { function, sender, is_purge_progress });
             if !std::mem::replace(&mut queue.has_driver, true) {
                 tokio::spawn(self.clone().drive_queue());
             }
@@ -242,21 +284,18 @@ impl PageStore {
     async fn drive_queue(self: Arc<Self>) {
         loop {
             let mut batch = Vec::new();
-            match self.commit_batch(&mut batch).await {
-                Ok(outputs) => {
-                    for (change, output) in batch.into_iter().zip(outputs) {
-                        let _ = change.sender.send(output);
-                    }
-                }
-                Err(error) => {
-                    batch.into_iter().for_each(|change| _ = change.sender.send(Err(error.clone())));
-                    // Changes that waited behind an outage do not each wait for another timeout.
-                    let error = error.into_definite();
-                    if matches!(error, Error::Client(ClientError::Unavailable(_))) {
-                        for change in self.queue.lock().changes.drain(..) {
-                            let _ = change.sender.send(Err(error.clone()));
-                        }
-                    }
+            let (outputs, failure) = match self.commit_batch(&mut batch).await {
+                Ok((plan, Ok(()))) => (plan.outputs, None),
+                Ok((plan, Err(error))) => (plan.split_failure(&error), Some(error)),
+                Err(error) => (batch.iter().map(|_| Err(error.clone())).collect(), Some(error)),
+            };
+            for (change, output) in batch.into_iter().zip(outputs) {
+                let _ = change.sender.send(output);
+            }
+            // Changes that waited behind an outage do not each wait for another timeout.
+            if let Some(error) = failure.map(Error::into_definite).filter(Error::is_unavailable) {
+                for change in self.queue.lock().changes.drain(..) {
+                    let _ = change.sender.send(Err(error.clone()));
                 }
             }
             let mut queue = self.queue.lock();
@@ -267,8 +306,9 @@ impl PageStore {
         }
     }
 
-    /// Moves queued changes into `batch` and commits them, retrying conflicts.
-    async fn commit_batch(&self, batch: &mut Vec<QueuedChange>) -> Result<Vec<Result<Output>>> {
+    /// Moves queued changes into `batch` and commits them, retrying conflicts. Returns the last plan
+    /// and the result of its commit.
+    async fn commit_batch(&self, batch: &mut Vec<QueuedChange>) -> Result<(BatchPlan, Result<()>)> {
         let mut backoff = Backoff::new(&self.entropy);
         // The conditional edit validates the cached version, so the first attempt reads nothing.
         let mut cached = self.snapshot.lock().clone().filter(|snapshot| {
@@ -285,12 +325,12 @@ impl PageStore {
                 None => (self.fetch_latest_snapshot(&self.file).await?, true),
             };
             match snapshot.run_operation(|tree| plan_batch(tree, batch)).await {
-                Ok(plan) if plan.changed_pages.is_empty() && is_fresh => return Ok(plan.outputs),
+                Ok(plan) if plan.changed_pages.is_empty() && is_fresh => return Ok((plan, Ok(()))),
                 Ok(plan) if plan.changed_pages.is_empty() => continue,
-                Ok(plan) if self.commit_plan(&snapshot, &plan, is_fresh).await? => {
-                    return Ok(plan.outputs);
-                }
-                Ok(_) => {}
+                Ok(plan) => match self.commit_plan(&snapshot, &plan, is_fresh).await {
+                    Ok(false) => {}
+                    result => return Ok((plan, result.map(drop))),
+                },
                 Err(error) if self.is_superseded(&error, snapshot.get_version()) => {}
                 Err(error) => return Err(error),
             }

@@ -138,6 +138,7 @@ impl From<DirectoryError> for Failure {
             DirectoryError::NotEmpty(_) => (StatusCode::CONFLICT, "not_empty"),
             DirectoryError::AlreadyExists(_) => (StatusCode::CONFLICT, "already_exists"),
             DirectoryError::IntoOwnSubtree
+            | DirectoryError::OntoOwner(_)
             | DirectoryError::EntryChanged(_)
             | DirectoryError::Contended { .. }
             | DirectoryError::InUse => (StatusCode::CONFLICT, CONFLICT_CODE),

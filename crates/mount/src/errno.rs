@@ -54,7 +54,9 @@ impl From<DirectoryError> for Failure {
             DirectoryError::NotDirectory => Errno::ENOTDIR,
             DirectoryError::IsDirectory(_) => Errno::EISDIR,
             DirectoryError::NotEmpty(_) => Errno::ENOTEMPTY,
-            DirectoryError::InvalidName(_) | DirectoryError::IntoOwnSubtree => Errno::EINVAL,
+            DirectoryError::InvalidName(_)
+            | DirectoryError::IntoOwnSubtree
+            | DirectoryError::OntoOwner(_) => Errno::EINVAL,
             DirectoryError::NameTooLong(_) => Errno::ENAMETOOLONG,
             DirectoryError::EntryChanged(_) => Errno::ESTALE,
             DirectoryError::Contended { .. } | DirectoryError::InUse => Errno::EBUSY,

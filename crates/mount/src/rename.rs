@@ -141,10 +141,17 @@ impl Rename<'_> {
         if let Some(session) = volume.write_back.find_session(source.file_id) {
             session.flush_changes(FlushScope::Process(self.caller.pid)).await?;
         }
-        if let Some(target) = target.as_ref().filter(|target| target.file_id == source.file_id) {
-            return match directory.have_coexisted(&source, destination, target).await? {
-                true if !self.may_replace => Err(Errno::EEXIST.into()),
-                have_coexisted => Ok(have_coexisted),
+        // Replacing a link to the same file is no save.
+        if target.as_ref().is_some_and(|target| target.file_id == source.file_id) {
+            let precondition = match self.may_replace {
+                true => Precondition::File(source.file_id),
+                false => Precondition::Absent,
+            };
+            return match Box::pin(directory.rename_entry(name, destination, new_name, precondition))
+                .await
+            {
+                Err(Error::EntryChanged(_)) => Ok(false),
+                result => Ok(result.map(|()| true)?),
             };
         }
         let location = parent.locate_child(name);

@@ -71,10 +71,10 @@ fn operations_fail_as_posix_specifies() {
         let not_directory = root.get_directories().open_root(file.get_capability()).await.unwrap();
         assert_error!(not_directory.find_entry(b"a").await, Error::NotDirectory);
 
-        // A rename onto another name of the same file changes nothing.
+        // A link never replaces the owner of its file.
         let link = build_link(file.get_capability(), FileKind::File);
         root.insert_entry(b"link", &link, Absent).await.unwrap();
-        root.rename_entry(b"link", root, b"file", Any).await.unwrap();
+        assert_error!(root.rename_entry(b"link", root, b"file", Any).await, Error::OntoOwner(_));
         assert_error!(root.insert_entry(b"file", &link, Any).await, Error::AlreadyExists(_));
         root.rename_entry(b"full", root, b"empty", Any).await.unwrap();
         assert_eq!(list_names(root).await, ["empty", "file", "link"]);

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use truckee_client::{Error as ClientError, LeaseMode};
-use truckee_directory::Precondition::Any;
-use truckee_directory::{Error, find_rename_id};
+use truckee_directory::Precondition::{Absent, Any};
+use truckee_directory::{Error, FileKind, find_rename_id};
 use truckee_testkit::run_simulation;
 
 use crate::support::*;
@@ -61,5 +61,34 @@ fn conditional_rename_fails_or_the_racing_lease_holder_learns_of_it() {
             outcomes.insert(is_saved);
         }
         assert_both_outcomes(outcomes);
+    });
+}
+
+#[test]
+fn rename_onto_a_link_to_the_same_file_moves_the_entry() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let root = &fixture.root;
+        let archive = create_directory(root, "archive").await;
+        let file = create_file(root, "scene").await;
+        let directory = create_directory(root, "shots").await;
+        for (name, file, kind) in [
+            (b"scene", &file, FileKind::File),
+            (b"shots", directory.get_file(), FileKind::Directory),
+        ] {
+            let link = build_link(file.get_capability(), kind);
+            archive.insert_entry(name, &link, Absent).await.unwrap();
+            archive.insert_entry(b"second", &link, Absent).await.unwrap();
+            archive.rename_entry(b"second", &archive, name, Any).await.unwrap();
+            let result = root.rename_entry(name, &archive, name, Absent).await;
+            assert_error!(result, Error::AlreadyExists(_));
+            root.rename_entry(name, &archive, name, Any).await.unwrap();
+            assert!(archive.get_entry(name).await.unwrap().is_owner);
+            archive.rename_entry(name, &archive, name, Any).await.unwrap();
+            purge_trash(root).await;
+            assert!(!is_deleted(file).await);
+        }
+        assert_eq!(list_names(root).await, ["archive"]);
+        assert_eq!(list_names(&archive).await, ["scene", "shots"]);
     });
 }

@@ -1,0 +1,225 @@
+//! Walks all that a trash entry owns: first to check that no file is in use, then to delete them.
+//!
+//! A walk saves its position in each directory that it is inside, so purges that are each cut short
+//! still finish a tree of any size.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use tokio::time::Instant;
+use truckee_client::Error as ClientError;
+use truckee_format::encode_to_vec;
+
+use crate::entry::{KeySpace, decode_value};
+use crate::ownership::OWNING_KEY_SPACES;
+use crate::page::DirectoryState;
+use crate::purge::{MAX_CONCURRENT_FILES, delete_file};
+use crate::tree::{Tree, TreeResult};
+use crate::{Directory, Entry, Error, FileKind, OwnedFile, Owner, Result, TrashId};
+
+/// The most records that one step of a walk visits.
+const PAGE_RECORD_COUNT: usize = 2 * MAX_CONCURRENT_FILES;
+/// A shorter walk saves no position.
+const SAVE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What a walk does to each file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pass {
+    /// Fails at a file that is leased or held. It also settles the markers of format 1, which a
+    /// frozen directory cannot.
+    CheckAll,
+    /// The same for an expired entry. It skips the files that an earlier walk found unused, since
+    /// those could have been deleted then.
+    CheckRemaining,
+    /// Freezes each directory, so that no entry can be renamed away, and deletes children before
+    /// their parents.
+    Delete,
+}
+
+/// A record's key, and the file that it owns.
+type OwningRecord = (Vec<u8>, Option<OwnedFile>);
+
+/// A directory that the walk is inside.
+struct Frame {
+    directory: Directory,
+    /// The key up to which all records are finished.
+    position: Vec<u8>,
+    is_position_saved: bool,
+    /// The records after `position` that have been read.
+    records: VecDeque<OwningRecord>,
+}
+
+impl Frame {
+    fn finish_records(&mut self, record_count: usize) {
+        if let Some((key, _)) = self.records.drain(..record_count).next_back() {
+            (self.position, self.is_position_saved) = (key, false);
+        }
+    }
+}
+
+/// Reads the first owning records of `directory` after the key `position`.
+fn scan_records(
+    directory: &Directory,
+    tree: &Tree,
+    position: &[u8],
+) -> TreeResult<VecDeque<OwningRecord>> {
+    let mut output = VecDeque::new();
+    for key_space in OWNING_KEY_SPACES {
+        let start = key_space.build_key(&[]);
+        if output.len() < PAGE_RECORD_COUNT && position.first() <= start.first() {
+            let limit = PAGE_RECORD_COUNT - output.len();
+            for record in tree.scan_values(position.max(&start), limit)? {
+                output
+                    .push_back((record.key.to_vec(), directory.decode_owned_file(tree, &record)?));
+            }
+        }
+    }
+    Ok(output)
+}
+
+/// Returns the position at `key`. An empty one precedes all records.
+fn read_position(tree: &Tree, key: &[u8]) -> TreeResult<Vec<u8>> {
+    Ok(tree.get_value(key)?.map_or(Ok(Vec::new()), |value| decode_value(&value))?)
+}
+
+/// Treats a deleted file as finished.
+fn ignore_deletion(result: Result<()>) -> Result<()> {
+    result.or_else(|error| if error.is_deleted() { Ok(()) } else { Err(error) })
+}
+
+/// One pass over the files of one trash entry.
+pub(crate) struct TreeWalk<'a> {
+    /// The directory whose trash has the entry.
+    home: &'a Directory,
+    id: TrashId,
+    pass: Pass,
+}
+
+impl<'a> TreeWalk<'a> {
+    pub(crate) fn new(home: &'a Directory, id: TrashId, pass: Pass) -> Self {
+        Self { home, id, pass }
+    }
+
+    /// Visits the file that `entry` owns, and all below it.
+    pub(crate) async fn visit_tree(&self, entry: &Entry) -> Result<()> {
+        let (capability, owner) = (entry.get_capability()?, Owner::Trash(self.id));
+        let top = OwnedFile { capability, kind: entry.kind, owner };
+        if top.kind != FileKind::Directory {
+            return ignore_deletion(self.visit_file(top).await);
+        }
+        let mut visited = BTreeSet::from([entry.file_id]);
+        let mut frames = Vec::from_iter(self.enter_directory(&top).await?);
+        let mut save_time = Instant::now();
+        while let Some(frame) = frames.last_mut() {
+            match frame.records.front() {
+                Some((_, Some(file))) if file.kind == FileKind::Directory => {
+                    // The record is finished when it is met again, after the subdirectory's frame.
+                    if visited.insert(file.capability.get_file_id()) {
+                        let child = self.enter_directory(file).await?;
+                        frames.extend(child);
+                        continue;
+                    }
+                    frame.finish_records(1);
+                }
+                Some(_) => self.visit_leading_files(frame).await?,
+                None => {
+                    ignore_deletion(self.refill_or_leave(frame).await)?;
+                    frames.pop_if(|frame| frame.records.is_empty());
+                    continue;
+                }
+            }
+            if save_time.elapsed() >= SAVE_INTERVAL {
+                try_join_all(frames.iter_mut().map(|frame| self.save_position(frame))).await?;
+                save_time = Instant::now();
+            }
+        }
+        Ok(())
+    }
+
+    fn build_position_key(&self) -> Option<Vec<u8>> {
+        let is_deletion = u8::from(self.pass == Pass::Delete);
+        let suffix = [&self.id.to_key()[1..], &[is_deletion]].concat();
+        (self.pass != Pass::CheckAll).then(|| KeySpace::PurgeProgress.build_key(&suffix))
+    }
+
+    /// Returns `None` if the directory of `file` is deleted.
+    async fn enter_directory(&self, file: &OwnedFile) -> Result<Option<Frame>> {
+        let Directory { directories, root, .. } = self.home;
+        let build_frame = async {
+            let directory = directories.open_below_root(&file.capability, Some(root)).await?;
+            if self.pass == Pass::Delete {
+                directory.apply_change(|tree| tree.set_state(DirectoryState::Purging)).await?;
+            }
+            let key = self.build_position_key();
+            let read_start = |tree: &Tree| {
+                let position = key.as_ref().map(|key| read_position(tree, key)).transpose()?;
+                let position = position.unwrap_or_default();
+                Ok((scan_records(&directory, tree, &position)?, position))
+            };
+            let (records, position) = directory.read_settled_tree(None, read_start).await?;
+            Ok::<_, Error>(Frame { directory, position, is_position_saved: true, records })
+        };
+        match build_frame.await {
+            Err(error) if error.is_deleted() => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Reads the next records of `frame`. If there are none, it finishes the directory itself.
+    async fn refill_or_leave(&self, frame: &mut Frame) -> Result<()> {
+        let scan = |tree: &Tree| scan_records(&frame.directory, tree, &frame.position);
+        frame.records = frame.directory.read_settled_tree(None, scan).await?;
+        if frame.records.is_empty() && self.pass == Pass::Delete {
+            delete_file(frame.directory.get_file()).await?;
+        }
+        Ok(())
+    }
+
+    /// Visits the records of `frame` that precede its next subdirectory.
+    async fn visit_leading_files(&self, frame: &mut Frame) -> Result<()> {
+        let files: Vec<_> = (frame.records.iter().map(|(_, file)| file.clone()))
+            .take_while(|file| file.as_ref().is_none_or(|file| file.kind != FileKind::Directory))
+            .collect();
+        let record_count = files.len();
+        let files: Vec<_> = files.into_iter().flatten().collect();
+        let visits = stream::iter(files).map(|file| self.visit_file(file));
+        visits.buffered(MAX_CONCURRENT_FILES).map(ignore_deletion).try_collect::<()>().await?;
+        frame.finish_records(record_count);
+        Ok(())
+    }
+
+    async fn visit_file(&self, file: OwnedFile) -> Result<()> {
+        let directories = &self.home.directories;
+        if directories.is_held(&file.capability.get_file_id()) {
+            return Err(Error::InUse);
+        }
+        let open_file = || directories.get_client().open_file(&file.capability);
+        match (self.pass, &file.owner) {
+            (Pass::Delete, Owner::Creation) => {
+                self.home.delete_unfinished_file(&file.capability).await
+            }
+            (Pass::Delete, _) => delete_file(&open_file().await?).await,
+            (_, Owner::Creation) => Ok(()),
+            _ => match open_file().await?.list_leases().await?.pop() {
+                Some(holder) => Err(ClientError::Leased { holder }.into()),
+                None => Ok(()),
+            },
+        }
+    }
+
+    async fn save_position(&self, frame: &mut Frame) -> Result<()> {
+        let Some(key) = self.build_position_key().filter(|_| !frame.is_position_saved) else {
+            return Ok(());
+        };
+        frame.is_position_saved = true;
+        let position = frame.position.clone();
+        let advance_position = move |tree: &mut Tree| match read_position(tree, &key)? < position {
+            true => tree.put_value(&key, encode_to_vec(&position)),
+            false => Ok(()),
+        };
+        let result = frame.directory.shared.store.change_purge_progress(advance_position).await;
+        ignore_deletion(result.map_err(Error::into_definite))
+    }
+}
