@@ -6,7 +6,6 @@ use std::sync::OnceLock;
 use fuser::{INodeNo, Notifier};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use procfs::process::Process;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tokio::task::spawn_blocking;
 
@@ -16,6 +15,15 @@ use crate::kernel::{Kernel, ProcessId, ThreadId};
 pub(crate) struct LinuxKernel {
     /// It is set before the first request is read.
     pub(crate) notifier: OnceLock<Notifier>,
+}
+
+/// Returns the value of the line that starts with `key` in the `/proc` status of `thread_id`.
+///
+/// The file has the thread's name, which need not be UTF-8. Linux escapes its line breaks.
+fn read_status_field(thread_id: u32, key: &str) -> Option<String> {
+    let status = std::fs::read(format!("/proc/{thread_id}/status")).ok()?;
+    let status = String::from_utf8_lossy(&status);
+    Some(status.lines().find_map(|line| line.strip_prefix(key))?.trim().into())
 }
 
 impl Kernel for LinuxKernel {
@@ -41,8 +49,8 @@ impl Kernel for LinuxKernel {
     }
 
     fn get_process_id(&self, ThreadId(thread_id): ThreadId) -> ProcessId {
-        let status = Process::new(thread_id as i32).and_then(|thread| thread.status());
-        let pid = status.map_or(thread_id as i32, |status| status.tgid);
+        let pid = read_status_field(thread_id, "Tgid:").and_then(|value| value.parse().ok());
+        let pid = pid.unwrap_or(thread_id as i32);
         // From Linux 6.9, the inode number of a pidfd is never reused. Before, it is a constant.
         let pidfd = Pid::from_raw(pid).and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
         let stat = pidfd.and_then(|pidfd| rustix::fs::fstat(pidfd).ok());

@@ -64,7 +64,9 @@ impl Volume {
         let Entries { entries, is_complete } = &mut *guard;
         if offset == 0 || entries.is_empty() {
             let file_type = FileType::Directory;
-            let dots = [(node.number, "."), (node.get_location().parent, "..")];
+            let parent = node.get_location().parent;
+            let parent_number = self.get_node(parent).map_or(parent, |parent| parent.stat_number);
+            let dots = [(node.stat_number, "."), (parent_number, "..")];
             *entries = dots
                 .map(|(number, name)| ListedEntry { number, file_type, name: name.into() })
                 .into();

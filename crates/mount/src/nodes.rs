@@ -46,10 +46,10 @@ impl NodeKey {
         Self { is_directory_link: false, ..self }
     }
 
-    /// Returns an inode number that is the same on every mount.
+    /// Returns an inode number that is the same on every mount. A file has one for every authority,
+    /// because programs compare it to recognize their own source and to share their locks.
     fn compute_stable_number(&self) -> INodeNo {
-        let file = (self.file_id, self.is_writable);
-        let hash = if self.link_hash.is_some() { compute_hash(self) } else { compute_hash(file) };
+        let hash = self.link_hash.map_or(compute_hash(self.file_id), |_| compute_hash(self));
         // Some programs keep inode numbers in signed integers.
         INodeNo((hash >> 2) + 2)
     }
@@ -90,7 +90,7 @@ pub(crate) struct NodeState {
 pub(crate) struct Node {
     /// The node ID in the kernel's requests.
     pub(crate) number: INodeNo,
-    /// `st_ino`, which a detached node shares with its successor.
+    /// `st_ino`, which all nodes of a regular file share.
     pub(crate) stat_number: INodeNo,
     key: NodeKey,
     pub(crate) kind: FileKind,
@@ -189,19 +189,14 @@ impl From<Directory> for Content {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct NodeTable {
     /// Each node with the kernel's lookup count.
     by_number: HashMap<INodeNo, (Arc<Node>, u64)>,
     by_key: HashMap<NodeKey, Arc<Node>>,
-    /// Whether each pinned version shows its own `st_ino`, since its contents differ.
-    pins_open_files: bool,
 }
 
 impl NodeTable {
-    pub(crate) fn new(pins_open_files: bool) -> Self {
-        Self { by_number: HashMap::new(), by_key: HashMap::new(), pins_open_files }
-    }
-
     pub(crate) fn get_node(&self, number: INodeNo) -> Result<Arc<Node>> {
         Ok(self.by_number.get(&number).ok_or(Errno::ESTALE)?.0.clone())
     }
@@ -224,11 +219,9 @@ impl NodeTable {
 
     /// Returns the `st_ino` that the node of `key` has or would get.
     pub(crate) fn compute_stat_number(&self, key: &NodeKey) -> INodeNo {
-        let number = self.compute_number(key);
-        if self.pins_open_files || number == INodeNo::ROOT {
-            number
-        } else {
-            key.compute_stable_number()
+        match self.compute_number(key) {
+            INodeNo::ROOT => INodeNo::ROOT,
+            _ => key.compute_stable_number(),
         }
     }
 

@@ -87,8 +87,7 @@ impl Volume {
         options: MountOptions,
         kernel: Arc<dyn Kernel>,
     ) -> Self {
-        let (directories, mut nodes) =
-            (root.get_directories().clone(), NodeTable::new(options.pins_open_files));
+        let (directories, mut nodes) = (root.get_directories().clone(), NodeTable::default());
         let location = Location {
             directory: None,
             entry: (root.get_file_id(), Vec::new()),

@@ -14,6 +14,7 @@ mod faults;
 mod files;
 mod harness;
 mod history;
+mod identities;
 mod linearizability;
 mod locks;
 mod paths;

@@ -1,0 +1,47 @@
+//! One file has one `st_ino`, and all threads of a process have one process ID.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
+
+use rustix::io::Errno;
+
+use crate::harness::{Mount, assert_errno, open_read_write, start_grid};
+use crate::shell::run_script;
+
+#[test]
+fn thread_whose_name_is_not_utf8_has_the_base_of_its_process() {
+    let (grid, root) = start_grid();
+    let [local, remote] = [(); 2].map(|()| Mount::start_in_shared_namespace(&grid, &root));
+    let path = local.get_path("f");
+    run_script(&remote.get_path(""), "printf base > f");
+    fs::read(&path).unwrap();
+    run_script(&remote.get_path(""), "printf remote > f");
+    // Linux truncates the name to 15 bytes, inside the eighth character.
+    let saver = std::thread::Builder::new().name("é".repeat(8));
+    assert_errno(saver.spawn(|| fs::write(path, "stale")).unwrap().join().unwrap(), Errno::STALE);
+    grid.assert_contents(&format!("{root}/f"), b"remote");
+}
+
+#[test]
+fn file_has_one_inode_number_through_a_read_only_link() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &[]);
+    run_script(&mount.get_path(""), "mkdir assets; printf data > assets/f");
+    let (source, link) = (format!("{root}/assets"), format!("{root}/view"));
+    grid.run(&["ln", "--read-only", &source, &link]).expect_text();
+    let listed_entry = fs::read_dir(mount.get_path("view")).unwrap().next().unwrap().unwrap();
+    let numbers = ["assets/f", "view/f"].map(|name| mount.get_path(name).metadata().unwrap().ino());
+    assert_eq!(numbers, [listed_entry.ino(); 2]);
+    run_script(&mount.get_path(""), "! cp view/f assets/");
+    grid.assert_contents(&format!("{source}/f"), b"data");
+}
+
+#[test]
+fn pinned_reader_and_writer_have_one_inode_number() {
+    let (grid, root) = start_grid();
+    grid.run_with_input(&["put", "-", &format!("{root}/f")], b"data").expect_text();
+    let mount = Mount::start(&grid, &root, &["--pin"]);
+    let reader = File::open(mount.get_path("f")).unwrap();
+    let writer = open_read_write(&mount.get_path("f"));
+    assert_eq!(reader.metadata().unwrap().ino(), writer.metadata().unwrap().ino());
+}
