@@ -286,3 +286,27 @@ fn file_that_a_revoked_manager_moved_stays_usable() {
     grid.run_with_input(&["write", &target, "--offset", "0"], b"next").expect_text();
     assert!(grid.run(&["status"]).exit_code != Some(0), "the revoked manager still lists shares");
 }
+
+#[test]
+fn deleted_file_needs_its_servers_and_takes_no_tombstone() {
+    let grid = Grid::start_with_options(&["--servers=10", "--racks=10", "--no-manager"]);
+    let target = grid.put_data(b"data");
+    grid.wait_until_current(&target);
+    let names: Vec<_> = grid.list_servers().into_iter().map(|server| server.id).collect();
+    let remove_servers = |names: &[String], options: &[&str]| {
+        let names = Vec::from_iter(names.iter().map(String::as_str));
+        run_admin(&grid, &[&["remove"], &names[..], options].concat())
+    };
+    let capability = grid.run(&["cap", &target, "--verify"]).expect_text();
+    grid.run(&["delete", &target]).expect_text();
+    wait_until("the deletion is listed", || {
+        run_admin(&grid, &["files", "--json"]).expect_json::<Value>()["files"][0].is_null()
+    });
+    remove_servers(&names[..1], &[]).expect_failure(1, "1 deleted files");
+    run_admin(&grid, &["tombstone", &capability, "--force"]).expect_failure(0, "already deleted");
+
+    // No repair is possible below R shares, so only the last copies are a reason to refuse.
+    remove_servers(&names[..5], &["--force"]).expect_failure(0, "still needed");
+    remove_servers(&names[5..6], &[]).expect_text();
+    remove_servers(&names[6..], &[]).expect_failure(1, "1 deleted files");
+}

@@ -139,13 +139,17 @@ impl File {
     }
 
     /// Returns the metadata of the version that deleted the file, or `None` if it is not deleted.
+    /// That version is final, so one share can prove it when the file has lost its read quorum.
     ///
     /// # Errors
     ///
     /// [`Error::Deleted`] if the grid authority deleted the file, which leaves no such version.
     pub async fn get_final_metadata(&self) -> Result<Option<Vec<u8>>> {
-        let latest = self.shared.remote.read_latest(None, self.get_deadline()).await?;
-        let root = latest.root.filter(|root| root.deleted);
+        let remote = &self.shared.remote;
+        let root = match remote.read_latest(None, self.get_deadline()).await {
+            Ok(latest) => latest.root.filter(|root| root.deleted),
+            Err(cause) => Some(Box::pin(remote.find_deletion_root()).await.ok_or(cause)?),
+        };
         root.map(|root| Ok(self.build_status(&root)?.metadata)).transpose()
     }
 

@@ -144,9 +144,13 @@ impl Decision {
     /// Waits up to `timeout` for the outcome, and then aborts the transaction.
     pub(crate) async fn force_outcome(&self, timeout: Duration) -> ClientResult<Outcome> {
         let (deadline, mut interval) = (Instant::now() + timeout, MIN_POLL_INTERVAL);
-        while Instant::now() < deadline {
+        loop {
+            // A decided record may have too few shares for a proposal, so even a zero `timeout` reads.
             if let Some(outcome) = self.read_outcome().await? {
                 return Ok(outcome);
+            }
+            if Instant::now() >= deadline {
+                break;
             }
             sleep(interval).await;
             interval = MAX_POLL_INTERVAL.min(2 * interval);

@@ -70,18 +70,19 @@ impl Manager {
                 () = sleep_until(next_time), if audits.len() < MAX_CONCURRENT_AUDITS => {
                     let server_count = self.pool.get_roster().servers.len();
                     next_time = Instant::now() + self.options.compute_audit_pause(server_count);
-                    audits.push(self.audit_random_file());
+                    let state = self.state.lock();
+                    for sample in [&state.sample, &state.deleted_sample] {
+                        if !sample.is_empty() {
+                            let index = self.entropy.generate_below(sample.len() as u64);
+                            audits.push(self.audit_file(sample[index as usize].clone()));
+                        }
+                    }
                 }
             }
         }
     }
 
-    async fn audit_random_file(&self) -> Vec<Suspect> {
-        let file = {
-            let sample = &self.state.lock().sample;
-            sample.get(self.entropy.generate_below(sample.len() as u64) as usize).cloned()
-        };
-        let Some(mut file) = file else { return Vec::new() };
+    async fn audit_file(&self, mut file: FileState) -> Vec<Suspect> {
         let remote = self.open_remote_file(&file.placement);
         let round = self.run_audit_round(&remote, &mut file, None).await;
         let mut state = self.state.lock();

@@ -32,7 +32,7 @@ impl Manager {
     pub async fn recover_files(&self) -> BatchReport {
         let is_selected = |file: &FileState| {
             let (quorums, voters) = (file.placement.quorums, file.select_voters());
-            // A deleted file that is beyond recovery has lost nothing, so it is no failure.
+            // A deleted file that is beyond recovery is readable from its remaining shares.
             let is_recoverable = quorums.is_read_quorum(voters.union(file.select_lagging()));
             (!quorums.is_write_quorum(voters)
                 || !quorums.is_decisive_quorum(&file.placement.encoding, voters))
@@ -45,7 +45,7 @@ impl Manager {
     /// Replaces every placement that the manager with `key` signed by one that this manager signs.
     ///
     /// Stop that manager first, and revoke its key only after a report without failures. A deleted
-    /// file without a write quorum keeps its signature, and is no failure.
+    /// file that can never have a quorum again keeps its signature, and is no failure.
     pub async fn resign_placements(&self, key: PublicKey) -> BatchReport {
         let is_selected = |file: &FileState| {
             let signer = file.placement.manager.as_ref().map(|credential| credential.key);
@@ -96,9 +96,10 @@ impl Manager {
                     );
                 }
                 let result = match Box::pin(self.repair_file(&mut file, goal)).await {
-                    // It has no data to lose, and its deletion is already unprovable to clients.
                     Err(MoveError::NoQuorum { .. })
-                        if goal != Goal::Recover && file.kind == FileKind::Deleted =>
+                        if file.kind == FileKind::Deleted
+                            && goal != Goal::Recover
+                            && !file.is_repairable_deletion(&self.pool.get_roster()) =>
                     {
                         Ok(())
                     }

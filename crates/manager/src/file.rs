@@ -26,6 +26,7 @@ pub(crate) enum ShareCondition {
 pub(crate) enum FileKind {
     /// It has a version, or a first proposal that may be acknowledged, and is not deleted.
     Live,
+    /// Its writer has deleted it, or the authority has, in which case its version is 0.
     Deleted,
     /// It has no version yet. Its servers remove it if none follows.
     Unfinished,
@@ -58,6 +59,8 @@ pub(crate) struct FileState {
     pub(crate) has_target: bool,
     /// The members that list a proposal without a root, or a first version that too few confirm.
     pub(crate) unconfirmed_holders: ShareSet,
+    /// Whether any member lists a deletion. A signed root can prove one that too few confirm.
+    pub(crate) has_deletion_claim: bool,
     /// Whether a client's first read of the latest root needs W voters instead of R.
     pub(crate) needs_write_back: bool,
     pub(crate) availability: Availability,
@@ -76,6 +79,20 @@ impl FileState {
     /// Returns the shares that are intact and should soon be sound.
     pub(crate) fn select_lagging(&self) -> ShareSet {
         self.select_shares(&[ShareCondition::Behind, ShareCondition::Joining])
+    }
+
+    /// Returns whether the file has a deleting root, which may be a transaction's decision.
+    pub(crate) fn has_final_root(&self) -> bool {
+        self.kind == FileKind::Deleted && self.version > Version(0)
+    }
+
+    /// Returns whether the file has a deleting root, and can move once its live servers answer. No
+    /// command can restore the shares of any other deleted file, so it raises no alarm.
+    pub(crate) fn is_repairable_deletion(&self, roster: &VerifiedRoster) -> bool {
+        let (placement, live) = (&self.placement, self.placement.get_live_shares(roster));
+        let intact = live.difference(self.select_shares(&[ShareCondition::Missing]));
+        self.has_final_root()
+            && placement.quorums.is_recovery_quorum(&placement.encoding, intact, live)
     }
 
     /// Returns the sound shares on servers that are not quarantined.

@@ -17,7 +17,7 @@ const MAX_DURABILITY_CLASSES: usize = 64;
 pub struct FileCounts {
     /// The files that have a version and are not deleted. The fields before `deleted` describe these.
     pub total: u64,
-    /// Those with fewer than N shares.
+    /// Those with fewer than N shares, and the deleted files with fewer that can be repaired.
     pub degraded: u64,
     /// The number of files for each number of further server failures that their data survives.
     /// The key is negative where fewer than k shares are reachable.
@@ -41,8 +41,12 @@ pub struct FileCounts {
     pub unrepaired_bytes: u64,
     /// The ten most endangered of the degraded ones.
     pub most_endangered: Vec<EndangeredFile>,
-    /// The deleted files, of which only tombstones remain.
+    /// The deleted files, of which only a last version or a tombstone remains.
     pub deleted: u64,
+    /// The repairable ones that some two racks would leave with fewer than W shares.
+    pub deleted_unrepairable_after_two_racks: u64,
+    /// The repairable ones that some two racks would leave with at most f shares.
+    pub deleted_lost_after_two_racks: u64,
     /// The files that have no version yet.
     pub unfinished: u64,
     /// The files that at most two servers list and half of their members deny.
@@ -100,7 +104,7 @@ impl FileCounts {
             FileKind::Unfinished => &mut self.unfinished,
             FileKind::Unconfirmed => &mut self.unconfirmed,
         } += 1;
-        if file.kind != FileKind::Live {
+        if file.kind != FileKind::Live && !file.is_repairable_deletion(roster) {
             return;
         }
         let (placement, trusted) = (&file.placement, file.select_trusted(servers));
@@ -112,6 +116,15 @@ impl FileCounts {
                 .skip(2)
                 .sum()
         };
+        self.degraded += u64::from(trusted != placement.get_all_shares());
+        if file.kind == FileKind::Deleted {
+            let remaining_count = count_remaining(trusted);
+            self.deleted_unrepairable_after_two_racks +=
+                u64::from(remaining_count < quorums.write.into());
+            self.deleted_lost_after_two_racks +=
+                u64::from(remaining_count <= encoding.tolerated_liars());
+            return;
+        }
         let (responsive, writable) = match file.availability {
             Availability::Writable => {
                 (file.select_responsive(servers), file.select_writable(servers))
@@ -149,7 +162,6 @@ impl FileCounts {
         let survivable_failures = file.count_spare_shares(servers);
         *self.by_survivable_failures.entry(survivable_failures).or_default() += 1;
         if trusted != placement.get_all_shares() {
-            self.degraded += 1;
             let listed = &mut self.most_endangered;
             let index = listed.partition_point(|it| it.survivable_failures <= survivable_failures);
             if index < MAX_LISTED_FILES {

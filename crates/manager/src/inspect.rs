@@ -56,8 +56,10 @@ impl Inspection {
         let indexes = self.placement.encoding.list_share_indexes();
         file.conditions = indexes.map(|index| self.get_condition(index, file.version)).collect();
         file.placement = self.placement.clone();
-        if self.tombstone.is_some() || remote.get_highest_root().is_some_and(|root| root.deleted) {
-            file.kind = FileKind::Deleted;
+        if self.tombstone.is_some() {
+            (file.kind, file.version) = (FileKind::Deleted, Version(0));
+        } else if let Some(root) = remote.get_highest_root().filter(|root| root.deleted) {
+            (file.kind, file.version) = (FileKind::Deleted, root.version);
         }
     }
 

@@ -288,6 +288,7 @@ impl<'a> Inventory<'a> {
                 .iter()
                 .any(|claim| claim.membership_state == MembershipState::Target),
             unconfirmed_holders,
+            has_deletion_claim: members.iter().any(|claim| claim.is_deleted),
             needs_write_back: select_credible(
                 members.iter().map(|it| it.needs_write_back),
                 liar_count,

@@ -36,7 +36,7 @@ mod targets;
 pub use batch::BatchReport;
 pub use error::{MoveError, NotManagerError};
 pub use file_counts::{DurabilityClass, EndangeredFile, FileCounts};
-pub use listing::ListedFile;
+pub use listing::{ListedFile, ListedKind};
 pub use manager::Manager;
 pub use options::ManagerOptions;
 pub use plan::MoveReason;

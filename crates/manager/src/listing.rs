@@ -8,9 +8,22 @@ use truckee_protocol::{ShareSet, SignedPlacement};
 use crate::file::{FileKind, FileState, ShareCondition};
 use crate::{GridStatus, Manager};
 
-/// A file that has a version and is not deleted.
+/// Why a client may need a [`ListedFile`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ListedKind {
+    /// It has a version and is not deleted.
+    Live,
+    /// Its writer has deleted it. Its last version may be the decision of a rename.
+    Deleted,
+    /// Like `Deleted`, with too few shares for any move or recovery.
+    UnrepairableDeleted,
+}
+
+/// A file that a client may need.
 #[derive(Clone, Debug)]
 pub struct ListedFile {
+    /// Its state.
+    pub kind: ListedKind,
     /// The highest valid placement.
     pub placement: Arc<SignedPlacement>,
     /// The highest version that more members claim than the file tolerates liars.
@@ -21,6 +34,8 @@ pub struct ListedFile {
     pub voting_shares: ShareSet,
     /// The members that still need the state of the previous placement's members.
     pub joining_shares: ShareSet,
+    /// Whether its latest root may be certified, which one share cannot prove.
+    pub needs_write_back: bool,
 }
 
 impl Manager {
@@ -28,16 +43,22 @@ impl Manager {
     pub async fn visit_files(&self, mut visit_file: impl FnMut(ListedFile)) -> GridStatus {
         self.probe_grid(false).await;
         let visit_state = |file: FileState| {
-            // An unconfirmed file may be real, with all but two of its shares destroyed.
-            if matches!(file.kind, FileKind::Live | FileKind::Unconfirmed) {
-                visit_file(ListedFile {
-                    voting_shares: file.select_voters(),
-                    joining_shares: file.select_shares(&[ShareCondition::Joining]),
-                    version: file.version,
-                    stored_bytes: file.stored_bytes,
-                    placement: file.placement,
-                });
-            }
+            let kind = match file.kind {
+                // An unconfirmed file may be real, with all but two of its shares destroyed.
+                FileKind::Live | FileKind::Unconfirmed => ListedKind::Live,
+                _ if file.is_repairable_deletion(&self.pool.get_roster()) => ListedKind::Deleted,
+                _ if file.has_final_root() => ListedKind::UnrepairableDeleted,
+                FileKind::Deleted | FileKind::Unfinished => return,
+            };
+            visit_file(ListedFile {
+                kind,
+                voting_shares: file.select_voters(),
+                joining_shares: file.select_shares(&[ShareCondition::Joining]),
+                needs_write_back: file.needs_write_back,
+                version: file.version,
+                stored_bytes: file.stored_bytes,
+                placement: file.placement,
+            });
         };
         self.scan_grid(visit_state).await;
         self.get_status()

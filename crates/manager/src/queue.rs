@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use truckee_format::{Entropy, FileId};
 
-use crate::file::FileState;
+use crate::file::{FileKind, FileState};
 
 /// The least urgent files beyond this many are dropped. A later scan finds them again.
 const MAX_QUEUED_FILES: usize = 16384;
@@ -31,8 +31,9 @@ pub(crate) enum Urgency {
     Optional,
 }
 
-/// Ties are broken at random, so that files which keep failing cannot starve the others.
-type QueueKey = (Urgency, u128);
+/// The flag puts a deleted file after the equally urgent live ones. Other ties are broken at random,
+/// so that files which keep failing cannot starve the others.
+type QueueKey = (Urgency, bool, u128);
 
 #[derive(Default)]
 pub(crate) struct RepairQueue {
@@ -59,12 +60,13 @@ impl RepairQueue {
         self.files
             .keys()
             .next()
-            .is_some_and(|(urgency, _)| matches!(urgency, Urgency::Critical { .. }))
+            .is_some_and(|(urgency, ..)| matches!(urgency, Urgency::Critical { .. }))
     }
 
     /// Adds `file` or updates its entry, unless it is being repaired.
     pub(crate) fn push_file(&mut self, urgency: Urgency, file: FileState, entropy: &Entropy) {
-        let (file_id, key) = (file.placement.file_id, (urgency, entropy.generate_u128()));
+        let file_id = file.placement.file_id;
+        let key = (urgency, file.kind == FileKind::Deleted, entropy.generate_u128());
         let is_queued = self.keys.contains_key(&file_id);
         if self.active_files.contains(&file_id) || (is_queued && urgency == Urgency::Optional) {
             return;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use truckee_format::Encoding;
+use truckee_format::{Encoding, Entropy};
 use truckee_protocol::{Epoch, RackLayout, ServerId, VerifiedRoster};
 
 use crate::file::{FileKind, FileState, ShareCondition};
@@ -42,8 +42,28 @@ pub(crate) struct ScanSummary {
 #[derive(Default)]
 struct AssignedShares {
     share_count: u64,
+    deleted_count: u64,
     lagging_count: u64,
     byte_count: u64,
+}
+
+/// A uniform sample of up to `MAX_SAMPLED_FILES` of the offered files.
+#[derive(Default)]
+struct FileSample {
+    files: Vec<FileState>,
+    offered_count: u64,
+}
+
+impl FileSample {
+    fn offer_file(&mut self, file: FileState, entropy: &Entropy) {
+        self.offered_count += 1;
+        let index = entropy.generate_below(self.offered_count) as usize;
+        if self.files.len() < MAX_SAMPLED_FILES {
+            self.files.push(file);
+        } else if index < MAX_SAMPLED_FILES {
+            self.files[index] = file;
+        }
+    }
 }
 
 impl Manager {
@@ -60,8 +80,8 @@ impl Manager {
 
     /// Scans once, queues this manager's files that need work, and returns the number of entries.
     async fn fill_queue(&self) -> u64 {
-        let (mut sample, mut owned_count, mut blocked_count) = (Vec::new(), 0, 0);
-        let mut lagging_files = BTreeSet::new();
+        let (mut sample, mut deleted_sample) = (FileSample::default(), FileSample::default());
+        let (mut lagging_files, mut blocked_count) = (BTreeSet::new(), 0);
         let visit_file = |file: FileState| {
             let (roster, mut state) = (self.pool.get_roster(), self.state.lock());
             let file_id = file.placement.file_id;
@@ -71,19 +91,19 @@ impl Manager {
             if state.lagging_members.contains_key(&file_id) {
                 lagging_files.insert(file_id);
             }
+            let is_live = file.kind == FileKind::Live;
+            let is_repairable_deletion = file.is_repairable_deletion(&roster);
             match assess_file(&roster, &state, &file) {
                 Assessment::Queue => self.queue_repair(&mut state, file.clone()),
-                Assessment::Blocked => blocked_count += u64::from(file.kind == FileKind::Live),
+                Assessment::Blocked => {
+                    blocked_count += u64::from(is_live || is_repairable_deletion)
+                }
                 Assessment::Idle => {}
             }
-            if file.kind == FileKind::Live {
-                owned_count += 1;
-                let index = self.entropy.generate_below(owned_count) as usize;
-                if sample.len() < MAX_SAMPLED_FILES {
-                    sample.push(file);
-                } else if index < MAX_SAMPLED_FILES {
-                    sample[index] = file;
-                }
+            if is_live {
+                sample.offer_file(file, &self.entropy);
+            } else if is_repairable_deletion {
+                deleted_sample.offer_file(file, &self.entropy);
             }
         };
         let start_time = Instant::now();
@@ -94,7 +114,7 @@ impl Manager {
             lagging_files.contains(file_id) || members.values().any(|time| *time >= start_time)
         });
         let candidates = state.servers.list_emptiest_targets(&roster, REBALANCING_CANDIDATE_COUNT);
-        for file in &sample {
+        for file in &sample.files {
             if Planner::new(&roster, &state.servers, file, &candidates).plan_rebalance().is_some() {
                 state.queue.push_file(Urgency::Optional, file.clone(), &self.entropy);
                 self.queue_change.notify_one();
@@ -103,7 +123,8 @@ impl Manager {
         if blocked_count != state.progress.blocked_files && blocked_count > 0 {
             tracing::warn!(blocked_count, "files need a move that has no quorum or no target");
         }
-        (state.sample, state.progress.blocked_files) = (sample, blocked_count);
+        (state.sample, state.deleted_sample) = (sample.files, deleted_sample.files);
+        state.progress.blocked_files = blocked_count;
         state.last_scan.as_ref().map_or(0, |scan| scan.entry_count)
     }
 
@@ -111,8 +132,10 @@ impl Manager {
         let (trusted, spare_count) =
             (file.select_trusted(&state.servers), file.count_spare_shares(&state.servers));
         let urgency = match file.kind {
-            // It keeps its quorum, so that clients and returning holders learn its final root.
-            FileKind::Deleted => Urgency::Required { spare_count: i32::MAX },
+            // Only the tombstone has to reach its members.
+            FileKind::Deleted if !file.has_final_root() => {
+                Urgency::Required { spare_count: i32::MAX }
+            }
             _ if trusted.count_shares() <= file.placement.quorums.write.into() => {
                 Urgency::Critical { spare_count }
             }
@@ -140,12 +163,15 @@ impl Manager {
                 counts.add_file(&roster, &self.state.lock().servers, &file);
                 // Members are roster servers, except in a placement that a liar has invented.
                 let members = file.placement.members.iter().zip(&file.conditions);
+                let is_deleted = file.is_repairable_deletion(&roster);
                 let members = members.filter(|(member, _)| {
-                    file.kind == FileKind::Live && roster.get_server(&member.server).is_some()
+                    (file.kind == FileKind::Live || is_deleted)
+                        && roster.get_server(&member.server).is_some()
                 });
                 for (member, condition) in members {
                     let totals: &mut AssignedShares = assignments.entry(member.server).or_default();
-                    totals.share_count += 1;
+                    totals.share_count += u64::from(!is_deleted);
+                    totals.deleted_count += u64::from(is_deleted);
                     totals.lagging_count += u64::from(matches!(
                         condition,
                         ShareCondition::Behind | ShareCondition::Joining
@@ -160,6 +186,7 @@ impl Manager {
             let record = state.servers.get_record_mut(entry.id);
             let totals = assignments.remove(&entry.id).unwrap_or_default();
             record.assigned_shares = totals.share_count;
+            record.deleted_shares = totals.deleted_count;
             record.lagging_shares = totals.lagging_count;
             record.assigned_bytes = totals.byte_count;
         }
@@ -191,9 +218,11 @@ impl Manager {
         });
         let has_unfinished_write = !file.unconfirmed_holders.is_empty();
         match file.kind {
+            FileKind::Deleted => has_unsound_share && file.has_final_root(),
+            _ if file.has_deletion_claim => true,
             FileKind::Live => has_unfinished_write || has_unsound_share,
             FileKind::Unfinished => has_unfinished_write || file.placement.epoch > Epoch(0),
-            FileKind::Deleted | FileKind::Unconfirmed => false,
+            FileKind::Unconfirmed => false,
         }
     }
 

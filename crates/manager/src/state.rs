@@ -22,6 +22,8 @@ pub(crate) struct State {
     pub(crate) queue: RepairQueue,
     /// A uniform sample of this manager's files, for audits and rebalancing.
     pub(crate) sample: Vec<FileState>,
+    /// The same for its deleted files, so that they take no audits from the others.
+    pub(crate) deleted_sample: Vec<FileState>,
     /// Since when each member that answers probes has failed to be a current voter.
     pub(crate) lagging_members: BTreeMap<FileId, BTreeMap<ServerId, Instant>>,
     pub(crate) last_scan: Option<ScanSummary>,
@@ -36,6 +38,7 @@ impl State {
             has_restored_quarantines: false,
             queue: RepairQueue::default(),
             sample: Vec::new(),
+            deleted_sample: Vec::new(),
             lagging_members: BTreeMap::new(),
             last_scan: None,
             progress: RepairProgress::default(),

@@ -97,7 +97,7 @@ pub struct ServerSummary {
     pub free_bytes: u64,
     /// The disk space of the shares that placements assign to it.
     pub assigned_bytes: u64,
-    /// The number of those shares. A draining server can be removed when it is 0.
+    /// The number of those shares, with those of deleted files. A draining server can be removed when it is 0.
     pub assigned_shares: u64,
     /// Those of them that it holds, and that do not vote or are not current yet.
     pub lagging_shares: u64,
@@ -186,15 +186,25 @@ impl GridStatus {
             )
         } else if !self.is_inventory_complete || (self.may_have_unlisted_files && total == 0) {
             format!("No: {} servers did not list their shares.", self.unlisted_server_count)
-        } else if !self.data_survives_two_racks {
+        } else if lost_after_two_racks > 0 {
             format!("No: {lost_after_two_racks} of {total} files could lose data.")
+        } else if !self.data_survives_two_racks {
+            format!(
+                "No: {} deleted files could lose their last version, which a rename may need.",
+                self.files.deleted_lost_after_two_racks
+            )
         } else if unwritable > 0 {
             format!(
                 "No: all data would survive, but {unwritable} of {total} files are not writable now."
             )
-        } else if !self.can_lose_two_racks {
+        } else if unwritable_after_two_racks > 0 {
             format!(
                 "No: all data would survive, but {unwritable_after_two_racks} of {total} files could refuse writes."
+            )
+        } else if !self.can_lose_two_racks {
+            format!(
+                "No: all data would survive, but {} deleted files could no longer be repaired.",
+                self.files.deleted_unrepairable_after_two_racks
             )
         } else if self.may_have_unlisted_files {
             format!(
@@ -245,7 +255,7 @@ impl Manager {
                 capacity_bytes: record.status.map_or(0, |status| status.capacity_bytes),
                 free_bytes: record.status.map_or(0, |status| status.free_bytes),
                 assigned_bytes: record.assigned_bytes,
-                assigned_shares: record.assigned_shares,
+                assigned_shares: record.assigned_shares + record.deleted_shares,
                 lagging_shares: record.lagging_shares,
                 evidence: record.get_evidence().cloned(),
                 problem: record
@@ -262,7 +272,7 @@ impl Manager {
         let may_have_unlisted_files = scan.is_some_and(|scan| scan.may_have_unlisted_files);
         let data_survives_two_racks = is_inventory_complete
             && (files.total > 0 || !may_have_unlisted_files)
-            && files.lost_after_two_racks == 0;
+            && files.lost_after_two_racks + files.deleted_lost_after_two_racks == 0;
         let forked_files = state.servers.list_forked_files(&roster);
         let up_records = (roster.servers.iter().filter(|entry| entry.state != ServerState::Lost))
             .map(|entry| state.servers.get_record(&entry.id))
@@ -282,6 +292,7 @@ impl Manager {
             remaining_repair_seconds: is_repairing.then(|| files.unrepaired_bytes.div_ceil(rate)),
             can_lose_two_racks: data_survives_two_racks
                 && forked_files.is_empty()
+                && files.deleted_unrepairable_after_two_racks == 0
                 && files.unwritable_after_two_racks + files.unopenable == 0,
             may_have_unlisted_files,
             data_survives_two_racks,

@@ -8,6 +8,7 @@ mod cache_lease;
 mod collector;
 mod congestion;
 mod corroboration;
+mod deletion;
 mod fetch;
 mod fork;
 mod holder_audit;

@@ -33,6 +33,8 @@ pub(crate) struct ServerRecord {
     /// The disk space of the shares that placements assign to it. It does not rest on its own word.
     pub(crate) assigned_bytes: u64,
     pub(crate) assigned_shares: u64,
+    /// Its shares of deleted files, which `assigned_shares` omits.
+    pub(crate) deleted_shares: u64,
     pub(crate) lagging_shares: u64,
     pub(crate) inbound_move_count: usize,
     pub(crate) inbound_bytes: u64,

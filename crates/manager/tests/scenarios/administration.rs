@@ -181,7 +181,7 @@ fn re_signed_placements_outlive_the_revocation_of_their_first_signer() {
 }
 
 #[test]
-fn only_a_live_file_without_a_quorum_blocks_re_signing() {
+fn only_a_live_file_with_destroyed_shares_blocks_re_signing() {
     run_simulation(async {
         let grid = start_grid(11, 11, 0);
         let files = ModeledFile::create_many(&grid, 2, 16 * KIB).await;
@@ -192,7 +192,7 @@ fn only_a_live_file_without_a_quorum_blocks_re_signing() {
         wait_until_healthy(&grid).await;
         files[0].file.delete().await.unwrap();
         old.client.process.kill_process();
-        (0..5).for_each(|server| grid.kill_server(server));
+        (0..5).for_each(|server| wipe_server(&grid, server));
         let new = SimulatedManager::create(&grid, build_manager_options());
         let report = new.resign_placements(old.client.credential.key).await;
         let [(file_id, MoveError::NoQuorum { .. })] = &report.failures[..] else {

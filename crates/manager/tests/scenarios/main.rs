@@ -1,6 +1,7 @@
 //! Managers on a simulated grid of production servers.
 
 mod administration;
+mod deletions;
 mod durability;
 mod failures;
 mod handover;

@@ -99,8 +99,7 @@ impl Sweep<'_> {
         };
         let is_claimed = {
             let mut share = hosted.lock(server);
-            let is_deleted = share.store.get_latest_root().is_some_and(|root| root.deleted);
-            share.state.needs_resync |= !self.is_retry && !is_deleted;
+            share.state.needs_resync |= !self.is_retry;
             !std::mem::replace(&mut share.state.is_repairing, true)
         };
         if is_claimed {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use truckee_manager::ListedFile;
+use truckee_manager::{ListedFile, ListedKind};
 use truckee_protocol::{Roster, ServerId, ServerState, ShareSet, VerifiedRoster};
 
 use super::files::describe_listing_gap;
@@ -24,6 +24,8 @@ pub struct RetireArguments {
 /// What revoking servers does to one file, from the mildest to the worst.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Risk {
+    DeletionDegraded,
+    DeletionLost,
     Moving,
     Degraded,
     NeedsRecovery,
@@ -41,7 +43,15 @@ impl Risk {
         let is_handing_over = !file.joining_shares.is_empty()
             && !placement.quorums.is_write_quorum(file.voting_shares);
         let remaining = file.voting_shares.union(file.joining_shares).difference(revoked);
-        if is_handing_over && placement.quorums.is_write_quorum(remaining) {
+        if file.kind == ListedKind::UnrepairableDeleted {
+            // Nothing can move it, so only the shares that a reader needs are a reason to refuse.
+            let held_count = file.voting_shares.union(file.joining_shares).count_shares();
+            let liar_count = placement.encoding.tolerated_liars();
+            let needed_count = if file.needs_write_back { liar_count + 1 } else { 1 };
+            (remaining.count_shares() < needed_count.min(held_count)).then_some(Self::DeletionLost)
+        } else if file.kind == ListedKind::Deleted {
+            (is_handing_over || !revoked.is_empty()).then_some(Self::DeletionDegraded)
+        } else if is_handing_over && placement.quorums.is_write_quorum(remaining) {
             Some(Self::Moving)
         } else if revoked.is_empty() && !is_handing_over {
             None
@@ -58,19 +68,27 @@ impl Risk {
 
     fn describe(&self) -> &'static str {
         match self {
-            Self::Moving => "are being moved, and may need their former servers to finish",
+            Self::DeletionDegraded => {
+                "deleted files would lose shares of their last version, which an interrupted rename \
+                 may need; a manager moves them, or `truckee admin recover` below a write quorum"
+            }
+            Self::DeletionLost => {
+                "deleted files would lose their last version, which an interrupted rename may \
+                 need; they have too few shares to be moved"
+            }
+            Self::Moving => "files are being moved, and may need their former servers to finish",
             Self::Degraded => {
-                "would survive fewer failures until a manager has rebuilt their shares"
+                "files would survive fewer failures until a manager has rebuilt their shares"
             }
             Self::NeedsRecovery => {
-                "would lack a write quorum until `truckee admin recover` has run"
+                "files would lack a write quorum until `truckee admin recover` has run"
             }
             Self::NeedsSalvage => {
-                "would lack a read quorum; only `truckee salvage` could copy them out, and it may \
+                "files would lack a read quorum; only `truckee salvage` could copy them out, and it may \
                  miss acknowledged writes"
             }
             Self::Unreadable => {
-                "would have fewer than k reachable shares, and could not be read at all"
+                "files would have fewer than k reachable shares, and could not be read at all"
             }
         }
     }
@@ -85,8 +103,7 @@ async fn list_risks(session: &AdminSession, servers: &BTreeSet<ServerId>) -> Vec
         }
     };
     let status = session.manager.visit_files(count_file).await;
-    let lines =
-        file_counts.iter().map(|(risk, count)| format!("{count} files {}", risk.describe()));
+    let lines = file_counts.iter().map(|(risk, count)| format!("{count} {}", risk.describe()));
     lines.chain(describe_listing_gap(&status)).collect()
 }
 

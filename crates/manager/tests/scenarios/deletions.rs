@@ -1,0 +1,135 @@
+//! A deleted file's last version can decide a rename, so it is repaired and counted like any file.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use truckee_client::{Capability, Edit, Encoding, Error};
+use truckee_manager::MoveError;
+use truckee_protocol::ServerState;
+use truckee_testkit::{SimulatedGrid, run_simulation};
+
+use crate::support::*;
+
+const FINAL_METADATA: &[u8] = b"committed";
+
+async fn create_deleted_file(grid: &SimulatedGrid) -> (Capability, Vec<usize>) {
+    let file = grid.create_client().create_file(Encoding::THREE_OF_TEN, 0).await.unwrap();
+    file.commit(Edit::new().delete_file().set_metadata(FINAL_METADATA.to_vec())).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    (file.get_capability().clone(), grid.list_holders(&file))
+}
+
+async fn read_final_metadata(
+    grid: &SimulatedGrid,
+    capability: &Capability,
+) -> Result<Vec<u8>, Error> {
+    let file = grid.create_client().open_file(capability).await?;
+    Ok(file.get_final_metadata().await?.expect("the file is deleted"))
+}
+
+#[test]
+fn status_counts_a_deleted_file_while_it_can_be_repaired() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        create_deleted_file(&grid).await;
+        for wiped_count in 1..10 {
+            wipe_server(&grid, wiped_count - 1);
+            let status = survey_grid(&grid).await;
+            let is_repairable = wiped_count <= 3;
+            assert_eq!((status.files.total, status.files.deleted), (0, 1), "{wiped_count}");
+            assert_eq!(status.files.degraded, u64::from(is_repairable), "{wiped_count}");
+            assert_eq!(status.can_lose_two_racks, wiped_count == 1 || !is_repairable);
+            assert_eq!(status.describe_answer().starts_with("Yes"), status.can_lose_two_racks);
+        }
+    });
+}
+
+#[test]
+fn deleted_files_keep_all_shares_while_disks_are_replaced_in_turn() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let mut capabilities = Vec::new();
+        for _ in 0..20 {
+            capabilities.push(create_deleted_file(&grid).await.0);
+        }
+        let manager = SimulatedManager::start(&grid);
+        for server in grid.list_servers() {
+            wipe_server(&grid, server);
+            wait_until_healthy(&grid).await;
+        }
+        assert_eq!(manager.count_all_moves(), 200);
+        for capability in &capabilities {
+            assert_eq!(read_final_metadata(&grid, capability).await.unwrap(), FINAL_METADATA);
+        }
+    });
+}
+
+#[test]
+fn deleted_file_without_a_spare_voter_is_repaired_before_live_files_with_one() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        create_deleted_file(&grid).await;
+        (0..2).for_each(|server| wipe_server(&grid, server));
+        ModeledFile::create_many(&grid, 30, 4 * KIB).await;
+        wipe_server(&grid, 2);
+        let _manager = SimulatedManager::start(&grid);
+        sleep(Duration::from_secs(3)).await;
+        let files = survey_grid(&grid).await.files;
+        assert_eq!(files.by_survivable_failures.get(&6), Some(&files.degraded), "{files:?}");
+        assert!(files.degraded > 20, "{files:?}");
+    });
+}
+
+#[test]
+fn final_metadata_is_readable_from_one_share() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let (capability, _) = create_deleted_file(&grid).await;
+        (0..5).for_each(|server| wipe_server(&grid, server));
+        (5..9).for_each(|server| grid.kill_server(server));
+        // The last share cannot sync after its restart.
+        grid.start_server(9);
+        assert_eq!(read_final_metadata(&grid, &capability).await.unwrap(), FINAL_METADATA);
+    });
+}
+
+#[test]
+fn classic_deletion_is_readable_once_no_read_quorum_can_miss_it() {
+    run_simulation(async {
+        let grid = start_grid(5, 10, 0);
+        let (capability, _) = create_deleted_file(&grid).await;
+        (1..10).for_each(|server| grid.kill_server(server));
+        let result = read_final_metadata(&grid, &capability).await;
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+        (1..10).for_each(|server| wipe_server(&grid, server));
+        assert_eq!(read_final_metadata(&grid, &capability).await.unwrap(), FINAL_METADATA);
+    });
+}
+
+#[test]
+fn live_file_without_a_read_quorum_has_no_known_outcome() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        (0..5).for_each(|server| wipe_server(&grid, server));
+        let result = read_final_metadata(&grid, modeled.file.get_capability()).await;
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    });
+}
+
+#[test]
+fn deleted_file_whose_servers_may_return_blocks_re_signing() {
+    run_simulation(async {
+        let grid = start_grid(11, 11, 0);
+        let (_, holders) = create_deleted_file(&grid).await;
+        let old = SimulatedManager::start(&grid);
+        set_server_states(&grid, &holders[..1], ServerState::Draining).await;
+        wait_until("the share has moved", async || old.count_all_moves() == 1).await;
+        wait_until_healthy(&grid).await;
+        old.client.process.kill_process();
+        holders[1..5].iter().for_each(|server| grid.kill_server(*server));
+        let new = SimulatedManager::create(&grid, build_manager_options());
+        let report = new.resign_placements(old.client.credential.key).await;
+        assert!(matches!(report.failures[..], [(_, MoveError::NoQuorum { .. })]), "{report:?}");
+    });
+}
