@@ -112,13 +112,25 @@ pub enum Error {
         /// Why it could not be decided.
         cause: Unavailable,
     },
+    /// The servers no longer keep the root of an indeterminate write's version. The write either is
+    /// applied or never will be, and no later call can tell which. Only [`crate::File::resolve_write`]
+    /// and [`crate::File::resolve_write_until`] return this.
+    #[error(
+        "outcome unknown: the version of write {pending} is older than the servers' history, so no \
+         later attempt can tell whether it was applied; check the file's contents"
+    )]
+    OutcomeUnknown {
+        /// The write.
+        pending: PendingWrite,
+    },
     /// Too many of the file's servers have no room. Truncating and deleting still work.
     #[error("no space: {full_count} of the file's servers have a full disk; nothing was written")]
     DiskFull {
         /// The number of servers that have no room.
         full_count: usize,
     },
-    /// The file's writer has deleted it, or the grid authority has signed a tombstone for it.
+    /// The file's writer has deleted it, or the grid authority has signed a tombstone for it. A write
+    /// that was in flight during the file's last 64 versions may have been applied before them.
     #[error("the file is deleted, by its writer or by the grid's administrator")]
     Deleted,
     /// A directory has replaced or removed the file, which is now in its trash.

@@ -8,7 +8,7 @@ use truckee_format::{SignedRoot, Version};
 use truckee_protocol::Refusal;
 use truckee_quorum::{Failure, Unavailable};
 
-use crate::write::find_root;
+use crate::write::{find_root, has_left_history};
 use crate::{ContentId, Edit, Error, File, PendingWrite, Result, WriteReceipt};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -21,8 +21,9 @@ impl File {
     ///
     /// # Errors
     ///
-    /// [`Error::Indeterminate`] again, if too few servers answer or the version is older than the
-    /// servers' history. After any error, the outcome is still unknown.
+    /// [`Error::Indeterminate`] again if too few servers answer, and the permanent
+    /// [`Error::OutcomeUnknown`] if the version is older than the servers' history. After any error,
+    /// the outcome is still unknown.
     pub async fn resolve_write(&self, pending: PendingWrite) -> Result<bool> {
         Ok(self.resolve_write_until(pending, Instant::now()).await?.is_some())
     }
@@ -103,7 +104,17 @@ impl File {
                 Err(error) => return Err(error),
             }
         }
-        let root = find_root(remote, version, self.shared.timeout).await?;
+        let root = find_root(remote, version, self.shared.timeout).await.map_err(|error| {
+            // A deleted file's shares do not restore the roots that a move or a lost disk has dropped.
+            let is_denied = remote.get_highest_root().is_some_and(|root| root.deleted)
+                && remote.get_placement().quorums.is_write_quorum(error.denying_shares);
+            match Error::from(error) {
+                Error::Unavailable(_) if is_denied || has_left_history(remote, version) => {
+                    Error::OutcomeUnknown { pending }
+                }
+                error => error,
+            }
+        })?;
         // The answer acknowledges the write, so a reader's reduced quorum is not enough. A later
         // version proves that a write quorum has this root.
         if remote.get_highest_version() == version {

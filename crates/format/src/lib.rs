@@ -37,7 +37,10 @@ pub use records::{
     SignedProposal,
 };
 pub use segment::{DecodeError, EncodedSegments, SegmentCodec};
-pub use signed_root::{DataEffect, MAX_CERTIFICATE_BYTES, RootEffect, RootProof, SignedRoot};
+pub use signed_root::{
+    DELETED_HISTORY_LENGTH, DataEffect, HISTORY_LENGTH, MAX_CERTIFICATE_BYTES, RootEffect,
+    RootProof, SignedRoot,
+};
 pub use tree::{
     Change, NodeId, SEGMENT_LIMIT, SegmentRange, TREE_HEIGHT, compute_changes,
     compute_subtree_hash, fold_tree, list_siblings,

@@ -13,6 +13,10 @@ use crate::{
 
 /// The largest certificate of a root. It holds the tree proof of the largest proposal.
 pub const MAX_CERTIFICATE_BYTES: usize = 3 << 19;
+/// The number of latest versions whose roots a share keeps.
+pub const HISTORY_LENGTH: u64 = 16_384;
+/// A deleted file keeps only the roots of writes that may have raced with its deletion.
+pub const DELETED_HISTORY_LENGTH: u64 = 64;
 
 /// The proof that a root's version is decided.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -89,6 +89,9 @@ impl From<ClientError> for Failure {
                 let failure = Self::new(StatusCode::GATEWAY_TIMEOUT, "indeterminate", &error);
                 return failure.with_header(PENDING_WRITE, pending);
             }
+            ClientError::OutcomeUnknown { .. } => {
+                (StatusCode::UNPROCESSABLE_ENTITY, "outcome_unknown")
+            }
             ClientError::Conflict { .. } | ClientError::Replaced => {
                 (StatusCode::CONFLICT, CONFLICT_CODE)
             }

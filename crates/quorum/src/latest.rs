@@ -85,6 +85,7 @@ impl RemoteFile {
             .await?
             .is_none()
         {}
+        self.record_head_check();
         self.check_fork()
     }
 
@@ -99,6 +100,7 @@ impl RemoteFile {
                 .collect_answers(deadline)
                 .await?
             {
+                self.record_head_check();
                 return self.conclude_read(answers, query, deadline).await;
             }
         }

@@ -9,7 +9,7 @@ use truckee_format::{
     Encoding, Entropy, FileId, SegmentCodec, SignedBallot, SignedProposal, SignedRoot, Version,
 };
 use truckee_protocol::{
-    AcceptorReport, FileRequest, Fork, Placement, Request, ShareSet, SignedPlacement,
+    AcceptorReport, BootTime, FileRequest, Fork, Placement, Request, ShareSet, SignedPlacement,
     get_root_version, is_valid_proposal,
 };
 use truckee_transport::{Lane, Pool};
@@ -65,12 +65,14 @@ pub(crate) struct State {
     pub(crate) last_lookup: Option<Instant>,
     /// When a read quorum last returned its roots in full.
     pub(crate) last_root_comparison: Option<Instant>,
+    /// When a quorum last confirmed `highest_root`, or the handle was built.
+    head_check_time: BootTime,
 }
 
 impl RemoteFile {
     /// Builds a handle from a placement that the caller has checked.
     pub fn new(pool: Pool, entropy: Entropy, placement: Arc<SignedPlacement>) -> Self {
-        let encoding = placement.encoding;
+        let (encoding, head_check_time) = (placement.encoding, pool.get_boot_time());
         Self(Arc::new(Shared {
             pool,
             file_id: placement.file_id,
@@ -93,6 +95,7 @@ impl RemoteFile {
                 segment_counts: Vec::new(),
                 last_lookup: None,
                 last_root_comparison: None,
+                head_check_time,
             }),
             confirmation: Notify::new(),
             rounds: SharedRounds::default(),
@@ -105,6 +108,16 @@ impl RemoteFile {
     /// Returns the file's identifier.
     pub fn get_file_id(&self) -> FileId {
         self.0.file_id
+    }
+
+    /// Records that a quorum has just reported its roots, or accepted a successor of the highest one.
+    pub fn record_head_check(&self) {
+        self.0.state.lock().head_check_time = self.0.pool.get_boot_time();
+    }
+
+    /// Returns the time since [`Self::record_head_check`], including any suspend.
+    pub fn get_head_age(&self) -> std::time::Duration {
+        self.0.pool.get_boot_time().get_duration_since(self.0.state.lock().head_check_time)
     }
 
     /// Returns the file's coding parameters.

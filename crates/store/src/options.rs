@@ -84,7 +84,7 @@ impl Default for StoreOptions {
             retention: Duration::from_secs(2),
             checkpoint_interval: Duration::from_secs(30),
             staging_timeout: Duration::from_secs(600),
-            history_length: 16384,
+            history_length: truckee_format::HISTORY_LENGTH,
         }
     }
 }

@@ -14,7 +14,7 @@ use super::encoder::{EncodedPlan, encode_plan};
 use super::host::WriteContext;
 use super::plan::Plan;
 use super::upload::Records;
-use super::{VersionPrecondition, find_root};
+use super::{VersionPrecondition, find_root, has_left_history};
 use crate::{ContentId, Edit, Error, PendingWrite, Result, WriteReceipt};
 
 pub(super) struct QueuedEdit {
@@ -208,10 +208,19 @@ impl<'a> Batch<'a> {
         if let Err(error) = self.check_admission(&write) {
             return if self.suspect_head() { Ok(()) } else { Err(error) };
         }
+        self.driver.refresh_old_head().await?;
         let (body, precondition) = (&write.body, self.edits[0].precondition.clone());
+        let highest_root = self.context.remote.get_highest_root();
+        if get_root_version(highest_root.as_ref()) >= body.version {
+            Box::pin(self.driver.wait_until_committed(highest_root.as_ref())).await?;
+            return Box::pin(self.handle_loss(body.version, &write)).await;
+        }
         let pending = PendingWrite::new(body.file_id, body.version, body.write_id);
         let to_indeterminate = |cause| Error::Indeterminate { pending, cause };
         let decision = self.driver.decide_version(write.clone(), records, precondition).await;
+        if decision.is_err() && self.is_hidden_by_deletion(pending.version) {
+            return Err(Error::Deleted);
+        }
         let root = decision.map_err(to_indeterminate)?;
         if root.write_id != pending.write_id {
             let commit = Box::pin(self.driver.wait_until_committed(Some(&root)));
@@ -221,6 +230,15 @@ impl<'a> Batch<'a> {
         let callers = self.edits.drain(..).map(|queued| queued.sender).zip(sizes).collect();
         self.driver.acknowledge_batch(DecidedBatch { root, callers });
         Ok(())
+    }
+
+    /// Returns whether a deletion has dropped the root of `version`, and the edits' outcome has no
+    /// further effect. The caller of a conditional edit, such as a directory, may act on its failure.
+    fn is_hidden_by_deletion(&self, version: Version) -> bool {
+        let remote = &self.context.remote;
+        self.edits[0].edit.base_version.is_none()
+            && has_left_history(remote, version)
+            && remote.get_highest_root().is_some_and(|root| root.deleted)
     }
 
     /// Fails the edits that may not be applied again, now that another body has won `version`.

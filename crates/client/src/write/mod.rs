@@ -33,5 +33,5 @@ pub(crate) use contention::generate_delay;
 pub(crate) use queue::Writer;
 pub(crate) use staged_blocks::StagedBlocks;
 pub(crate) use stager::Stager;
-pub(crate) use takeover::find_root;
+pub(crate) use takeover::{find_root, has_left_history};
 pub(crate) use version_precondition::VersionPrecondition;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use truckee_format::{ProposalBody, SignedRoot, Version};
+use truckee_format::{DELETED_HISTORY_LENGTH, HISTORY_LENGTH, ProposalBody, SignedRoot, Version};
 use truckee_protocol::ShareSet;
 use truckee_quorum::{FetchError, Rebuilt, RemoteFile, TreeSource, TreeWalk, Unavailable};
 
@@ -37,6 +37,14 @@ pub(crate) async fn find_root(
         Some(root) => Ok(root),
         None => Ok(remote.fetch_roots(version, 1, timeout).await?.swap_remove(0)),
     }
+}
+
+/// Returns whether the highest signed root shows that servers no longer keep the root of `version`.
+pub(crate) fn has_left_history(remote: &RemoteFile, version: Version) -> bool {
+    remote.get_highest_root().is_some_and(|root| {
+        let history_length = if root.deleted { DELETED_HISTORY_LENGTH } else { HISTORY_LENGTH };
+        root.version.0.saturating_sub(version.0) >= history_length
+    })
 }
 
 /// Rebuilds all shares' records of `body`, which follows `parent`, from those of `holders`.

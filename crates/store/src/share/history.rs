@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use truckee_format::{MAX_CERTIFICATE_BYTES, RootProof, SignedRoot, Version};
+use truckee_format::{
+    DELETED_HISTORY_LENGTH, MAX_CERTIFICATE_BYTES, RootProof, SignedRoot, Version,
+};
 
 use super::state::State;
 use super::{Entry, ShareGuard};
@@ -16,8 +18,6 @@ use crate::{IoPriority, MAX_HISTORIC_ROOT_COUNT, Result, StoreOptions};
 
 const MAX_ROOT_BYTES: usize = 499;
 const BLOCK_VERSION_COUNT: u64 = 64;
-/// A deleted file keeps only the roots of writes that may have raced with its deletion.
-const DELETED_HISTORY_LENGTH: u64 = 64;
 
 /// Each history block by its number: its first version divided by [`BLOCK_VERSION_COUNT`].
 pub(crate) type HistoryBlocks = BTreeMap<u64, BlockPointer>;

@@ -56,6 +56,8 @@ impl Fixture {
 
     /// Returns the simulated duration of a write, after which the holder must have no older version.
     async fn measure_write(&self, writer: &File) -> Duration {
+        // An idle writer's read of the head is no cost of a cache lease.
+        writer.get_status().await.unwrap();
         let start_time = Instant::now();
         let version = writer.write(0, vec![1; 4096]).await.unwrap().version;
         let view = self.cached.get_cached_view();

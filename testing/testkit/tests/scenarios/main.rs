@@ -30,6 +30,7 @@ mod leases;
 mod liars;
 mod log_damage;
 mod old_disks;
+mod old_outcomes;
 mod one_round;
 mod overload;
 mod overridden_decisions;

@@ -67,8 +67,14 @@ impl Fixture {
         let (file, contents) = create_filled_file(&grid, 256 * KIB).await;
         let fixture = Self { grid, file, contents, counter };
         sleep(Duration::from_secs(10)).await;
-        fixture.take_counts().await;
+        fixture.refresh_head().await;
         fixture
+    }
+
+    /// Spares the next edit the read of an idle writer, and resets the counts.
+    async fn refresh_head(&self) {
+        self.file.get_status().await.unwrap();
+        self.take_counts().await;
     }
 
     /// Returns the requests since the previous call, once the last root has arrived.
@@ -134,6 +140,16 @@ fn aligned_edit_takes_one_round_trip_and_one_sync_with_up_to_two_racks_down() {
 }
 
 #[test]
+fn edit_after_an_idle_second_adds_one_read() {
+    run_simulation(async {
+        let mut fixture = Fixture::start().await;
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(fixture.count_edit_round_trips(0, 4 * KIB).await, 2);
+        assert_eq!(fixture.take_counts().await, [("other", 6), ("propose", 10), ("publish", 10)]);
+    });
+}
+
+#[test]
 fn each_root_leaves_at_once_after_another_clients_read() {
     run_simulation(async {
         let mut fixture = Fixture::start().await;
@@ -173,7 +189,7 @@ fn classic_edit_takes_two_rounds_and_a_fast_edit_can_follow_it() {
         fixture.file.force_classic_proposals(false);
         assert_shares_sound(&fixture.file).await;
         fixture.assert_readable().await;
-        fixture.take_counts().await;
+        fixture.refresh_head().await;
         assert_eq!(fixture.count_edit_round_trips(0, 4 * KIB).await, 1);
         assert_eq!(fixture.take_counts().await, [("propose", 10), ("publish", 10)]);
     });

@@ -27,6 +27,10 @@ use super::takeover::JobError;
 use super::upload::Records;
 use crate::{Error, Result};
 
+/// How long a session's head counts as recent. Other writers cannot commit as many versions in that
+/// time as the servers' history holds.
+const MAX_HEAD_AGE: Duration = Duration::from_secs(1);
+
 /// A running write-back, which yields its root and its result.
 type WriteBack = BoxFuture<'static, (Arc<SignedRoot>, Result<(), Unavailable>)>;
 
@@ -112,6 +116,16 @@ impl Driver {
         Instant::now() + self.host.context.timeout
     }
 
+    /// Learns the highest root if the session's head is not recent. Only the root of a proposal's
+    /// version decides its outcome, so no proposal may leave for a version that is older than the history.
+    pub(super) async fn refresh_old_head(&mut self) -> Result<(), Unavailable> {
+        if self.host.context.remote.get_head_age() > MAX_HEAD_AGE {
+            let (remote, deadline) = (self.host.context.remote.clone(), self.compute_deadline());
+            self.run_alongside(Box::pin(remote.refresh_highest_root(deadline))).await?;
+        }
+        Ok(())
+    }
+
     /// Runs the operation that `event` starts, and returns its outcome and final state.
     async fn run_operation(&mut self, event: Event, records: Records) -> (Outcome, OperationState) {
         let deadline = self.compute_deadline();
@@ -122,6 +136,9 @@ impl Driver {
         self.apply_event(event);
         loop {
             if let Some(outcome) = self.operation.outcome.take() {
+                if self.machine.get_session().is_some() {
+                    self.host.context.remote.record_head_check();
+                }
                 let idle_state = OperationState::new(deadline, Records::default());
                 return (outcome, std::mem::replace(&mut self.operation, idle_state));
             }
