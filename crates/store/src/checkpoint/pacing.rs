@@ -39,6 +39,10 @@ pub(crate) struct Pacing<'a> {
 }
 
 impl Pacing<'_> {
+    #[cfg(test)]
+    pub const UNPACED: Self =
+        Self { window: Duration::ZERO, is_urgent: &|| true, report_progress: &|_| {} };
+
     pub(super) fn report_phase(&self, phase: Phase) {
         (self.report_progress)(match phase {
             Phase::Planning => PHASE_FRACTION,

@@ -177,3 +177,17 @@ impl Transaction {
         self.metadata_space.abort_changes(&self.reader.context.metadata, METADATA_PUNCH_BYTES);
     }
 }
+
+#[cfg(test)]
+impl Transaction {
+    /// Writes and frees the blocks that `plan` chooses, without a catalog.
+    pub fn write_blocks(context: &Arc<Context>, plan: impl FnOnce(&mut Self)) {
+        let mut transaction = Self::new(context, LogPosition::default());
+        plan(&mut transaction);
+        let write =
+            transaction.writes.write_all(context, IoMode::Blocking, &super::Pacing::UNPACED);
+        crate::reader::run_inline(write).unwrap();
+        transaction.publish_locations();
+        transaction.commit_space();
+    }
+}

@@ -2,6 +2,9 @@
 //!
 //! journal/store-index.md says why it is not an embedded database.
 
+#[cfg(test)]
+mod tests;
+
 use std::marker::PhantomData;
 use std::sync::Arc;
 
@@ -14,8 +17,11 @@ use crate::{Result, StoreError};
 
 /// A page with more bytes of entries is split.
 const MAX_PAGE_BYTES: usize = 4000;
-/// No tree is this deep, so a longer path is a cycle.
-const MAX_DEPTH: usize = 12;
+/// A balanced tree needs over 10^12 insertions to get a leaf at this depth. Earlier releases left
+/// unbalanced trees of any depth, and a change that reaches this depth rebuilds all branches.
+const REBUILD_DEPTH: usize = 8;
+/// A longer path is a cycle.
+const MAX_DEPTH: usize = 1024;
 
 pub(crate) trait Item:
     Clone + BorshSerialize + BorshDeserialize + Send + Sync + 'static
@@ -27,6 +33,18 @@ impl<T: Clone + BorshSerialize + BorshDeserialize + Send + Sync + 'static> Item 
 type Entries<K, V> = Vec<(K, V)>;
 /// The lowest key and the pointer of each of consecutive pages.
 type Children<K> = Entries<K, BlockPointer>;
+type Changes<K, V> = [(K, Option<V>)];
+
+/// Which pages replace a rewritten branch.
+#[derive(Clone, Copy, PartialEq)]
+enum Rewrite {
+    /// Branches of the same height, even with one child, so that all leaves keep one depth.
+    Subtree,
+    /// Its children. It has no sibling, so the height of the whole tree may change.
+    Root,
+    /// All leaves under it.
+    Leaves,
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Page<K, V> {
@@ -144,13 +162,16 @@ impl<K: Item + Ord + Copy, V: Item> BTree<K, V> {
     pub fn apply_changes(
         &mut self,
         transaction: &mut Transaction,
-        changes: &[(K, Option<V>)],
+        changes: &Changes<K, V>,
     ) -> Result<()> {
         if changes.is_empty() {
             return Ok(());
         }
         let mut pages = match self.root {
-            Some(root) => Self::rewrite_page(transaction, root, 0, changes)?,
+            Some(root) if Self::reaches_rebuild_depth(&transaction.reader, root, 0, changes)? => {
+                Self::rewrite_page(transaction, root, 0, changes, Rewrite::Leaves)?
+            }
+            Some(root) => Self::rewrite_page(transaction, root, 0, changes, Rewrite::Root)?,
             None => Self::write_pages(transaction, merge_entries(&[], changes), Page::Leaf)?,
         };
         while pages.len() > 1 {
@@ -160,14 +181,39 @@ impl<K: Item + Ord + Copy, V: Item> BTree<K, V> {
         Ok(())
     }
 
+    /// Returns whether the path of one of `changes` has a page at [`REBUILD_DEPTH`].
+    fn reaches_rebuild_depth(
+        reader: &Reader,
+        pointer: BlockPointer,
+        depth: usize,
+        changes: &Changes<K, V>,
+    ) -> Result<bool> {
+        if depth == REBUILD_DEPTH {
+            return Ok(true);
+        }
+        if let Page::Branch(children) = &*run_inline(Self::load_page(reader, pointer, depth))? {
+            for (child, own) in split_changes(children, changes) {
+                if !own.is_empty() && Self::reaches_rebuild_depth(reader, child.1, depth + 1, own)?
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns the pages that replace the one at `pointer`.
     fn rewrite_page(
         transaction: &mut Transaction,
         pointer: BlockPointer,
         depth: usize,
-        mut changes: &[(K, Option<V>)],
+        changes: &Changes<K, V>,
+        rewrite: Rewrite,
     ) -> Result<Children<K>> {
         let page = run_inline(Self::load_page(&transaction.reader, pointer, depth))?;
+        if let (Page::Leaf(entries), []) = (&*page, changes) {
+            return Ok(Vec::from_iter(entries.first().map(|entry| (entry.0, pointer))));
+        }
         transaction.free_block(BlockKind::IndexPage, pointer);
         let children = match &*page {
             Page::Branch(children) => children,
@@ -175,21 +221,23 @@ impl<K: Item + Ord + Copy, V: Item> BTree<K, V> {
                 return Self::write_pages(transaction, merge_entries(entries, changes), Page::Leaf);
             }
         };
+        let child_rewrite = match rewrite {
+            Rewrite::Root if children.len() > 1 => Rewrite::Subtree,
+            rewrite => rewrite,
+        };
         let mut new_children = Vec::with_capacity(children.len());
-        for (index, child) in children.iter().enumerate() {
-            let next = children.get(index + 1);
-            let count = changes.partition_point(|change| next.is_none_or(|next| change.0 < next.0));
-            match changes.split_off(..count).expect("the count is in range") {
-                [] => new_children.push(*child),
-                own => {
-                    new_children.extend(Self::rewrite_page(transaction, child.1, depth + 1, own)?)
-                }
+        for (child, own) in split_changes(children, changes) {
+            if own.is_empty() && rewrite != Rewrite::Leaves {
+                new_children.push(child);
+            } else {
+                let pages = Self::rewrite_page(transaction, child.1, depth + 1, own, child_rewrite);
+                new_children.extend(pages?);
             }
         }
-        if new_children.len() == 1 {
-            return Ok(new_children);
+        match rewrite {
+            Rewrite::Subtree => Self::write_pages(transaction, new_children, Page::Branch),
+            Rewrite::Root | Rewrite::Leaves => Ok(new_children),
         }
-        Self::write_pages(transaction, new_children, Page::Branch)
     }
 
     /// Writes `entries` as the fewest pages, of about equal size.
@@ -214,9 +262,21 @@ impl<K: Item + Ord + Copy, V: Item> BTree<K, V> {
     }
 }
 
+/// Iterates over `children`, each with the changes in its key range.
+fn split_changes<'a, K: Ord + Copy, V>(
+    children: &'a Children<K>,
+    mut changes: &'a Changes<K, V>,
+) -> impl Iterator<Item = ((K, BlockPointer), &'a Changes<K, V>)> {
+    children.iter().enumerate().map(move |(index, child)| {
+        let next = children.get(index + 1);
+        let count = changes.partition_point(|change| next.is_none_or(|next| change.0 < next.0));
+        (*child, changes.split_off(..count).expect("the count is in range"))
+    })
+}
+
 fn merge_entries<K: Ord + Copy, V: Clone>(
     entries: &[(K, V)],
-    changes: &[(K, Option<V>)],
+    changes: &Changes<K, V>,
 ) -> Entries<K, V> {
     let is_changed = |key: &K| changes.binary_search_by_key(key, |change| change.0).is_ok();
     let mut merged: Vec<_> =
