@@ -434,10 +434,10 @@ impl Filesystem for Dispatcher {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        self.run_request(async move |volume| {
-            volume.release_file(handle).await;
-            reply.ok();
-        });
+        // No call waits for this reply. Until it is sent, the request occupies one of the
+        // `MAX_BACKGROUND_REQUESTS`, which the write-back of the file's pages needs too.
+        reply.ok();
+        self.run_request(async move |volume| volume.release_file(handle).await);
     }
 
     fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {

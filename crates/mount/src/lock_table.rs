@@ -48,6 +48,16 @@ impl LockRequest {
     }
 }
 
+/// The locks that a call removes.
+#[derive(Clone, Copy)]
+pub(crate) enum LockRemoval {
+    /// Those of the request's owner in its range.
+    Range(LockRequest),
+    /// Those that were set through a descriptor. The owner of a `flock` or an open file description
+    /// lock is a kernel address, which a later descriptor may already have reused.
+    Descriptor(FileHandle),
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct HeldLock {
     pub(crate) lock: LockRequest,
@@ -105,6 +115,25 @@ impl LockTable {
     pub(crate) fn list_ranges(&self, pending: Option<LockRequest>) -> LockedRanges {
         let locks = self.list_locks().map(|held| held.lock).chain(pending);
         locks.map(|lock| lock.start..=lock.end).collect()
+    }
+
+    /// Returns the locks that the owner of `request` has in its range.
+    pub(crate) fn list_own_locks(&self, request: &LockRequest) -> Vec<LockRequest> {
+        let ranges = self.locks.get(&(request.kind, request.owner)).into_iter();
+        let overlaps = ranges.flat_map(|ranges| ranges.overlapping(request.get_range()));
+        overlaps.map(|entry| attach_range(entry).lock).collect()
+    }
+
+    /// Returns the requests that carry out `removal`. There are none if it changes nothing.
+    pub(crate) fn plan_removal(&self, removal: LockRemoval) -> Vec<LockRequest> {
+        match removal {
+            LockRemoval::Range(request) if self.list_own_locks(&request).is_empty() => Vec::new(),
+            LockRemoval::Range(request) => vec![request],
+            LockRemoval::Descriptor(handle) => {
+                let locks = self.list_locks().filter(|held| held.handle == handle);
+                locks.map(|held| held.lock).collect()
+            }
+        }
     }
 
     pub(crate) fn find_conflict(&self, request: &LockRequest) -> Option<HeldLock> {

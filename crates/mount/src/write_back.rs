@@ -27,6 +27,9 @@ use crate::session::{FlushScope, Session};
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 /// With less free memory than this, data that cannot be committed yet goes to the local disk.
 const MIN_FREE_BYTES: usize = 64 << 20;
+/// The files whose pages are written back at once. Each blocks one of the runtime's 512 blocking
+/// threads until its pages are buffered, which may need another for a spill.
+const MAX_MAPPING_WRITE_BACK_COUNT: usize = 64;
 /// How long a write waits through failed commits before it fails too.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -37,6 +40,7 @@ pub(crate) struct WriteBack {
     pub(crate) directories: Directories,
     pub(crate) kernel: Arc<dyn Kernel>,
     pub(crate) lock_waits: LockWaits,
+    pub(crate) mapping_write_backs: Semaphore,
     pub(crate) recovery_directory: PathBuf,
     pub(crate) prefetch_budget: PrefetchBudget,
     /// It is cancelled before the last write-back of mapped pages, which then exceed the budget.
@@ -59,6 +63,7 @@ impl WriteBack {
             directories,
             kernel,
             lock_waits: LockWaits::default(),
+            mapping_write_backs: Semaphore::new(MAX_MAPPING_WRITE_BACK_COUNT),
             recovery_directory,
             prefetch_budget: PrefetchBudget::default(),
             unmounting: CancellationToken::new(),

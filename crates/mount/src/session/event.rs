@@ -17,7 +17,7 @@ use crate::attribute_change::AttributeChange;
 use crate::changes::ChangeSet;
 use crate::errno::Result;
 use crate::kernel::ProcessId;
-use crate::lock_table::LockRequest;
+use crate::lock_table::{LockRemoval, LockRequest};
 use crate::recovery::RecoveryFiles;
 
 pub(super) struct Reply<T>(pub(super) oneshot::Sender<T>);
@@ -126,7 +126,7 @@ pub(super) enum Event {
     TakeUnusedLeases(Reply<Vec<Arc<Lease>>>),
     Lock((FileHandle, LockRequest), Option<Arc<Lease>>, Reply<Result<Option<LockBlocker>>>),
     /// The reply says whether that ended the last lock that needs the exclusive lease.
-    Unlock(Vec<LockRequest>, Reply<Result<bool>>),
+    Unlock(LockRemoval, Reply<Result<bool>>),
 
     // The results of jobs.
     Tick,

@@ -15,7 +15,7 @@ use super::state::State;
 use super::{FlushScope, Session};
 use crate::errno::Result;
 use crate::kernel::ProcessId;
-use crate::lock_table::{HeldLock, LockKind, LockRequest, MAX_LOCK_COUNT};
+use crate::lock_table::{HeldLock, LockKind, LockRemoval, LockRequest, MAX_LOCK_COUNT};
 
 /// How long a request that must not block waits for a holder that may already have closed its
 /// descriptor. The kernel reports the last close only after `close` has returned.
@@ -78,8 +78,8 @@ impl State {
         self.file.set_locked_ranges(self.locks.list_ranges(pending));
     }
 
-    pub(super) fn remove_locks(&mut self, requests: &[LockRequest]) -> Result<bool> {
-        let is_last = self.locks.remove_locks(requests);
+    pub(super) fn remove_locks(&mut self, removal: LockRemoval) -> Result<bool> {
+        let is_last = self.locks.remove_locks(&self.locks.plan_removal(removal));
         self.update_locked_ranges(None);
         let was_lost = self.locks.count_locks() == 0 && std::mem::take(&mut self.are_locks_lost);
         if was_lost { Err(Errno::ESTALE.into()) } else { Ok(is_last) }
@@ -103,12 +103,22 @@ impl Session {
             && held.is_some_and(|lock| lock.lock_type == LockType::Read);
         // As in Linux, an upgrade of a `flock` removes the lock first, so two upgrades cannot deadlock.
         if is_conversion || request.lock_type == LockType::Unlock {
-            self.remove_locks(vec![request]).await?;
+            self.remove_locks(LockRemoval::Range(request)).await?;
             if !is_conversion {
-                let Some(LockRequest { pid, .. }) = held else { return Ok(()) };
-                self.flush_changes(FlushScope::Descriptor { handle, pid: Some(pid) }).await?;
-                return self.flush_changes(FlushScope::Ready).await;
+                let Some(held) = held else { return Ok(()) };
+                return self.commit_holder_changes(handle, held).await;
             }
+        }
+        let downgraded = self.inspect_state(|state| {
+            let mut locks = state.locks.list_own_locks(&request).into_iter();
+            locks.find(|lock| {
+                (lock.lock_type, request.lock_type) == (LockType::Write, LockType::Read)
+            })
+        });
+        // A downgrade that fails keeps the write lock.
+        if let Some(held) = downgraded {
+            self.write_back_mappings().await;
+            self.commit_holder_changes(handle, held).await?;
         }
         let is_upgrade = request.kind == LockKind::Posix && held.is_some();
         let result = self.add_lock((handle, request), is_upgrade, waits.then_some(interrupt)).await;
@@ -117,12 +127,47 @@ impl Session {
         // The new lock may have replaced a stronger one.
         self.locks_changed.notify_waiters();
         self.refresh_mappings().await;
-        if request.lock_type == LockType::Read {
-            self.release_unused_leases().await;
-            // This publishes the range. The lock holds even if that fails, and a renewal repeats it.
-            _ = self.verify_leases().await;
+        if request.lock_type == LockType::Write {
+            return Ok(());
         }
-        Ok(())
+        let ends_exclusion = downgraded.is_some()
+            && !self.inspect_state(|state| state.locks.needs_lease(LeaseMode::Exclusive));
+        let result = if ends_exclusion { self.commit_locked_changes().await } else { Ok(()) };
+        self.release_unused_leases().await;
+        // This publishes the range. The lock holds even if that fails, and a renewal repeats it.
+        _ = self.verify_leases().await;
+        result
+    }
+
+    /// Commits what the holder of `held` acknowledges by an unlock or a downgrade through `handle`.
+    async fn commit_holder_changes(
+        self: &Arc<Self>,
+        handle: FileHandle,
+        held: LockRequest,
+    ) -> Result<()> {
+        self.flush_changes(FlushScope::Descriptor { handle, pid: Some(held.pid) }).await?;
+        self.flush_changes(FlushScope::Ready).await
+    }
+
+    /// Follows the end of the last lock that needs the exclusive lease. Commits the changes, so that
+    /// the next holder on any client sees them.
+    async fn commit_locked_changes(self: &Arc<Self>) -> Result<()> {
+        // A rewrite that began outside the lock keeps the lease, and stays incomplete.
+        let has_holder =
+            self.inspect_state(|state| state.descriptors.values().any(|writer| writer.holds_lease));
+        self.flush_changes(if has_holder { FlushScope::Ready } else { FlushScope::All }).await
+    }
+
+    /// Returns once the queue has every earlier store into a shared mapping, or it was refused.
+    pub(crate) async fn write_back_mappings(&self) {
+        let inodes: BTreeSet<_> = self.inspect_state(|state| {
+            let mapped = state.descriptors.values().filter(|other| other.has_writable_mapping());
+            mapped.map(|descriptor| descriptor.inode).collect()
+        });
+        if !inodes.is_empty() {
+            let _permit = self.write_back.mapping_write_backs.acquire().await;
+            self.invalidate_inodes(inodes).await;
+        }
     }
 
     /// Without `interrupt`, it waits for no holder.
@@ -207,32 +252,18 @@ impl Session {
         Ok(Arc::new(lease))
     }
 
-    /// Removes the locks of `requests`. If that ends the last one that needs the exclusive lease, it
-    /// commits the changes, so that the next holder on any client sees them.
-    async fn remove_locks(self: &Arc<Self>, requests: Vec<LockRequest>) -> Result<()> {
-        if !self.has_locks() {
+    /// Carries out `removal`. Each holder's stores are buffered while it still has its lock, so no
+    /// order of unlocks releases the lease before them.
+    async fn remove_locks(self: &Arc<Self>, removal: LockRemoval) -> Result<()> {
+        if self.inspect_state(|state| state.locks.plan_removal(removal).is_empty()) {
             return Ok(());
         }
-        let dirty_inodes: BTreeSet<_> = self.inspect_state(|state| {
-            let is_last = state.locks.clone().remove_locks(&requests);
-            let mapped = state
-                .descriptors
-                .values()
-                .filter(|descriptor| is_last && descriptor.has_writable_mapping());
-            mapped.map(|descriptor| descriptor.inode).collect()
-        });
-        self.invalidate_inodes(dirty_inodes).await;
+        self.write_back_mappings().await;
         let _unlock_guard = self.unlock_mutex.lock().await;
-        let is_last = self.send_request(|reply| Event::Unlock(requests, reply)).await;
+        let is_last = self.send_request(|reply| Event::Unlock(removal, reply)).await;
         self.locks_changed.notify_waiters();
-        // A rewrite that began outside the lock keeps the lease, and stays incomplete.
-        let has_holder =
-            |state: &State| state.descriptors.values().any(|writer| writer.holds_lease);
         let result = match is_last {
-            Ok(true) if self.inspect_state(has_holder) => {
-                self.flush_changes(FlushScope::Ready).await
-            }
-            Ok(true) => self.flush_changes(FlushScope::All).await,
+            Ok(true) => self.commit_locked_changes().await,
             result => result.map(drop),
         };
         self.release_unused_leases().await;
@@ -257,7 +288,7 @@ impl Session {
                 .and(self.inspect_state(|state| state.get_descriptor(handle)?.check_health()));
         }
         let request = LockRequest::for_whole_file(LockKind::Posix, owner, LockType::Unlock, 0);
-        result = result.and(self.remove_locks(vec![request]).await);
+        result = result.and(self.remove_locks(LockRemoval::Range(request)).await);
         self.send_event(Event::Close { handle, process });
         result
     }
@@ -265,12 +296,8 @@ impl Session {
     /// Forgets `handle`, and releases the locks and leases that only it needed.
     pub(crate) async fn release_descriptor(self: &Arc<Self>, handle: FileHandle) {
         // The kernel sends no request to unlock an open file description that it releases.
-        let locks = self.inspect_state(|state| {
-            let locks = state.locks.list_locks().filter(|held| held.handle == handle);
-            locks.map(|held| held.lock).collect()
-        });
         // No caller waits for the result, and a failed commit is logged.
-        _ = self.remove_locks(locks).await;
+        _ = self.remove_locks(LockRemoval::Descriptor(handle)).await;
         self.send_event(Event::Release(handle));
         self.release_unused_leases().await;
     }

@@ -208,7 +208,7 @@ impl State {
             }
             Event::TakeUnusedLeases(reply) => reply.send(self.take_unused_leases()),
             Event::Lock(new, lease, reply) => reply.send(self.try_lock(new, lease)),
-            Event::Unlock(requests, reply) => reply.send(self.remove_locks(&requests)),
+            Event::Unlock(removal, reply) => reply.send(self.remove_locks(removal)),
 
             Event::Tick => {
                 self.has_timer = false;
