@@ -29,6 +29,7 @@ mod read_run;
 mod recovery;
 mod rename;
 mod session;
+mod unreported_drops;
 mod unsaved;
 mod volume;
 mod write_back;
@@ -165,6 +166,7 @@ impl Mount {
                 .expect("the request loop does not panic")
                 .map_err(build_kernel_error("serve", &self.mount_point)),
             _ = shutdown => {
+                self.volume.write_back.begin_unmount();
                 let unmount = move || self.unmounter.unmount();
                 let result = spawn_blocking(unmount).await.expect("unmounting does not panic");
                 self.volume.write_back_mappings().await;

@@ -94,6 +94,16 @@ impl LockTable {
         self.locks.values().map(RangeMap::len).sum()
     }
 
+    pub(crate) fn has_owner(&self, owner: (LockKind, LockOwner)) -> bool {
+        self.locks.contains_key(&owner)
+    }
+
+    /// Returns any lock of the owner of `request`.
+    pub(crate) fn find_owner_lock(&self, request: &LockRequest) -> Option<LockRequest> {
+        let entry = self.locks.get(&(request.kind, request.owner))?.iter().next()?;
+        Some(attach_range(entry).lock)
+    }
+
     pub(crate) fn needs_lease(&self, mode: LeaseMode) -> bool {
         self.list_locks().any(|held| held.lease_mode == mode)
     }

@@ -12,7 +12,6 @@ use crate::base_versions::{Contents, SaveBase};
 use crate::errno::Result;
 use crate::kernel::{ProcessId, ThreadId};
 use crate::nodes::Node;
-use crate::session::FlushScope;
 use crate::volume::Volume;
 
 /// How often a rename starts again after a change to its target that is no conflict.
@@ -138,9 +137,7 @@ impl Rename<'_> {
         let (source, target) =
             tokio::try_join!(biased; cached[0].get_entry(name), cached[1].find_entry(new_name))?;
         // Otherwise a crash could leave the new name with an incomplete file.
-        if let Some(session) = volume.write_back.find_session(source.file_id) {
-            session.flush_changes(FlushScope::Process(self.caller.pid)).await?;
-        }
+        volume.write_back.flush_for_rename(source.file_id, self.caller.pid).await?;
         // Replacing a link to the same file is no save.
         if target.as_ref().is_some_and(|target| target.file_id == source.file_id) {
             let precondition = match self.may_replace {

@@ -22,6 +22,7 @@ use crate::kernel::{Kernel, ProcessId};
 use crate::lock_waits::LockWaits;
 use crate::recovery::create_directories;
 use crate::session::{FlushScope, Session};
+use crate::unreported_drops::UnreportedDrops;
 
 /// The uncommitted data of all files that is in memory, past which writes wait.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
@@ -42,8 +43,9 @@ pub(crate) struct WriteBack {
     pub(crate) lock_waits: LockWaits,
     pub(crate) mapping_write_backs: Semaphore,
     pub(crate) recovery_directory: PathBuf,
+    pub(crate) unreported_drops: UnreportedDrops,
     pub(crate) prefetch_budget: PrefetchBudget,
-    /// It is cancelled before the last write-back of mapped pages, which then exceed the budget.
+    /// Once it is cancelled, no rewrite is completed, and mapped pages may exceed the budget.
     pub(crate) unmounting: CancellationToken,
     pub(crate) shutdown: CancellationToken,
     /// Signals each failure that will be tried again.
@@ -65,6 +67,7 @@ impl WriteBack {
             lock_waits: LockWaits::default(),
             mapping_write_backs: Semaphore::new(MAX_MAPPING_WRITE_BACK_COUNT),
             recovery_directory,
+            unreported_drops: UnreportedDrops::new(),
             prefetch_budget: PrefetchBudget::default(),
             unmounting: CancellationToken::new(),
             shutdown: CancellationToken::new(),
@@ -151,14 +154,37 @@ impl WriteBack {
     pub(crate) async fn flush_sessions(&self) -> Result<()> {
         let sessions = self.list_sessions();
         let flushes = sessions.iter().map(|session| session.flush_changes(FlushScope::Ready));
-        join_all(flushes).await.into_iter().collect()
+        let result = join_all(flushes).await.into_iter().collect();
+        self.unreported_drops.take_volume_failure().map_or(result, Err)
+    }
+
+    /// Commits the changes to `file_id` that a rename by process `pid` acknowledges.
+    pub(crate) async fn flush_for_rename(&self, file_id: FileId, pid: u32) -> Result<()> {
+        if let Some(session) = self.find_session(file_id) {
+            session.flush_for_rename(pid).await?;
+        }
+        match self.unreported_drops.remove_file(file_id) {
+            None => Ok(()),
+            // Linux would repeat the rename after `ESTALE`, which would then succeed.
+            Some(failure) if failure.0 == Errno::ESTALE => Err(Errno::EIO.into()),
+            Some(failure) => Err(failure),
+        }
+    }
+
+    pub(crate) fn begin_unmount(&self) {
+        self.unreported_drops.keep_records();
+        self.unmounting.cancel();
     }
 
     /// Refuses further changes, commits the buffered ones and releases all leases. Returns the
-    /// number of files whose changes went to the recovery directory instead.
+    /// number of files whose changes went to the recovery directory instead, either now or earlier
+    /// without a call that reported it.
     pub(crate) async fn shut_down(&self) -> usize {
+        self.begin_unmount();
         self.shutdown.cancel();
-        let results = join_all(self.list_sessions().iter().map(Session::shut_down)).await;
-        results.into_iter().filter(|has_unsaved_changes| *has_unsaved_changes).count()
+        // Each lock is kept until the files that it may protect are committed.
+        _ = self.flush_sessions().await;
+        join_all(self.list_sessions().iter().map(Session::shut_down)).await;
+        self.unreported_drops.count_files()
     }
 }

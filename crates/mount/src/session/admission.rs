@@ -131,9 +131,8 @@ impl State {
         }
         let extent_count = self.queue.find_rewrite().map(|batch| batch.changes.count_extents());
         if extent_count >= Some(MAX_REWRITE_EXTENT_COUNT) {
-            self.drop_rewrite(&format!(
-                "the rewrite has {MAX_REWRITE_EXTENT_COUNT} separate ranges"
-            ));
+            let reason = format!("the rewrite has {MAX_REWRITE_EXTENT_COUNT} separate ranges");
+            self.drop_rewrite(Errno::ENOSPC.into(), &reason);
             return Ok(Admission::Wait);
         }
         let has_room = !self.start_spill() && self.queue.has_room();
@@ -242,6 +241,8 @@ impl State {
         batch.attributes.merge_change(attributes);
         batch.kind = batch.kind.max(kind);
         if starts_rewrite {
+            // The rewrite would have replaced the data of an earlier drop.
+            self.write_back.unreported_drops.remove_file(self.file.get_capability().get_file_id());
             (batch.kind, batch.rewriter) = (BatchKind::Replacement, Some(handle));
             batch.pattern = WritePattern::Consecutive(0..0, None);
         }
@@ -321,15 +322,11 @@ impl State {
                 tracing::error!("cannot buffer the new contents of {path} in {directory}: {error}");
                 // Until a write needs the room, the data can stay in memory.
                 if !self.waiting_changes.is_empty() {
-                    self.drop_rewrite("the local disk cannot buffer the new contents");
+                    let reason = "the local disk cannot buffer the new contents";
+                    self.drop_rewrite(Errno::ENOSPC.into(), reason);
                 }
             }
         }
-    }
-
-    /// Fails the rewrite, so that the file keeps its old contents.
-    fn drop_rewrite(&mut self, reason: &str) {
-        self.drop_batches(self.queue.batches.len() - 1, Errno::ENOSPC.into(), reason);
     }
 
     /// Converts `error`, and logs the holder if a lease has refused `operation`.

@@ -120,13 +120,6 @@ impl BatchQueue {
         self.batches.back().filter(|batch| batch.rewriter.is_some())
     }
 
-    /// Declares the rewrite complete if `predicate` holds for its batch.
-    pub(super) fn end_rewrite(&mut self, predicate: impl FnOnce(&Batch) -> bool) {
-        if let Some(batch) = self.batches.back_mut().filter(|batch| predicate(batch)) {
-            batch.rewriter = None;
-        }
-    }
-
     /// Requests the commit of all ready batches, and returns the last.
     pub(super) fn request_commit(&mut self) -> Option<&mut Batch> {
         let batch = self.batches.iter_mut().rfind(|batch| !batch.is_incomplete())?;

@@ -61,20 +61,39 @@ impl State {
                 *handle == flushed && pid.is_some_and(|pid| descriptor.is_used_by(pid))
             }
         };
-        let mut ends_partial_write = !matches!(scope, FlushScope::Descriptor { .. });
+        let mut handles = Vec::new();
         for (handle, descriptor) in &mut self.descriptors {
             if is_in_scope(handle, descriptor) {
-                (descriptor.has_deferred_rewrite, ends_partial_write) = (false, true);
-                self.queue.end_rewrite(|batch| batch.writers.contains_key(handle));
+                descriptor.has_deferred_rewrite = false;
+                handles.push(*handle);
             }
         }
-        if ends_partial_write {
+        self.end_rewrite(|batch| handles.iter().any(|handle| batch.writers.contains_key(handle)));
+        if !(handles.is_empty() && matches!(scope, FlushScope::Descriptor { .. })) {
             self.queue.end_partial_write();
         }
         match self.queue.request_commit() {
             Some(batch) => batch.waiters.push(reply),
             None => reply.send(Ok(())),
         }
+    }
+
+    /// Declares the rewrite complete if `predicate` holds for its batch. During an unmount it is dropped
+    /// instead, because its program may be closing the file after a failure of any other call.
+    pub(super) fn end_rewrite(&mut self, predicate: impl FnOnce(&Batch) -> bool) {
+        if !self.queue.find_rewrite().is_some_and(predicate) {
+            return;
+        }
+        if self.write_back.unmounting.is_cancelled() {
+            self.drop_rewrite(Errno::ENOTCONN.into(), "the mount was stopped");
+        } else if let Some(batch) = self.queue.batches.back_mut() {
+            batch.rewriter = None;
+        }
+    }
+
+    /// Fails the rewrite, so that the file keeps its old contents.
+    pub(super) fn drop_rewrite(&mut self, failure: Failure, reason: &str) {
+        self.drop_batches(self.queue.batches.len() - 1, failure, reason);
     }
 
     /// Starts an attempt at the first batch, if one is due or `is_forced`.
@@ -130,8 +149,8 @@ impl State {
     /// Moves the base to `commit`, the result of the first batch.
     fn record_commit(&mut self, attempt: &Attempt, Commit { status, parent }: Commit) {
         let mut batch = self.queue.batches.pop_front().expect("an attempt keeps its batch");
+        let file_id = self.get_file_id();
         if let Some(parent) = parent {
-            let file_id = self.file.get_capability().get_file_id();
             self.write_back.bases.lock().record_commit(file_id, parent, status.content_id);
         }
         if let Some(TimeChange::Written(time) | TimeChange::Explicit(time)) =
@@ -213,8 +232,10 @@ impl State {
     /// Adds `batches` to the session's recovery directory, and then fails their waiters.
     pub(super) fn start_save(&mut self, batches: Vec<Batch>, failure: Failure, reason: String) {
         let (FileStatus { version, content_id, .. }, path) = (self.base.clone(), self.path.clone());
-        let file_id = self.file.get_capability().get_file_id();
+        let file_id = self.get_file_id();
         let origin = RecoveryOrigin { path, file_id, version, content_id };
+        self.drops.add_drop(failure);
+        self.write_back.unreported_drops.insert_file(file_id, failure);
         self.save_count += 1;
         self.jobs.push(Job::Save(Save {
             origin,

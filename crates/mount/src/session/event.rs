@@ -15,7 +15,7 @@ use super::descriptor::{Descriptor, Revision};
 use super::locking::LockBlocker;
 use crate::attribute_change::AttributeChange;
 use crate::changes::ChangeSet;
-use crate::errno::Result;
+use crate::errno::{Failure, Result};
 use crate::kernel::ProcessId;
 use crate::lock_table::{LockRemoval, LockRequest};
 use crate::recovery::RecoveryFiles;
@@ -109,6 +109,8 @@ pub(super) enum Event {
 
     // Changes and commits.
     Change(WaitingChange),
+    /// A change through the descriptor has failed.
+    ChangeRefused(FileHandle, Failure),
     Flush(FlushScope, Reply<Result<()>>),
     /// A quorum has reported this version.
     Observe(FileStatus, Reply<Result<(), Error>>),
@@ -116,8 +118,8 @@ pub(super) enum Event {
     /// The change was committed ahead of the queue.
     AttributesCommitted(AttributeChange),
     WaitForSaves(Reply<()>),
-    /// The mount has stopped. The reply says whether changes went to the recovery directory.
-    Stop(Reply<bool>),
+    /// The mount has stopped.
+    Stop(Reply<()>),
 
     // Leases and locks.
     /// The exclusive lease has come with the creation of the file.

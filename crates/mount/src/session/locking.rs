@@ -63,6 +63,7 @@ impl State {
             return Ok(Some(LockBlocker::MissingLease(new.lease_mode)));
         }
         self.locks.insert_lock(new);
+        self.drops.add_lock(&lock);
         // The descriptors of the holder start again from the newest version.
         for (handle, descriptor) in &mut self.descriptors {
             if (descriptor.is_refused || descriptor.base.version < self.last_foreign_change.version)
@@ -80,6 +81,7 @@ impl State {
 
     pub(super) fn remove_locks(&mut self, removal: LockRemoval) -> Result<bool> {
         let is_last = self.locks.remove_locks(&self.locks.plan_removal(removal));
+        self.drops.retain_owners(&self.locks);
         self.update_locked_ranges(None);
         let was_lost = self.locks.count_locks() == 0 && std::mem::take(&mut self.are_locks_lost);
         if was_lost { Err(Errno::ESTALE.into()) } else { Ok(is_last) }
@@ -95,19 +97,15 @@ impl Session {
         waits: bool,
         interrupt: &CancellationToken,
     ) -> Result<()> {
-        let held = self.inspect_state(|state| {
-            let mut locks = state.locks.list_locks().map(|held| held.lock);
-            locks.find(|lock| (lock.kind, lock.owner) == (request.kind, request.owner))
-        });
-        let is_conversion = (request.kind, request.lock_type) == (LockKind::Flock, LockType::Write)
-            && held.is_some_and(|lock| lock.lock_type == LockType::Read);
+        if request.lock_type == LockType::Unlock {
+            return self.unlock_range(handle, request).await;
+        }
+        let held = self.inspect_state(|state| state.locks.find_owner_lock(&request));
         // As in Linux, an upgrade of a `flock` removes the lock first, so two upgrades cannot deadlock.
-        if is_conversion || request.lock_type == LockType::Unlock {
+        if (request.kind, request.lock_type) == (LockKind::Flock, LockType::Write)
+            && held.is_some_and(|lock| lock.lock_type == LockType::Read)
+        {
             self.remove_locks(LockRemoval::Range(request)).await?;
-            if !is_conversion {
-                let Some(held) = held else { return Ok(()) };
-                return self.commit_holder_changes(handle, held).await;
-            }
         }
         let downgraded = self.inspect_state(|state| {
             let mut locks = state.locks.list_own_locks(&request).into_iter();
@@ -117,8 +115,10 @@ impl Session {
         });
         // A downgrade that fails keeps the write lock.
         if let Some(held) = downgraded {
+            let reported_count = self.inspect_state(|state| state.drops.get_owner_count(&held));
             self.write_back_mappings().await;
-            self.commit_holder_changes(handle, held).await?;
+            let result = self.commit_holder_changes(handle, held).await;
+            self.acknowledge_unlock((handle, held), reported_count, result).await?;
         }
         let is_upgrade = request.kind == LockKind::Posix && held.is_some();
         let result = self.add_lock((handle, request), is_upgrade, waits.then_some(interrupt)).await;
@@ -137,6 +137,23 @@ impl Session {
         // This publishes the range. The lock holds even if that fails, and a renewal repeats it.
         _ = self.verify_leases().await;
         result
+    }
+
+    /// Removes the range of `request` from its owner's locks, and acknowledges the holder's changes.
+    async fn unlock_range(
+        self: &Arc<Self>,
+        handle: FileHandle,
+        request: LockRequest,
+    ) -> Result<()> {
+        let (held, reported_count) = self.inspect_state(|state| {
+            (state.locks.find_owner_lock(&request), state.drops.get_owner_count(&request))
+        });
+        let Some(held) = held else { return Ok(()) };
+        let mut result = self.remove_locks(LockRemoval::Range(request)).await;
+        if result.is_ok() {
+            result = self.commit_holder_changes(handle, held).await;
+        }
+        self.acknowledge_unlock((handle, held), reported_count, result).await
     }
 
     /// Commits what the holder of `held` acknowledges by an unlock or a downgrade through `handle`.
@@ -284,11 +301,14 @@ impl Session {
         if can_write {
             let pid = process.map(|process| process.pid);
             result = self.flush_changes(FlushScope::Descriptor { handle, pid }).await;
-            result = result
-                .and(self.inspect_state(|state| state.get_descriptor(handle)?.check_health()));
+            self.wait_for_saves().await;
+            result = self.inspect_state(|state| {
+                let health = state.get_descriptor(handle)?.check_health();
+                state.report_writer_failure(handle).and(result).and(health)
+            });
         }
         let request = LockRequest::for_whole_file(LockKind::Posix, owner, LockType::Unlock, 0);
-        result = result.and(self.remove_locks(LockRemoval::Range(request)).await);
+        result = result.and(self.unlock_range(handle, request).await);
         self.send_event(Event::Close { handle, process });
         result
     }

@@ -12,6 +12,7 @@ mod attempt;
 mod batch;
 mod commits;
 mod descriptor;
+mod drops;
 mod event;
 mod job;
 mod locking;

@@ -8,13 +8,14 @@ use std::time::SystemTime;
 use fuser::{Errno, FileHandle, INodeNo};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-use truckee_client::{Error, File, FileStatus, Lease, LeaseMode, VersionView};
+use truckee_client::{Error, File, FileId, FileStatus, Lease, LeaseMode, VersionView};
 use truckee_directory::Attributes;
 
 use super::admission::WaitingChange;
 use super::batch::BatchQueue;
 use super::commits::CommitState;
 use super::descriptor::{Descriptor, Revision};
+use super::drops::Drops;
 use super::event::Event;
 use super::job::Job;
 use super::pages::CachedPages;
@@ -43,6 +44,7 @@ pub(crate) struct State {
     pub(super) is_preparing: bool,
     pub(super) queue: BatchQueue,
     pub(super) commits: CommitState,
+    pub(super) drops: Drops,
     /// The running jobs that write to the recovery directory.
     pub(super) save_count: usize,
     /// The files of the last permanent failure, which also take the mapped pages that follow it.
@@ -77,6 +79,7 @@ impl State {
             is_preparing: false,
             queue: BatchQueue::default(),
             commits: CommitState::default(),
+            drops: Drops::default(),
             save_count: 0,
             recovery: None,
             exclusive_lease: None,
@@ -153,6 +156,7 @@ impl State {
                     other.has_shared_pages |= other.inode == descriptor.inode;
                 }
                 self.descriptors.insert(handle, *descriptor);
+                self.drops.add_descriptor(handle);
             }
             Event::Read { handle, bytes, view, is_explicit } => {
                 if let Ok(reader) = self.edit_descriptor(handle)
@@ -175,6 +179,15 @@ impl State {
             }
 
             Event::Change(change) => self.waiting_changes.push_back(change),
+            Event::ChangeRefused(handle, failure) => {
+                if self
+                    .queue
+                    .find_rewrite()
+                    .is_some_and(|batch| batch.writers.contains_key(&handle))
+                {
+                    self.drop_rewrite(failure, "a write of the new contents has failed");
+                }
+            }
             Event::Flush(scope, reply) => self.begin_flush(scope, reply),
             Event::Observe(status, reply) => {
                 self.observe_status(&status);
@@ -194,7 +207,7 @@ impl State {
             }
             Event::WaitForSaves(reply) => reply.send(()),
             Event::Stop(reply) => {
-                reply.send(!self.queue.is_empty());
+                reply.send(());
                 self.drop_batches(0, Errno::ENOTCONN.into(), "the mount was stopped");
                 (self.is_stopped, self.are_locks_lost) = (true, true);
             }
@@ -246,7 +259,8 @@ impl State {
         if self.list_descriptors(inode).next().is_none() {
             self.pages.remove(&inode);
         }
-        self.queue.end_rewrite(|batch| batch.rewriter == Some(handle));
+        self.drops.remove_descriptor(handle);
+        self.end_rewrite(|batch| batch.rewriter == Some(handle));
         if self.queue.batches.iter().any(|batch| batch.writers.contains_key(&handle)) {
             self.queue.request_commit();
         }
@@ -295,6 +309,10 @@ impl State {
                 descriptor.advance_base(base, self.file.get_newest_view().filter(is_base));
             }
         }
+    }
+
+    pub(super) fn get_file_id(&self) -> FileId {
+        self.file.get_capability().get_file_id()
     }
 
     pub(super) fn get_descriptor(&self, handle: FileHandle) -> Result<&Descriptor> {

@@ -138,6 +138,27 @@ impl Session {
         (handle, caller): (FileHandle, ThreadId),
         change: Change,
     ) -> Result<bool> {
+        let changes_contents = !matches!(change, Change::Attributes(_));
+        let is_write_back = matches!(change, Change::Pages { .. });
+        let result = self.submit_until_admitted((handle, caller), change).await;
+        if let Err(failure) = result
+            && changes_contents
+        {
+            self.abandon_rewrite(handle, failure).await;
+            // The error of a write-back reaches a program only if that calls `msync`.
+            if !is_write_back {
+                _ = self.inspect_state(|state| state.report_writer_failure(handle));
+            }
+        }
+        result
+    }
+
+    /// Submits `change` again for as long as it is an append that waits for another client's lease.
+    async fn submit_until_admitted(
+        self: &Arc<Self>,
+        (handle, caller): (FileHandle, ThreadId),
+        change: Change,
+    ) -> Result<bool> {
         let start_time = Instant::now();
         loop {
             match self.submit_change((handle, caller), change.clone()).await? {
@@ -186,7 +207,11 @@ impl Session {
             }
         }
         if !self.apply_change((handle, caller), Change::Write(request)).await? && is_durable {
-            self.sync_descriptor(handle).await?;
+            let result = self.flush_changes(FlushScope::All).await;
+            self.wait_for_saves().await;
+            self.inspect_state(|state| {
+                state.report_writer_failure(handle).and(result).and(state.check_writer(handle))
+            })?;
         }
         Ok(())
     }
@@ -235,24 +260,15 @@ impl Session {
         }
     }
 
-    /// Serves `fsync`, which covers the writes through every descriptor of the file.
-    pub(crate) async fn sync_descriptor(self: &Arc<Self>, handle: FileHandle) -> Result<()> {
-        self.flush_changes(FlushScope::All).await?;
-        self.inspect_state(|state| state.check_writer(handle))
-    }
-
     /// Returns once all refused data is in the recovery directory.
     pub(crate) async fn wait_for_saves(self: &Arc<Self>) {
         self.send_request(Event::WaitForSaves).await;
     }
 
-    /// Commits all but an unfinished rewrite, which would destroy the old contents, and releases the
-    /// leases. Returns whether changes went to the recovery directory instead.
-    pub(crate) async fn shut_down(self: &Arc<Self>) -> bool {
-        let result = self.flush_changes(FlushScope::Ready).await;
-        let has_unsaved_changes = self.send_request(Event::Stop).await;
+    /// Moves the changes that are still buffered to the recovery directory, and releases the leases.
+    pub(crate) async fn shut_down(self: &Arc<Self>) {
+        self.send_request(Event::Stop).await;
         self.wait_for_saves().await;
         self.release_unused_leases().await;
-        result.is_err() || has_unsaved_changes
     }
 }

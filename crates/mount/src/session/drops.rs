@@ -1,0 +1,126 @@
+//! Keeps every acknowledging call from succeeding after a drop of the data that it covers.
+//!
+//! A drop leaves the queue as empty as a commit does. So the session counts its drops, and each
+//! descriptor and write lock remembers the count up to which it has reported them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fuser::{Errno, FileHandle, LockOwner, LockType};
+
+use super::Session;
+use super::event::{Event, FlushScope};
+use super::state::State;
+use crate::errno::{Failure, Result};
+use crate::lock_table::{LockKind, LockRequest, LockTable};
+
+#[derive(Default)]
+pub(super) struct Drops {
+    count: u64,
+    last_failure: Option<Failure>,
+    /// For each descriptor, `count` at its open or its last `fsync`.
+    descriptor_counts: BTreeMap<FileHandle, u64>,
+    /// For each owner that has set a write lock, `count` at that time or at its last unlock.
+    owner_counts: BTreeMap<(LockKind, LockOwner), u64>,
+}
+
+impl Drops {
+    pub(super) fn add_drop(&mut self, failure: Failure) {
+        (self.count, self.last_failure) = (self.count + 1, Some(failure));
+    }
+
+    pub(super) fn add_descriptor(&mut self, handle: FileHandle) {
+        self.descriptor_counts.insert(handle, self.count);
+    }
+
+    pub(super) fn remove_descriptor(&mut self, handle: FileHandle) {
+        self.descriptor_counts.remove(&handle);
+    }
+
+    pub(super) fn add_lock(&mut self, lock: &LockRequest) {
+        if lock.lock_type == LockType::Write {
+            self.owner_counts.entry((lock.kind, lock.owner)).or_insert(self.count);
+        }
+    }
+
+    /// Forgets the owners that have no lock in `locks`.
+    pub(super) fn retain_owners(&mut self, locks: &LockTable) {
+        self.owner_counts.retain(|owner, _| locks.has_owner(*owner));
+    }
+
+    /// Returns the count up to which the owner of `lock` has reported the drops.
+    pub(super) fn get_owner_count(&self, lock: &LockRequest) -> Option<u64> {
+        self.owner_counts.get(&(lock.kind, lock.owner)).copied()
+    }
+
+    fn find_failure(&self, reported_count: Option<u64>) -> Option<Failure> {
+        self.last_failure.filter(|_| reported_count.is_some_and(|count| count < self.count))
+    }
+}
+
+impl State {
+    /// Fails the call with `failure`, which thereby counts as reported.
+    fn report_drop(&self, failure: Option<Failure>) -> Result<()> {
+        let Some(failure) = failure else { return Ok(()) };
+        self.write_back.unreported_drops.remove_file(self.get_file_id());
+        Err(failure)
+    }
+
+    /// Fails if writes through `handle` were dropped.
+    pub(super) fn report_writer_failure(&self, handle: FileHandle) -> Result<()> {
+        self.report_drop(self.get_descriptor(handle)?.failure)
+    }
+}
+
+impl Session {
+    /// Serves `fsync`, which covers the writes through every descriptor of the file. As in Linux, it
+    /// reports a drop once through each descriptor that was open, and through a later one if no call has.
+    pub(crate) async fn sync_descriptor(self: &Arc<Self>, handle: FileHandle) -> Result<()> {
+        let result = self.flush_changes(FlushScope::All).await;
+        self.wait_for_saves().await;
+        let state = &mut *self.state.lock();
+        let count = state.drops.count;
+        let reported_count =
+            state.drops.descriptor_counts.get_mut(&handle).map(|old| std::mem::replace(old, count));
+        let unreported = self.write_back.unreported_drops.remove_file(self.file_id);
+        let failure = state.drops.find_failure(reported_count).or(unreported);
+        state.report_drop(failure).and(result).and(state.check_writer(handle))
+    }
+
+    /// Ends an unlock or a downgrade of `held` through `handle`, whose commit has had `result`.
+    /// `reported_count` is that of the owner before the call.
+    pub(super) async fn acknowledge_unlock(
+        self: &Arc<Self>,
+        (handle, held): (FileHandle, LockRequest),
+        reported_count: Option<u64>,
+        result: Result<()>,
+    ) -> Result<()> {
+        self.wait_for_saves().await;
+        let state = &mut *self.state.lock();
+        let count = state.drops.count;
+        state.drops.owner_counts.entry((held.kind, held.owner)).and_modify(|old| *old = count);
+        let failure = state.drops.find_failure(reported_count);
+        state.report_drop(failure).and(state.report_writer_failure(handle)).and(result)
+    }
+
+    /// Commits the changes that a rename by process `pid` acknowledges. It fails for as long as that
+    /// process has a descriptor whose writes were dropped.
+    pub(crate) async fn flush_for_rename(self: &Arc<Self>, pid: u32) -> Result<()> {
+        let result = self.flush_changes(FlushScope::Process(pid)).await;
+        self.wait_for_saves().await;
+        self.inspect_state(|state| {
+            // The release of a closed descriptor may arrive after the process's next request.
+            let mut descriptors = (state.descriptors.values())
+                .filter(|descriptor| descriptor.is_used_by(pid) && !descriptor.is_closed_by_opener);
+            state.report_drop(descriptors.find_map(|descriptor| descriptor.failure)).and(result)
+        })
+    }
+
+    /// Follows a change through `handle` that has failed. A rewrite would lack it, and is dropped.
+    pub(super) async fn abandon_rewrite(self: &Arc<Self>, handle: FileHandle, failure: Failure) {
+        // A program repeats a call after `EINTR`, and the descriptor's failure is final.
+        let failure = if failure.0 == Errno::EINTR { Errno::EIO.into() } else { failure };
+        self.send_event(Event::ChangeRefused(handle, failure));
+        self.wait_for_saves().await;
+    }
+}
