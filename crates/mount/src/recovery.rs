@@ -2,11 +2,12 @@
 
 use std::fs::{DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use truckee_client::{ContentId, FileId, Version};
+use rangemap::RangeSet;
+use truckee_client::{ContentId, FileId, MAX_FILE_BYTES, Version};
 
 use crate::changes::ChangeSet;
 
@@ -34,6 +35,11 @@ pub(crate) struct RecoveryFiles {
     directory: PathBuf,
     data: File,
     changes: File,
+    /// The contents that the changes apply to.
+    content_id: ContentId,
+    written_ranges: RangeSet<u64>,
+    /// The size after the last changes.
+    size: u64,
 }
 
 impl RecoveryFiles {
@@ -54,24 +60,42 @@ impl RecoveryFiles {
         writeln!(changes, "# changes to version {version} of {path}")?;
         File::open(&directory)?.sync_all()?;
         File::open(parent)?.sync_all()?;
-        Ok(Self { directory, data, changes })
+        let (content_id, written_ranges) = (*content_id, RangeSet::new());
+        Ok(Self { directory, data, changes, content_id, written_ranges, size: 0 })
     }
 
     pub(crate) fn get_directory(&self) -> &Path {
         &self.directory
     }
 
-    /// Adds `changes`, and returns once they are durable.
-    pub(crate) fn save_changes(&mut self, changes: &ChangeSet) -> io::Result<()> {
+    /// Returns whether the files still exist, are based on `origin`, and would lose nothing by
+    /// `changes`, which are of a later failure. It blocks.
+    pub(crate) fn can_add_changes(&self, origin: &RecoveryOrigin, changes: &ChangeSet) -> bool {
+        let is_linked = |file: &File| file.metadata().is_ok_and(|status| status.nlink() > 0);
+        self.content_id == origin.content_id
+            && self.size <= changes.get_size()
+            && !changes.list_chunks().any(|chunk| self.written_ranges.overlaps(&chunk.range))
+            && is_linked(&self.data)
+            && is_linked(&self.changes)
+    }
+
+    /// Adds `changes`, and returns once they are durable. A replacement keeps no byte of any file that
+    /// it is applied to.
+    pub(crate) fn save_changes(&mut self, changes: &ChangeSet, is_replacement: bool) -> io::Result<()> {
         let mut lines = Vec::new();
+        if is_replacement {
+            writeln!(lines, "zero 0 {MAX_FILE_BYTES}")?;
+        }
         for chunk in changes.list_chunks() {
             let (data, range) = (chunk.load_data()?, chunk.range);
             let operation = if data.is_some() { "write" } else { "zero" };
             writeln!(lines, "{operation} {} {}", range.start, range.end - range.start)?;
             if let Some(data) = data {
                 self.data.write_all_at(&data, range.start)?;
+                self.written_ranges.insert(range);
             }
         }
+        self.size = changes.get_size();
         writeln!(lines, "size {}", changes.get_size())?;
         self.data.sync_all()?;
         self.changes.write_all(&lines)?;

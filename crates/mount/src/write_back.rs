@@ -124,6 +124,11 @@ impl WriteBack {
         self.budget.available_permits() < MIN_FREE_BYTES
     }
 
+    /// Returns whether a write may be waiting for memory.
+    pub(crate) fn is_memory_exhausted(&self) -> bool {
+        self.budget.available_permits() == 0
+    }
+
     /// Creates a file that has no name, so that it never outlives the mount. It blocks.
     pub(crate) fn create_spill_file(&self) -> io::Result<File> {
         create_directories(&self.recovery_directory)?;

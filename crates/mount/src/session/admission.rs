@@ -111,7 +111,7 @@ impl State {
             if let Some(error) = &waiting.lease_error {
                 return Err(self.report_refusal("write", error.clone()));
             } else if change.needs_lease() {
-                return Ok(self.start_preparation(Job::AcquireLease));
+                return Ok(self.start_preparation(Job::AcquireLease(waiting.arrival_time)));
             } else if change.is_append() && self.queue.is_empty() {
                 return Ok(if self.commits.is_paused {
                     Admission::Wait
@@ -135,7 +135,7 @@ impl State {
             self.drop_rewrite(Errno::ENOSPC.into(), &reason);
             return Ok(Admission::Wait);
         }
-        let has_room = !self.start_spill() && self.queue.has_room();
+        let has_room = !self.start_spill(MAX_REQUEST_BYTES) && self.queue.has_room();
         Ok(if has_room { Admission::Buffer } else { Admission::Wait })
     }
 
@@ -160,6 +160,14 @@ impl State {
         Ok(())
     }
 
+    /// Returns the contents that a dirty page may have been read from.
+    fn find_oldest_mapped_base(&self) -> Revision {
+        let writers = self.descriptors.values().filter(|descriptor| descriptor.can_write);
+        let bases = writers.filter_map(|writer| writer.mapped_base);
+        let oldest = bases.filter(|base| !self.is_current(*base)).min_by_key(|base| base.version);
+        oldest.unwrap_or((&self.base).into())
+    }
+
     /// In an outage, pages are buffered without a lease. They still commit only on top of the base.
     fn admit_pages(
         &mut self,
@@ -173,15 +181,19 @@ impl State {
                     descriptor.failure.get_or_insert(failure);
                 }
             }
-            let mut changes = ChangeSet::new(self.get_size());
+            let base = self.find_oldest_mapped_base();
+            let mut changes = ChangeSet::new(self.get_size().max(base.size));
             changes.write_bytes(offset, data.clone());
-            self.start_save(vec![Batch::from_changes(changes)], failure, reason);
+            self.start_save(base, vec![Batch::from_changes(changes)], failure, reason);
             return Err(failure);
         }
         let can_buffer = self.exclusive_lease.is_some()
             || self.queue.is_positional()
             || waiting.lease_error.is_some();
-        Ok(if can_buffer { Admission::Buffer } else { self.start_preparation(Job::AcquireLease) })
+        if can_buffer {
+            return Ok(Admission::Buffer);
+        }
+        Ok(self.start_preparation(Job::AcquireLease(waiting.arrival_time)))
     }
 
     fn buffer_change(&mut self, waiting: &mut WaitingChange) -> Result<()> {
@@ -268,10 +280,22 @@ impl State {
 
     pub(super) fn finish_acquisition(&mut self, result: Result<Arc<Lease>, Error>) {
         self.is_preparing = false;
-        match (result, self.waiting_changes.front_mut()) {
-            (Ok(lease), Some(_)) => _ = self.exclusive_lease.get_or_insert(lease),
-            (Err(error), Some(waiting)) => waiting.lease_error = Some(error),
-            (_, None) => {}
+        let error = match result {
+            Ok(_) if self.waiting_changes.is_empty() => return,
+            Ok(lease) => {
+                self.exclusive_lease.get_or_insert(lease);
+                return;
+            }
+            Err(error) => error,
+        };
+        // The failure is that of every change that has waited for it, unless it has time left.
+        let busy_timeout = self.write_back.directories.get_options().busy_timeout;
+        let is_busy = matches!(error, Error::Leased { .. });
+        for (index, waiting) in self.waiting_changes.iter_mut().enumerate() {
+            let has_time_left = is_busy && waiting.arrival_time.elapsed() < busy_timeout;
+            if index == 0 || (waiting.change.needs_lease() && !has_time_left) {
+                waiting.lease_error = Some(error.clone());
+            }
         }
     }
 
@@ -291,11 +315,12 @@ impl State {
         tracing::error!("cannot write {}: {conflict}", self.path);
     }
 
-    /// Starts to move the data of a large rewrite to a local file. Returns whether it did.
-    pub(super) fn start_spill(&mut self) -> bool {
+    /// Starts to move the data of a rewrite to a local file, if it is large, or if memory is low and it
+    /// has `min_bytes`. Returns whether it did.
+    pub(super) fn start_spill(&mut self, min_bytes: usize) -> bool {
         let Some(Batch { changes, .. }) = self.queue.find_rewrite() else { return false };
         let is_under_pressure =
-            changes.get_byte_count() >= MAX_REQUEST_BYTES && self.write_back.is_memory_low();
+            changes.get_byte_count() >= min_bytes && self.write_back.is_memory_low();
         let is_due = !self.is_preparing && (changes.is_memory_full() || is_under_pressure);
         if is_due {
             self.start_preparation(Job::Spill(changes.clone()));
@@ -321,7 +346,7 @@ impl State {
                 let (path, directory) = (&self.path, self.write_back.recovery_directory.display());
                 tracing::error!("cannot buffer the new contents of {path} in {directory}: {error}");
                 // Until a write needs the room, the data can stay in memory.
-                if !self.waiting_changes.is_empty() {
+                if !self.waiting_changes.is_empty() || self.write_back.is_memory_exhausted() {
                     let reason = "the local disk cannot buffer the new contents";
                     self.drop_rewrite(Errno::ENOSPC.into(), reason);
                 }

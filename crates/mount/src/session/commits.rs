@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::mem::take;
 
 use fuser::{Errno, FileHandle};
-use truckee_client::{Error, FileStatus, Version};
+use truckee_client::{Error, Version};
 
 use super::admission::WaitingChange;
 use super::attempt::{Attempt, Commit, PendingAttempt};
 use super::batch::Batch;
-use super::descriptor::Descriptor;
+use super::descriptor::{Descriptor, Revision};
 use super::event::{Change, ChangeOutcome, FlushScope, Reply};
 use super::job::{Job, Save};
 use super::state::State;
@@ -160,15 +160,17 @@ impl State {
         }
         self.commits.recent_versions.truncate(RECENT_VERSION_COUNT - 1);
         self.commits.recent_versions.push_front(status.version);
+        let has_own_parent = parent == Some(attempt.base.content_id);
+        // The remaining batches are based on the old version, which their recovery directory names.
+        if !has_own_parent && self.queue.is_positional() {
+            self.mark_leases_lost("conflict: another client has changed the file");
+        }
         self.base = status;
-        if parent == Some(attempt.base.content_id) {
+        if has_own_parent {
             self.advance_pages(attempt.base.content_id, &batch);
         } else {
             self.last_foreign_change = (&self.base).into();
-            match self.queue.is_positional() {
-                true => self.mark_leases_lost("conflict: another client has changed the file"),
-                false => self.queue.rebase_appends(self.base.size),
-            }
+            self.queue.rebase_appends(self.base.size);
         }
         batch.report_outcome(Ok(()));
     }
@@ -226,12 +228,18 @@ impl State {
         };
         self.commits.is_delayed &= start_index > 0;
         (self.recovery, self.queue.drop_count) = (None, self.queue.drop_count + 1);
-        self.start_save(batches, failure, reason);
+        self.start_save((&self.base).into(), batches, failure, reason);
     }
 
-    /// Adds `batches` to the session's recovery directory, and then fails their waiters.
-    pub(super) fn start_save(&mut self, batches: Vec<Batch>, failure: Failure, reason: String) {
-        let (FileStatus { version, content_id, .. }, path) = (self.base.clone(), self.path.clone());
+    /// Adds `batches`, which change `base`, to a recovery directory, and then fails their waiters.
+    pub(super) fn start_save(
+        &mut self,
+        base: Revision,
+        batches: Vec<Batch>,
+        failure: Failure,
+        reason: String,
+    ) {
+        let (Revision { version, content_id, .. }, path) = (base, self.path.clone());
         let file_id = self.get_file_id();
         let origin = RecoveryOrigin { path, file_id, version, content_id };
         self.drops.add_drop(failure);

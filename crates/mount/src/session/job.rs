@@ -14,7 +14,7 @@ use truckee_client::{Lease, LeaseMode, Result};
 
 use super::Session;
 use super::attempt::Attempt;
-use super::batch::Batch;
+use super::batch::{Batch, BatchKind};
 use super::descriptor::{Comparison, Revision};
 use super::event::Event;
 use crate::changes::ChangeSet;
@@ -27,7 +27,8 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) enum Job {
     Sleep,
     WaitForResume(oneshot::Receiver<()>),
-    AcquireLease,
+    /// Acquires the exclusive lease for a change that has arrived at this time.
+    AcquireLease(Instant),
     /// Compares what a descriptor has used with the current contents.
     Compare(FileHandle, Comparison, Revision),
     Commit(Box<Attempt>),
@@ -39,7 +40,7 @@ pub(super) enum Job {
 /// Changes that cannot be committed.
 pub(super) struct Save {
     pub(super) origin: RecoveryOrigin,
-    /// Without these, the job creates new files and logs `reason`.
+    /// Unless these can take `batches`, the job creates new files and logs `reason`.
     pub(super) files: Option<RecoveryFiles>,
     pub(super) batches: Vec<Batch>,
     pub(super) failure: Failure,
@@ -60,17 +61,23 @@ pub(super) async fn run_disk_operation<T: Send + 'static>(
 impl Save {
     async fn write_files(self, parent: PathBuf) -> Option<RecoveryFiles> {
         let Self { origin, files, mut batches, failure, reason } = self;
-        let (path, is_new, parent_name) =
-            (origin.path.clone(), files.is_none(), parent.display().to_string());
-        let changes: Vec<_> = batches.iter().map(|batch| batch.changes.clone()).collect();
+        let (path, parent_name) = (origin.path.clone(), parent.display().to_string());
+        let list_changes = |batch: &Batch| (batch.changes.clone(), batch.kind == BatchKind::Replacement);
+        let changes: Vec<_> = batches.iter().map(list_changes).collect();
         let result = run_disk_operation(move || {
+            let files = files.filter(|files| {
+                changes.iter().all(|(changes, _)| files.can_add_changes(&origin, changes))
+            });
+            let is_new = files.is_none();
             let mut files = files.map_or_else(|| RecoveryFiles::create(&parent, &origin), Ok)?;
-            changes.iter().try_for_each(|changes| files.save_changes(changes))?;
-            Ok(files)
+            for (changes, is_replacement) in &changes {
+                files.save_changes(changes, *is_replacement)?;
+            }
+            Ok((files, is_new))
         })
         .await;
         match &result {
-            Ok(files) if is_new => tracing::error!(
+            Ok((files, true)) => tracing::error!(
                 "cannot commit {path}: {reason}; unsaved data is in {}",
                 files.get_directory().display()
             ),
@@ -80,13 +87,13 @@ impl Save {
             ),
         }
         batches.iter_mut().for_each(|batch| batch.report_outcome(Err(failure)));
-        result.ok()
+        result.ok().map(|(files, _)| files)
     }
 }
 
-async fn acquire_write_lease(session: &Arc<Session>) -> Result<Arc<Lease>> {
+async fn acquire_write_lease(session: &Arc<Session>, arrival_time: Instant) -> Result<Arc<Lease>> {
     let file = session.get_file();
-    let deadline = Instant::now() + session.get_busy_timeout();
+    let deadline = arrival_time + session.get_busy_timeout();
     let lease = file.wait_for_lease(LeaseMode::Exclusive, Some(deadline)).await?;
     session.observe_status(lease.get_status()).await?;
     session.write_back.directories.check_writable(&file, lease.get_status()).await?;
@@ -107,8 +114,8 @@ impl Job {
                     _ = pause.await;
                     Event::Resumed
                 }
-                Self::AcquireLease => {
-                    Event::LeaseAcquired(Box::pin(acquire_write_lease(&session)).await)
+                Self::AcquireLease(arrival_time) => {
+                    Event::LeaseAcquired(Box::pin(acquire_write_lease(&session, arrival_time)).await)
                 }
                 Self::Compare(handle, comparison, current) => {
                     // The exclusive lease makes the newest known version the latest.

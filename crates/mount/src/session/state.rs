@@ -246,7 +246,8 @@ impl State {
     fn handle_tick(&mut self) {
         self.queue.end_expired_partial_write();
         self.queue.request_commit();
-        self.start_spill();
+        // No commit frees the memory of a rewrite, so many small ones could keep all of it.
+        self.start_spill(1);
         drop(self.take_unused_leases());
         if !self.has_lease() {
             self.descriptors.values_mut().for_each(Descriptor::pin_base);

@@ -91,7 +91,7 @@ impl Session {
         (handle, caller): (FileHandle, ThreadId),
         change: Change,
     ) -> Result<ChangeOutcome> {
-        let write_back = &self.write_back;
+        let (write_back, arrival_time) = (&self.write_back, Instant::now());
         let memory = match &change {
             Change::Pages { data, .. } => {
                 write_back
@@ -117,7 +117,6 @@ impl Session {
                 Box::pin(write_back.check_lost_locks(process, &[(&path, None)])).await?;
             }
         }
-        let (arrival_time, lease_error) = (Instant::now(), None);
         self.send_request(|reply| {
             Event::Change(WaitingChange {
                 handle,
@@ -125,7 +124,7 @@ impl Session {
                 change,
                 memory,
                 arrival_time,
-                lease_error,
+                lease_error: None,
                 reply,
             })
         })
