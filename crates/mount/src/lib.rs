@@ -20,6 +20,7 @@ mod listing;
 mod lock_file;
 mod lock_table;
 mod lock_waits;
+mod locked_files;
 mod lookup;
 mod name_check;
 mod namespace;

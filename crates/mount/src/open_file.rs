@@ -191,9 +191,7 @@ impl Volume {
                 result => result?,
             };
         let open_file = self.register_open_file(node, flags.acc_mode(), creation.caller).await?;
-        if let Some(lease) = lease {
-            open_file.session.adopt_creation_lease(lease);
-        }
+        open_file.session.record_creation(lease);
         Ok((file_attr, open_file.handle))
     }
 

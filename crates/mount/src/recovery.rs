@@ -81,7 +81,11 @@ impl RecoveryFiles {
 
     /// Adds `changes`, and returns once they are durable. A replacement keeps no byte of any file that
     /// it is applied to.
-    pub(crate) fn save_changes(&mut self, changes: &ChangeSet, is_replacement: bool) -> io::Result<()> {
+    pub(crate) fn save_changes(
+        &mut self,
+        changes: &ChangeSet,
+        is_replacement: bool,
+    ) -> io::Result<()> {
         let mut lines = Vec::new();
         if is_replacement {
             writeln!(lines, "zero 0 {MAX_FILE_BYTES}")?;

@@ -20,6 +20,7 @@ use crate::base_versions::BaseTable;
 use crate::errno::Result;
 use crate::kernel::{Kernel, ProcessId};
 use crate::lock_waits::LockWaits;
+use crate::locked_files::{ChangeScope, LockedFiles, verify_locks};
 use crate::recovery::create_directories;
 use crate::session::{FlushScope, Session};
 use crate::unreported_drops::UnreportedDrops;
@@ -41,6 +42,7 @@ pub(crate) struct WriteBack {
     pub(crate) directories: Directories,
     pub(crate) kernel: Arc<dyn Kernel>,
     pub(crate) lock_waits: LockWaits,
+    pub(crate) locked_files: LockedFiles,
     pub(crate) mapping_write_backs: Semaphore,
     pub(crate) recovery_directory: PathBuf,
     pub(crate) unreported_drops: UnreportedDrops,
@@ -65,6 +67,7 @@ impl WriteBack {
             directories,
             kernel,
             lock_waits: LockWaits::default(),
+            locked_files: LockedFiles::default(),
             mapping_write_backs: Semaphore::new(MAX_MAPPING_WRITE_BACK_COUNT),
             recovery_directory,
             unreported_drops: UnreportedDrops::new(),
@@ -103,16 +106,16 @@ impl WriteBack {
         self.sessions.lock().values().filter_map(Weak::upgrade).collect()
     }
 
-    /// Checks a change by `process` to `files`, each given by its path and, if known, its ID.
+    /// Checks a rename or removal by `process` of `files`, each given by its path and, if known, its ID.
+    /// It fails if a lock that may protect them is lost, or cannot be renewed.
     pub(crate) async fn check_lost_locks(
         &self,
         process: ProcessId,
         files: &[(&str, Option<FileId>)],
     ) -> Result<()> {
-        let mut sessions = self.list_sessions();
-        sessions.retain(|session| session.has_locks());
-        let checks = sessions.iter().map(|session| session.check_lost_locks(process, files));
-        join_all(checks).await.into_iter().collect()
+        let scope = ChangeScope { pids: &[process.pid].into(), files, own_file_id: None };
+        let result = verify_locks(self.locked_files.select_files(scope)).await;
+        result.map_err(|error| error.report_refusal(files[0].0))
     }
 
     pub(crate) async fn reserve_memory(&self, byte_count: usize) -> OwnedSemaphorePermit {

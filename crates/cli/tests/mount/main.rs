@@ -20,6 +20,7 @@ mod locks;
 mod paths;
 mod programs;
 mod recovery;
+mod releases;
 mod renames;
 mod saves;
 mod sharing;

@@ -21,6 +21,7 @@ use crate::attributes::check_file_size;
 use crate::changes::ChangeSet;
 use crate::errno::{Failure, Result};
 use crate::kernel::{MAX_REQUEST_BYTES, ThreadId, is_maximal_request};
+use crate::locked_files::LockError;
 
 /// The separate ranges of a rewrite, past which its writes fail with `ENOSPC`.
 const MAX_REWRITE_EXTENT_COUNT: usize = 1 << 20;
@@ -107,6 +108,11 @@ impl State {
             return Err(Errno::ENOTCONN.into());
         }
         self.check_writer(handle)?;
+        if !matches!(change, Change::Attributes(_))
+            && let Some(reason) = self.find_lost_lock(handle)
+        {
+            return Err(LockError::Lost(reason).report_refusal(&self.path));
+        }
         if self.exclusive_lease.is_none() {
             if let Some(error) = &waiting.lease_error {
                 return Err(self.report_refusal("write", error.clone()));
@@ -148,13 +154,15 @@ impl State {
         } else if let Some(error) = lease_error.filter(|error| !error.is_transient()) {
             return Err((error.clone().into(), error.to_string()));
         }
-        for descriptor in self.descriptors.values().filter(|descriptor| descriptor.can_write) {
+        for (handle, descriptor) in self.descriptors.iter().filter(|(_, other)| other.can_write) {
             let Some(base) = descriptor.mapped_base else { continue };
             if !self.is_current(base) {
                 let conflict = Error::Conflict { base: base.version, current: self.base.version };
                 return Err((Errno::ESTALE.into(), conflict.to_string()));
             } else if let Some(failure) = descriptor.failure {
                 return Err((failure, "an earlier commit failed".into()));
+            } else if let Some(reason) = self.find_lost_lock(*handle) {
+                return Err((Errno::ESTALE.into(), reason));
             }
         }
         Ok(())
@@ -225,6 +233,7 @@ impl State {
         }
         let batch = self.queue.open_batch(self.base.size, starts_rewrite || may_continue);
         batch.writers.insert(handle, descriptor.node.clone());
+        batch.pids.insert(descriptor.process.pid);
         batch.add_memory(waiting.memory.take());
         let (mut kind, mut attributes) =
             (BatchKind::Positional, AttributeChange::from_write(false));
@@ -239,6 +248,7 @@ impl State {
                 batch.edit_changes().write_bytes(*offset, data.clone());
                 let mapped =
                     self.descriptors.iter().filter(|(_, other)| other.has_writable_mapping());
+                batch.pids.extend(mapped.clone().map(|(_, other)| other.process.pid));
                 batch.writers.extend(mapped.map(|(handle, other)| (*handle, other.node.clone())));
             }
             Change::Truncate(size) => batch.edit_changes().set_size(*size),

@@ -15,10 +15,12 @@ use truckee_directory::Directories;
 
 use super::batch::{Batch, BatchKind};
 use super::job::run_disk_operation;
+use super::protection::Protection;
 use super::state::State;
 use super::upload::WritePattern;
 use crate::attribute_change::AttributeChange;
 use crate::changes::{ChangeSet, Chunk};
+use crate::locked_files::LockError;
 use crate::name_check::commit_through_nodes;
 use crate::nodes::Node;
 
@@ -35,6 +37,18 @@ pub(super) struct Commit {
     pub(super) parent: Option<ContentId>,
 }
 
+pub(super) enum AttemptError {
+    Client(Error),
+    /// Nothing was sent, because of a lock on another file.
+    Lock(LockError),
+}
+
+impl From<Error> for AttemptError {
+    fn from(error: Error) -> Self {
+        Self::Client(error)
+    }
+}
+
 /// What a commit needs of a batch and its session.
 pub(super) struct Attempt {
     file: File,
@@ -48,6 +62,8 @@ pub(super) struct Attempt {
     /// Whether the commit requires the contents of `base`.
     pub(super) is_conditional: bool,
     pub(super) pending: Option<PendingAttempt>,
+    pub(super) protection: Option<Protection>,
+    pub(super) has_verified_locks: bool,
 }
 
 pub(super) fn to_source_error(error: io::Error) -> Error {
@@ -81,6 +97,10 @@ impl Attempt {
             attributes: batch.attributes,
             base_time: state.base_time,
             pattern,
+            protection: state
+                .find_protection(&batch.pids)
+                .filter(|_| batch.kind != BatchKind::Attributes),
+            has_verified_locks: false,
             is_conditional: batch.kind != BatchKind::Attributes
                 && (state.queue.is_positional() || state.exclusive_lease.is_some()),
         }
@@ -132,7 +152,10 @@ impl Attempt {
     }
 
     /// Commits the batch, unless the pending attempt proves to be applied.
-    pub(super) async fn commit_batch(&mut self, directories: &Directories) -> Result<Commit> {
+    pub(super) async fn commit_batch(
+        &mut self,
+        directories: &Directories,
+    ) -> Result<Commit, AttemptError> {
         let status = match self.pending {
             Some((pending, was_conditional)) if self.file.resolve_write(pending).await? => {
                 let status = self.file.fetch_past_status(pending.version).await?;
@@ -144,13 +167,17 @@ impl Attempt {
         Ok(Commit { parent: self.find_parent_contents(&status).await, status })
     }
 
-    async fn send_edit(&mut self, directories: &Directories) -> Result<FileStatus> {
+    async fn send_edit(&mut self, directories: &Directories) -> Result<FileStatus, AttemptError> {
         self.pending = None;
         let file = match self.is_conditional {
             true => self.file.to_content_exclusive(&self.base),
             false => self.file.clone(),
         };
         let edit = self.build_edit().await?;
+        if let Some(protection) = &self.protection {
+            protection.verify_locks().await.map_err(AttemptError::Lock)?;
+            self.has_verified_locks = true;
+        }
         let result = match self.kind {
             BatchKind::Attributes => file.commit(edit).await,
             _ => commit_through_nodes(directories, &file, edit, &self.nodes).await,

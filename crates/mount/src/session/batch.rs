@@ -1,6 +1,6 @@
 //! The uncommitted changes to one file, as a queue of future versions.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,6 +45,8 @@ pub(super) struct Batch {
     pub(super) attributes: AttributeChange,
     /// The descriptors that fail if the batch does, with the nodes whose names the commit checks.
     pub(super) writers: BTreeMap<FileHandle, Arc<Node>>,
+    /// The processes that have opened those descriptors.
+    pub(super) pids: BTreeSet<u32>,
     /// Whether a commit of the batch has begun, after which it takes no further change.
     pub(super) is_sealed: bool,
     /// Whether the batches up to this one are to be committed now.
@@ -94,6 +96,7 @@ impl Batch {
         self.attributes.merge_change(later.attributes);
         self.pattern = WritePattern::Other;
         self.writers.append(&mut later.writers);
+        self.pids.append(&mut later.pids);
         self.add_memory(later.memory);
     }
 }

@@ -7,14 +7,16 @@ use fuser::{Errno, FileHandle};
 use truckee_client::{Error, Version};
 
 use super::admission::WaitingChange;
-use super::attempt::{Attempt, Commit, PendingAttempt};
+use super::attempt::{Attempt, AttemptError, Commit, PendingAttempt};
 use super::batch::Batch;
 use super::descriptor::{Descriptor, Revision};
 use super::event::{Change, ChangeOutcome, FlushScope, Reply};
 use super::job::{Job, Save};
+use super::protection::RetainedLocks;
 use super::state::State;
 use crate::attribute_change::TimeChange;
 use crate::errno::{Failure, Result};
+use crate::locked_files::LockError;
 use crate::recovery::RecoveryOrigin;
 use crate::write_back::STALL_TIMEOUT;
 
@@ -28,6 +30,7 @@ pub(super) struct CommitState {
     pub(super) is_delayed: bool,
     /// The attempt at the first batch whose outcome is unknown.
     pub(super) pending: Option<PendingAttempt>,
+    pub(super) retained_locks: RetainedLocks,
     /// The subject of the running attempt, unless that is the first batch. The queue is then empty.
     unqueued_append: Option<(Batch, WaitingChange)>,
     /// The versions of the last committed batches, the newest first.
@@ -116,33 +119,59 @@ impl State {
         self.commits.unqueued_append = self.queue.batches.pop_front().zip(Some(waiting));
     }
 
-    pub(super) fn finish_commit(&mut self, attempt: &Attempt, result: Result<Commit, Error>) {
+    pub(super) fn finish_commit(
+        &mut self,
+        attempt: &Attempt,
+        result: Result<Commit, AttemptError>,
+    ) {
         let commits = &mut self.commits;
         (commits.is_running, commits.is_delayed, commits.pending) = (false, false, attempt.pending);
+        let is_transient = match &result {
+            Err(AttemptError::Client(error)) => error.is_transient(),
+            Err(AttemptError::Lock(error)) => matches!(error, LockError::Unverified(_)),
+            Ok(_) => false,
+        };
         if let Some((batch, WaitingChange { change, reply, .. })) = commits.unqueued_append.take() {
             let is_synchronous = matches!(change, Change::Write(request) if request.is_synchronous);
-            let outcome = match &result {
+            let outcome = match result {
                 Ok(_) => Ok(ChangeOutcome::Committed),
-                Err(error) if error.is_transient() && (is_synchronous || commits.is_in_doubt()) => {
+                Err(_) if is_transient && (is_synchronous || commits.is_in_doubt()) => {
                     Err(Errno::EIO.into())
                 }
-                Err(error) => return reply.send(Ok(ChangeOutcome::Refused(error.clone()))),
+                Err(AttemptError::Client(error)) => {
+                    return reply.send(Ok(ChangeOutcome::Refused(error)));
+                }
+                Err(AttemptError::Lock(error)) => {
+                    return reply.send(Err(error.report_refusal(&self.path)));
+                }
             };
             reply.send(outcome);
             self.queue.batches.push_front(batch);
         }
-        match result {
-            Ok(commit) => self.record_commit(attempt, commit),
-            Err(error) if error.is_transient() => self.delay_batch(&error, Errno::EIO),
-            Err(error @ Error::Leased { .. }) if !attempt.is_conditional => {
+        if attempt.has_verified_locks {
+            self.release_old_locks();
+        }
+        let error = match result {
+            Ok(commit) => return self.record_commit(attempt, commit),
+            Err(AttemptError::Lock(LockError::Lost(reason))) => {
+                return self.drop_batches(0, Errno::ESTALE.into(), &reason);
+            }
+            Err(AttemptError::Client(error) | AttemptError::Lock(LockError::Unverified(error))) => {
+                error
+            }
+        };
+        match error {
+            error if is_transient => {
+                attempt.protection.as_ref().inspect(|protection| self.retain_locks(protection));
+                self.delay_batch(&error, Errno::EIO);
+            }
+            Error::Leased { .. } if !attempt.is_conditional => {
                 self.delay_batch(&error, Errno::EBUSY);
             }
-            Err(error @ (Error::Leased { .. } | Error::Conflict { .. }))
-                if attempt.is_conditional =>
-            {
+            Error::Leased { .. } | Error::Conflict { .. } if attempt.is_conditional => {
                 self.mark_leases_lost(&error.to_string());
             }
-            Err(error) => self.drop_batches(0, error.clone().into(), &error.to_string()),
+            error => self.drop_batches(0, error.clone().into(), &error.to_string()),
         }
     }
 
@@ -157,6 +186,9 @@ impl State {
             batch.attributes.modification_time
         {
             self.base_time = time;
+        }
+        if status.size > 0 {
+            self.end_new_file(&batch.pids);
         }
         self.commits.recent_versions.truncate(RECENT_VERSION_COUNT - 1);
         self.commits.recent_versions.push_front(status.version);
@@ -197,6 +229,7 @@ impl State {
     pub(super) fn mark_leases_lost(&mut self, reason: &str) {
         (self.exclusive_lease, self.shared_lease) = (None, None);
         self.are_locks_lost = self.locks.count_locks() > 0;
+        self.publish_locks();
         let mut has_holders = self.are_locks_lost;
         for descriptor in self.descriptors.values_mut() {
             if take(&mut descriptor.holds_lease) {

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use truckee_client::{Error, FileStatus, Lease, VersionView};
 
 use super::admission::WaitingChange;
-use super::attempt::{Attempt, Commit};
+use super::attempt::{Attempt, AttemptError, Commit};
 use super::descriptor::{Descriptor, Revision};
 use super::locking::LockBlocker;
 use crate::attribute_change::AttributeChange;
@@ -122,8 +122,8 @@ pub(super) enum Event {
     Stop(Reply<()>),
 
     // Leases and locks.
-    /// The exclusive lease has come with the creation of the file.
-    LeaseCreated(Arc<Lease>),
+    /// This mount has created the file, possibly with its exclusive lease.
+    Created(Option<Arc<Lease>>),
     LeaseLost(Arc<Lease>, Reply<Result<(), Error>>),
     TakeUnusedLeases(Reply<Vec<Arc<Lease>>>),
     Lock((FileHandle, LockRequest), Option<Arc<Lease>>, Reply<Result<Option<LockBlocker>>>),
@@ -139,7 +139,7 @@ pub(super) enum Event {
         current: Revision,
         is_unchanged: bool,
     },
-    Committed(Box<Attempt>, Result<Commit, Error>),
+    Committed(Box<Attempt>, Result<Commit, AttemptError>),
     Spilled {
         original: Arc<ChangeSet>,
         result: io::Result<ChangeSet>,

@@ -62,7 +62,8 @@ impl Save {
     async fn write_files(self, parent: PathBuf) -> Option<RecoveryFiles> {
         let Self { origin, files, mut batches, failure, reason } = self;
         let (path, parent_name) = (origin.path.clone(), parent.display().to_string());
-        let list_changes = |batch: &Batch| (batch.changes.clone(), batch.kind == BatchKind::Replacement);
+        let list_changes =
+            |batch: &Batch| (batch.changes.clone(), batch.kind == BatchKind::Replacement);
         let changes: Vec<_> = batches.iter().map(list_changes).collect();
         let result = run_disk_operation(move || {
             let files = files.filter(|files| {
@@ -114,9 +115,9 @@ impl Job {
                     _ = pause.await;
                     Event::Resumed
                 }
-                Self::AcquireLease(arrival_time) => {
-                    Event::LeaseAcquired(Box::pin(acquire_write_lease(&session, arrival_time)).await)
-                }
+                Self::AcquireLease(arrival_time) => Event::LeaseAcquired(
+                    Box::pin(acquire_write_lease(&session, arrival_time)).await,
+                ),
                 Self::Compare(handle, comparison, current) => {
                     // The exclusive lease makes the newest known version the latest.
                     let is_unchanged =

@@ -8,7 +8,7 @@ use std::time::Duration;
 use fuser::{Errno, FileHandle, LockOwner, LockType};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
-use truckee_client::{Error, FileId, Lease, LeaseHolder, LeaseMode};
+use truckee_client::{Error, Lease, LeaseHolder, LeaseMode};
 
 use super::event::Event;
 use super::state::State;
@@ -64,6 +64,7 @@ impl State {
         }
         self.locks.insert_lock(new);
         self.drops.add_lock(&lock);
+        self.publish_locks();
         // The descriptors of the holder start again from the newest version.
         for (handle, descriptor) in &mut self.descriptors {
             if (descriptor.is_refused || descriptor.base.version < self.last_foreign_change.version)
@@ -84,6 +85,7 @@ impl State {
         self.drops.retain_owners(&self.locks);
         self.update_locked_ranges(None);
         let was_lost = self.locks.count_locks() == 0 && std::mem::take(&mut self.are_locks_lost);
+        self.publish_locks();
         if was_lost { Err(Errno::ESTALE.into()) } else { Ok(is_last) }
     }
 }
@@ -320,39 +322,6 @@ impl Session {
         _ = self.remove_locks(LockRemoval::Descriptor(handle)).await;
         self.send_event(Event::Release(handle));
         self.release_unused_leases().await;
-    }
-
-    /// Fails with `ESTALE` while a write lock is lost, since it may have protected `files` for a child of
-    /// its holder. A lost read lock restricts only its holder and its file. Paths are compared too, because
-    /// the current holder may have replaced the locked file.
-    pub(crate) async fn check_lost_locks(
-        self: &Arc<Self>,
-        ProcessId { pid, .. }: ProcessId,
-        files: &[(&str, Option<FileId>)],
-    ) -> Result<()> {
-        self.verify_leases_for_write().await;
-        let state = self.state.lock();
-        for HeldLock { lock, handle, .. } in
-            state.locks.list_locks().take_while(|_| state.are_locks_lost)
-        {
-            let is_restricted = lock.lock_type == LockType::Write
-                || lock.pid == pid
-                || state.get_descriptor(handle).is_ok_and(|opened| opened.process.pid == pid);
-            for &(path, file_id) in files {
-                if is_restricted || path == state.path || file_id == Some(self.file_id) {
-                    let (holder, locked_path) = (lock.pid, &state.path);
-                    tracing::error!(
-                        "cannot change {path}: process {holder} has lost a lock on {locked_path}"
-                    );
-                    return Err(Errno::ESTALE.into());
-                }
-            }
-        }
-        Ok(())
-    }
-
-    pub(crate) fn has_locks(&self) -> bool {
-        self.inspect_state(|state| state.locks.count_locks() > 0)
     }
 
     /// Returns a lock that conflicts with `request`. It reports another client's as covering the whole file.

@@ -18,6 +18,7 @@ mod job;
 mod locking;
 mod page_reads;
 mod pages;
+mod protection;
 mod reading;
 mod state;
 mod upload;

@@ -8,11 +8,11 @@ use std::time::SystemTime;
 use fuser::{Errno, FileHandle, INodeNo};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-use truckee_client::{Error, File, FileId, FileStatus, Lease, LeaseMode, VersionView};
+use truckee_client::{Error, File, FileId, FileStatus, Lease, LeaseMode, Version, VersionView};
 use truckee_directory::Attributes;
 
 use super::admission::WaitingChange;
-use super::batch::BatchQueue;
+use super::batch::{Batch, BatchQueue};
 use super::commits::CommitState;
 use super::descriptor::{Descriptor, Revision};
 use super::drops::Drops;
@@ -37,6 +37,8 @@ pub(crate) struct State {
     pub(super) base_time: SystemTime,
     /// From this version up to `base`, only this mount has changed the contents.
     pub(super) last_foreign_change: Revision,
+    /// The version with which this session has created the file, while [`Self::is_new_file`] may hold.
+    pub(super) creation_version: Option<Version>,
     pub(super) descriptors: BTreeMap<FileHandle, Descriptor>,
     /// The changes that are not in `queue` yet, in order of arrival.
     pub(super) waiting_changes: VecDeque<WaitingChange>,
@@ -74,6 +76,7 @@ impl State {
             base_time: Attributes::from_metadata(&base.metadata).modification_time,
             last_foreign_change: (&base).into(),
             base,
+            creation_version: None,
             descriptors: BTreeMap::new(),
             waiting_changes: VecDeque::new(),
             is_preparing: false,
@@ -102,6 +105,9 @@ impl State {
         self.admit_changes();
         self.start_commit(self.commits.is_in_doubt() && !self.deferred_events.is_empty());
         self.upload_next_batch();
+        if self.queue.batches.iter().all(Batch::is_incomplete) {
+            self.commits.retained_locks.clear();
+        }
         let needs_pin =
             || !self.has_lease() && self.descriptors.values().any(Descriptor::needs_pin);
         if !self.has_timer && (!self.queue.is_empty() || needs_pin()) {
@@ -210,9 +216,13 @@ impl State {
                 reply.send(());
                 self.drop_batches(0, Errno::ENOTCONN.into(), "the mount was stopped");
                 (self.is_stopped, self.are_locks_lost) = (true, true);
+                self.publish_locks();
             }
 
-            Event::LeaseCreated(lease) => _ = self.exclusive_lease.get_or_insert(lease),
+            Event::Created(lease) => {
+                self.creation_version = Some(self.last_foreign_change.version);
+                self.exclusive_lease = self.exclusive_lease.take().or(lease);
+            }
             Event::LeaseLost(lease, reply) => {
                 if self.get_lease().is_some_and(|current| Arc::ptr_eq(&current, &lease)) {
                     self.mark_leases_lost("the lease was broken, or expired");

@@ -66,9 +66,13 @@ impl Session {
         }
     }
 
-    /// Keeps `lease`, which came with the file's creation, just long enough for the first write.
-    pub(crate) fn adopt_creation_lease(self: &Arc<Self>, lease: Lease) {
-        self.send_event(Event::LeaseCreated(Arc::new(lease)));
+    /// Follows the file's creation. Keeps any `lease` of it just long enough for the first write.
+    pub(crate) fn record_creation(self: &Arc<Self>, lease: Option<Lease>) {
+        let has_lease = lease.is_some();
+        self.send_event(Event::Created(lease.map(Arc::new)));
+        if !has_lease {
+            return;
+        }
         let session = Arc::downgrade(self);
         tokio::spawn(async move {
             sleep(CREATION_LEASE_DURATION).await;
@@ -106,15 +110,15 @@ impl Session {
         };
         if !matches!(change, Change::Pages { .. }) {
             self.verify_leases_for_write().await;
-            let find_overwriter = |state: &State| {
-                let descriptor = state.get_descriptor(handle).ok()?;
-                let has_lease =
-                    descriptor.holds_lease || state.locks.needs_lease(LeaseMode::Exclusive);
-                (change.needs_lease() && !has_lease && state.base.size > 0)
-                    .then(|| (descriptor.process, state.path.clone()))
+            let find_protection = |state: &State| {
+                let has_lease = state.get_descriptor(handle).ok()?.holds_lease
+                    || state.locks.needs_lease(LeaseMode::Exclusive);
+                (change.needs_lease() && !has_lease)
+                    .then(|| state.find_writer_protection(handle))?
             };
-            if let Some((process, path)) = self.inspect_state(find_overwriter) {
-                Box::pin(write_back.check_lost_locks(process, &[(&path, None)])).await?;
+            // Admission then refuses the first write after a loss. The commit decides in any other case.
+            if let Some(protection) = self.inspect_state(find_protection) {
+                _ = Box::pin(protection.verify_locks()).await;
             }
         }
         self.send_request(|reply| {

@@ -1,8 +1,14 @@
 //! File data through a [`truckee_mount::Volume`] on a simulated grid.
 
 mod acknowledgement;
+mod deadlines;
+mod drops;
+mod lock_ends;
 mod locks;
+mod lost_locks;
+mod page_cache;
 mod paths;
+mod recovery;
 mod round_trips;
 mod scans;
 mod split_calls;

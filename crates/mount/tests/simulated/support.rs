@@ -42,8 +42,8 @@ impl Kernel for EmptyKernel {
 
 pub struct Fixture {
     pub grid: SimulatedGrid,
-    root: Capability,
-    recovery_directory: TempDir,
+    pub root: Capability,
+    pub recovery_directory: TempDir,
 }
 
 fn connect_client(grid: &SimulatedGrid) -> Directories {
@@ -63,6 +63,10 @@ impl Fixture {
     }
 
     pub async fn start_volume(&self) -> Volume {
+        self.start_volume_with_kernel(Arc::new(EmptyKernel)).await
+    }
+
+    pub async fn start_volume_with_kernel(&self, kernel: Arc<dyn Kernel>) -> Volume {
         let root = connect_client(&self.grid).open_root(&self.root).await.unwrap();
         let options = MountOptions {
             recovery_directory: self.recovery_directory.path().into(),
@@ -70,7 +74,7 @@ impl Fixture {
             is_read_only: false,
             allows_other_users: false,
         };
-        Volume::new(root, "/mount".into(), options, Arc::new(EmptyKernel))
+        Volume::new(root, "/mount".into(), options, kernel)
     }
 
     /// Pauses all servers for `duration`.

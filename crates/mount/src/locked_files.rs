@@ -1,0 +1,118 @@
+//! Stops the changes that a lock may protect once that lock is lost, and delays them while it may be.
+//!
+//! A lock on one file often protects others, and their commits have no condition on its lease. This
+//! table depends on no session's state, so a commit never waits for that of the locked file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use fuser::Errno;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use truckee_client::{Error, FileId, Lease};
+
+use crate::errno::Failure;
+
+/// The locks that this mount has granted on one file.
+pub(crate) struct LockedFile {
+    pub(crate) file_id: FileId,
+    pub(crate) path: String,
+    /// It is `None` if the session knows it to be lost.
+    pub(crate) lease: Option<Arc<Lease>>,
+    /// One holder, for messages.
+    pub(crate) holder_pid: u32,
+    pub(crate) has_write_lock: bool,
+    /// The processes that have set a lock, or opened its descriptor.
+    pub(crate) pids: BTreeSet<u32>,
+}
+
+/// A change by the processes `pids` to `files`, each given by its path and, if known, its ID.
+#[derive(Clone, Copy)]
+pub(crate) struct ChangeScope<'a> {
+    pub(crate) pids: &'a BTreeSet<u32>,
+    pub(crate) files: &'a [(&'a str, Option<FileId>)],
+    /// The file whose locks do not count, because the change is conditional on its own lease.
+    pub(crate) own_file_id: Option<FileId>,
+}
+
+pub(crate) enum LockError {
+    /// It has the reason for the log.
+    Lost(String),
+    Unverified(Error),
+}
+
+impl LockError {
+    /// Logs the refusal of a change to `path`.
+    pub(crate) fn report_refusal(self, path: &str) -> Failure {
+        match self {
+            Self::Lost(reason) => {
+                tracing::error!("cannot change {path}: {reason}");
+                Errno::ESTALE.into()
+            }
+            Self::Unverified(error) => {
+                tracing::warn!(
+                    "cannot change {path} until this mount's locks are renewed: {error}"
+                );
+                Errno::EIO.into()
+            }
+        }
+    }
+}
+
+impl LockedFile {
+    /// A write lock may protect any file, also for a child of its holder. A read lock restricts only its
+    /// holder and its file. Paths are compared too, because the next holder may have replaced that file.
+    fn may_protect(&self, scope: ChangeScope) -> bool {
+        let is_locked_file = |&(path, file_id): &(&str, Option<FileId>)| {
+            path == self.path || file_id == Some(self.file_id)
+        };
+        scope.own_file_id != Some(self.file_id)
+            && (self.has_write_lock
+                || !self.pids.is_disjoint(scope.pids)
+                || scope.files.iter().any(is_locked_file))
+    }
+
+    fn describe_loss(&self) -> String {
+        format!("process {} has lost a lock on {}", self.holder_pid, self.path)
+    }
+
+    /// It asks the servers only after a pause or an outage.
+    async fn verify_lease(&self) -> Result<(), LockError> {
+        match &self.lease {
+            Some(lease) if lease.verify_held().await.map_err(LockError::Unverified)? => Ok(()),
+            _ => Err(LockError::Lost(self.describe_loss())),
+        }
+    }
+}
+
+/// Succeeds if the lease of each of `files` is still held.
+pub(crate) async fn verify_locks(files: Vec<Arc<LockedFile>>) -> Result<(), LockError> {
+    let results = join_all(files.iter().map(|file| file.verify_lease())).await;
+    let errors = results.into_iter().filter_map(Result::err);
+    errors.max_by_key(|error| matches!(error, LockError::Lost(_))).map_or(Ok(()), Err)
+}
+
+#[derive(Default)]
+pub(crate) struct LockedFiles(Mutex<BTreeMap<FileId, Arc<LockedFile>>>);
+
+impl LockedFiles {
+    pub(crate) fn insert_file(&self, file: LockedFile) {
+        self.0.lock().insert(file.file_id, Arc::new(file));
+    }
+
+    pub(crate) fn remove_file(&self, file_id: FileId) {
+        self.0.lock().remove(&file_id);
+    }
+
+    /// Returns the files whose locks may protect `scope`.
+    pub(crate) fn select_files(&self, scope: ChangeScope) -> Vec<Arc<LockedFile>> {
+        self.0.lock().values().filter(|file| file.may_protect(scope)).cloned().collect()
+    }
+
+    /// Describes a lock that may protect `scope` and is known to be lost. It asks no server.
+    pub(crate) fn find_loss(&self, scope: ChangeScope) -> Option<String> {
+        let is_lost = |file: &LockedFile| file.lease.as_ref().is_none_or(|lease| lease.is_lost());
+        let files = self.0.lock();
+        Some(files.values().find(|file| file.may_protect(scope) && is_lost(file))?.describe_loss())
+    }
+}

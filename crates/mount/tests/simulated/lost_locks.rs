@@ -1,0 +1,107 @@
+//! A lost lock on one file stops the commits to the files that it may protect.
+
+use fuser::Errno;
+use fuser::LockType::{Unlock, Write};
+use libc::{O_APPEND, O_RDWR};
+use tokio::join;
+use tokio::time::sleep;
+use truckee_testkit::Node;
+
+use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache};
+use crate::support::Descriptor;
+
+async fn lock_locally(mounts: &TwoMounts) -> Descriptor<'_> {
+    mounts.create_file("lock", "").await;
+    let lock_file = mounts.open_file("lock", O_RDWR).await;
+    lock_file.set_lock(1, Write).await.unwrap();
+    lock_file
+}
+
+async fn lock_remotely(mounts: &TwoMounts) {
+    Descriptor::open_file(&mounts.remote, "lock", O_RDWR).await.set_lock(1, Write).await.unwrap();
+}
+
+/// Cuts the local mount off. Its node precedes that of the remote one.
+fn isolate_local_mount(mounts: &TwoMounts) {
+    let network = mounts.fixture.grid.get_network();
+    let nodes: Vec<Node> = network.list_nodes();
+    network.isolate_nodes(&[nodes[nodes.len() - 2]]);
+}
+
+#[test]
+fn write_that_begins_in_a_partition_is_not_committed() {
+    run_with_page_cache(async |mounts| {
+        let _lock_file = lock_locally(mounts).await;
+        let file = mounts.open_file("file", O_RDWR).await;
+        isolate_local_mount(mounts);
+        lock_remotely(mounts).await;
+        let heal_partition = async {
+            sleep(9 * SECOND).await;
+            mounts.fixture.grid.get_network().heal_partitions();
+        };
+        let write_and_sync = async { file.write_bytes(1, "X").await.and(file.sync_file().await) };
+        assert_eq!(join!(write_and_sync, heal_partition).0, Err(Errno::ESTALE));
+        assert_eq!(mounts.read_remotely("file").await, "old");
+    });
+}
+
+#[test]
+fn write_that_was_buffered_before_a_suspend_is_not_committed() {
+    run_with_page_cache(async |mounts| {
+        let _lock_file = lock_locally(mounts).await;
+        let file = mounts.open_file("file", O_RDWR).await;
+        file.write_bytes(1, "X").await.unwrap();
+        mounts.fixture.grid.get_network().suspend_machines(60 * SECOND);
+        lock_remotely(mounts).await;
+        assert_eq!(file.sync_file().await, Err(Errno::ESTALE));
+        assert_eq!(mounts.read_remotely("file").await, "old");
+    });
+}
+
+#[test]
+fn delayed_commit_needs_the_lock_even_after_its_unlock() {
+    for is_taken in [true, false] {
+        run_with_page_cache(async |mounts| {
+            let lock_file = lock_locally(mounts).await;
+            let file = mounts.open_file("file", O_RDWR).await;
+            file.write_bytes(1, "X").await.unwrap();
+            isolate_local_mount(mounts);
+            sleep(SECOND / 2).await;
+            mounts.fixture.grid.get_network().suspend_machines(60 * SECOND);
+            assert_eq!(file.sync_file().await, Err(Errno::EIO));
+            lock_file.set_lock(1, Unlock).await.unwrap();
+            if is_taken {
+                lock_remotely(mounts).await;
+            }
+            mounts.fixture.grid.get_network().heal_partitions();
+            sleep(30 * SECOND).await;
+            assert_eq!(mounts.read_remotely("file").await, if is_taken { "old" } else { "oXd" });
+            lock_remotely(mounts).await;
+        });
+    }
+}
+
+#[test]
+fn broken_lock_stops_mapped_stores_appends_and_writes_to_empty_files() {
+    run_with_page_cache(async |mounts| {
+        let _lock_file = lock_locally(mounts).await;
+        mounts.create_file("empty", "").await;
+        mounts.open_with_library("lock").await.break_leases().await.unwrap();
+        sleep(5 * SECOND).await;
+        let file = mounts.open_file("file", O_RDWR).await;
+        mounts.pages.store_bytes(&file, 0, "X").await;
+        mounts.pages.write_back().await;
+        assert_eq!(file.sync_file().await, Err(Errno::ESTALE));
+        for (name, flags) in [("file", O_RDWR | O_APPEND), ("empty", O_RDWR)] {
+            let result = mounts.open_file(name, flags).await.write_bytes(0, "X").await;
+            assert_eq!(result, Err(Errno::ESTALE));
+        }
+        assert_eq!(mounts.read_remotely("file").await, "old");
+        for (name, flags) in [("copy", O_RDWR), ("log", O_RDWR | O_APPEND)] {
+            let new_file = Descriptor::create_file(&mounts.local, name, flags).await;
+            for offset in 0..2 {
+                new_file.write_bytes(offset, "X").await.and(new_file.sync_file().await).unwrap();
+            }
+        }
+    });
+}

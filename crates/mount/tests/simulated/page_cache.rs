@@ -1,0 +1,161 @@
+//! A kernel with dirty pages, and the setup of the tests that use it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType, OpenFlags, WriteFlags};
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use libc::{O_RDONLY, O_RDWR};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use truckee_client::File;
+use truckee_directory::Directories;
+use truckee_mount::{Kernel, LockKind, LockRequest, ProcessId, ThreadId, Volume};
+use truckee_testkit::run_simulation;
+
+use crate::support::{Descriptor, Fixture};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+/// How long an invalidation takes after its write-back.
+pub const INVALIDATION_DURATION: Duration = Duration::from_millis(10);
+
+/// It treats all stores as belonging to each inode, so a test maps only one file.
+#[derive(Default)]
+pub struct PageCache {
+    volume: OnceLock<Weak<Volume>>,
+    dirty_bytes: Mutex<BTreeMap<u64, (FileHandle, Bytes)>>,
+}
+
+impl PageCache {
+    /// Faults in the first page of `file`, and dirties the bytes at `offset`.
+    pub async fn store_bytes(&self, file: &Descriptor<'_>, offset: u64, data: &'static str) {
+        file.volume.read_pages(file.handle, 0, 4096, ThreadId(1)).await.unwrap();
+        self.dirty_bytes.lock().insert(offset, (file.handle, data.into()));
+    }
+
+    pub async fn write_back(&self) {
+        self.invalidate_pages(INodeNo(0)).await.unwrap();
+    }
+}
+
+impl Kernel for PageCache {
+    fn invalidate_attributes(&self, _: INodeNo) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn extend_size(&self, _: INodeNo, _: u64, _: u8) -> BoxFuture<'static, io::Result<()>> {
+        ready(Ok(())).boxed()
+    }
+
+    fn invalidate_pages(&self, _: INodeNo) -> BoxFuture<'static, io::Result<()>> {
+        let volume = self.volume.get().and_then(Weak::upgrade).unwrap();
+        let dirty_bytes = std::mem::take(&mut *self.dirty_bytes.lock());
+        Box::pin(async move {
+            for (offset, (handle, data)) in dirty_bytes {
+                let flags = (OpenFlags(0), WriteFlags::FUSE_WRITE_CACHE);
+                // Linux does not pass the error of a write-back on to the invalidation.
+                _ = volume.write_file(handle, offset, data, flags, ThreadId::UNMAPPED).await;
+            }
+            sleep(INVALIDATION_DURATION).await;
+            Ok(())
+        })
+    }
+
+    fn get_process_id(&self, ThreadId(pid): ThreadId) -> ProcessId {
+        ProcessId { pid, generation: 0 }
+    }
+}
+
+/// Two mounts of a directory in which `file` contains "old". Only `local` has a page cache.
+pub struct TwoMounts {
+    pub fixture: Fixture,
+    pub pages: Arc<PageCache>,
+    pub local: Arc<Volume>,
+    pub remote: Volume,
+}
+
+pub fn run_with_page_cache(test: impl AsyncFnOnce(&TwoMounts)) {
+    run_simulation(async {
+        let (fixture, pages) = (Fixture::start().await, Arc::new(PageCache::default()));
+        let local = Arc::new(fixture.start_volume_with_kernel(pages.clone()).await);
+        pages.volume.get_or_init(|| Arc::downgrade(&local));
+        let remote = fixture.start_volume().await;
+        let mounts = TwoMounts { fixture, pages, local, remote };
+        mounts.create_file("file", "old").await;
+        Box::pin(test(&mounts)).await;
+    });
+}
+
+impl TwoMounts {
+    /// Creates `name` through the remote mount.
+    pub async fn create_file(&self, name: &str, contents: &'static str) {
+        let file = Descriptor::create_file(&self.remote, name, O_RDWR).await;
+        file.write_bytes(0, contents).await.unwrap();
+        file.close_file().await;
+        file.release_file().await;
+    }
+
+    /// Opens `name` on the local mount.
+    pub async fn open_file(&self, name: &str, flags: i32) -> Descriptor<'_> {
+        Descriptor::open_file(&self.local, name, flags).await
+    }
+
+    pub async fn write_remotely(&self, name: &str, offset: u64, data: &'static str) {
+        let file = Descriptor::open_file(&self.remote, name, O_RDWR).await;
+        file.write_bytes(offset, data).await.unwrap();
+        file.close_file().await;
+        file.release_file().await;
+    }
+
+    pub async fn read_remotely(&self, name: &str) -> Bytes {
+        let file = Descriptor::open_file(&self.remote, name, O_RDONLY).await;
+        let contents = file.read_bytes(0, 4096).await;
+        file.release_file().await;
+        contents
+    }
+
+    /// Opens `name` through a new client of the library.
+    pub async fn open_with_library(&self, name: &str) -> File {
+        let client = (*self.fixture.grid.create_client()).clone();
+        let directories = Directories::new(client, Default::default());
+        let root = directories.open_root(&self.fixture.root).await.unwrap();
+        root.open_file(&root.get_entry(name.as_bytes()).await.unwrap()).await.unwrap()
+    }
+
+    pub fn fill_disks(&self) {
+        for server in self.fixture.grid.list_servers() {
+            let disk = self.fixture.grid.get_disk(server);
+            disk.set_capacity(disk.get_allocated_bytes());
+        }
+    }
+
+    pub fn list_recovery_directories(&self) -> Vec<PathBuf> {
+        let entries = self.fixture.recovery_directory.path().read_dir().unwrap();
+        entries.map(|entry| entry.unwrap().path()).collect()
+    }
+}
+
+/// Waits for a lock of process 1 on the byte at `owner`, or for a `flock`.
+pub async fn set_lock(
+    file: &Descriptor<'_>,
+    (kind, owner): (LockKind, u64),
+    lock_type: LockType,
+) -> Result<(), Errno> {
+    let mut request = LockRequest::for_whole_file(kind, LockOwner(owner), lock_type, 1);
+    if kind == LockKind::Posix {
+        (request.start, request.end) = (owner, owner);
+    }
+    let result = file.volume.set_lock(file.handle, request, true, Default::default()).await;
+    result.map_err(|failure| failure.0)
+}
+
+/// Returns the result of `close`.
+pub async fn try_close(file: &Descriptor<'_>) -> Result<(), Errno> {
+    let result = file.volume.flush_handle(file.handle, LockOwner(0), ThreadId(1)).await;
+    result.map_err(|failure| failure.0)
+}

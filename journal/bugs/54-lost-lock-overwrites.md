@@ -1,0 +1,21 @@
+# A mount that had lost a lock file still overwrote the next holder's data
+
+**Found by.** The model testers `history` and `mount`.
+
+**Symptom.** After a partition, a pause or `lock break`, writes to the file that the lock protected were committed, with every
+call succeeding.
+
+**Cause.** The check ran once, when a descriptor took its lease. It passed if the servers did not answer, and skipped mapped
+pages, appends, empty files and everything that was already buffered.
+
+**Fix.** The mount has one table of its locked files. Admission refuses any change once a lock is known to be lost. Each commit
+verifies the leases directly before it is sent, and is delayed while they cannot be renewed. A delayed commit keeps those leases,
+so it also cannot land under the next holder after an unlock. Renames and removals fail instead of passing in an outage. A pause
+between the check and the commit's arrival remains possible, because no commit is conditional on another file's lease.
+
+**What failed.** Asking the sessions of the locked files, as the old check did, was rejected: each defers that question while its
+own commit runs, so two of them would wait for each other.
+
+**Cost.** While one write lock cannot be renewed, the mount commits to no existing file. While one is lost, appends fail too.
+
+**Test.** `lost_locks.rs` in `crates/mount/tests/simulated`.
