@@ -24,6 +24,9 @@ use crate::{Error, File, Operation, Result};
 /// The closed files whose placement and writer session a client remembers.
 const MAX_CLOSED_FILES: usize = 4096;
 
+/// The largest [`ClientOptions::timeout`]. A larger one counts as this.
+pub const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
+
 /// Settings of a [`Client`].
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
@@ -102,6 +105,7 @@ impl Client {
         options: ClientOptions,
         host_name: &str,
     ) -> Self {
+        let options = ClientOptions { timeout: options.timeout.min(MAX_TIMEOUT) };
         let (observer, cache, server_statuses) = Default::default();
         Self(Arc::new(ClientState {
             pool,

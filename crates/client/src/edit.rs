@@ -1,5 +1,7 @@
 //! A list of changes that becomes one version.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use truckee_format::{Change, MAX_FILE_BYTES, MAX_METADATA_BYTES, Version};
 
@@ -26,6 +28,11 @@ pub(crate) enum Step {
         changes: Vec<Change>,
         end: u64,
     },
+}
+
+/// Returns the bytes of a [`Step::Staged`].
+pub(crate) fn locate_staged_bytes(changes: &[Change], end: u64, segment_bytes: u64) -> Range<u64> {
+    changes.first().map_or(end, |change| change.node.get_segments().start * segment_bytes)..end
 }
 
 type UpdateFunction = dyn Fn(&[u8]) -> Result<Vec<u8>> + Send + Sync;
@@ -200,6 +207,29 @@ impl Edit {
             MAX_EDIT_BYTES as u64,
         )?;
         self.compute_size(0).map(drop)
+    }
+
+    /// Fails if a step changes bytes that an earlier one has staged, since those are already coded.
+    pub(crate) fn check_steps_after_staging(&self, segment_bytes: u64) -> Result<()> {
+        let mut staged = 0..0;
+        for step in &self.steps {
+            let changed = match step {
+                Step::Write { offset, data } => *offset..offset.saturating_add(data.len() as u64),
+                Step::Zero { offset, length } => *offset..offset.saturating_add(*length),
+                Step::SetSize(size) => *size..u64::MAX,
+                Step::Append(_) => continue,
+                Step::Staged { changes, end } => {
+                    staged = locate_staged_bytes(changes, *end, segment_bytes);
+                    continue;
+                }
+            };
+            if changed.start.max(staged.start) < changed.end.min(staged.end) {
+                let reason =
+                    "a later step of the edit changes its staged bytes; commit it separately";
+                return Err(Error::Rejected { reason });
+            }
+        }
+        Ok(())
     }
 
     /// Returns the size that a file of `size` bytes has after the edit.

@@ -222,6 +222,7 @@ impl File {
     /// was refused, and [`Error::Indeterminate`] if its outcome is unknown.
     pub async fn commit(&self, edit: Edit) -> Result<WriteReceipt> {
         edit.check_limits()?;
+        edit.check_steps_after_staging(self.get_encoding().segment_bytes() as u64)?;
         let timer = self.shared.observer.start_timer();
         let result = self.get_writer()?.commit_edit(edit, self.precondition.clone()).await;
         timer.record_result(Operation::Write, result)

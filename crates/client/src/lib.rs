@@ -54,9 +54,9 @@ mod server_time;
 mod stream;
 mod write;
 
-pub use cache::DEFAULT_CACHE_BYTES;
+pub use cache::{DEFAULT_CACHE_BYTES, MAX_CACHE_BYTES};
 pub use check::{CheckReport, ShareHealth, ShareState};
-pub use client::{Client, ClientOptions};
+pub use client::{Client, ClientOptions, MAX_TIMEOUT};
 pub use data_map::ExtentFinder;
 pub use edit::{Edit, MAX_EDIT_BYTES, WriteReceipt};
 pub use error::{Error, PendingWrite, Result};
@@ -66,7 +66,7 @@ pub use observer::{Observer, Operation};
 pub use prefetch::{PrefetchBudget, Prefetcher, ReadSource};
 pub use read::{MAX_READ_BYTES, PinnedReader, ReadResult, VersionView};
 pub use salvage::{SalvagedChunk, SalvagedVersion};
-pub use stream::StreamPosition;
+pub use stream::{MAX_UNSTAGED_BYTES, StreamPosition};
 pub use truckee_format::{
     Capability, Encoding, FileId, MAX_FILE_BYTES, MAX_METADATA_BYTES, ShareIndex, Version,
 };

@@ -19,7 +19,7 @@ use crate::write::{ChangeList, Stager};
 use crate::{Edit, Error, File, Result, WriteReceipt};
 
 /// A stream that ends within this many bytes is committed as an ordinary edit.
-const MAX_UNSTAGED_BYTES: usize = 4 << 20;
+pub const MAX_UNSTAGED_BYTES: usize = 4 << 20;
 /// The chunks of about 1 MiB that are being encrypted and coded at once.
 const ENCODE_WINDOW: usize = 8;
 /// How often the staging is renewed while the source is slow.
@@ -68,7 +68,8 @@ impl File {
 
     /// Uploads `source` like [`File::write_stream`], and returns the edit that commits it.
     ///
-    /// The edit is valid for this file only. Commit it soon: servers discard an idle staging.
+    /// The edit is valid for this file only. Commit it soon: servers discard an idle staging. Steps
+    /// that are added to it must not change the uploaded bytes, and must fit one request.
     pub async fn stage_stream(
         &self,
         position: StreamPosition,
@@ -76,7 +77,7 @@ impl File {
         settings: Edit,
     ) -> Result<Edit> {
         self.get_write_key()?;
-        let mut edit = Edit { steps: Vec::new(), ..settings };
+        let mut edit = Edit { steps: Vec::new(), staged: None, ..settings };
         edit.check_limits()?;
         let offset = match position {
             StreamPosition::Offset(offset) => offset,

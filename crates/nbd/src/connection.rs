@@ -7,11 +7,11 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use crate::Export;
 use crate::transmission::serve_requests;
 use crate::wire::{
     ExportInfo, GREETING, Handshake, HandshakeStep, OPTION_HEADER_BYTES, OptionHeader, Session,
 };
+use crate::{Export, SendQueueProbe};
 
 /// The time that a client has to reach the transmission phase.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -47,7 +47,18 @@ async fn negotiate_session(
 /// Serves `export` on `stream` until the client leaves, or until `shutdown` is cancelled and the
 /// running requests are answered.
 pub async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    export: &Export,
+    shutdown: &CancellationToken,
+) -> io::Result<()> {
+    serve_network_connection(stream, None, export, shutdown).await
+}
+
+/// Like [`serve_connection`]. A stream that can deliver requests after its client has closed it
+/// needs a `probe`.
+pub async fn serve_network_connection(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    probe: Option<SendQueueProbe>,
     export: &Export,
     shutdown: &CancellationToken,
 ) -> io::Result<()> {
@@ -56,7 +67,7 @@ pub async fn serve_connection(
         negotiate_session(&mut stream, info).await
     };
     match shutdown.run_until_cancelled(negotiate).await.transpose()?.flatten() {
-        Some(session) => serve_requests(stream, export, session, shutdown).await,
+        Some(session) => serve_requests(stream, probe, export, session, shutdown).await,
         None => Ok(()),
     }
 }

@@ -11,19 +11,26 @@ use bytes::Bytes;
 use futures::stream;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use tokio_util::io::StreamReader;
 use tokio_util::task::AbortOnDropHandle;
 use truckee_client::{
-    Client, Edit, Error, ExtentFinder, File, PrefetchBudget, Prefetcher, ReadSource, StreamPosition,
+    Client, Edit, Error, ExtentFinder, File, MAX_UNSTAGED_BYTES, PrefetchBudget, Prefetcher,
+    ReadSource, StreamPosition,
 };
 use truckee_directory::{Directories, READ_ONLY_REASON, check_modifiable, touch_metadata};
 
 use crate::lease::ExportLease;
+use crate::outage::OutageClock;
 use crate::wire::{Command, Errno, ExportInfo, Extent, Failure, Request, Response};
 use crate::write_order::WriteOrder;
 
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The most data that is being written at once. It is below the limit of the file's write queue.
+const MAX_COMMITTING_BYTES: usize = 128 << 20;
+/// The least that one edit counts towards that, which keeps their number below the queue's limit.
+const MIN_EDIT_BYTES: usize = 16 << 10;
+/// The same for a write that may be an upload. Servers admit ten uploads for a file.
+const MIN_UPLOAD_BYTES: usize = MAX_COMMITTING_BYTES / 8;
 /// The shortest time between two log lines about failed requests.
 const LOG_INTERVAL: Duration = Duration::from_secs(1);
 /// The size of each write that fills a range with allocated zeros.
@@ -57,7 +64,10 @@ pub struct Export {
     /// It is `None` for a read-only export.
     lease: Option<ExportLease>,
     info: ExportInfo,
-    outage_timeout: Duration,
+    read_outage: OutageClock,
+    write_outage: OutageClock,
+    /// One permit for each byte of [`MAX_COMMITTING_BYTES`]. Writes get them in order.
+    commit_permits: Semaphore,
     prefetch_budget: PrefetchBudget,
     pub(crate) write_order: WriteOrder,
     zero_fill_permits: Semaphore,
@@ -141,7 +151,9 @@ impl Export {
             file: file.to_content_exclusive(&status),
             lease,
             info: ExportInfo { size: status.size, is_read_only, preferred_block_bytes },
-            outage_timeout: options.outage_timeout,
+            read_outage: OutageClock::new(options.outage_timeout),
+            write_outage: OutageClock::new(options.outage_timeout),
+            commit_permits: Semaphore::new(MAX_COMMITTING_BYTES),
             prefetch_budget: PrefetchBudget::default(),
             write_order: WriteOrder::default(),
             zero_fill_permits: Semaphore::new(MAX_ZERO_FILL_COUNT),
@@ -186,7 +198,7 @@ impl Export {
         if !self.info.is_read_only {
             return Ok(self.info);
         }
-        let status = self.retry_operation(|| self.file.get_status()).await?;
+        let status = self.retry_operation(Instant::now(), || self.file.get_status()).await?;
         Ok(ExportInfo { size: status.size, ..self.info })
     }
 
@@ -197,23 +209,27 @@ impl Export {
         request: Request,
         payload: Bytes,
         ReadState { prefetcher, extents }: &ReadState,
+        arrival_time: Instant,
     ) -> Result<Response, Failure> {
         let range = request.get_range();
         match command {
-            Command::Read => self.read_range(range, prefetcher).await.map(Response::Data),
+            Command::Read => {
+                self.read_range(range, prefetcher, arrival_time).await.map(Response::Data)
+            }
             // The rare commands are boxed, to keep this future small.
             Command::GetBlockStatus { is_single_extent } => {
-                Box::pin(self.list_extents(range, is_single_extent, extents))
+                Box::pin(self.list_extents(range, is_single_extent, extents, arrival_time))
                     .await
                     .map(Response::Extents)
             }
             Command::Flush => Ok(Response::Empty),
             _ if range.is_empty() => Ok(Response::Empty),
-            Command::Write => self.commit_edit(Edit::new().write(range.start, payload)).await,
+            Command::Write => self.write_bytes(range.start, payload, arrival_time).await,
             Command::PunchHole => {
-                self.commit_edit(Edit::new().zero(range.start, request.length.into())).await
+                let edit = Edit::new().zero(range.start, request.length.into());
+                self.commit_edit(edit, 0, arrival_time).await
             }
-            Command::FillWithZeros => Box::pin(self.fill_with_zeros(range)).await,
+            Command::FillWithZeros => Box::pin(self.fill_with_zeros(range, arrival_time)).await,
         }
     }
 
@@ -221,6 +237,7 @@ impl Export {
         &self,
         range: Range<u64>,
         prefetcher: &Prefetcher,
+        arrival_time: Instant,
     ) -> Result<Bytes, Failure> {
         let (offset, length) = (range.start, range.end - range.start);
         let read = || async move {
@@ -235,7 +252,7 @@ impl Export {
             let file = self.file.clone();
             Box::pin(self.run_transfer(async move { file.read_bytes(offset, length).await })).await
         };
-        let (data, size) = self.retry_operation(read).await?;
+        let (data, size) = self.retry_operation(arrival_time, read).await?;
         check_file_size(&range, size)?;
         Ok(data)
     }
@@ -245,6 +262,7 @@ impl Export {
         range: Range<u64>,
         is_single_extent: bool,
         finder: &Arc<ExtentFinder>,
+        arrival_time: Instant,
     ) -> Result<Vec<Extent>, Failure> {
         let (start, length) = (range.start, MAX_STATUS_BYTES.min(range.end - range.start));
         let max_count = if is_single_extent { 1 } else { MAX_STATUS_RANGES };
@@ -254,7 +272,7 @@ impl Export {
                 async move { finder.list_data_ranges(start, length, max_count).await },
             )
         };
-        let (data_ranges, size) = self.retry_operation(list_ranges).await?;
+        let (data_ranges, size) = self.retry_operation(arrival_time, list_ranges).await?;
         check_file_size(&range, size)?;
         // After a full list, nothing is known about the bytes behind its last range.
         let end = data_ranges.get(max_count - 1).map_or(start + length, |last| last.end);
@@ -265,14 +283,18 @@ impl Export {
         Ok(extents)
     }
 
-    async fn fill_with_zeros(&self, range: Range<u64>) -> Result<Response, Failure> {
+    async fn fill_with_zeros(
+        &self,
+        range: Range<u64>,
+        arrival_time: Instant,
+    ) -> Result<Response, Failure> {
         let _permit = self.zero_fill_permits.acquire().await;
         let zeros = Bytes::from(vec![0; ZERO_CHUNK_BYTES.min(range.end - range.start) as usize]);
         let mut offset = range.start;
         while offset < range.end {
             let end = range.end.min((offset + 1).next_multiple_of(ZERO_CHUNK_BYTES));
             let data = zeros.slice(..(end - offset) as usize);
-            self.commit_edit(Edit::new().write(offset, data)).await?;
+            self.write_bytes(offset, data, arrival_time).await?;
             offset = end;
         }
         Ok(Response::Empty)
@@ -283,9 +305,10 @@ impl Export {
         &self,
         offset: u64,
         payloads: Vec<Bytes>,
+        arrival_time: Instant,
     ) -> Result<(), Failure> {
         if let [payload] = &payloads[..] {
-            return self.commit_edit(Edit::new().write(offset, payload.clone())).await.map(drop);
+            return self.write_bytes(offset, payload.clone(), arrival_time).await.map(drop);
         }
         let stage_payloads = || {
             let (file, chunks) =
@@ -294,19 +317,42 @@ impl Export {
                 (StreamPosition::Offset(offset), StreamReader::new(stream::iter(chunks)));
             self.run_transfer(async move { file.stage_stream(position, source, Edit::new()).await })
         };
-        self.build_and_commit(stage_payloads).await.map(drop)
+        let byte_count = payloads.iter().map(Bytes::len).sum();
+        self.build_and_commit(stage_payloads, byte_count, arrival_time).await.map(drop)
     }
 
-    async fn commit_edit(&self, edit: Edit) -> Result<Response, Failure> {
-        self.build_and_commit(|| std::future::ready(Ok(edit.clone()))).await
+    async fn write_bytes(
+        &self,
+        offset: u64,
+        data: Bytes,
+        arrival_time: Instant,
+    ) -> Result<Response, Failure> {
+        let byte_count = data.len();
+        self.commit_edit(Edit::new().write(offset, data), byte_count, arrival_time).await
+    }
+
+    async fn commit_edit(
+        &self,
+        edit: Edit,
+        byte_count: usize,
+        arrival_time: Instant,
+    ) -> Result<Response, Failure> {
+        self.build_and_commit(|| std::future::ready(Ok(edit.clone())), byte_count, arrival_time)
+            .await
     }
 
     /// Commits the edit at most once: an attempt is repeated only when it is known not to be applied.
     async fn build_and_commit<F: Future<Output = Result<Edit, Error>>>(
         &self,
         build_edit: impl Fn() -> F,
+        byte_count: usize,
+        arrival_time: Instant,
     ) -> Result<Response, Failure> {
-        let deadline = Instant::now() + self.outage_timeout;
+        let min_bytes =
+            if byte_count < MAX_UNSTAGED_BYTES { MIN_EDIT_BYTES } else { MIN_UPLOAD_BYTES };
+        let permit_count = byte_count.clamp(min_bytes, MAX_COMMITTING_BYTES) as u32;
+        let _permit = self.commit_permits.acquire_many(permit_count).await;
+        let attempts = self.write_outage.begin_attempts(arrival_time)?;
         let lease = self.lease.as_ref().ok_or(Error::PermissionDenied { required: "write" })?;
         loop {
             let commit = async {
@@ -320,29 +366,40 @@ impl Export {
                     Box::pin(lease.end_lease(error.clone())).await;
                     error
                 }
-                Ok(_) => return Ok(Response::Empty),
+                Ok(_) => break,
                 Err(Error::Indeterminate { pending, cause }) => {
-                    if Box::pin(self.file.resolve_write_until(pending, deadline)).await?.is_some() {
-                        return Ok(Response::Empty);
+                    let error = Error::Unavailable(cause);
+                    attempts.record_failure(error.clone());
+                    if Box::pin(self.file.resolve_write_until(pending, attempts.deadline))
+                        .await?
+                        .is_some()
+                    {
+                        break;
                     }
-                    Error::Unavailable(cause)
+                    error
                 }
                 Err(error) => error,
             };
-            wait_before_retry(error, deadline).await?;
+            attempts.wait_before_retry(error).await?;
         }
+        attempts.record_success();
+        Ok(Response::Empty)
     }
 
     /// Repeats an idempotent `operation` while it fails transiently.
     async fn retry_operation<T, F: Future<Output = Result<T, Error>>>(
         &self,
+        arrival_time: Instant,
         operation: impl Fn() -> F,
     ) -> Result<T, Error> {
-        let deadline = Instant::now() + self.outage_timeout;
+        let attempts = self.read_outage.begin_attempts(arrival_time)?;
         loop {
             match operation().await {
-                Ok(value) => return Ok(value),
-                Err(error) => wait_before_retry(error, deadline).await?,
+                Ok(value) => {
+                    attempts.record_success();
+                    return Ok(value);
+                }
+                Err(error) => attempts.wait_before_retry(error).await?,
             }
         }
     }
@@ -357,14 +414,4 @@ impl Export {
         tracing::error!(?command, offset, length, omitted_count, "{}", failure.message);
         (*next_time, *omitted_count) = (Instant::now() + LOG_INTERVAL, 0);
     }
-}
-
-/// Sleeps if another attempt may succeed before `deadline`, and returns `error` otherwise.
-async fn wait_before_retry(error: Error, deadline: Instant) -> Result<(), Error> {
-    if !error.is_transient() || Instant::now() >= deadline {
-        return Err(error);
-    }
-    tracing::debug!(%error, "retrying a request");
-    sleep(RETRY_DELAY).await;
-    Ok(())
 }

@@ -11,9 +11,14 @@ use std::task::{Context, Poll, ready};
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::SemaphorePermit;
+use tokio::time::Instant;
 use tokio_util::io::poll_read_buf;
 
-use crate::wire::{Failure, REQUEST_HEADER_BYTES, Request, Response, Session, encode_reply};
+use crate::liveness::{Liveness, SendQueueProbe};
+use crate::wire::{
+    Failure, REQUEST_HEADER_BYTES, Request, Response, Session, encode_reply, encode_reply_as,
+    get_reply_magic,
+};
 
 const READ_BUFFER_BYTES: usize = 128 << 10;
 /// The least free space for which the read buffer is used again.
@@ -53,10 +58,14 @@ pub(crate) struct FramedStream<'a, S> {
     header_buffer: BytesMut,
     replies: VecDeque<QueuedReply<'a>>,
     is_output_closed: bool,
+    /// It is `None` for a stream that cannot delay requests.
+    liveness: Option<Liveness>,
+    /// How many bytes of the next reply's magic number are already queued or sent.
+    early_byte_count: usize,
 }
 
 impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
-    pub(crate) fn new(stream: S, session: Session) -> Self {
+    pub(crate) fn new(stream: S, probe: Option<SendQueueProbe>, session: Session) -> Self {
         Self {
             stream,
             session,
@@ -64,6 +73,8 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
             header_buffer: BytesMut::with_capacity(HEADER_BUFFER_BYTES),
             replies: VecDeque::new(),
             is_output_closed: false,
+            liveness: probe.map(Liveness::new),
+            early_byte_count: 0,
         }
     }
 
@@ -110,9 +121,38 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
 
     pub(crate) fn queue_reply(&mut self, Reply { request, result, permit }: Reply<'a>) {
         self.header_buffer.reserve(REQUEST_HEADER_BYTES);
-        let data = encode_reply(&self.session, &request, result, &mut self.header_buffer);
-        let header = self.header_buffer.split().freeze();
+        let (session, output) = (&self.session, &mut self.header_buffer);
+        let data = match self.early_byte_count {
+            0 => encode_reply(session, &request, result, output),
+            _ => encode_reply_as(session.has_structured_replies, &request, result, output),
+        };
+        let header = output.split().freeze().slice(std::mem::take(&mut self.early_byte_count)..);
         self.replies.push_back(QueuedReply { header, data, _permit: permit });
+    }
+
+    /// Like [`Liveness::find_required_time`].
+    pub(crate) fn find_required_time(&self, rival_time: Option<Instant>) -> Option<Instant> {
+        self.liveness.as_ref()?.find_required_time(rival_time?)
+    }
+
+    /// Waits for a proof that the client's socket was open from `required_time` on. NBD has no message
+    /// for that, so without other output it queues one byte of the next reply in advance.
+    pub(crate) fn poll_liveness(
+        &mut self,
+        context: &mut Context<'_>,
+        required_time: Instant,
+    ) -> Poll<io::Result<()>> {
+        let Some(liveness) = &mut self.liveness else { return Poll::Ready(Ok(())) };
+        let magic = get_reply_magic(self.session.has_structured_replies);
+        if self.replies.is_empty()
+            && liveness.needs_output(required_time)
+            && let Some(byte) = magic.get(self.early_byte_count)
+        {
+            self.early_byte_count += 1;
+            let header = Bytes::copy_from_slice(&[*byte]);
+            self.replies.push_back(QueuedReply { header, data: Bytes::new(), _permit: None });
+        }
+        liveness.poll_proof(context, required_time)
     }
 
     /// Sends queued replies. After a write error it discards them instead: the socket may still
@@ -134,11 +174,14 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
             *slice = IoSlice::new(part);
             slice_count += 1;
         }
-        let stream = Pin::new(&mut self.stream);
+        let (stream, time) = (Pin::new(&mut self.stream), Instant::now());
         let mut written_bytes =
             ready!(stream.poll_write_vectored(context, &slices[..slice_count]))?;
         if written_bytes == 0 {
             return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+        }
+        if let Some(liveness) = &mut self.liveness {
+            liveness.record_output(written_bytes, time);
         }
         while let Some(reply) = self.replies.front_mut() {
             for part in [&mut reply.header, &mut reply.data] {

@@ -8,12 +8,15 @@ mod export;
 mod framing;
 mod lease;
 mod listener;
+mod liveness;
+mod outage;
 mod peer;
 mod transmission;
 pub mod wire;
 mod write_order;
 mod write_runs;
 
-pub use connection::serve_connection;
+pub use connection::{serve_connection, serve_network_connection};
 pub use export::{Export, ExportOptions};
 pub use listener::{ListenAddress, Listener};
+pub use liveness::SendQueueProbe;

@@ -2,6 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -17,7 +18,7 @@ use tokio_util::task::TaskTracker;
 use truckee_listener::{accept_tcp_connection, accept_unix_connection};
 
 use crate::peer::check_peer_user;
-use crate::{Export, serve_connection};
+use crate::{Export, SendQueueProbe, serve_network_connection};
 
 /// The most open connections. A further one is closed at once.
 const MAX_CONNECTION_COUNT: usize = 128;
@@ -28,6 +29,8 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(20))
     .with_interval(Duration::from_secs(5))
     .with_retries(6);
+/// The same for a client that has not acknowledged a reply, which gets no keepalive probes.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(50);
 const LISTEN_BACKLOG: u32 = 1024;
 
 /// Where to listen.
@@ -129,19 +132,19 @@ impl Listener {
     }
 
     /// An error concerns only the connection that it closes.
-    async fn accept_stream(&self) -> io::Result<Box<dyn Stream>> {
+    async fn accept_stream(&self) -> io::Result<AcceptedStream> {
         match &self.0 {
             Socket::Tcp { listeners, allowed_user_ids } => {
                 let (stream, peer_address) = accept_tcp_connection("nbd", listeners).await;
                 if self.is_local()? {
                     check_peer_user(stream.local_addr()?, peer_address, allowed_user_ids).await?;
                 }
-                stream.set_nodelay(true)?;
-                SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
-                Ok(Box::new(stream))
+                let socket = SockRef::from(&stream).try_clone()?;
+                set_tcp_options(&socket)?;
+                Ok((Box::new(stream), Some(Box::new(move || count_unacknowledged_bytes(&socket)))))
             }
             Socket::Unix(listener, _) => {
-                Ok(Box::new(accept_unix_connection("nbd", listener).await))
+                Ok((Box::new(accept_unix_connection("nbd", listener).await), None))
             }
         }
     }
@@ -190,13 +193,70 @@ impl Drop for Listener {
     }
 }
 
-async fn serve_client(stream: Box<dyn Stream>, export: Arc<Export>, token: CancellationToken) {
-    if let Err(error) = serve_connection(stream, &export, &token).await
+type AcceptedStream = (Box<dyn Stream>, Option<SendQueueProbe>);
+
+fn set_tcp_options(socket: &socket2::Socket) -> io::Result<()> {
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&KEEPALIVE)?;
+    socket.set_tcp_user_timeout(Some(SILENCE_TIMEOUT))
+}
+
+#[expect(unsafe_code, reason = "no library wraps SIOCOUTQ")]
+fn count_unacknowledged_bytes(socket: &socket2::Socket) -> io::Result<u64> {
+    // A socket that was reset has no peer.
+    socket.peer_addr().map_err(|_| ErrorKind::ConnectionReset)?;
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: the descriptor is open, and the request, which equals SIOCOUTQ, writes one `c_int`.
+    match unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) } {
+        0 => Ok(byte_count as u64),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+async fn serve_client(
+    (stream, probe): AcceptedStream,
+    export: Arc<Export>,
+    token: CancellationToken,
+) {
+    if let Err(error) = serve_network_connection(stream, probe, &export, &token).await
         && !matches!(
             error.kind(),
             ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe
         )
     {
         tracing::warn!(%error, "closed a client's connection");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    fn connect_sockets() -> (TcpStream, socket2::Socket) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let socket = listener.accept().unwrap().0.into();
+        set_tcp_options(&socket).unwrap();
+        (client, socket)
+    }
+
+    #[test]
+    fn unacknowledged_output_has_a_timeout() {
+        assert_eq!(connect_sockets().1.tcp_user_timeout().unwrap(), Some(Duration::from_secs(50)));
+    }
+
+    #[test]
+    fn only_an_open_socket_acknowledges_output() {
+        let (client, socket) = connect_sockets();
+        let send_byte = || {
+            socket.send(b"x").unwrap();
+            let mut counts = std::iter::repeat_with(|| count_unacknowledged_bytes(&socket).ok());
+            counts.find(|count| *count != Some(1)).flatten()
+        };
+        assert_eq!(send_byte(), Some(0));
+        client.shutdown(std::net::Shutdown::Both).unwrap();
+        assert_eq!(send_byte(), None);
     }
 }

@@ -4,6 +4,7 @@
 //! task and no hand-off between threads. It reads as early as its limits allow, because a write
 //! enters the export's order when it is read.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
@@ -14,14 +15,15 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Semaphore;
 use tokio::task::coop::has_budget_remaining;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::Export;
 use crate::export::ReadState;
 use crate::framing::{FramedStream, Input, Reply};
 use crate::wire::{Command, MAX_PAYLOAD_BYTES, Request, Response, Session};
 use crate::write_order::Reservation;
 use crate::write_runs::{MIN_JOINED_BYTES, WriteRuns};
+use crate::{Export, SendQueueProbe};
 
 /// The most requests of a connection that are running or whose replies are unsent.
 const MAX_REQUEST_COUNT: usize = 4096;
@@ -46,7 +48,7 @@ struct Backlog<'a> {
 
 async fn run_request<'a, 'export>(
     (export, runs, read_state): (&'export Export, &WriteRuns<'export>, &ReadState),
-    (request, command, payload): (Request, Command, Bytes),
+    (request, command, payload, arrival_time): (Request, Command, Bytes, Instant),
     reservation: Option<Reservation<'_>>,
     read_permits: &'a Semaphore,
 ) -> Reply<'a> {
@@ -59,10 +61,11 @@ async fn run_request<'a, 'export>(
         permit = read_permits.acquire_many(permit_count).await.ok();
     }
     let result = match command {
-        Command::Write if payload.len() >= MIN_JOINED_BYTES => {
-            runs.add_write(export, request.offset, payload).await.map(|()| Response::Empty)
-        }
-        _ => export.execute_command(command, request, payload, read_state).await,
+        Command::Write if payload.len() >= MIN_JOINED_BYTES => runs
+            .add_write(export, request.offset, payload, arrival_time)
+            .await
+            .map(|()| Response::Empty),
+        _ => export.execute_command(command, request, payload, read_state, arrival_time).await,
     };
     let result = result.inspect_err(|failure| export.log_failure(command, &request, failure));
     Reply { request, result, permit }
@@ -75,6 +78,7 @@ async fn run_request<'a, 'export>(
 /// queue may still be applied, but only before the writes that enter it later.
 pub(crate) async fn serve_requests(
     stream: impl AsyncRead + AsyncWrite + Unpin,
+    probe: Option<SendQueueProbe>,
     export: &Export,
     session: Session,
     shutdown: &CancellationToken,
@@ -82,13 +86,15 @@ pub(crate) async fn serve_requests(
     let (order, read_permits) = (&export.write_order, Semaphore::new(MAX_READ_BYTES as usize));
     let (runs, read_state) = (WriteRuns::default(), export.create_read_state());
     let (connection, mut stream) =
-        (order.register_connection(), FramedStream::new(stream, session));
+        (order.register_connection(), FramedStream::new(stream, probe, session));
     let (mut running, mut cancelled) = (FuturesUnordered::new(), pin!(shutdown.cancelled()));
     let (mut backlog, mut write_bytes, mut is_closing) = (None::<Backlog>, 0, false);
+    // Writes that wait for a proof that the client has not closed the connection.
+    let (mut held, mut has_disconnected) = (VecDeque::new(), false);
     poll_fn(|context| {
         loop {
             while !is_closing {
-                let request_count = running.len() + stream.count_queued_replies();
+                let request_count = running.len() + held.len() + stream.count_queued_replies();
                 let has_room = |request: &Request| {
                     request_count < MAX_REQUEST_COUNT
                         && write_bytes + request.count_payload_bytes() <= MAX_WRITE_BYTES
@@ -108,7 +114,7 @@ pub(crate) async fn serve_requests(
                         break;
                     }
                     Input::Disconnect => {
-                        (backlog, is_closing) = (None, true);
+                        (backlog, is_closing, has_disconnected) = (None, true, true);
                         break;
                     }
                     Input::EndOfStream => return Poll::Ready(Ok(())),
@@ -120,13 +126,19 @@ pub(crate) async fn serve_requests(
                             order.reserve_range(connection, request.get_range(), backlog)
                         });
                         write_bytes += payload.len();
-                        let input = (request, command, payload);
-                        running.push(run_request(
+                        let rival_time =
+                            reservation.as_ref().and_then(|_| order.find_rival_time(connection));
+                        let input = (request, command, payload, Instant::now());
+                        let future = run_request(
                             (export, &runs, &read_state),
                             input,
                             reservation,
                             &read_permits,
-                        ));
+                        );
+                        match stream.find_required_time(rival_time) {
+                            Some(required_time) => held.push_back((required_time, future)),
+                            None => running.push(future),
+                        }
                     }
                     Err(failure) => {
                         tracing::debug!(?request, "refused: {}", failure.message);
@@ -141,12 +153,17 @@ pub(crate) async fn serve_requests(
             }
             is_closing =
                 is_closing || (backlog.is_none() && cancelled.as_mut().poll(context).is_ready());
+            while let Some((required_time, _)) = held.front()
+                && (has_disconnected || stream.poll_liveness(context, *required_time)?.is_ready())
+            {
+                running.extend(held.pop_front().map(|(_, future)| future));
+            }
             while let Poll::Ready(Some(reply)) = running.poll_next_unpin(context) {
                 write_bytes -= reply.request.count_payload_bytes();
                 stream.queue_reply(reply);
             }
             if stream.count_queued_replies() == 0 {
-                let is_finished = is_closing && running.is_empty();
+                let is_finished = is_closing && running.is_empty() && held.is_empty();
                 return if is_finished { Poll::Ready(Ok(())) } else { Poll::Pending };
             }
             if stream.poll_output(context).is_pending() {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +23,8 @@ struct State {
     /// The second part of a key is unique.
     entries: BTreeMap<(ConnectionId, u64), Entry>,
     counter: u64,
+    /// The last two connections that have reserved a range, and when. The later one is first.
+    last_writers: [Option<(ConnectionId, Instant)>; 2],
 }
 
 struct Entry {
@@ -50,6 +53,12 @@ impl WriteOrder {
         ConnectionId(self.0.lock().increment_counter())
     }
 
+    /// Returns when the last write of another connection than `connection` has arrived.
+    pub(crate) fn find_rival_time(&self, connection: ConnectionId) -> Option<Instant> {
+        let mut writers = self.0.lock().last_writers.into_iter().flatten();
+        writers.find(|(writer, _)| *writer != connection).map(|(_, time)| time)
+    }
+
     /// Reserves all bytes for the requests that `connection` has no room to read yet.
     pub(crate) fn reserve_backlog(&self, connection: ConnectionId) -> Reservation<'_> {
         self.reserve_range(connection, 0..u64::MAX, None)
@@ -64,6 +73,10 @@ impl WriteOrder {
     ) -> Reservation<'_> {
         let mut state = self.0.lock();
         let key = (connection, state.increment_counter());
+        if state.last_writers[0].is_some_and(|(last, _)| last != connection) {
+            state.last_writers.swap(0, 1);
+        }
+        state.last_writers[0] = Some((connection, Instant::now()));
         let sequence_number = backlog.map_or(key.1, |backlog| backlog.sequence_number);
         state.entries.insert(key, Entry { sequence_number, range, removal: None });
         Reservation { order: self, key, sequence_number }

@@ -52,6 +52,7 @@ impl<'a> WriteRuns<'a> {
         export: &'a Export,
         offset: u64,
         payload: Bytes,
+        arrival_time: Instant,
     ) -> Shared<CommitFuture<'a>> {
         let (runs, end) = (&mut *self.runs.lock(), offset + payload.len() as u64);
         runs.retain(|_, (_, commit)| commit.upgrade().is_some());
@@ -65,7 +66,12 @@ impl<'a> WriteRuns<'a> {
             }
             previous => {
                 let is_streaming = Some(Instant::now()) < *self.streaming_until.lock();
-                start_run(export, offset, previous.map(|(_, commit)| commit), is_streaming)
+                start_run(
+                    export,
+                    (offset, arrival_time),
+                    previous.map(|(_, commit)| commit),
+                    is_streaming,
+                )
             }
         };
         buffer.payloads.lock().as_mut().expect("only this task begins the commit").push(payload);
@@ -80,7 +86,7 @@ impl<'a> WriteRuns<'a> {
 
 fn start_run<'a>(
     export: &'a Export,
-    offset: u64,
+    (offset, arrival_time): (u64, Instant),
     previous_commit: Option<Shared<CommitFuture<'a>>>,
     is_streaming: bool,
 ) -> (Arc<RunBuffer>, Shared<CommitFuture<'a>>) {
@@ -97,7 +103,7 @@ fn start_run<'a>(
             }
         }
         let payloads = own_buffer.payloads.lock().take().expect("a commit begins once");
-        export.write_payloads(offset, payloads).await
+        export.write_payloads(offset, payloads, arrival_time).await
     };
     (buffer, commit.boxed().shared())
 }

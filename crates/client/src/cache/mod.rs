@@ -20,6 +20,8 @@ use self::tree::TreeCache;
 
 /// The default memory of a client's cache. A quarter of it holds tree nodes.
 pub const DEFAULT_CACHE_BYTES: usize = 32 << 20;
+/// The most memory of a client's cache. A larger setting counts as this.
+pub const MAX_CACHE_BYTES: usize = 64 << 30;
 /// A longer range is part of a transfer, which would only evict what small reads use.
 const MAX_RANGE_BYTES: usize = 256 << 10;
 
@@ -44,6 +46,7 @@ fn list_leaves(first_segment: u64, hashes: &[Hash]) -> Vec<Change> {
 
 impl State {
     fn new(capacity_bytes: usize) -> Self {
+        let capacity_bytes = capacity_bytes.min(MAX_CACHE_BYTES);
         let (tree, segments) =
             (TreeCache::new(capacity_bytes / 4), SegmentCache::new(capacity_bytes / 4 * 3));
         Self { is_enabled: capacity_bytes > 0, tree, segments }

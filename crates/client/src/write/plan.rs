@@ -8,7 +8,7 @@ use rangemap::RangeMap;
 use truckee_format::{Change, Encoding, Hash, NodeId, SEGMENT_LIMIT, SegmentRange};
 
 use crate::Edit;
-use crate::edit::Step;
+use crate::edit::{Step, locate_staged_bytes};
 
 /// The offset and the bytes of a write, or `None` for zeros. Later steps may have replaced a part of it.
 type Source = Option<(u64, Bytes)>;
@@ -86,10 +86,11 @@ impl Plan {
                 // Bytes past the end are zeros in the tree, so that a later extension needs no write.
                 Step::SetSize(size) => self.replace_bytes(*size..self.size, None),
                 Step::Staged { changes, end } => {
-                    let start = changes.first().map_or(*end, |change| {
-                        change.node.get_segments().start * self.get_segment_bytes()
-                    });
-                    self.remove_extents(&(start..*end));
+                    self.remove_extents(&locate_staged_bytes(
+                        changes,
+                        *end,
+                        self.get_segment_bytes(),
+                    ));
                     self.staged_changes.extend(changes);
                 }
             }

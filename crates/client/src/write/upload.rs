@@ -11,7 +11,7 @@ use truckee_quorum::RemoteFile;
 
 use super::stager::StagingQuorum;
 use super::{StagedBlocks, Stager};
-use crate::Result;
+use crate::{Error, Result};
 
 /// Where every share finds its records for one proposal.
 #[derive(Default)]
@@ -49,7 +49,7 @@ pub(super) struct Upload<'a> {
 }
 
 impl<'a> Upload<'a> {
-    /// With `staged`, the caller adds at most two segments, which always fit inline.
+    /// With `staged`, all added segments must fit inline, because a proposal has one staging.
     pub(super) fn new(
         remote: &'a RemoteFile,
         key: &'a WriteKey,
@@ -79,6 +79,10 @@ impl<'a> Upload<'a> {
     ) -> Result<()> {
         self.inline_bytes += encoded.shares[0].len();
         self.records.inline_runs.push((first_segment, encoded));
+        if self.records.staged.is_some() {
+            let name = "the record byte count that a share gets besides the staging";
+            Error::check_limit(name, self.inline_bytes as u64, MAX_INLINE_BYTES as u64)?;
+        }
         if self.inline_bytes > MAX_INLINE_BYTES {
             let stager = match &mut self.stager {
                 Some(stager) => stager,

@@ -10,6 +10,7 @@ pub use handshake::{
     GREETING, Handshake, HandshakeStep, MAX_OPTION_BYTES, OPTION_HEADER_BYTES, OptionHeader,
 };
 pub use reply::{Errno, Extent, Failure, Response, encode_reply};
+pub(crate) use reply::{encode_reply_as, get_reply_magic};
 pub use request::{Command, REQUEST_HEADER_BYTES, Request};
 
 /// The most data in one read or write.

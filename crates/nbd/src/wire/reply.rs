@@ -81,7 +81,23 @@ pub fn encode_reply(
     result: Result<Response, Failure>,
     output: &mut BytesMut,
 ) -> Bytes {
-    if !(session.has_structured_replies && request.returns_content()) {
+    let is_structured = session.has_structured_replies && request.returns_content();
+    encode_reply_as(is_structured, request, result, output)
+}
+
+/// Returns the bytes with which a simple or structured reply begins.
+pub(crate) fn get_reply_magic(is_structured: bool) -> [u8; 4] {
+    if is_structured { STRUCTURED_REPLY_MAGIC } else { SIMPLE_REPLY_MAGIC }.to_be_bytes()
+}
+
+/// Like [`encode_reply`]. Once they are negotiated, any request may get a structured reply.
+pub(crate) fn encode_reply_as(
+    is_structured: bool,
+    request: &Request,
+    result: Result<Response, Failure>,
+    output: &mut BytesMut,
+) -> Bytes {
+    if !is_structured {
         output.put_u32(SIMPLE_REPLY_MAGIC);
         output.put_u32(result.as_ref().map_or_else(|failure| failure.errno as u32, |_| 0));
         output.put_u64(request.cookie);

@@ -1,6 +1,7 @@
 //! A simulated grid with one export, and a raw client. The numbers are the specification's, so that
 //! they check the server's constants.
 
+use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use truckee_client::{Capability, Encoding, Error, File, Version};
-use truckee_nbd::{Export, ExportOptions, serve_connection};
+use truckee_nbd::{Export, ExportOptions, SendQueueProbe, serve_network_connection};
 use truckee_testkit::{GridOptions, Node, SimulatedGrid};
 
 pub const READ: u16 = 0;
@@ -39,6 +40,8 @@ pub struct Fixture {
     pub export_node: Node,
     pub shutdown: CancellationToken,
     pub socket_buffer_bytes: usize,
+    /// Makes the next connection one of TCP.
+    pub probe: Cell<Option<SendQueueProbe>>,
     export: Arc<Export>,
 }
 
@@ -64,6 +67,7 @@ impl Fixture {
             export_node,
             shutdown: CancellationToken::new(),
             socket_buffer_bytes: SOCKET_BUFFER_BYTES,
+            probe: Cell::default(),
         }
     }
 
@@ -72,12 +76,23 @@ impl Fixture {
         (self.export, self.export_node) = open_export(&self.grid, &capability).await.unwrap();
     }
 
+    /// Makes later connections go to an export of a new file of this size, with `outage_timeout`.
+    pub async fn reopen_with_timeout(&mut self, outage_timeout: Duration) {
+        let (client, size) = (self.grid.create_client(), self.export.get_info().size);
+        self.file = client.create_file(Encoding::default(), size).await.unwrap();
+        let options = ExportOptions { is_read_only: false, outage_timeout };
+        self.export = Arc::new(Export::open(&client, self.file.clone(), options).await.unwrap());
+        self.export_node = client.process.get_node();
+    }
+
     /// Connects, checks the greeting and sends `client_flags`.
     pub async fn start_handshake(&self, client_flags: u32) -> RawClient {
+        let probe = self.probe.take();
         let (stream, server_stream) = tokio::io::duplex(self.socket_buffer_bytes);
         let (export, shutdown) = (self.export.clone(), self.shutdown.clone());
-        let server =
-            tokio::spawn(async move { serve_connection(server_stream, &export, &shutdown).await });
+        let server = tokio::spawn(async move {
+            serve_network_connection(server_stream, probe, &export, &shutdown).await
+        });
         let mut client = RawClient { stream, server, size: 0, flags: 0 };
         assert_eq!(client.read_bytes(18).await, b"NBDMAGICIHAVEOPT\0\x03");
         client.stream.write_u32(client_flags).await.unwrap();

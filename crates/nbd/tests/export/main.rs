@@ -2,10 +2,12 @@
 
 mod access;
 mod commands;
+mod delayed_writes;
 mod faults;
 mod fixture;
 mod handshake;
 mod leases;
 mod parsers;
+mod queues;
 mod reconnects;
 mod sequential_reads;

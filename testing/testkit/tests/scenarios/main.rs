@@ -46,6 +46,7 @@ mod restarts;
 mod round_trips;
 mod shared_rounds;
 mod sparse_replacement;
+mod staged_edits;
 mod streaming_reader;
 mod support;
 mod tolerable_races;

@@ -1,0 +1,17 @@
+# NBD multiplied its outage timeout, and kept a vanished client
+
+**Found by.** The model tester `connectors`.
+
+**Symptom.** In an outage, queued requests failed after two to four timeouts. A client that vanished before it acknowledged a
+reply kept its connection for about 15 minutes.
+
+**Cause.** Each request's deadline began when it left its queue. Keepalive probes are not sent while data is unacknowledged.
+
+**Fix.** The deadline runs from the later of the arrival and the start of the outage, and a request that leaves its queue
+after that fails at once. Sockets have `TCP_USER_TIMEOUT`.
+
+**What failed.** Counting from the arrival alone would fail requests that only wait behind others on a slow, healthy grid.
+
+**Cost.** A client that accepts no reply data for 50 s is disconnected.
+
+**Test.** `queues::outage_timeout_runs_from_the_arrival_of_each_request` and `listener::tests` in `truckee-nbd`.
