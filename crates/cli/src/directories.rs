@@ -7,6 +7,7 @@ use tokio::time::timeout;
 use truckee_client::Client;
 use truckee_directory::{Attributes, Directories, Directory, DirectoryOptions, Error, FileKind};
 
+use crate::exit::AppliedSteps;
 use crate::output::print_message;
 use crate::target::Target;
 use crate::units::parse_duration;
@@ -74,11 +75,15 @@ pub async fn locate_destination(
 }
 
 /// Opens the subdirectory `name`, and creates it if it is missing.
-pub async fn ensure_directory(parent: &Directory, name: &[u8]) -> Result<Directory> {
+pub async fn ensure_directory(
+    parent: &Directory,
+    name: &[u8],
+    steps: &AppliedSteps,
+) -> Result<Directory> {
     if parent.find_entry(name).await?.is_none() {
         match parent.create_directory(name, Attributes::new(FileKind::Directory)).await {
             Err(Error::AlreadyExists(_)) => {}
-            result => return Ok(result?.1),
+            result => return Ok(result.inspect(|_| steps.record_step())?.1),
         }
     }
     Ok(parent.open_directory(&parent.get_entry(name).await?).await?)

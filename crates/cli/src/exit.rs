@@ -2,6 +2,7 @@
 
 use std::io;
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::process::Signal;
 use truckee_client::{Error, Unavailable};
@@ -50,6 +51,38 @@ impl LostRace {
         match error {
             DirectoryError::AlreadyExists(_) => Self.into(),
             error => error.into(),
+        }
+    }
+}
+
+/// The target is not the file that `--if-version` names.
+#[derive(Debug, thiserror::Error)]
+#[error("conflict: the target is another file than --if-version names; nothing was written")]
+pub struct OtherFile;
+
+/// The context of a refusal that follows an applied step of the same command.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "indeterminate: only a part of the command is applied; list the directory, and repeat the rest"
+)]
+struct PartlyApplied;
+
+/// Records whether a command of several steps may have applied one.
+#[derive(Default)]
+pub struct AppliedSteps(AtomicBool);
+
+impl AppliedSteps {
+    pub fn record_step(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    /// Keeps the exit code of `error` from denying a recorded step.
+    pub fn convert_error(&self, error: anyhow::Error) -> anyhow::Error {
+        match get_exit_code(&error) {
+            CONFLICT | UNAVAILABLE if self.0.load(Ordering::Relaxed) => {
+                error.context(PartlyApplied)
+            }
+            _ => error,
         }
     }
 }
@@ -115,6 +148,9 @@ fn get_directory_exit_code(error: &DirectoryError) -> Option<u8> {
 }
 
 fn get_exit_code(error: &anyhow::Error) -> u8 {
+    if error.is::<PartlyApplied>() {
+        return INDETERMINATE;
+    }
     let classify_cause = |cause: &(dyn std::error::Error + 'static)| match cause.downcast_ref() {
         Some(
             Error::Conflict { .. }
@@ -124,7 +160,9 @@ fn get_exit_code(error: &anyhow::Error) -> u8 {
         ) => Some(CONFLICT),
         Some(Error::Indeterminate { .. }) => Some(INDETERMINATE),
         _ if cause.is::<Unavailable>() => Some(UNAVAILABLE),
-        _ if cause.is::<LostRace>() || cause.is::<ChangedBase>() => Some(CONFLICT),
+        _ if cause.is::<LostRace>() || cause.is::<ChangedBase>() || cause.is::<OtherFile>() => {
+            Some(CONFLICT)
+        }
         _ if cause.is::<DirectoryError>() => cause.downcast_ref().and_then(get_directory_exit_code),
         _ if cause.is::<UsageError>() => Some(USAGE),
         _ => cause.downcast_ref().map(|Interrupted(signal)| get_signal_code(*signal)),

@@ -19,6 +19,7 @@ mod target;
 mod transfer;
 mod units;
 mod unnamed;
+mod version_tag;
 
 use std::process::ExitCode;
 

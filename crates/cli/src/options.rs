@@ -3,13 +3,17 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::Result;
 use clap::Args;
-use truckee_client::{ClientOptions, Edit, Encoding, Version};
+use truckee_client::{Client, ClientOptions, Edit, Encoding, File};
 use truckee_directory::mark_modified;
 
 use crate::exit::UsageError;
 use crate::logging::LogFormat;
+use crate::session::open_target;
+use crate::target::Target;
 use crate::units::{parse_size, parse_timeout};
+use crate::version_tag::VersionTag;
 
 /// The options of every command.
 #[derive(Args)]
@@ -77,20 +81,39 @@ impl EncodingOptions {
 #[derive(Args)]
 #[group(id = "conflict", multiple = false, requires = "target")]
 pub struct ConflictOptions {
-    /// Fails with a conflict unless the file has this version
+    /// Fails with a conflict unless the file has this version. An alias or a path needs the tag that
+    /// `stat` prints, which also names the file
     #[arg(long, value_name = "VERSION")]
-    if_version: Option<u64>,
+    if_version: Option<VersionTag>,
     /// If another writer wins the version, applies the write to that writer's version
     #[arg(long)]
     retry: bool,
 }
 
 impl ConflictOptions {
+    /// Fails if the condition cannot protect `target`.
+    pub fn check_target(&self, target: &Target) -> Result<()> {
+        self.if_version.as_ref().map_or(Ok(()), |tag| tag.check_target(target))
+    }
+
+    /// Fails with a conflict if the condition names another file than `file`.
+    pub fn check_file(&self, file: &File) -> Result<()> {
+        let file_id = file.get_capability().get_file_id();
+        self.if_version.as_ref().map_or(Ok(()), |tag| tag.check_file(file_id))
+    }
+
+    /// Opens the file of `target`, if the condition allows that file.
+    pub async fn open_target(&self, client: &Client, target: &Target) -> Result<File> {
+        self.check_target(target)?;
+        let file = open_target(client, target).await?;
+        self.check_file(&file).map(|()| file)
+    }
+
     /// Returns an edit with these settings and no steps. It sets the modification time, and
     /// refuses a directory.
     pub fn to_edit(&self) -> Edit {
-        mark_modified(match self.if_version {
-            Some(version) => Edit::new().if_version(Version(version)),
+        mark_modified(match &self.if_version {
+            Some(tag) => Edit::new().if_version(tag.version),
             None if self.retry => Edit::new().retry_on_conflict(),
             None => Edit::new(),
         })

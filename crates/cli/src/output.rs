@@ -5,11 +5,14 @@ use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow};
 use serde::Serialize;
 use truckee_client::{Capability, Version};
+use truckee_directory::escape_name;
 
 use crate::redact::redact_capabilities;
 
@@ -27,6 +30,11 @@ pub fn print_json(value: &impl Serialize) -> Result<()> {
 pub fn print_message(message: impl Display) {
     // No stream is left on which to report this failure.
     let _ = writeln!(io::stderr(), "{}", redact_capabilities(&message.to_string()));
+}
+
+/// Returns `path`, whose names may come from the grid, as text that is safe on a terminal.
+pub fn escape_path(path: &Path) -> String {
+    escape_name(path.as_os_str().as_bytes())
 }
 
 /// Prints an acknowledged write's version. It cannot fail, because exit code 0 means acknowledged.

@@ -13,7 +13,7 @@ use truckee_manager::{Manager, ManagerOptions};
 
 use crate::options::GlobalOptions;
 use crate::runtime::{Threading, run_future};
-use crate::signals::cancel_on_signal;
+use crate::signals::PendingSignals;
 use crate::target::Target;
 
 /// Keeps the report of an outage within 10 s.
@@ -40,10 +40,11 @@ pub fn run_client<T>(
         Workload::Query | Workload::Edit => Threading::Single,
         Workload::Transfer => Threading::Multiple,
     };
+    let signals = PendingSignals::block_signals()?;
     run_future(threading, async {
         // A command reads nothing twice, so its lease could only delay the next writer.
         let client = connect_client(options)?.with_read_leases(false);
-        let result = cancel_on_signal(operation(&client)).await;
+        let result = signals.run_until_signal(operation(&client)).await;
         if workload != Workload::Query {
             let limit = if result.is_ok() { Duration::MAX } else { FAILURE_FLUSH_TIMEOUT };
             let _ = timeout(limit, client.flush_requests()).await;

@@ -1,11 +1,13 @@
 //! Parses and formats sizes and durations.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use truckee_client::{MAX_CACHE_BYTES, MAX_TIMEOUT};
 use truckee_config::{check_duration_text, check_size_text};
 
-const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
+const MAX_THREAD_COUNT: usize = 1024;
 const MAX_INTERVAL: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 /// Parses a byte count such as `4096`, `4KiB` or `1.5GB`. As in `dd`, `4K` is 4096 and `4KB` 4000.
@@ -39,6 +41,18 @@ pub fn parse_interval(text: &str) -> Result<Duration, String> {
         return Err("expected a duration of up to 365 days".into());
     }
     Ok(interval)
+}
+
+/// Parses the size of a client's cache.
+pub fn parse_cache_size(text: &str) -> Result<u64, String> {
+    let size = Some(parse_size(text)?).filter(|size| *size <= MAX_CACHE_BYTES as u64);
+    size.ok_or_else(|| format!("expected a size of up to {}", format_size(MAX_CACHE_BYTES as u64)))
+}
+
+/// Parses a number of threads.
+pub fn parse_thread_count(text: &str) -> Result<NonZeroUsize, String> {
+    let count = text.parse().ok().filter(|count: &NonZeroUsize| count.get() <= MAX_THREAD_COUNT);
+    count.ok_or_else(|| format!("expected a number from 1 up to {MAX_THREAD_COUNT}"))
 }
 
 /// Formats `byte_count` with a binary unit and one decimal.

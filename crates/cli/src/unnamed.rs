@@ -104,18 +104,23 @@ fn run_creation(
 ) -> Result<()> {
     let mut commit = None;
     let result = run_client(options, workload, async |client| {
-        // A user without a writable configuration directory can still create files.
+        let mut deliver = Some(deliver);
         let unconfirmed = AliasStore::open_unconfirmed(client).inspect(report_unconfirmed_files);
         let create_file = async {
             // Until the commit, servers discard the file by themselves.
             let (file, edit) = stage_file(client).await?;
             let record = unconfirmed.and_then(|store| store.add_temporary(file.get_capability()));
+            // Without a record, only an early delivery keeps a kill from losing the capability.
+            if let Some(deliver) = deliver.take_if(|_| record.is_err()) {
+                deliver(file.get_capability())?;
+            }
             commit = Some((file.get_capability().clone(), record));
             file.commit(edit).await.map_err(Error::into_definite)?;
             anyhow::Ok(file)
         };
         let (file, _) = tokio::join!(create_file, delete_abandoned_files(client));
-        deliver(file?.get_capability())
+        let file = file?;
+        deliver.map_or(Ok(()), |deliver| deliver(file.get_capability()))
     });
     if let (Err(_), Some((capability, _record))) = (&result, &commit)
         && let Err(error) = run_client(options, Workload::Edit, async |client| {

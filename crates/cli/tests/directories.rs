@@ -68,7 +68,7 @@ fn paths_are_targets_of_every_file_command() {
     expect_failure(&grid, "delete main:", 1, "has entries");
     expect_failure(&grid, "get main:shots/missing -", 1, "no such file or directory: 'missing'");
     expect_failure(&grid, "put - main:missing/", 1, "no such file or directory");
-    expect_failure(&grid, "put - main:new --if-version 3", 3, "conflict");
+    expect_failure(&grid, "put - main:new --if-version 3-0123456789abcdef", 3, "conflict");
     expect_failure(&grid, "ls main:disk/x", 1, "not a directory");
     expect_failure(&grid, "ls main:shots/..", 1, "invalid name");
     expect_failure(&grid, "mkdir main:shots", 1, "already exists");

@@ -22,11 +22,15 @@ fn start_small_grid() -> Grid {
 
 /// Starts a `put` without a target, and returns once it blocks on printing its capability.
 fn start_blocked_put(grid: &Grid) -> (Child, PipeReader) {
+    start_blocked_command(grid.build_command(&["put", "large"]))
+}
+
+fn start_blocked_command(mut command: Command) -> (Child, PipeReader) {
     let (reader, mut writer) = io::pipe().unwrap();
     fcntl_setfl(&writer, OFlags::NONBLOCK).unwrap();
     while writer.write(&[0; 4096]).is_ok() {}
     fcntl_setfl(&writer, OFlags::empty()).unwrap();
-    let mut child = grid.build_command(&["put", "large"]).stdout(writer).spawn().unwrap();
+    let mut child = command.stdout(writer).spawn().unwrap();
     wait_until("put prints", || {
         assert!(child.try_wait().unwrap().is_none(), "put has failed");
         fs::read_to_string(format!("/proc/{}/wchan", child.id())).unwrap().contains("pipe_w")
@@ -108,4 +112,24 @@ async fn directory_frees_the_files_of_a_killed_put_and_a_killed_copy() {
                 && matches!(file.get_status().await, Err(Error::Deleted))
         );
     }
+}
+
+#[test]
+fn put_that_cannot_record_its_capability_prints_it_before_the_commit() {
+    let grid = Grid::start();
+    fs::write(grid.get_path("small"), "contents").unwrap();
+    let build_command = || {
+        let mut command = grid.build_command(&["put", "small"]);
+        command.env("XDG_CONFIG_HOME", grid.get_path("small"));
+        command
+    };
+    let (mut child, _reader) = start_blocked_command(build_command());
+    child.kill().and_then(|()| child.wait()).unwrap();
+    let listing: serde_json::Value = grid.run(&["admin", "files", "--json"]).expect_json();
+    let files = listing["files"].as_array().unwrap();
+    assert!(files.iter().all(|file| file["version"].as_u64() < Some(1)), "{listing}");
+    grid.assert_contents(
+        &common::run_command(&mut build_command(), &[]).expect_text(),
+        b"contents",
+    );
 }

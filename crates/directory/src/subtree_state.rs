@@ -98,7 +98,10 @@ impl Directory {
         state: DirectoryState,
         parent_state: Option<DirectoryState>,
     ) -> Result<Option<Self>> {
-        let child = self.open_directory(&entry).await?;
+        let child = match self.open_directory(&entry).await {
+            Err(error) if error.is_deleted() => return Ok(None),
+            result => result?,
+        };
         let key = KeySpace::Name.build_key(&entry.name);
         let is_applicable = move |tree: &Tree| -> TreeResult<bool> {
             let current = tree.get_state()?;

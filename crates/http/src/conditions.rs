@@ -17,7 +17,7 @@ const FILE_ID_DIGITS: usize = 16;
 /// A file, as one URL names it.
 pub(crate) struct Resource {
     pub(crate) file: File,
-    /// Whether the URL has a path, and so may name another file with the same version later.
+    /// Whether the URL has an alias or a path, and so may name another file with the same version later.
     pub(crate) has_path: bool,
 }
 

@@ -72,10 +72,16 @@ pub struct GatewayOptions {
     pub limits: Limits,
 }
 
+/// Where a URL's path begins.
+pub(crate) struct Root {
+    pub(crate) capability: Capability,
+    is_alias: bool,
+}
+
 /// What a URL names.
 pub(crate) enum Target {
     /// The file or directory of a capability or an alias.
-    Root(Capability),
+    Root(Root),
     /// A name in a directory, which may not exist.
     Child(Parent, Vec<u8>),
 }
@@ -168,23 +174,24 @@ impl Gateway {
     async fn dispatch_request(&self, request: &Request, body: Incoming) -> Result<Response> {
         check_origin(request, &self.options)?;
         check_framing(request)?;
-        let (capability, names) = match Route::parse(request.uri.path())? {
+        let (root, names) = match Route::parse(request.uri.path())? {
             Route::NewFile if request.method != Method::POST => return Err(refuse_method("POST")),
             Route::NewFile => {
                 check_token(request, &self.options)?;
                 return self.create_unlinked_file(request, body).await;
             }
-            Route::Capability(capability, names) => (capability, names),
+            Route::Capability(capability, names) => (Root { capability, is_alias: false }, names),
             Route::Alias(alias, names) => {
                 check_token(request, &self.options)?;
                 let failure = || Failure::new(StatusCode::NOT_FOUND, "not_found", "no such alias");
-                ((self.options.resolve_alias)(&alias).ok_or_else(failure)?, names)
+                let capability = (self.options.resolve_alias)(&alias).ok_or_else(failure)?;
+                (Root { capability, is_alias: true }, names)
             }
         };
         if matches!(request.method, Method::GET | Method::HEAD) {
-            return self.read_path(request, capability, &names).await;
+            return self.read_path(request, root, &names).await;
         }
-        let target = self.resolve_target(capability, names);
+        let target = self.resolve_target(root, names);
         match request.method.as_str() {
             "PUT" => self.put_target(request, body, target.await?).await,
             "PATCH" => self.patch_target(request, body, target.await?).await,
@@ -195,13 +202,9 @@ impl Gateway {
         }
     }
 
-    async fn resolve_target(
-        &self,
-        capability: Capability,
-        mut names: Vec<Vec<u8>>,
-    ) -> Result<Target> {
-        let Some(name) = names.pop() else { return Ok(Target::Root(capability)) };
-        let root = self.directories.open_root(&capability).await?;
+    async fn resolve_target(&self, root: Root, mut names: Vec<Vec<u8>>) -> Result<Target> {
+        let Some(name) = names.pop() else { return Ok(Target::Root(root)) };
+        let root = self.directories.open_root(&root.capability).await?;
         let parent = Parent { directory: root.open_path(&names).await?, names };
         self.start_trash_collector(&root);
         Ok(Target::Child(parent, name))
@@ -209,7 +212,7 @@ impl Gateway {
 
     pub(crate) async fn open_resource(&self, target: &Target) -> Result<Resource> {
         let (capability, has_path) = match target {
-            Target::Root(capability) => (capability.clone(), false),
+            Target::Root(root) => (root.capability.clone(), root.is_alias),
             Target::Child(parent, name) => {
                 (parent.directory.get_entry(name).await?.get_capability()?, true)
             }

@@ -8,13 +8,13 @@ use hyper::body::Frame;
 use hyper::header::{self, HeaderName};
 use hyper::{Method, StatusCode};
 use serde_json::json;
-use truckee_client::{Capability, Error, FileStatus};
+use truckee_client::{Error, FileStatus};
 use truckee_directory::{Attributes, Entry, FileKind, MAX_LIST_ENTRIES, encode_name};
 
 use crate::body::MAX_SMALL_BODY_BYTES;
 use crate::conditions::{Conditions, Resource, allows_range};
 use crate::failure::{Failure, build_json_response, build_response, set_header};
-use crate::gateway::Target;
+use crate::gateway::{Root, Target};
 use crate::range::RangeRequest;
 use crate::route::{parse_query, parse_value};
 use crate::{Gateway, Request, Response, Result};
@@ -64,18 +64,18 @@ fn plan_response(
 }
 
 impl Gateway {
-    /// Serves `names` below `capability`. A cached path adds no round trip to the read.
+    /// Serves `names` below `root`. A cached path adds no round trip to the read.
     pub(crate) async fn read_path(
         &self,
         request: &Request,
-        capability: Capability,
+        root: Root,
         names: &[Vec<u8>],
     ) -> Result<Response> {
         let Some((name, parent_names)) = names.split_last() else {
-            let resource = self.open_resource(&Target::Root(capability)).await?;
+            let resource = self.open_resource(&Target::Root(root)).await?;
             return self.read_resource(request, resource).await;
         };
-        let root = &self.directories.open_root(&capability).await?;
+        let root = &self.directories.open_root(&root.capability).await?;
         let read_file = |file| {
             self.start_trash_collector(root);
             self.read_resource(request, Resource { file, has_path: true })

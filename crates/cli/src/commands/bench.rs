@@ -25,7 +25,9 @@ use crate::options::{EncodingOptions, GlobalOptions};
 use crate::output::{print_line, print_message};
 use crate::runtime::{Threading, run_future};
 use crate::signals::cancel_on_signal;
-use crate::units::{format_size, parse_duration, parse_size, parse_timeout};
+use crate::units::{
+    format_size, parse_cache_size, parse_duration, parse_size, parse_thread_count, parse_timeout,
+};
 
 const MAX_RATE: f64 = 1e8;
 const MAX_SKEW: f64 = 10.0;
@@ -46,10 +48,10 @@ pub struct Arguments {
     #[command(flatten)]
     output: OutputOptions,
     /// The number of threads [default: one for each core]
-    #[arg(long, global = true, value_name = "COUNT", help_heading = None)]
+    #[arg(long, global = true, value_name = "COUNT", value_parser = parse_thread_count, help_heading = None)]
     threads: Option<NonZeroUsize>,
     /// The memory of each client's cache of verified segments. 0 turns it off
-    #[arg(long, global = true, value_name = "SIZE", value_parser = parse_size, help_heading = None)]
+    #[arg(long, global = true, value_name = "SIZE", value_parser = parse_cache_size, help_heading = None)]
     #[arg(default_value_t = truckee_client::DEFAULT_CACHE_BYTES as u64)]
     cache_size: u64,
     /// Makes short reads ask one server more than they need

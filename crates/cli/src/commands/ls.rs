@@ -29,11 +29,11 @@ pub struct Arguments {
     json: bool,
 }
 
-/// Returns `None` for a link whose file is deleted.
+/// Returns `None` for an entry whose file is deleted.
 async fn fetch_status(directory: &Directory, entry: &Entry) -> Result<Option<FileStatus>, Error> {
-    match directory.open_file(entry).await?.get_status().await {
-        Err(ClientError::Deleted) => Ok(None),
-        result => Ok(Some(result?)),
+    match async { Ok(directory.open_file(entry).await?.get_status().await?) }.await {
+        Err(Error::Client(ClientError::Deleted)) => Ok(None),
+        result => result.map(Some),
     }
 }
 

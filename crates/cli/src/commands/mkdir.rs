@@ -4,6 +4,7 @@ use anyhow::Result;
 use truckee_directory::{Attributes, Directories, DirectoryOptions, FileKind};
 
 use crate::directories::{ensure_directory, purge_expired_trash};
+use crate::exit::AppliedSteps;
 use crate::options::{EncodingOptions, GlobalOptions};
 use crate::output::print_new_capability;
 use crate::session::{Workload, run_client};
@@ -34,8 +35,10 @@ impl Arguments {
             let directories = Directories::new(client.clone(), settings);
             let directory = if self.parents {
                 let mut directory = target.open_names(&directories, &[]).await?;
+                let steps = AppliedSteps::default();
                 for name in target.list_names()? {
-                    directory = ensure_directory(&directory, &name).await?;
+                    let result = ensure_directory(&directory, &name, &steps).await;
+                    directory = result.map_err(|error| steps.convert_error(error))?;
                 }
                 directory
             } else {

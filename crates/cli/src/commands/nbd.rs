@@ -16,7 +16,7 @@ use crate::runtime::{Threading, build_runtime, run_future};
 use crate::session::{connect_client, open_target};
 use crate::signals::listen_for_shutdown;
 use crate::target::Target;
-use crate::units::{format_size, parse_timeout};
+use crate::units::{format_size, parse_thread_count, parse_timeout};
 
 const ROOT_USER_ID: u32 = 0;
 
@@ -39,7 +39,7 @@ pub struct Arguments {
     outage_timeout: Duration,
     /// The number of threads for small requests. More than one costs more CPU for each
     // One is the default because of that cost: see journal/nbd-threading.md.
-    #[arg(long, value_name = "COUNT", default_value = "1")]
+    #[arg(long, value_name = "COUNT", default_value = "1", value_parser = parse_thread_count)]
     threads: NonZeroUsize,
     #[command(flatten)]
     metrics: MetricsOptions,

@@ -10,7 +10,7 @@ use crate::directories::purge_expired_trash;
 use crate::exit::{LostRace, UsageError};
 use crate::options::{ConflictOptions, EncodingOptions, GlobalOptions};
 use crate::output::print_version;
-use crate::session::{Workload, open_target, run_client};
+use crate::session::{Workload, run_client};
 use crate::target::Target;
 use crate::transfer::Source;
 use crate::unnamed::create_unnamed_file;
@@ -44,6 +44,7 @@ impl Arguments {
             let stage_edit = async |file: &File| source.stage_first_version(file, settings).await;
             return create_unnamed_file(options, Workload::Transfer, encoding, stage_edit);
         };
+        self.conflict.check_target(target)?;
         run_client(options, Workload::Transfer, async |client| {
             let directories = Directories::new(
                 client.clone(),
@@ -51,7 +52,7 @@ impl Arguments {
             );
             let Some((parent, name)) = target.open_parent(&directories).await? else {
                 check_encoding()?;
-                let file = open_target(client, target).await?;
+                let file = self.conflict.open_target(client, target).await?;
                 let edit = source.stage_edit(&file, StreamPosition::Replace, settings).await?;
                 print_version(directories.commit_edit(&file, edit).await?.version);
                 return Ok(());
@@ -62,6 +63,7 @@ impl Arguments {
                 Some(entry) => {
                     check_encoding()?;
                     let file = parent.open_file(&entry).await?;
+                    self.conflict.check_file(&file)?;
                     let edit = source.stage_edit(&file, StreamPosition::Replace, settings).await?;
                     match parent.commit_to_entry(&parent_names, &entry, edit).await {
                         // An indeterminate write is resolved on the file, and not on its parent.

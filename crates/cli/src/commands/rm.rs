@@ -4,6 +4,7 @@ use anyhow::Result;
 use truckee_directory::{Error, FileKind, Precondition};
 
 use crate::directories::{TrashOptions, purge_expired_trash};
+use crate::exit::AppliedSteps;
 use crate::options::GlobalOptions;
 use crate::session::{Workload, run_client};
 use crate::target::Target;
@@ -28,6 +29,7 @@ impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         run_client(options, Workload::Edit, async |client| {
             let (directories, mut last_parent) = (self.trash.build_directories(client), None);
+            let steps = AppliedSteps::default();
             for target in &self.targets {
                 let remove_target = async {
                     let (parent, name) = target.require_parent(&directories).await?;
@@ -37,13 +39,16 @@ impl Arguments {
                     } else {
                         parent.remove_tree(&name, Precondition::File(entry.file_id)).await?;
                     }
+                    steps.record_step();
                     anyhow::Ok(parent)
                 };
                 match remove_target.await {
                     Err(error)
                         if self.force
                             && matches!(error.downcast_ref(), Some(Error::NotFound(_))) => {}
-                    result => last_parent = Some(result?),
+                    result => {
+                        last_parent = Some(result.map_err(|error| steps.convert_error(error))?)
+                    }
                 }
             }
             if let Some(parent) = last_parent {

@@ -9,6 +9,7 @@ use crate::output::{print_json, print_line, print_table};
 use crate::session::{Workload, open_target, run_client};
 use crate::target::Target;
 use crate::units::format_size;
+use crate::version_tag::VersionTag;
 
 /// Prints a file's version, size, encoding and servers
 #[derive(clap::Args)]
@@ -29,11 +30,13 @@ impl Arguments {
                 Ok((file_id, file.get_status().await?, file.get_encoding(), file.list_shares()))
             })?;
         let FileStatus { version, size, .. } = status;
+        let tag = VersionTag::new(version, file_id);
         if self.json {
             let describe_share = |ShareLocation { index, server, rack }| json!({ "index": index.0, "server": server, "rack": rack });
             return print_json(&json!({
                 "file_id": file_id.to_string(),
                 "version": version.0,
+                "tag": tag.to_string(),
                 "size": size,
                 "needed_shares": encoding.needed_shares(),
                 "total_shares": encoding.total_shares(),
@@ -44,6 +47,7 @@ impl Arguments {
         }
         print_line(format_args!("file id:  {file_id}"))?;
         print_line(format_args!("version:  {version}"))?;
+        print_line(format_args!("tag:      {tag}"))?;
         print_line(format_args!("size:     {size} ({})", format_size(size)))?;
         print_line(format_args!(
             "encoding: {}-of-{}, f = {}, segments of {}\n",

@@ -5,7 +5,7 @@ use anyhow::Result;
 use crate::directories::build_directories;
 use crate::options::{ConflictOptions, GlobalOptions};
 use crate::output::print_version;
-use crate::session::{Workload, open_target, run_client};
+use crate::session::{Workload, run_client};
 use crate::target::Target;
 use crate::units::parse_size;
 
@@ -24,7 +24,7 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         run_client(options, Workload::Edit, async |client| {
-            let file = open_target(client, &self.target).await?;
+            let file = self.conflict.open_target(client, &self.target).await?;
             let edit = self.conflict.to_edit().set_size(self.size);
             print_version(build_directories(client).commit_edit(&file, edit).await?.version);
             Ok(())

@@ -6,7 +6,7 @@ use truckee_client::StreamPosition;
 use crate::directories::build_directories;
 use crate::options::{ConflictOptions, GlobalOptions};
 use crate::output::print_version;
-use crate::session::{Workload, open_target, run_client};
+use crate::session::{Workload, run_client};
 use crate::target::Target;
 use crate::transfer::Source;
 use crate::units::parse_size;
@@ -27,7 +27,7 @@ impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         run_client(options, Workload::Transfer, async |client| {
             let source = Source::open_standard_input()?;
-            let file = open_target(client, &self.target).await?;
+            let file = self.conflict.open_target(client, &self.target).await?;
             let position = StreamPosition::Offset(self.offset);
             let edit = source.stage_edit(&file, position, self.conflict.to_edit()).await?;
             print_version(build_directories(client).commit_edit(&file, edit).await?.version);

@@ -3,6 +3,7 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::symlink;
+use std::path::Path;
 use std::{fs, io};
 
 use anyhow::{Result, bail, ensure};
@@ -76,7 +77,8 @@ impl Copier {
             "its entry and its attributes differ in type"
         );
         let _permit = acquire_permit(size).await;
-        let Slot::Local(path) = slot else {
+        let is_link = matches!(slot, Slot::LocalLink(_));
+        let (Slot::Local(path) | Slot::LocalLink(path)) = slot else {
             let contents = match &version {
                 LatestVersion::Pinned(reader) if size > MAX_DENSE_BYTES => {
                     let extents = reader.stream_extents(0, size).map_err(io::Error::other).boxed();
@@ -95,12 +97,25 @@ impl Copier {
                 "the link's target is over {MAX_SYMLINK_BYTES} bytes"
             );
             let text = version.stream_bytes().try_collect::<Vec<_>>().await?.concat();
-            symlink(OsStr::from_bytes(&text), &path)?;
+            let create_link = |path: &Path| symlink(OsStr::from_bytes(&text), path);
+            match path.parent().filter(|_| is_link) {
+                Some(parent) => {
+                    let link = tempfile::Builder::new()
+                        .prefix(".truckee-")
+                        .make_in(parent, create_link)?;
+                    link.persist(&path).map_err(|error| error.error)?;
+                }
+                None => create_link(&path)?,
+            }
             return Ok(spawn_blocking(move || sync_parent(&path)).await??);
         }
         let policy =
             AttributePolicy::Preserve { attributes, replaces_read_only: self.replaces_read_only };
-        let destination = LocalTarget::open(&path).await?.into_destination(policy)?;
+        let target = match is_link {
+            true => LocalTarget::from_replaced_link(&path)?,
+            false => LocalTarget::open(&path).await?,
+        };
+        let destination = target.into_destination(policy)?;
         destination.write_version(&version).await?;
         destination.finish().await
     }

@@ -17,6 +17,8 @@ use truckee_client::{Capability, Edit, FileId};
 use truckee_directory::{Attributes, Directories, Directory, FileKind, escape_name};
 
 use crate::directories::ensure_directory;
+use crate::exit::AppliedSteps;
+use crate::output::escape_path;
 use crate::target::Target;
 use crate::transfer::mode::{OWNER_BITS, PERMISSION_BITS, restrict_mode};
 use crate::transfer::{apply_attributes, sync_parent};
@@ -40,6 +42,8 @@ pub enum Node {
 /// Where a copy goes.
 pub enum Slot {
     Local(PathBuf),
+    /// A local symbolic link, which is replaced and not followed.
+    LocalLink(PathBuf),
     Entry(Directory, Vec<u8>),
     /// An existing directory, into which a directory is merged. It keeps its attributes.
     Root(Directory),
@@ -55,7 +59,7 @@ impl Node {
     ) -> Result<(Self, Option<Vec<u8>>)> {
         if let Some(path) = target.to_local_path() {
             let metadata =
-                fs::metadata(path).with_context(|| format!("cannot read {}", path.display()))?;
+                fs::metadata(path).with_context(|| format!("cannot read {}", escape_path(path)))?;
             let name = path.file_name().filter(|_| !path.as_os_str().as_bytes().ends_with(b"/."));
             return Ok((
                 Self::Local(path.into(), metadata),
@@ -91,7 +95,7 @@ impl Slot {
 
     pub fn get_directory(&self) -> Option<&Directory> {
         match self {
-            Self::Local(_) | Self::LocalRoot(_) => None,
+            Self::Local(_) | Self::LocalLink(_) | Self::LocalRoot(_) => None,
             Self::Entry(directory, _) | Self::Root(directory) => Some(directory),
         }
     }
@@ -116,12 +120,14 @@ async fn prepare_grid_directory(
     parent: &Directory,
     name: &[u8],
     source_mode: u16,
+    steps: &AppliedSteps,
 ) -> Result<Directory> {
-    let directory = ensure_directory(parent, name).await?;
+    let directory = ensure_directory(parent, name, steps).await?;
     if restrict_mode(PERMISSION_BITS, source_mode) != PERMISSION_BITS {
         let restrict =
             move |stored: &mut Attributes| stored.mode = restrict_mode(stored.mode, source_mode);
         update_attributes(&directory, restrict).await?;
+        steps.record_step();
     }
     Ok(directory)
 }
@@ -150,6 +156,8 @@ pub struct Copier {
     file_permits: Semaphore,
     large_file_permits: Semaphore,
     directory_permits: Semaphore,
+    /// The changes on the grid of a copy of a tree.
+    steps: AppliedSteps,
 }
 
 impl Copier {
@@ -160,12 +168,14 @@ impl Copier {
             file_permits: Semaphore::new(MAX_CONCURRENT_FILES),
             large_file_permits: Semaphore::new(MAX_CONCURRENT_LARGE_FILES),
             directory_permits: Semaphore::new(MAX_EXTRA_DIRECTORIES),
+            steps: AppliedSteps::default(),
         }
     }
 
     /// Copies `source` to `slot`. Each file is replaced atomically, but not a tree as a whole.
     pub async fn copy_node(&self, source: Node, slot: Slot) -> Result<()> {
-        self.copy_at_depth(source, slot, 0, &[]).await
+        let result = self.copy_at_depth(source, slot, 0, &[]).await;
+        result.map_err(|error| self.steps.convert_error(error))
     }
 
     /// `ancestors` has the top directory of the copy, and the source directories above `source`.
@@ -178,12 +188,10 @@ impl Copier {
     ) -> Result<()> {
         ensure!(depth <= MAX_DEPTH, "the tree is over {MAX_DEPTH} directories deep");
         // A link from an earlier copy must not redirect this one out of its destination.
-        if let Slot::Local(path) = &slot
-            && depth > 0
-            && path.is_symlink()
-        {
-            fs::remove_file(path)?;
-        }
+        let slot = match slot {
+            Slot::Local(path) if depth > 0 && path.is_symlink() => Slot::LocalLink(path),
+            slot => slot,
+        };
         match source.get_kind() {
             FileKind::Directory => {
                 Box::pin(self.copy_directory(source, slot, depth, ancestors)).await
@@ -235,14 +243,17 @@ impl Copier {
         let (attributes, children) = self.list_children(&source).await?;
         let is_merge = matches!(&slot, Slot::Root(_) | Slot::LocalRoot(_))
             || matches!(&slot, Slot::Local(path) if depth == 0 && path.is_dir());
+        if let Slot::LocalLink(path) = &slot {
+            fs::remove_file(path)?;
+        }
         let target = match slot {
-            Slot::Entry(parent, name) => {
-                Slot::Root(prepare_grid_directory(&parent, &name, attributes.mode).await?)
-            }
-            Slot::Local(path) => {
+            Slot::Entry(parent, name) => Slot::Root(
+                prepare_grid_directory(&parent, &name, attributes.mode, &self.steps).await?,
+            ),
+            Slot::Local(path) | Slot::LocalLink(path) => {
                 let result =
                     prepare_local_directory(&path, attributes.mode, self.replaces_read_only);
-                result.with_context(|| format!("cannot write to {}", path.display()))?;
+                result.with_context(|| format!("cannot write to {}", escape_path(&path)))?;
                 Slot::LocalRoot(path)
             }
             slot => slot,
@@ -254,9 +265,13 @@ impl Copier {
             ensure!(!ancestors.contains(&file_id), "the directory contains itself or its copy");
             ancestors.push(file_id);
         }
+        // A copy that a sibling's failure cancels may still be applied.
+        if target.get_directory().is_some() {
+            self.steps.record_step();
+        }
         let copy_child = async |(name, child): (Vec<u8>, Node)| {
             let slot = match &target {
-                Slot::Local(path) | Slot::LocalRoot(path) => {
+                Slot::Local(path) | Slot::LocalLink(path) | Slot::LocalRoot(path) => {
                     Slot::Local(Slot::join_local(path, &name))
                 }
                 Slot::Root(directory) | Slot::Entry(directory, _) => {
@@ -286,7 +301,7 @@ impl Copier {
         tokio::try_join!(file_copies.try_collect::<()>(), directory_copies.try_collect::<()>())?;
         match target {
             _ if is_merge => {}
-            Slot::Local(path) | Slot::LocalRoot(path) => {
+            Slot::Local(path) | Slot::LocalLink(path) | Slot::LocalRoot(path) => {
                 spawn_blocking(move || finish_local_directory(&path, &attributes)).await??;
             }
             Slot::Root(directory) | Slot::Entry(directory, _) => {

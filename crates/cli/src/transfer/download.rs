@@ -9,15 +9,18 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::TryStreamExt;
+use rustix::fs::{PROC_SUPER_MAGIC, statfs};
+use rustix::io::Errno;
 use tokio::task::spawn_blocking;
 use truckee_client::PinnedReader;
 
 use super::replacement::Replacement;
 use super::{AttributePolicy, LatestVersion, STANDARD_STREAM_PATH};
+use crate::output::escape_path;
 use crate::progress::Progress;
 
-/// Paths of open descriptors. They may lead to a regular file, which a rename must not replace.
-const DESCRIPTOR_PATHS: [&str; 4] = ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"];
+/// The kernel's limit for one path.
+const MAX_SYMLINK_COUNT: usize = 40;
 const STANDARD_OUTPUT_NAME: &str = "standard output";
 
 /// Where a download goes. If it is dropped before [`Destination::finish`], a regular file is left
@@ -43,11 +46,29 @@ enum TargetKind {
     Regular(PathBuf, Option<Metadata>),
 }
 
+/// Follows the links in the last component of `path`, and returns whether it has stopped at a
+/// descriptor, which is a link in procfs. A rename must not replace the regular file behind one.
+///
+/// The other components stay as they are: below `/proc/PID/root`, their text names another file.
+fn follow_links(path: &Path) -> io::Result<(PathBuf, bool)> {
+    let mut path = path::absolute(path)?;
+    for _ in 0..=MAX_SYMLINK_COUNT {
+        let Some(parent) = path.parent().filter(|_| path.is_symlink()) else {
+            return Ok((path, false));
+        };
+        if statfs(parent)?.f_type == PROC_SUPER_MAGIC {
+            return Ok((path, true));
+        }
+        path = parent.join(fs::read_link(&path)?);
+    }
+    Err(Errno::LOOP.into())
+}
+
 async fn open_path(path: &Path) -> io::Result<TargetKind> {
-    let is_descriptor = DESCRIPTOR_PATHS.iter().any(|prefix| path.starts_with(prefix));
-    match fs::metadata(path) {
+    let (path, is_descriptor) = follow_links(path)?;
+    match fs::metadata(&path) {
         Ok(metadata) if metadata.is_file() && !is_descriptor => {
-            Ok(TargetKind::Regular(path.canonicalize()?, Some(metadata)))
+            Ok(TargetKind::Regular(path, Some(metadata)))
         }
         Ok(_) => {
             // Opening a FIFO blocks until it has a reader.
@@ -56,7 +77,7 @@ async fn open_path(path: &Path) -> io::Result<TargetKind> {
             Ok(TargetKind::Stream(file.into_std().await))
         }
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            Ok(TargetKind::Regular(path::absolute(path)?, None))
+            Ok(TargetKind::Regular(path, None))
         }
         Err(error) => Err(error),
     }
@@ -70,9 +91,14 @@ impl LocalTarget {
             let kind = TargetKind::Stream(duplicate_standard_output()?);
             return Ok(Self { name: STANDARD_OUTPUT_NAME.into(), kind });
         }
-        let name = path.display().to_string();
+        let name = escape_path(path);
         let kind = open_path(path).await.with_context(|| format!("cannot write to {name}"))?;
         Ok(Self { name, kind })
+    }
+
+    /// Replaces the symbolic link at `path` when the download is complete.
+    pub fn from_replaced_link(path: &Path) -> Result<Self> {
+        Ok(Self { name: escape_path(path), kind: TargetKind::Regular(path::absolute(path)?, None) })
     }
 
     /// Begins the download. `policy` applies only to a regular file.

@@ -16,6 +16,7 @@ use super::STANDARD_STREAM_PATH;
 use super::mode::{OWNER_READ_WRITE, PERMISSION_BITS};
 use super::sparse::{is_sparse, stream_extents};
 use crate::progress::Progress;
+use crate::signals::check_signals;
 
 /// Above this size, a round trip that may save the upload is negligible.
 const MIN_PRECHECK_BYTES: u64 = 4 << 20;
@@ -94,6 +95,9 @@ impl Source {
         }
         let count_bytes = |bytes: &[u8]| progress.iter().for_each(|bar| bar.add_bytes(bytes.len()));
         let reader = InspectReader::new(tokio::fs::File::from(self.file), count_bytes);
-        file.stage_stream(position, reader, settings).await
+        let edit = file.stage_stream(position, reader, settings).await?;
+        // A signal to a pipeline also ends its producer, so the input may be only a prefix.
+        check_signals().await;
+        Ok(edit)
     }
 }

@@ -176,3 +176,22 @@ fn tag_of_a_listing_validates_and_guards_its_directory() {
     let reply = send_request("GET", &format!("If-None-Match: {tag}")).expect_status(200);
     send_request("DELETE", &format!("If-Match: {}", reply.get_header("etag"))).expect_status(204);
 }
+
+#[test]
+fn tag_of_an_alias_does_not_match_the_next_file_of_that_alias() {
+    let gateway = Gateway::start(&[]);
+    let add_alias = |data: &[u8]| {
+        gateway.grid.run(&["alias", "add", "latest", &gateway.grid.put_data(data)]).expect_text()
+    };
+    add_alias(b"first");
+    let tag = gateway.send_request("GET /alias/latest", &[], &[]).get_header("etag");
+    gateway.grid.run(&["alias", "remove", "latest"]).expect_text();
+    add_alias(b"second");
+    for (line, header, status) in [("GET", "If-None-Match", 200), ("PUT", "If-Match", 412)] {
+        let (line, header) = (format!("{line} /alias/latest"), format!("{header}: {tag}"));
+        gateway.send_request(&line, &[&header], &[]).expect_status(status);
+    }
+    let tag = gateway.send_request("GET /alias/latest", &[], &[]).get_header("etag");
+    let header = format!("If-Match: {tag}");
+    gateway.send_request("PUT /alias/latest", &[&header], b"third").expect_status(204);
+}

@@ -15,8 +15,9 @@ use truckee_directory::{
 };
 
 use self::list::print_trash;
-use self::walk::{Item, collect_trash, list_owned_directories};
+use self::walk::{Item, collect_trash, list_owned_directories, open_child};
 use crate::directories::build_directories;
+use crate::exit::AppliedSteps;
 use crate::options::GlobalOptions;
 use crate::output::print_message;
 use crate::session::{Workload, run_client};
@@ -69,17 +70,18 @@ enum Action {
 }
 
 /// Restores the last entry of each free name below `root`, whenever it was removed.
-async fn restore_subtree(root: Directory) -> Result<()> {
+async fn restore_subtree(root: Directory, steps: &AppliedSteps) -> Result<()> {
     let (mut visited, mut pending) = (BTreeSet::from([root.get_file_id()]), vec![root]);
     while let Some(directory) = pending.pop() {
         for TrashedEntry { id, entry, .. } in directory.list_restorable_entries().await? {
             if directory.find_entry(&entry.name).await?.is_none() {
                 directory.restore_entry(id, &entry.name).await?;
+                steps.record_step();
             }
         }
         for entry in list_owned_directories(&directory).await? {
             if visited.insert(entry.file_id) {
-                pending.push(directory.open_directory(&entry).await?);
+                pending.extend(open_child(&directory, &entry).await?);
             }
         }
     }
@@ -114,9 +116,12 @@ async fn find_item(directories: &Directories, target: &Target, id: TrashId) -> R
         .with_context(describe_failure)
 }
 
-async fn purge_items(items: &[Item]) -> Result<()> {
+async fn purge_items(items: &[Item], steps: &AppliedSteps) -> Result<()> {
     let purges = stream::iter(items).map(async |item| {
         let result = item.directory.purge_entry(item.trashed.id).await;
+        if let Ok(true) = result {
+            steps.record_step();
+        }
         result.with_context(|| format!("cannot purge '{}'", item.format_path()))
     });
     let results: Vec<_> = purges.buffered(MAX_CONCURRENT_FILES).collect().await;
@@ -126,11 +131,11 @@ async fn purge_items(items: &[Item]) -> Result<()> {
 }
 
 /// Purges the trash below `root`, and frees the files of dead creators.
-async fn purge_tree(root: Directory, includes_unexpired: bool) -> Result<()> {
+async fn purge_tree(root: Directory, includes_unexpired: bool, steps: &AppliedSteps) -> Result<()> {
     let now = root.fetch_grid_time().await?;
     let (mut items, directories) = collect_trash(root, false).await?;
     items.retain(|item| includes_unexpired || item.trashed.get_expiry_time() <= now);
-    let purge_result = purge_items(&items).await;
+    let purge_result = purge_items(&items, steps).await;
     // Each reclamation waits for renewals, so all run at once, on the few directories that need one.
     let candidates = stream::iter(directories).map(async |directory| {
         let files = directory.list_owned_files().await?;
@@ -147,7 +152,8 @@ async fn purge_tree(root: Directory, includes_unexpired: bool) -> Result<()> {
 
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
-        run_client(options, Workload::Edit, async |client| {
+        let steps = &AppliedSteps::default();
+        let result = run_client(options, Workload::Edit, async |client| {
             let directories = build_directories(client);
             match self.action {
                 Action::List { target, json } => {
@@ -162,9 +168,8 @@ impl Arguments {
                         && let Some(entry) = parent.find_entry(&name).await?
                         && entry.kind == FileKind::Directory
                         && entry.is_owner
-                        && list_removed_items(&directories, &target).await?.is_empty()
                     {
-                        return restore_subtree(parent.open_directory(&entry).await?).await;
+                        return restore_subtree(parent.open_directory(&entry).await?, steps).await;
                     }
                     let is_match = |trashed: &TrashedEntry| {
                         trashed.entry.name == name && id.is_none_or(|id| id == trashed.id)
@@ -176,18 +181,20 @@ impl Arguments {
                     })?;
                     let new_name = new_name.as_ref().map_or(&name[..], |name| name.as_bytes());
                     let entry = parent.restore_tree(trashed.id, new_name).await?;
+                    steps.record_step();
                     if recursive && entry.kind == FileKind::Directory && entry.is_owner {
-                        restore_subtree(parent.open_directory(&entry).await?).await?;
+                        restore_subtree(parent.open_directory(&entry).await?, steps).await?;
                     }
                     Ok(())
                 }
                 Action::Purge { target, id: Some(id), .. } => {
-                    purge_items(&[find_item(&directories, &target, id).await?]).await
+                    purge_items(&[find_item(&directories, &target, id).await?], steps).await
                 }
                 Action::Purge { target, all, id: None } => {
-                    purge_tree(target.open_directory(&directories).await?, all).await
+                    purge_tree(target.open_directory(&directories).await?, all, steps).await
                 }
             }
-        })
+        });
+        result.map_err(|error| steps.convert_error(error))
     }
 }

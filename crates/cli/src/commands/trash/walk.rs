@@ -25,6 +25,14 @@ pub async fn list_owned_directories(directory: &Directory) -> Result<Vec<Entry>>
     Ok(directory.stream_entries().try_filter(is_owned).try_collect().await?)
 }
 
+/// Opens the subdirectory of `entry`, unless it is deleted.
+pub async fn open_child(directory: &Directory, entry: &Entry) -> Result<Option<Directory>> {
+    match directory.open_directory(entry).await {
+        Err(error) if error.is_deleted() => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
+
 /// Returns the trash below `root`, and the directories that were visited. With `enters_trash`, it
 /// also visits removed directories.
 pub async fn collect_trash(
@@ -46,7 +54,7 @@ pub async fn collect_trash(
             if entry.kind == FileKind::Directory && entry.is_owner && visited.insert(entry.file_id)
             {
                 let prefix = [&prefix[..], &entry.name, b"/"].concat();
-                pending.push((directory.open_directory(&entry).await?, prefix));
+                pending.extend(open_child(&directory, &entry).await?.map(|child| (child, prefix)));
             }
         }
         let build_item =

@@ -1,0 +1,142 @@
+//! Commands apply only what their arguments ask for, and their exit codes say what they applied.
+
+mod common;
+
+use std::fs;
+use std::io::Write;
+
+use common::{Grid, Outcome, build_command, generate_data, run_command, send_signal, wait_until};
+use rustix::process::Signal;
+use serde_json::Value;
+use truckee_client::LeaseMode;
+
+fn start_grid() -> Grid {
+    let grid = Grid::start();
+    grid.run(&["alias", "create", "main"]).expect_text();
+    grid
+}
+
+fn run_line(grid: &Grid, line: &str) -> Outcome {
+    grid.run_with_input(&line.split(' ').collect::<Vec<_>>(), b"input")
+}
+
+#[test]
+fn condition_on_a_path_names_the_file() {
+    let grid = start_grid();
+    let get_tag = || {
+        let status: Value = run_line(&grid, "stat main:scene --json").expect_json();
+        status["tag"].as_str().unwrap_or("1").to_string()
+    };
+    run_line(&grid, "put - main:scene --if-version 0").expect_text();
+    let old_tag = get_tag();
+    fs::write(grid.get_path("scene"), "saved").unwrap();
+    run_line(&grid, "cp scene main:").expect_text();
+    run_line(&grid, "alias add latest main:scene").expect_text();
+    for command in ["put -", "write --offset 0", "truncate --size 1"] {
+        for target in ["main:scene", "latest:"] {
+            let line = format!("{command} {target} --if-version");
+            run_line(&grid, &format!("{line} {old_tag}")).expect_failure(3, "another file");
+            run_line(&grid, &format!("{line} 1")).expect_failure(2, "truckee stat");
+        }
+    }
+    run_line(&grid, &format!("put - main:new --if-version {old_tag}"))
+        .expect_failure(3, "conflict");
+    grid.assert_contents("main:scene", b"saved");
+    let line = format!("put - main:scene --if-version {}", get_tag());
+    run_line(&grid, &line).expect_text();
+    run_line(&grid, &line).expect_failure(3, "version 2");
+}
+
+fn is_stopped(pid: u32) -> bool {
+    fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().all(|task| {
+        fs::read_to_string(task.path().join("stat")).is_ok_and(|text| text.contains(") T "))
+    })
+}
+
+#[test]
+fn input_that_ends_with_a_signal_commits_nothing() {
+    let (grid, prefix) = (Grid::start(), generate_data(100_000));
+    let capability = &grid.put_data(b"old contents");
+    let commands = [&["put", "-", capability][..], &["write", capability, "--offset=0"]];
+    let signals = [Signal::INT, Signal::TERM, Signal::TERM];
+    for (arguments, signal) in commands.iter().cycle().zip(signals.iter().cycle()).take(120) {
+        let mut child = grid.build_command(arguments).spawn().unwrap();
+        // The data exceeds the pipe's capacity, so the command is reading when this returns.
+        child.stdin.as_mut().unwrap().write_all(&prefix).unwrap();
+        send_signal(child.id(), Signal::STOP);
+        wait_until("the command has stopped", || is_stopped(child.id()));
+        drop(child.stdin.take());
+        send_signal(child.id(), *signal);
+        send_signal(child.id(), Signal::CONT);
+        let outcome = Outcome::wait_for_child(child);
+        grid.assert_contents(capability, b"old contents");
+        outcome.expect_failure(128 + signal.as_raw(), "interrupted");
+    }
+}
+
+#[test]
+fn refusal_after_an_applied_step_is_indeterminate() {
+    let (grid, runtime) = (start_grid(), tokio::runtime::Runtime::new().unwrap());
+    fs::create_dir(grid.get_path("tree")).unwrap();
+    for name in ["tree/free", "tree/leased"] {
+        fs::write(grid.get_path(name), name).unwrap();
+    }
+    run_line(&grid, "cp -r tree main:").expect_text();
+    run_line(&grid, "alias add leased main:tree/leased").expect_text();
+    let capability = run_line(&grid, "alias show leased").expect_text().parse().unwrap();
+    let _lease = runtime.block_on(async {
+        let file = grid.connect_client().open_file(&capability).await.unwrap();
+        file.acquire_lease(LeaseMode::Exclusive).await.unwrap()
+    });
+    run_line(&grid, "cp tree/leased main:tree").expect_failure(3, "locked");
+    run_line(&grid, "cp -r tree main:").expect_failure(5, "only a part");
+    run_line(&grid, "rm main:tree/leased").expect_text();
+    run_line(&grid, "trash purge --all main:").expect_failure(5, "only a part");
+    run_line(&grid, "trash purge --all main:").expect_failure(3, "locked");
+
+    // Nothing answers for a directory that the grid never held.
+    let key = truckee_format::WriteKey::generate(&truckee_format::Entropy::from_system());
+    let unavailable = format!("{}/name", truckee_client::Capability::Write(key).expose_text());
+    run_line(&grid, &format!("rm {unavailable} main:tree/free")).expect_failure(4, "unavailable");
+    run_line(&grid, &format!("rm main:tree/free {unavailable}")).expect_failure(5, "only a part");
+}
+
+#[test]
+fn recursive_restore_accepts_a_directory_whose_name_is_also_in_the_trash() {
+    let grid = start_grid();
+    for line in [
+        "mkdir main:shots",
+        "rm main:shots",
+        "mkdir main:shots",
+        "put - main:shots/scene",
+        "rm main:shots/scene",
+        "trash restore -r main:shots",
+    ] {
+        run_line(&grid, line).expect_text();
+    }
+    grid.assert_contents("main:shots/scene", b"input");
+}
+
+#[test]
+fn extreme_option_values_are_usage_errors() {
+    for line in ["nbd x --listen x --threads", "bench --threads", "bench --cache-size"] {
+        let line = format!("{line} {}", u64::MAX);
+        let mut command = build_command(&line.split(' ').collect::<Vec<_>>());
+        run_command(&mut command, &[]).expect_failure(2, "up to");
+    }
+}
+
+#[test]
+fn tombstone_fails_no_command_on_its_parent() {
+    let grid = start_grid();
+    for line in ["mkdir main:lost", "put - main:forked", "put - main:removed", "rm main:removed"] {
+        run_line(&grid, line).expect_text();
+    }
+    for target in ["main:lost", "main:forked"] {
+        let capability = run_line(&grid, &format!("cap {target} --verify")).expect_text();
+        run_line(&grid, &format!("admin tombstone {capability} --force")).expect_text();
+    }
+    assert_eq!(run_line(&grid, "ls -l main:").expect_text().matches("deleted").count(), 2);
+    assert!(run_line(&grid, "trash list main:").expect_text().contains("removed"));
+    run_line(&grid, "trash purge --all main:").expect_failure(0, "purged 1 of 1");
+}
