@@ -3,7 +3,9 @@
 mod common;
 
 use std::fs;
+use std::io::Write;
 use std::net::TcpListener;
+use std::process::Stdio;
 
 use common::{Grid, Outcome, build_command, generate_data, run_command, wait_until};
 use serde_json::Value;
@@ -309,4 +311,111 @@ fn deleted_file_needs_its_servers_and_takes_no_tombstone() {
     remove_servers(&names[..5], &["--force"]).expect_failure(0, "still needed");
     remove_servers(&names[5..6], &[]).expect_text();
     remove_servers(&names[6..], &[]).expect_failure(1, "1 deleted files");
+}
+
+#[test]
+fn running_manager_is_not_revoked_by_a_key_that_the_list_lacks() {
+    let grid = Grid::start();
+    let listing: Value = run_admin(&grid, &["credential", "list", "--json"]).expect_json();
+    let mut credentials = listing["credentials"].as_array().unwrap().iter();
+    let key = credentials.find(|row| row["name"] == "manager").unwrap()["key"].as_str().unwrap();
+    fs::create_dir(grid.get_path("backup")).unwrap();
+    for name in ["authority.toml", "roster.toml"] {
+        fs::copy(grid.get_path(name), grid.get_path("backup").join(name)).unwrap();
+    }
+    truckee_config::save_credentials(&grid.get_path("backup/credentials.toml"), &[]).unwrap();
+    wait_for_manager(&grid);
+    run_admin(&grid, &["--grid", "backup", "credential", "revoke", key])
+        .expect_failure(1, "stop it first");
+}
+
+fn wait_for_manager(grid: &Grid) {
+    wait_until("the manager has announced itself", || {
+        let status: Value =
+            serde_json::from_slice(&grid.run(&["status", "--json"]).stdout).unwrap();
+        status["managers"][0] == "manager"
+    });
+}
+
+#[test]
+fn unopenable_file_needs_its_servers_until_a_second_revocation_restores_it() {
+    let grid = Grid::start_with_options(&["--repair-delay", "1s"]);
+    let target = grid.put_data(b"data");
+    let drained = grid.list_share_servers(&target).swap_remove(0).id;
+    run_admin(&grid, &["drain", &drained]).expect_text();
+    wait_until("the server can be removed", || {
+        run_admin(&grid, &["remove", &drained]).exit_code == Some(0)
+    });
+    grid.stop_servers();
+    grid.run(&["local", "up", ".", "--no-manager"]).expect_text();
+    let servers = grid.list_share_servers(&target);
+    grid.kill_servers(&servers[..4]);
+    run_admin(&grid, &["credential", "revoke", "manager", "--force", "--timeout=2s"])
+        .expect_failure(0, "1 files are not re-signed");
+    grid.run(&["local", "up", ".", "--no-manager"]).expect_text();
+
+    run_admin(&grid, &["remove", &servers[9].id]).expect_failure(1, "1 files have a revoked");
+    run_admin(&grid, &["credential", "revoke", "manager"]).expect_failure(0, "Restored 1 files");
+    grid.assert_contents(&target, b"data");
+}
+
+#[test]
+fn first_upload_needs_its_servers() {
+    let grid = Grid::start_with_options(&["--servers=10", "--racks=10", "--no-manager"]);
+    let mut upload = grid.build_command(&["put", "-"]).stdin(Stdio::piped()).spawn().unwrap();
+    // The upload's window is smaller, so its servers have stagings when this returns.
+    let data = generate_data(96 << 20);
+    upload.stdin.as_mut().unwrap().write_all(&data).unwrap();
+    run_admin(&grid, &["remove", "server-01", "server-02", "server-03", "server-04"])
+        .expect_failure(1, "1 new files are being uploaded");
+    drop(upload.stdin.take());
+    grid.assert_contents(&Outcome::wait_for_child(upload).expect_text(), &data);
+}
+
+#[test]
+fn dead_servers_in_three_racks_can_be_removed() {
+    let grid = Grid::start_with_options(&["--servers=14", "--racks=14", "--no-manager"]);
+    grid.kill_servers(&grid.list_servers()[..3]);
+    let target = grid.put_data(b"data");
+    run_admin(&grid, &["remove", "server-01", "server-02", "server-03", "--timeout=2s"])
+        .expect_text();
+    grid.assert_contents(&target, b"data");
+}
+
+#[test]
+fn revocation_is_reported_only_when_it_has_an_effect() {
+    let grid = Grid::start_with_options(&["--no-manager"]);
+    let roster = fs::read_to_string(grid.get_path("roster.toml")).unwrap();
+    let server_key = roster.lines().find_map(|line| line.strip_prefix("key = ")).unwrap();
+    run_admin(&grid, &["credential", "revoke", server_key.trim_matches('"')])
+        .expect_failure(1, "admin mark-lost server-01");
+
+    run_admin(&grid, &["credential", "issue", "ana"]).expect_text();
+    run_admin(&grid, &["credential", "revoke", "ana"]).expect_failure(0, "is revoked");
+    let message =
+        run_admin(&grid, &["credential", "revoke", "ana"]).expect_failure(0, "from a backup");
+    assert!(!message.contains("is revoked"), "{message}");
+}
+
+#[test]
+fn roster_counts_as_pushed_only_once_it_is_saved() {
+    let grid = Grid::start_with_options(&["--servers=2", "--no-manager"]);
+    run_admin(&grid, &["credential", "issue", "ana"]).expect_text();
+    let paths = ["server-01", "server-02"]
+        .map(|name| grid.get_path("servers").join(name).join("roster.toml"));
+    // No file can replace a directory.
+    for path in &paths {
+        fs::remove_file(path).unwrap();
+        fs::create_dir(path).unwrap();
+    }
+    let message = run_admin(&grid, &["credential", "revoke", "ana", "--timeout=2s"])
+        .expect_failure(4, "has not saved the roster");
+    assert!(!message.contains("is revoked"), "{message}");
+    run_admin(&grid, &["push", "--timeout=2s"]).expect_failure(4, "is on 0 of 2 servers");
+
+    // The servers retry, and replace a missing or damaged file.
+    paths.iter().for_each(|path| fs::remove_dir(path).unwrap());
+    fs::write(&paths[0], "damaged").unwrap();
+    grid.run_until(&["admin", "push"], 0, "is on 2 of 2 servers").expect_text();
+    assert!(fs::read_to_string(&paths[1]).unwrap().contains("serial = 2"));
 }

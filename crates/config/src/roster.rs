@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::path::Path;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use truckee_format::{PublicKey, Signature, Signed};
@@ -11,6 +12,8 @@ use truckee_transport::RosterCell;
 use crate::ConfigError;
 use crate::atomic_write::{FileKind, get_directory};
 use crate::file::{Text, read_toml, write_toml};
+
+const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -82,12 +85,14 @@ pub fn save_roster(path: &Path, roster: &SignedRoster) -> Result<(), ConfigError
     write_toml(path, "Truckee roster. Any edit invalidates the signature.", &file, FileKind::Public)
 }
 
-/// Replaces the valid roster at `path` if `roster` has a higher serial, and returns whether it did.
+/// Replaces the file at `path` unless it has a valid roster that is as new as `roster`, and returns
+/// whether it did.
 /// A lock on the directory keeps processes that share the file from rolling it back.
 pub fn save_roster_if_newer(path: &Path, roster: &VerifiedRoster) -> Result<bool, ConfigError> {
     let lock = get_directory(path).and_then(File::open).and_then(|file| file.lock().map(|()| file));
     let _lock = lock.map_err(|cause| ConfigError::from_write(path, cause))?;
-    let is_newer = roster.serial > load_roster(path, roster.get_authority())?.serial;
+    let stored = load_roster(path, roster.get_authority()).ok();
+    let is_newer = stored.is_none_or(|stored| roster.serial > stored.serial);
     if is_newer {
         save_roster(path, roster.get_signed())?;
     }
@@ -95,16 +100,29 @@ pub fn save_roster_if_newer(path: &Path, roster: &VerifiedRoster) -> Result<bool
 }
 
 /// Loads the roster at `path` into a cell, and spawns a tokio task that saves the cell's later
-/// rosters. A failed save is only logged, because peers send a newer roster again.
+/// rosters. It repeats a failed save every second, because a restart would undo a revocation.
 pub fn open_roster(path: &Path, authority: PublicKey) -> Result<RosterCell, ConfigError> {
     let cell = RosterCell::new(load_roster(path, authority)?);
     let (mut changes, path) = (cell.subscribe(), path.to_owned());
+    let record_save = cell.build_save_recorder();
     tokio::spawn(async move {
+        let mut failed_serial = None;
         while changes.changed().await.is_ok() {
             let (roster, path) = (changes.borrow_and_update().clone(), path.clone());
+            let serial = roster.serial;
             let save = tokio::task::spawn_blocking(move || save_roster_if_newer(&path, &roster));
-            if let Ok(Err(error)) = save.await {
-                tracing::warn!(%error, "cannot save the newer roster");
+            let Ok(result) = save.await else { return };
+            let Err(error) = result else {
+                record_save(serial);
+                continue;
+            };
+            if failed_serial.replace(serial) != Some(serial) {
+                tracing::warn!(%error, serial, "cannot save the newer roster; retrying");
+            }
+            tokio::time::sleep(SAVE_RETRY_DELAY).await;
+            // A closed channel ends the retries.
+            if changes.has_changed().is_ok() {
+                changes.mark_changed();
             }
         }
     });

@@ -1,11 +1,16 @@
 //! The operations that an administrator starts on many files at once.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use truckee_format::{FileId, PublicKey};
+use truckee_protocol::{FileRequest, PlacementCertificate, Reply, Request};
+use truckee_transport::Lane;
 
 use crate::file::{FileKind, FileState};
+use crate::probe::PROBE_TIMEOUT;
 use crate::repair::Goal;
 use crate::{Manager, MoveError};
 
@@ -36,6 +41,7 @@ impl Manager {
             let is_recoverable = quorums.is_read_quorum(voters.union(file.select_lagging()));
             (!quorums.is_write_quorum(voters)
                 || !quorums.is_decisive_quorum(&file.placement.encoding, voters))
+                && !file.has_revoked_signer
                 && (file.kind == FileKind::Live
                     || (file.kind == FileKind::Deleted && is_recoverable))
         };
@@ -48,10 +54,66 @@ impl Manager {
     /// file that can never have a quorum again keeps its signature, and is no failure.
     pub async fn resign_placements(&self, key: PublicKey) -> BatchReport {
         let is_selected = |file: &FileState| {
-            let signer = file.placement.manager.as_ref().map(|credential| credential.key);
-            signer == Some(key) && key != self.credential.key && file.kind != FileKind::Unconfirmed
+            file.is_signed_by(key)
+                && key != self.credential.key
+                && file.kind != FileKind::Unconfirmed
         };
         self.run_batch(Goal::Resign(key), is_selected).await
+    }
+
+    /// Signs again, with the same epoch, each current placement of the revoked manager with `key`.
+    ///
+    /// It is for the moves that this manager made after [`Manager::resign_placements`], and for the
+    /// files that had no quorum then. The servers must have the roster that revokes `key`.
+    pub async fn restore_placements(&self, key: PublicKey) -> BatchReport {
+        let is_selected = |file: &FileState| file.has_revoked_signer && file.is_signed_by(key);
+        self.run_batch(Goal::Restore, is_selected).await
+    }
+
+    async fn restore_placement(&self, file: &mut FileState) -> Result<(), MoveError> {
+        let placement = file.placement.placement.clone();
+        let certificate =
+            PlacementCertificate { placement, manager: Some(self.credential.clone()) };
+        file.placement = Arc::new(self.key.sign_record(certificate));
+        let (placement, roster) = (file.placement.clone(), self.pool.get_roster());
+        let request =
+            FileRequest::InstallPlacement { placement: placement.clone(), previous: None };
+        let request = Request::File(placement.file_id, request);
+        let members = placement.get_live_shares(&roster).iter().map(|index| file.get_server(index));
+        let servers = members.chain(file.former_holders.iter().copied());
+        let replies = servers.map(|server| {
+            self.call_server(server, Lane::Interactive, request.clone(), PROBE_TIMEOUT)
+        });
+        let is_installed = |reply: &&Option<Reply>| matches!(reply, Some(Reply::Share(report)) if report.placement == placement);
+        let installed_count = join_all(replies).await.iter().filter(is_installed).count();
+        // The other members get the signature from these when they next sync.
+        if installed_count <= placement.encoding.tolerated_liars() {
+            return Err(MoveError::NotInstalled { installed_count });
+        }
+        self.update_lagging_members(&self.open_remote_file(&placement), file).await;
+        Ok(())
+    }
+
+    /// Returns whether `goal` has changed the placement of `file`.
+    async fn process_file(&self, mut file: FileState, goal: Goal) -> Result<bool, MoveError> {
+        let epoch = file.placement.epoch;
+        if goal == Goal::Restore {
+            return self.restore_placement(&mut file).await.map(|()| true);
+        }
+        if goal == Goal::Recover && file.placement.quorums.is_write_quorum(file.select_voters()) {
+            let remote = self.open_remote_file(&file.placement);
+            let inspection = self.inspect_file(&remote, &[]).await;
+            return self.check_handover(&remote, &inspection).await.map(|()| false);
+        }
+        let result = Box::pin(self.repair_file(&mut file, goal)).await;
+        if let Goal::Resign(key) = goal
+            && file.is_signed_by(key)
+        {
+            let is_movable = file.kind != FileKind::Deleted
+                || file.is_repairable_deletion(&self.pool.get_roster());
+            return if is_movable { result.and(Err(MoveError::NoTarget)) } else { Ok(false) };
+        }
+        result.map(|()| file.placement.epoch > epoch)
     }
 
     async fn run_batch(&self, goal: Goal, is_selected: impl Fn(&FileState) -> bool) -> BatchReport {
@@ -83,29 +145,8 @@ impl Manager {
             report.unlisted_server_count = self.get_status().unlisted_server_count;
             let is_last_batch = files.len() < MAX_BATCH_FILES;
             last_file_id = files.keys().next_back().copied();
-            let process_file = |(file_id, mut file): (FileId, FileState)| async move {
-                let epoch = file.placement.epoch;
-                if goal == Goal::Recover
-                    && file.placement.quorums.is_write_quorum(file.select_voters())
-                {
-                    let remote = self.open_remote_file(&file.placement);
-                    let inspection = self.inspect_file(&remote, &[]).await;
-                    return (
-                        file_id,
-                        self.check_handover(&remote, &inspection).await.map(|()| false),
-                    );
-                }
-                let result = match Box::pin(self.repair_file(&mut file, goal)).await {
-                    Err(MoveError::NoQuorum { .. })
-                        if file.kind == FileKind::Deleted
-                            && goal != Goal::Recover
-                            && !file.is_repairable_deletion(&self.pool.get_roster()) =>
-                    {
-                        Ok(())
-                    }
-                    result => result,
-                };
-                (file_id, result.map(|()| file.placement.epoch > epoch))
+            let process_file = |(file_id, file): (FileId, FileState)| async move {
+                (file_id, Box::pin(self.process_file(file, goal)).await)
             };
             let mut results =
                 stream::iter(files).map(process_file).buffer_unordered(self.count_repair_slots());

@@ -59,6 +59,12 @@ pub enum MoveError {
         /// What it did.
         cause: String,
     },
+    /// Too few servers have replaced a revoked signature.
+    #[error("only {installed_count} servers have installed the new signature")]
+    NotInstalled {
+        /// The servers that have.
+        installed_count: usize,
+    },
     /// Another manager has a higher ballot, or has moved the file.
     #[error("another manager is moving the file")]
     Preempted,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use truckee_format::{ShareIndex, Version};
+use truckee_format::{PublicKey, ShareIndex, Version};
 use truckee_protocol::{ServerId, ShareSet, SignedPlacement, VerifiedRoster};
 
 use crate::servers::ServerTable;
@@ -46,8 +46,10 @@ pub(crate) enum Availability {
 
 #[derive(Clone, Debug)]
 pub(crate) struct FileState {
-    /// The highest valid placement.
+    /// The highest placement. It is valid unless `has_revoked_signer`.
     pub(crate) placement: Arc<SignedPlacement>,
+    /// Whether the placement's signer is revoked, so that no client or repair can use it.
+    pub(crate) has_revoked_signer: bool,
     pub(crate) kind: FileKind,
     pub(crate) version: Version,
     /// The disk space of one share.
@@ -55,6 +57,8 @@ pub(crate) struct FileState {
     pub(crate) conditions: Vec<ShareCondition>,
     /// The other servers that hold data under an older placement.
     pub(crate) stale_holders: Vec<ServerId>,
+    /// The other servers that were members, and have not freed their data.
+    pub(crate) former_holders: Vec<ServerId>,
     /// Whether another server holds the copy for a move, which may have been decided.
     pub(crate) has_target: bool,
     /// The members that list a proposal without a root, or a first version that too few confirm.
@@ -81,6 +85,11 @@ impl FileState {
         self.select_shares(&[ShareCondition::Behind, ShareCondition::Joining])
     }
 
+    /// Returns whether the manager with `key` has signed the placement.
+    pub(crate) fn is_signed_by(&self, key: PublicKey) -> bool {
+        self.placement.manager.as_ref().is_some_and(|credential| credential.key == key)
+    }
+
     /// Returns whether the file has a deleting root, which may be a transaction's decision.
     pub(crate) fn has_final_root(&self) -> bool {
         self.kind == FileKind::Deleted && self.version > Version(0)
@@ -92,6 +101,7 @@ impl FileState {
         let (placement, live) = (&self.placement, self.placement.get_live_shares(roster));
         let intact = live.difference(self.select_shares(&[ShareCondition::Missing]));
         self.has_final_root()
+            && !self.has_revoked_signer
             && placement.quorums.is_recovery_quorum(&placement.encoding, intact, live)
     }
 

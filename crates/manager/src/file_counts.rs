@@ -99,12 +99,15 @@ impl FileCounts {
         file: &FileState,
     ) {
         *match file.kind {
+            FileKind::Live if file.has_revoked_signer => &mut self.unopenable,
             FileKind::Live => &mut self.total,
             FileKind::Deleted => &mut self.deleted,
             FileKind::Unfinished => &mut self.unfinished,
             FileKind::Unconfirmed => &mut self.unconfirmed,
         } += 1;
-        if file.kind != FileKind::Live && !file.is_repairable_deletion(roster) {
+        if file.has_revoked_signer
+            || (file.kind != FileKind::Live && !file.is_repairable_deletion(roster))
+        {
             return;
         }
         let (placement, trusted) = (&file.placement, file.select_trusted(servers));

@@ -61,9 +61,32 @@ struct Claim {
     has_open_proposal: bool,
 }
 
+#[derive(Default)]
 struct WindowEntry {
-    placement: Arc<SignedPlacement>,
+    /// The highest valid placement.
+    placement: Option<Arc<SignedPlacement>>,
     claims: Vec<Claim>,
+    /// The claims whose placement has a revoked signer.
+    revoked_claims: Vec<(Arc<SignedPlacement>, Claim)>,
+}
+
+impl WindowEntry {
+    /// Returns the highest placement with a revoked signer, if an honest server installed it while it
+    /// was valid, and the valid placement can no longer decide another successor.
+    fn find_revoked_placement(&self, roster: &VerifiedRoster) -> Option<Arc<SignedPlacement>> {
+        let placements = self.revoked_claims.iter().map(|(placement, _)| placement);
+        let is_confirmed = |placement: &&Arc<SignedPlacement>| {
+            placements.clone().filter(|other| other == placement).count() > MAX_COLLUDING_SERVERS
+        };
+        let revoked = placements.clone().filter(is_confirmed).max_by_key(|it| it.epoch)?;
+        let is_superseded = |valid: &Arc<SignedPlacement>| {
+            let successors = self.revoked_claims.iter().filter(|it| it.1.epoch > valid.epoch);
+            let moved = successors.filter_map(|it| valid.find_share_index(&it.1.server)).collect();
+            valid.epoch < revoked.epoch
+                && !valid.quorums.is_write_quorum(valid.get_live_shares(roster).difference(moved))
+        };
+        self.placement.as_ref().is_none_or(is_superseded).then(|| revoked.clone())
+    }
 }
 
 pub(crate) struct Inventory<'a> {
@@ -71,10 +94,6 @@ pub(crate) struct Inventory<'a> {
     cursors: BTreeMap<ServerId, Cursor>,
     /// The files that some listings have reached and others have not.
     window: BTreeMap<FileId, WindowEntry>,
-    /// For each such file whose placement has a revoked signer, the servers that list it so.
-    revoked_claim_counts: BTreeMap<FileId, usize>,
-    /// The files that have only such a placement.
-    pub(crate) unopenable_count: u64,
     /// The number of entries that servers have returned.
     pub(crate) entry_count: u64,
 }
@@ -93,8 +112,7 @@ pub(crate) fn select_credible<T: Ord + Default>(
 impl<'a> Inventory<'a> {
     pub(crate) fn new(manager: &'a Manager, servers: Vec<ServerId>) -> Self {
         let cursors = servers.into_iter().map(|server| (server, Cursor::default())).collect();
-        let (window, revoked_claim_counts) = Default::default();
-        Self { manager, cursors, window, revoked_claim_counts, unopenable_count: 0, entry_count: 0 }
+        Self { manager, cursors, window: BTreeMap::new(), entry_count: 0 }
     }
 
     /// Returns the number of servers whose listing was read to its end.
@@ -132,19 +150,11 @@ impl<'a> Inventory<'a> {
             tokio::task::yield_now().await;
         }
         let (frontier, mut files) = (self.find_frontier(), Vec::new());
-        while let Some(entry) = self.revoked_claim_counts.first_entry()
-            && frontier.is_none_or(|last| Some(*entry.key()) <= last)
-        {
-            let (file_id, claim_count) = entry.remove_entry();
-            self.unopenable_count += u64::from(
-                claim_count > MAX_COLLUDING_SERVERS && !self.window.contains_key(&file_id),
-            );
-        }
         while let Some(entry) = self.window.first_entry()
             && frontier.is_none_or(|last| Some(*entry.key()) <= last)
         {
             let entry = entry.remove();
-            files.push(self.build_file_state(entry));
+            files.extend(self.finish_entry(entry));
         }
         Some(files)
     }
@@ -180,22 +190,7 @@ impl<'a> Inventory<'a> {
         for summary in page {
             let (placement, file_id) = (&summary.placement, summary.placement.file_id);
             cursor.last_file_id = Some(file_id);
-            let known = self.window.get(&file_id);
-            if known.is_none_or(|entry| entry.placement.epoch < placement.epoch) {
-                if let Err(error) = roster.check_placement(&file_id, placement) {
-                    if error == PlacementError::Manager(CredentialError::Revoked)
-                        && summary.membership_state == MembershipState::Voting
-                        && !summary.deleted
-                    {
-                        *self.revoked_claim_counts.entry(file_id).or_default() += 1;
-                    }
-                    continue;
-                }
-                let claims = self.window.remove(&file_id).map_or(Vec::new(), |entry| entry.claims);
-                self.window.insert(file_id, WindowEntry { placement: placement.clone(), claims });
-            }
-            cursor.window_entry_count += 1;
-            self.window.get_mut(&file_id).expect("the entry exists").claims.push(Claim {
+            let claim = Claim {
                 server,
                 epoch: placement.epoch,
                 membership_state: summary.membership_state,
@@ -205,17 +200,44 @@ impl<'a> Inventory<'a> {
                 is_deleted: summary.deleted,
                 needs_write_back: summary.needs_write_back,
                 has_open_proposal: summary.has_open_proposal,
-            });
+            };
+            let known = self.window.get(&file_id).and_then(|entry| entry.placement.as_ref());
+            let is_newer = known.is_none_or(|known| known.epoch < placement.epoch);
+            match is_newer.then(|| roster.check_placement(&file_id, placement)) {
+                Some(Err(PlacementError::Manager(CredentialError::Revoked))) => {
+                    let entry = self.window.entry(file_id).or_default();
+                    entry.revoked_claims.push((summary.placement, claim));
+                }
+                Some(Err(_)) => continue,
+                Some(Ok(())) | None => {
+                    let entry = self.window.entry(file_id).or_default();
+                    entry.placement =
+                        is_newer.then_some(summary.placement).or(entry.placement.take());
+                    entry.claims.push(claim);
+                }
+            }
+            cursor.window_entry_count += 1;
         }
     }
 
-    fn build_file_state(&mut self, WindowEntry { placement, claims }: WindowEntry) -> FileState {
-        let is_confirmed = claims.len() > MAX_COLLUDING_SERVERS;
+    /// Returns `None` if too few servers list a file that has no valid placement.
+    fn finish_entry(&mut self, entry: WindowEntry) -> Option<FileState> {
+        let revoked = entry.find_revoked_placement(&self.manager.pool.get_roster());
+        let WindowEntry { placement, mut claims, revoked_claims } = entry;
+        claims.extend(revoked_claims.into_iter().map(|(_, claim)| claim));
         for claim in &claims {
             let cursor = self.cursors.get_mut(&claim.server).expect("a claim has a cursor");
             cursor.window_entry_count -= 1;
-            cursor.confirmed_entry_count += usize::from(is_confirmed);
+            cursor.confirmed_entry_count += usize::from(claims.len() > MAX_COLLUDING_SERVERS);
         }
+        let has_revoked_signer = revoked.is_some();
+        let placement = revoked.or(placement)?;
+        claims.retain(|claim| claim.epoch <= placement.epoch);
+        Some(FileState { has_revoked_signer, ..self.build_file_state(placement, &claims) })
+    }
+
+    fn build_file_state(&self, placement: Arc<SignedPlacement>, claims: &[Claim]) -> FileState {
+        let is_confirmed = claims.len() > MAX_COLLUDING_SERVERS;
         let is_member = |claim: &&Claim| placement.find_share_index(&claim.server).is_some();
         let (members, others): (Vec<_>, Vec<_>) = claims.iter().partition(is_member);
         let liar_count = placement.encoding.tolerated_liars();
@@ -278,12 +300,17 @@ impl<'a> Inventory<'a> {
         let is_stale = |claim: &&&Claim| {
             claim.membership_state != MembershipState::Released && claim.epoch < placement.epoch
         };
+        let is_former = |claim: &&&Claim| {
+            !matches!(claim.membership_state, MembershipState::Released | MembershipState::Target)
+        };
         FileState {
             kind,
             version,
             stored_bytes: select_credible(members.iter().map(|it| it.stored_bytes), liar_count),
             conditions,
             stale_holders: others.iter().filter(is_stale).map(|claim| claim.server).collect(),
+            former_holders: others.iter().filter(is_former).map(|claim| claim.server).collect(),
+            has_revoked_signer: false,
             has_target: others
                 .iter()
                 .any(|claim| claim.membership_state == MembershipState::Target),

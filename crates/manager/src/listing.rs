@@ -1,9 +1,10 @@
 //! Gives an administrator's tools the files that a scan finds.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use truckee_format::Version;
-use truckee_protocol::{ShareSet, SignedPlacement};
+use truckee_protocol::{Epoch, Quorums, ServerId, ShareSet, SignedPlacement};
 
 use crate::file::{FileKind, FileState, ShareCondition};
 use crate::{GridStatus, Manager};
@@ -13,9 +14,13 @@ use crate::{GridStatus, Manager};
 pub enum ListedKind {
     /// It has a version and is not deleted.
     Live,
+    /// Like `Live`, but a revoked manager signed its placement, so it can only be salvaged.
+    Unopenable,
+    /// It has no version, and a connected client is uploading the first.
+    FirstUpload,
     /// Its writer has deleted it. Its last version may be the decision of a rename.
     Deleted,
-    /// Like `Deleted`, with too few shares for any move or recovery.
+    /// Like `Deleted`, with a revoked signer or too few shares for any move or recovery.
     UnrepairableDeleted,
 }
 
@@ -24,7 +29,7 @@ pub enum ListedKind {
 pub struct ListedFile {
     /// Its state.
     pub kind: ListedKind,
-    /// The highest valid placement.
+    /// The highest placement.
     pub placement: Arc<SignedPlacement>,
     /// The highest version that more members claim than the file tolerates liars.
     pub version: Version,
@@ -34,8 +39,28 @@ pub struct ListedFile {
     pub voting_shares: ShareSet,
     /// The members that still need the state of the previous placement's members.
     pub joining_shares: ShareSet,
+    /// The voting members that have applied `version`.
+    pub current_shares: ShareSet,
+    /// The other servers that were members, and have not freed their data.
+    pub former_holders: Vec<ServerId>,
     /// Whether its latest root may be certified, which one share cannot prove.
     pub needs_write_back: bool,
+}
+
+impl ListedFile {
+    /// Returns whether an unfinished move may still need one of `servers` as a former member.
+    pub fn may_need_former_members(&self, servers: &BTreeSet<ServerId>) -> bool {
+        let (placement, quorums) = (&self.placement, self.placement.quorums);
+        let is_joining =
+            !self.joining_shares.is_empty() && !quorums.is_write_quorum(self.voting_shares);
+        let is_catching_up = placement.epoch > Epoch(0)
+            && self.current_shares != self.voting_shares.union(self.joining_shares)
+            && !quorums.is_write_quorum(self.current_shares);
+        // A former member that is down is not listed, so without k + f copies any server may be one.
+        let may_hold_version = self.former_holders.iter().any(|server| servers.contains(server))
+            || self.current_shares.count_shares() < Quorums::get_block_quorum(&placement.encoding);
+        is_joining || (is_catching_up && may_hold_version)
+    }
 }
 
 impl Manager {
@@ -44,6 +69,8 @@ impl Manager {
         self.probe_grid(false).await;
         let visit_state = |file: FileState| {
             let kind = match file.kind {
+                FileKind::Live if file.has_revoked_signer => ListedKind::Unopenable,
+                FileKind::Unfinished if file.stored_bytes > 0 => ListedKind::FirstUpload,
                 // An unconfirmed file may be real, with all but two of its shares destroyed.
                 FileKind::Live | FileKind::Unconfirmed => ListedKind::Live,
                 _ if file.is_repairable_deletion(&self.pool.get_roster()) => ListedKind::Deleted,
@@ -54,6 +81,8 @@ impl Manager {
                 kind,
                 voting_shares: file.select_voters(),
                 joining_shares: file.select_shares(&[ShareCondition::Joining]),
+                current_shares: file.select_shares(&[ShareCondition::Sound]),
+                former_holders: file.former_holders,
                 needs_write_back: file.needs_write_back,
                 version: file.version,
                 stored_bytes: file.stored_bytes,

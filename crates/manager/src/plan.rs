@@ -1,5 +1,7 @@
 //! Decides which shares of a file move to which servers. It does no I/O.
 
+use std::cmp::Reverse;
+
 use serde::Serialize;
 use truckee_format::ShareIndex;
 use truckee_protocol::{Quorums, RackLayout, ServerEntry, ServerState, ShareSet, VerifiedRoster};
@@ -213,11 +215,21 @@ impl<'a> Planner<'a> {
     pub(crate) fn plan_repair(&self) -> Option<Plan> {
         let (placement, trusted) = (&self.file.placement, self.file.select_trusted(self.servers));
         // W sound shares stay, so the new placement has a quorum even if every target dies.
-        let mut sound_move_limit = match Quorums::compute(&placement.encoding, self.racks.clone()) {
-            Ok(_) => trusted.count_shares().saturating_sub(placement.quorums.write.into()),
+        let min_limit = trusted.count_shares().saturating_sub(placement.quorums.write.into());
+        // Racks that break the rack rule may need more moves at once, but get no more than they need.
+        let max_limit = match Quorums::compute(&placement.encoding, self.racks.clone()) {
+            Ok(_) => min_limit,
             Err(_) => placement.members.len(),
         };
+        (min_limit..=max_limit).find_map(|limit| self.plan_limited_repair(trusted, limit))
+    }
+
+    /// Like [`Self::plan_repair`], and moves at most `sound_move_limit` of the `trusted` shares.
+    fn plan_limited_repair(&self, trusted: ShareSet, mut sound_move_limit: usize) -> Option<Plan> {
         let mut moves = self.list_required_moves();
+        moves.sort_by_key(|(reason, index)| {
+            (*reason, Reverse(count_rack_shares(&self.racks, self.racks[index.as_usize()])))
+        });
         moves.retain(|(_, index)| {
             let is_allowed = !trusted.contains(*index) || sound_move_limit > 0;
             sound_move_limit -= usize::from(is_allowed && trusted.contains(*index));
@@ -240,10 +252,34 @@ impl<'a> Planner<'a> {
                 plan.push(replacement);
             }
         }
-        while !self.is_valid_plan(&plan) || self.is_weakening_plan(&plan) {
+        loop {
+            self.assign_targets_by_rack(&mut plan, &moves);
+            if self.is_valid_plan(&plan) && !self.is_weakening_plan(&plan) {
+                break;
+            }
             plan.pop()?;
         }
         (!plan.is_empty() || self.has_stale_racks()).then_some(plan)
+    }
+
+    /// Gives each target the absent share of its own rack, if that one of `moves` has no target. An
+    /// unreplaced share keeps its rack, so a second share there would raise W.
+    fn assign_targets_by_rack(&self, plan: &mut Plan, moves: &[(MoveReason, ShareIndex)]) {
+        let voters = self.file.select_voters();
+        for position in 0..plan.len() {
+            let is_in_target_rack =
+                |index: ShareIndex| self.racks[index.as_usize()] == plan[position].target.rack;
+            let unplanned = moves.iter().find(|(_, index)| {
+                is_in_target_rack(*index)
+                    && !voters.contains(*index)
+                    && plan.iter().all(|replacement| replacement.index != *index)
+            });
+            if let Some(&(reason, index)) = unplanned
+                && !is_in_target_rack(plan[position].index)
+            {
+                (plan[position].reason, plan[position].index) = (reason, index);
+            }
+        }
     }
 
     /// Plans to move one of `movable` from the fullest rack to one with at least two fewer shares.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, join3};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use truckee_format::PublicKey;
 use truckee_protocol::{
     Announcement, MAX_MANAGER_COUNT, MAX_QUARANTINE_COUNT, Quarantine, RelayedAnnouncement, Reply,
@@ -21,6 +21,9 @@ pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The servers that relay announcements. A majority must agree, so that a liar can neither hide a
 /// running manager nor replay a dead one's announcement.
 const RELAY_SERVER_COUNT: usize = 9;
+/// Covers the longest probe interval and two timeouts, so a running manager announces itself within it.
+const MANAGER_WATCH_TIME: Duration = Duration::from_secs(12);
+const MANAGER_WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns the quarantines that over half of `reply_count` relays report in their `copies` of one
 /// manager's announcement, each with its median remaining time.
@@ -58,6 +61,21 @@ impl Manager {
                 self.scan_request.notify_one();
             }
             previous = current;
+        }
+    }
+
+    /// Returns whether the manager with `key` has run within the last 20 s, or announces itself
+    /// within the next 12 s. Relays that have just restarted or changed know of no manager.
+    pub async fn is_manager_running(&self, key: PublicKey) -> bool {
+        let deadline = Instant::now() + MANAGER_WATCH_TIME;
+        loop {
+            let is_last_probe = Instant::now() >= deadline;
+            self.probe_grid(false).await;
+            let is_running = self.state.lock().managers.contains_key(&key);
+            if is_running || is_last_probe {
+                return is_running;
+            }
+            sleep(MANAGER_WATCH_INTERVAL).await;
         }
     }
 
@@ -123,6 +141,7 @@ impl Manager {
             Failure::Refused(_)
             | Failure::InvalidReply
             | Failure::Uncorroborated
+            | Failure::UnsavedRoster
             | Failure::Call(CallError::MalformedReply) => false,
             // A server that drops one request and answers the next has withheld its reply.
             Failure::Silent | Failure::Call(CallError::ConnectionLost | CallError::TimedOut) => {

@@ -43,6 +43,8 @@ pub(crate) enum Goal {
     Recover,
     /// Only replaces a placement that this key signed.
     Resign(PublicKey),
+    /// Only signs the placement of a revoked manager again, which needs no decision.
+    Restore,
 }
 
 impl Manager {
@@ -164,9 +166,8 @@ impl Manager {
             return Ok(false);
         }
         let (roster, current) = (self.pool.get_roster(), &file.placement);
-        let signer = current.manager.as_ref().map(|credential| credential.key);
         let is_done = match goal {
-            Goal::Resign(key) => signer != Some(key),
+            Goal::Resign(key) => !file.is_signed_by(key),
             _ => !inspection.may_have_version(remote),
         };
         let rule = QuorumRule::new(current, &roster, goal == Goal::Recover);

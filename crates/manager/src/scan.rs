@@ -85,7 +85,7 @@ impl Manager {
         let visit_file = |file: FileState| {
             let (roster, mut state) = (self.pool.get_roster(), self.state.lock());
             let file_id = file.placement.file_id;
-            if !state.is_owner(&self.credential.key, &file_id) {
+            if file.has_revoked_signer || !state.is_owner(&self.credential.key, &file_id) {
                 return;
             }
             if state.lagging_members.contains_key(&file_id) {
@@ -193,7 +193,6 @@ impl Manager {
         state.servers.update_totals(&roster);
         let duration = start_time.elapsed();
         tracing::debug!(counts.total, counts.degraded, ?duration, "scanned the inventory");
-        counts.unopenable = inventory.unopenable_count;
         state.last_scan = Some(ScanSummary {
             may_have_unlisted_files: can_hold_file(
                 &inventory.describe_unlisted(&roster),
@@ -218,6 +217,7 @@ impl Manager {
         });
         let has_unfinished_write = !file.unconfirmed_holders.is_empty();
         match file.kind {
+            _ if file.has_revoked_signer => false,
             FileKind::Deleted => has_unsound_share && file.has_final_root(),
             _ if file.has_deletion_claim => true,
             FileKind::Live => has_unfinished_write || has_unsound_share,

@@ -9,6 +9,8 @@ use crate::refusal::escape_text;
 pub struct HealthReport {
     /// The release that it runs.
     pub software_version: String,
+    /// The serial of the newest roster that outlasts its restart.
+    pub saved_roster_serial: u64,
     /// The rate at which it has recently rebuilt records from peers.
     pub rebuilt_bytes_per_second: u64,
     /// Why the disk completes no write. A manager then treats the server as down.

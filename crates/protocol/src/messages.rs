@@ -413,7 +413,8 @@ pub struct ShareSummary {
     pub applied_version: Version,
     /// The file's size in its highest root.
     pub size: u64,
-    /// The disk space of the share, without writes that are only in the log so far.
+    /// The disk space of the share, without writes that are only in the log so far. Before the first
+    /// version, it is 1 while a connected client uploads.
     pub stored_bytes: u64,
     /// Whether that root deletes the file.
     pub deleted: bool,

@@ -26,6 +26,9 @@ pub enum Failure {
     /// The reply relies on a certified root that too few members hold.
     #[error("reports a certified root that too few other servers hold")]
     Uncorroborated,
+    /// It uses the newest roster, but would lose it in a restart.
+    #[error("has not saved the roster; see its log")]
+    UnsavedRoster,
     /// There was no reply before the deadline.
     #[error("did not answer in time")]
     Silent,
@@ -63,7 +66,7 @@ impl Failure {
                     | CallError::QueueFull
             ),
             Self::Refused(refusal) => refusal.is_transient(),
-            Self::Silent | Self::Uncorroborated => true,
+            Self::Silent | Self::Uncorroborated | Self::UnsavedRoster => true,
             Self::InvalidReply => false,
         }
     }

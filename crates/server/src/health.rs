@@ -107,6 +107,7 @@ impl Server {
         let mut errors = table.failures.values().filter_map(|failure| failure.stall_error.as_ref());
         HealthReport {
             software_version: env!("CARGO_PKG_VERSION").into(),
+            saved_roster_serial: self.pool.get_roster_cell().get_saved_serial(),
             rebuilt_bytes_per_second: self.repair_metrics.rebuild_rate.add_bytes(0),
             disk_error: self.disk_watchdog.get_error(&self.store),
             is_log_full: checkpoint_error.is_some() && !self.store.has_log_space(),

@@ -20,6 +20,7 @@ pub struct RosterCell(Arc<Shared>);
 struct Shared {
     roster: watch::Sender<Arc<VerifiedRoster>>,
     serial: AtomicU64,
+    saved_serial: AtomicU64,
     /// Wakes connections. A `watch` channel wakes its receivers in a random order, which a
     /// simulation could not replay.
     changed: Arc<Notify>,
@@ -32,6 +33,7 @@ impl RosterCell {
     pub fn new(roster: VerifiedRoster) -> Self {
         Self(Arc::new(Shared {
             serial: AtomicU64::new(roster.serial),
+            saved_serial: AtomicU64::new(roster.serial),
             roster: watch::Sender::new(Arc::new(roster)),
             changed: Arc::default(),
             frame: Mutex::default(),
@@ -46,6 +48,19 @@ impl RosterCell {
     /// Returns the current roster's serial.
     pub fn get_serial(&self) -> u64 {
         self.0.serial.load(Ordering::Acquire)
+    }
+
+    /// Returns the serial with which the cell was created, or the highest one that was saved since.
+    pub fn get_saved_serial(&self) -> u64 {
+        self.0.saved_serial.load(Ordering::Acquire)
+    }
+
+    /// Returns a function that records a durably saved serial. It does not keep the cell alive.
+    pub fn build_save_recorder(&self) -> impl Fn(u64) + Send + use<> {
+        let shared = Arc::downgrade(&self.0);
+        move |serial| {
+            shared.upgrade().inspect(|it| _ = it.saved_serial.fetch_max(serial, Ordering::AcqRel));
+        }
     }
 
     /// Verifies and adopts `signed` if its serial is higher, and returns whether it did.

@@ -1,12 +1,14 @@
 //! Roster changes, recovery, re-signing, and the answer of `truckee status`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
 use truckee_manager::{ManagerOptions, MoveError, MoveReason};
-use truckee_protocol::ServerState;
+use truckee_protocol::{FileRequest, Refusal, Request, ServerState};
 use truckee_testkit::{SimulatedGrid, run_simulation};
+use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::support::*;
 
@@ -235,5 +237,84 @@ fn status_counts_files_by_the_failures_that_they_survive() {
                 assert_eq!(status.files.unwritable, if down_count > 3 { 3 } else { 0 });
             }
         }
+    });
+}
+
+#[test]
+fn recovery_uses_one_replacement_in_the_rack_of_any_lost_server() {
+    for rack_index in 0..4 {
+        run_simulation(async {
+            let grid = start_grid(10, 10, 0);
+            let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+            sleep(Duration::from_secs(1)).await;
+            grid.add_server(rack_index);
+            set_server_states(&grid, &[0, 1, 2, 3], ServerState::Lost).await;
+            let report = SimulatedManager::create(&grid, Default::default()).recover_files().await;
+            assert!(report.failures.is_empty(), "{rack_index}: {report:?}");
+            modeled.file.write(0, "next").await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn drain_of_a_file_that_breaks_the_rack_rule_keeps_w_members_in_each_move() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        (10..20).for_each(|rack_index| _ = grid.add_server(rack_index));
+        publish_roster(&grid, |roster| {
+            roster.servers[..4].iter_mut().for_each(|entry| entry.rack = "merged".into());
+            roster.servers[..10].iter_mut().for_each(|entry| entry.state = ServerState::Draining);
+        })
+        .await;
+        let manager = SimulatedManager::start(&grid);
+        while manager.count_all_moves() == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(manager.count_all_moves(), 3);
+        wait_until("all shares have moved", async || manager.count_all_moves() == 10).await;
+        modeled.assert_intact(&grid).await;
+    });
+}
+
+#[test]
+fn former_members_are_needed_until_w_members_have_the_latest_version() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        (10..13).for_each(|rack_index| _ = grid.add_server(rack_index));
+        set_server_states(&grid, &[0, 1, 2], ServerState::Draining).await;
+        let refuse_requests = |is_refused: fn(&FileRequest) -> bool| {
+            let intercept =
+                move |handler: &dyn Handler, caller: &Caller, request: Request| match &request {
+                    Request::File(_, inner) if is_refused(inner) => {
+                        Outcome::Ready(Err(Refusal::Overloaded("requests".into())))
+                    }
+                    _ => handler.handle_request(caller, request),
+                };
+            (0..10).for_each(|server| grid.set_interceptor(server, Some(Arc::new(intercept))));
+        };
+        // The three targets and one member miss a write that precedes the decision.
+        refuse_requests(|request| matches!(request, FileRequest::PromisePlacement(_)));
+        let manager = SimulatedManager::start(&grid);
+        sleep(Duration::from_secs(1)).await;
+        grid.kill_server(9);
+        modeled.file.write(0, vec![1; 4096]).await.unwrap();
+        refuse_requests(|request| matches!(request, FileRequest::ReadRange { .. }));
+        grid.start_server(9);
+        wait_until("the shares have moved", async || manager.count_all_moves() == 3).await;
+        sleep(Duration::from_secs(2)).await;
+
+        let (operator, drained) =
+            (SimulatedManager::create(&grid, Default::default()), [grid.get_server_id(0)].into());
+        let is_needed = async || {
+            let mut files = Vec::new();
+            operator.visit_files(|file| files.push(file)).await;
+            assert_eq!(files[0].voting_shares.count_shares(), 10);
+            files[0].may_need_former_members(&drained)
+        };
+        assert!(is_needed().await);
+        refuse_requests(|_| false);
+        wait_until("the new members have caught up", async || !is_needed().await).await;
     });
 }

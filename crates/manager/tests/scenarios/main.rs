@@ -9,6 +9,7 @@ mod liars;
 mod load;
 mod rebalancing;
 mod reclamation;
+mod revocation;
 mod rollbacks;
 mod scheduling;
 mod status;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
-use truckee_format::{FileId, ShareIndex};
+use truckee_format::{FileId, ShareIndex, Version};
 use truckee_protocol::machine::share::{Control, ShareHost};
 use truckee_protocol::{
     Epoch, Incarnation, MAX_LISTED_SHARES, MembershipState, Refusal, Reply, Response, ShareSummary,
@@ -217,7 +217,13 @@ impl Server {
             let loads = stream::iter(file_ids).map(|file_id| self.load_share(file_id));
             let mut shares = loads.buffered(CONCURRENT_LOAD_COUNT);
             while let Some(hosted) = shares.try_next().await.map_err(convert_store_error)? {
-                summaries.extend(hosted.map(|hosted| hosted.lock(self).build_summary()));
+                let Some(hosted) = hosted else { continue };
+                let mut summary = hosted.lock(self).build_summary();
+                if summary.latest_version == Version(0) {
+                    let has_upload = self.uploads.has_connected_upload(hosted.get_file_id());
+                    summary.stored_bytes = summary.stored_bytes.max(has_upload.into());
+                }
+                summaries.push(summary);
             }
         }
         Ok(Reply::Shares(summaries))

@@ -42,6 +42,13 @@ impl Uploads {
         }
     }
 
+    /// Returns whether a connected client has begun an upload to `file_id`.
+    pub(super) fn has_connected_upload(&self, file_id: FileId) -> bool {
+        let uploads = self.0.lock();
+        let mut range = uploads.range((file_id, StagingId(0))..=(file_id, StagingId(u128::MAX)));
+        range.any(|(_, upload)| upload.connection_id.is_some())
+    }
+
     /// Discards the longest idle upload without a connection that satisfies `predicate`, and returns
     /// whether there was one.
     fn discard_abandoned_upload(&self, predicate: impl Fn(&Upload) -> bool) -> bool {

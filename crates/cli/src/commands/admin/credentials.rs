@@ -2,13 +2,13 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use truckee_config::{GridDirectory, load_credentials, save_credentials, save_roster};
 use truckee_format::PublicKey;
-use truckee_protocol::{Credential, Role, Roster};
+use truckee_protocol::{Credential, Role, Roster, ServerId};
 
-use super::placements::resign_placements;
+use super::placements::{resign_placements, restore_placements};
 use super::session::AdminSession;
 use crate::output::{print_json, print_line, print_message, print_table};
 
@@ -135,15 +135,40 @@ async fn revoke_credential(
             format!("no credential is called {name:?}; see `truckee admin credential list`")
         })?;
     let base = session.fetch_roster().await?;
-    let mut changed = Roster::clone(&base);
-    if !base.is_revoked(&key) {
-        if credential.is_none_or(|credential| credential.role == Role::Manager) {
-            let name = credential.map(|credential| credential.name.as_str());
-            resign_placements(session, key, name, is_forced).await?;
+    if let Some(entry) = base.get_server(&ServerId(key)) {
+        bail!(
+            "{key} is the key of a server, and not a credential; revoke it with `truckee admin \
+             mark-lost {}`",
+            entry.name
+        );
+    }
+    let may_be_manager = credential.is_none_or(|credential| credential.role == Role::Manager);
+    let (mut changed, was_revoked) = (Roster::clone(&base), base.is_revoked(&key));
+    if !was_revoked {
+        if may_be_manager {
+            resign_placements(session, key, is_forced).await?;
         }
         changed.revoked_keys.push(key);
     }
     session.commit_roster(&base, changed)?;
-    print_message(format_args!("The credential {name:?} is revoked."));
-    session.publish_roster().await
+    let report = session.push_roster().await?;
+    // A stolen key may have signed anything since the re-signing.
+    let restoration =
+        if may_be_manager && !is_forced { restore_placements(session, key).await } else { Ok(()) };
+    report
+        .require_majority()
+        .context("the revocation is signed, but too few servers have saved it; run this again")?;
+    report.warn_of_missing_servers();
+    if !was_revoked {
+        print_message(format_args!("The credential {name:?} is revoked."));
+    } else if name.parse() == Ok(key) {
+        print_message(format_args!("The key {key} was already revoked."));
+    } else {
+        print_message(format_args!(
+            "The last credential called {name:?} in this directory's list was already revoked. If \
+             the directory comes from a backup, a later one of that name is not listed and remains \
+             valid: revoke it by the key in its configuration file."
+        ));
+    }
+    restoration
 }

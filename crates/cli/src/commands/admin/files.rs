@@ -1,6 +1,5 @@
 //! `admin files` and `admin tombstone`.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -8,7 +7,7 @@ use futures::future::join_all;
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 use truckee_format::{Capability, FileId};
-use truckee_manager::{GridStatus, ListedFile, ListedKind, ServerHealth};
+use truckee_manager::{GridStatus, ListedFile, ListedKind};
 use truckee_protocol::{FileRequest, Refusal, Reply, Request, ServerEntry, ServerState, Tombstone};
 use truckee_quorum::RemoteFile;
 use truckee_transport::Lane;
@@ -23,14 +22,8 @@ fn compute_total_bytes(file: &ListedFile) -> u64 {
 }
 
 /// Says why the scan behind `status` may have missed files, if it may have.
-///
-/// Every file has a current share outside any two racks.
 pub fn describe_listing_gap(status: &GridStatus) -> Option<String> {
-    let down_servers = (status.servers.iter()).filter(|server| {
-        matches!(server.health, ServerHealth::Down | ServerHealth::Dead | ServerHealth::Hung)
-    });
-    let down_racks: BTreeSet<_> = down_servers.map(|server| &server.rack).collect();
-    (down_racks.len() > 2 || !status.is_inventory_complete).then(|| {
+    (status.may_have_unlisted_files || !status.is_inventory_complete).then(|| {
         format!(
             "{} servers did not list their shares, so files that only they hold are not counted",
             status.unlisted_server_count
@@ -55,7 +48,7 @@ pub async fn print_files(session: &AdminSession, is_json: bool) -> Result<()> {
     session.fetch_roster().await?;
     let mut rows = Vec::new();
     let add_row = |file: ListedFile| {
-        if file.kind != ListedKind::Live {
+        if !matches!(file.kind, ListedKind::Live | ListedKind::Unopenable) {
             return;
         }
         let encoding = file.placement.encoding;

@@ -40,12 +40,9 @@ pub async fn recover_files(session: &AdminSession) -> Result<()> {
 
 /// Replaces the placements that the manager with `key` has signed, which its revocation would
 /// invalidate. Unless `is_forced`, it fails if some may remain.
-///
-/// `name` is the credential's, or `None` if the list of credentials lacks it.
 pub async fn resign_placements(
     session: &AdminSession,
     key: PublicKey,
-    name: Option<&str>,
     is_forced: bool,
 ) -> Result<()> {
     let check_condition = |is_met: bool, problem: String| {
@@ -58,13 +55,13 @@ pub async fn resign_placements(
         }
         Ok(())
     };
-    let running_names = session.manager.survey_grid().await.managers;
-    check_condition(
-        !running_names.iter().any(|running| Some(running.as_str()) == name),
-        "that manager ran within the last 20 s, and a file that it moves from now on could not be \
-         opened; stop it first"
-            .into(),
-    )?;
+    if !is_forced {
+        print_message("Checking for 12 s that no manager with this key runs");
+        check_condition(
+            !session.manager.is_manager_running(key).await,
+            "that manager ran within the last 20 s; stop it first".into(),
+        )?;
+    }
     let report = session.manager.resign_placements(key).await;
     print_failures(&report);
     print_message(format_args!("Re-signed the placements of {} files.", report.changed_count));
@@ -77,4 +74,23 @@ pub async fn resign_placements(
     )?;
     let gap = describe_listing_gap(&session.manager.get_status());
     check_condition(gap.is_none(), gap.unwrap_or_default())
+}
+
+/// Signs again the placements that still have the signature of the revoked manager with `key`. One
+/// that was paused or partitioned may have moved files until the servers got the roster.
+pub async fn restore_placements(session: &AdminSession, key: PublicKey) -> Result<()> {
+    let report = session.manager.restore_placements(key).await;
+    print_failures(&report);
+    if report.changed_count > 0 {
+        print_message(format_args!(
+            "Restored {} files that had its signature.",
+            report.changed_count
+        ));
+    }
+    ensure!(
+        report.failures.is_empty(),
+        "{} files still have the revoked signature and cannot be opened; run this again",
+        report.failures.len()
+    );
+    Ok(())
 }

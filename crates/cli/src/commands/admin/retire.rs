@@ -24,11 +24,13 @@ pub struct RetireArguments {
 /// What revoking servers does to one file, from the mildest to the worst.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Risk {
+    UploadFails,
     DeletionDegraded,
     DeletionLost,
     Moving,
     Degraded,
     NeedsRecovery,
+    Unopenable,
     NeedsSalvage,
     Unreadable,
 }
@@ -39,9 +41,7 @@ impl Risk {
         let placement = &file.placement;
         let revoked: ShareSet =
             servers.iter().filter_map(|id| placement.find_share_index(id)).collect();
-        // A handover that has not reached a write quorum needs former members, which are not listed.
-        let is_handing_over = !file.joining_shares.is_empty()
-            && !placement.quorums.is_write_quorum(file.voting_shares);
+        let is_handing_over = file.may_need_former_members(servers);
         let remaining = file.voting_shares.union(file.joining_shares).difference(revoked);
         if file.kind == ListedKind::UnrepairableDeleted {
             // Nothing can move it, so only the shares that a reader needs are a reason to refuse.
@@ -51,6 +51,11 @@ impl Risk {
             (remaining.count_shares() < needed_count.min(held_count)).then_some(Self::DeletionLost)
         } else if file.kind == ListedKind::Deleted {
             (is_handing_over || !revoked.is_empty()).then_some(Self::DeletionDegraded)
+        } else if file.kind == ListedKind::FirstUpload {
+            (!revoked.is_empty()).then_some(Self::UploadFails)
+        } else if file.kind == ListedKind::Unopenable {
+            let is_former_holder = file.former_holders.iter().any(|it| servers.contains(it));
+            (!revoked.is_empty() || is_former_holder).then_some(Self::Unopenable)
         } else if is_handing_over && placement.quorums.is_write_quorum(remaining) {
             Some(Self::Moving)
         } else if revoked.is_empty() && !is_handing_over {
@@ -68,13 +73,18 @@ impl Risk {
 
     fn describe(&self) -> &'static str {
         match self {
+            Self::UploadFails => "new files are being uploaded to them, and those uploads may fail",
+            Self::Unopenable => {
+                "files have a revoked signer, and no manager moves them; salvage them, or run \
+                 `truckee admin credential revoke` for that manager again"
+            }
             Self::DeletionDegraded => {
                 "deleted files would lose shares of their last version, which an interrupted rename \
                  may need; a manager moves them, or `truckee admin recover` below a write quorum"
             }
             Self::DeletionLost => {
                 "deleted files would lose their last version, which an interrupted rename may \
-                 need; they have too few shares to be moved"
+                 need; no manager can move them"
             }
             Self::Moving => "files are being moved, and may need their former servers to finish",
             Self::Degraded => {

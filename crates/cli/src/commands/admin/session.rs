@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use truckee_config::{Authority, ClientConfig, GridDirectory, load_roster, save_roster_if_newer};
 use truckee_format::Entropy;
 use truckee_manager::{Manager, ManagerOptions};
@@ -20,6 +20,8 @@ use truckee_transport::{Lane, Pool};
 
 use crate::options::GlobalOptions;
 use crate::output::print_message;
+
+const SAVE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A grid's directory, locked against other `admin` commands, and connections to its servers.
 pub struct AdminSession {
@@ -55,6 +57,27 @@ impl ProbeReport {
         let needed_count = self.results.len();
         let usable_count = needed_count - failures.len();
         Err(Unavailable { operation: "pushing the roster", needed_count, usable_count, failures })
+    }
+
+    /// Fails unless over half of the servers have the roster. The others then get it from those.
+    pub fn require_majority(&self) -> Result<(), Unavailable> {
+        let needed_count = self.results.len() / 2 + 1;
+        match self.require_all_servers() {
+            Err(error) if error.usable_count < needed_count => {
+                Err(Unavailable { needed_count, ..error })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Names the servers that lack the roster.
+    pub fn warn_of_missing_servers(&self) {
+        if let Err(error) = self.require_all_servers() {
+            print_message(format_args!(
+                "warning: {error}\nThose servers receive it from the next peer or client that \
+                 reaches them. Check with `truckee admin push`."
+            ));
+        }
     }
 }
 
@@ -164,9 +187,34 @@ impl AdminSession {
         Ok(self.pool.get_roster())
     }
 
-    /// Sends the roster to every live server, and prints how many have it.
+    /// Waits up to the timeout until `server` has durably saved the roster with `serial`.
+    async fn wait_until_saved(&self, server: ServerId, serial: u64) -> Result<(), Failure> {
+        let poll_server = async {
+            loop {
+                let request =
+                    self.pool.send_with_retries(server, Lane::Interactive, Request::GetHealth);
+                match request.await.map_err(Failure::Call)?.map_err(Failure::Refused)? {
+                    Reply::Health(health) if health.saved_roster_serial >= serial => return Ok(()),
+                    Reply::Health(_) => sleep(SAVE_POLL_INTERVAL).await,
+                    _ => return Err(Failure::InvalidReply),
+                }
+            }
+        };
+        timeout(self.timeout, poll_server).await.unwrap_or(Err(Failure::UnsavedRoster))
+    }
+
+    /// Sends the roster to every live server, and prints how many have saved it.
     pub async fn push_roster(&self) -> Result<ProbeReport> {
-        let report = self.probe_servers().await;
+        let mut report = self.probe_servers().await;
+        let serial = report.roster.serial;
+        let confirmations = report.results.iter_mut().map(async |(server, result)| {
+            if result.is_ok()
+                && let Err(failure) = self.wait_until_saved(*server, serial).await
+            {
+                *result = Err(failure);
+            }
+        });
+        join_all(confirmations).await;
         let roster = self.pool.get_roster();
         save_roster_if_newer(&self.layout.get_roster_path(), &roster)?;
         print_message(format_args!(
@@ -181,12 +229,7 @@ impl AdminSession {
     /// Pushes a committed roster, and names the servers that lack it. They are no error, because
     /// every later connection delivers it.
     pub async fn publish_roster(&self) -> Result<()> {
-        if let Err(error) = self.push_roster().await?.require_all_servers() {
-            print_message(format_args!(
-                "warning: {error}\nThose servers receive it from the next peer or client that \
-                 reaches them. Check with `truckee admin push`."
-            ));
-        }
+        self.push_roster().await?.warn_of_missing_servers();
         Ok(())
     }
 
