@@ -310,7 +310,7 @@ fn former_members_are_needed_until_w_members_have_the_latest_version() {
         let is_needed = async || {
             let mut files = Vec::new();
             operator.visit_files(|file| files.push(file)).await;
-            assert_eq!(files[0].voting_shares.count_shares(), 10);
+            assert!(files[0].placement.quorums.is_write_quorum(files[0].voting_shares));
             files[0].may_need_former_members(&drained)
         };
         assert!(is_needed().await);
