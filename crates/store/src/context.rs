@@ -18,7 +18,7 @@ use crate::fill::CheckpointProgress;
 use crate::group_reader::GroupPart;
 use crate::log::Log;
 use crate::reader::ReadEpoch;
-use crate::space::{ReserveFile, Volume};
+use crate::space::{AWAITING_CHECKPOINT, ReserveFile, Volume};
 use crate::tree::{GroupLeaves, GroupMap};
 use crate::{Result, StoreError, StoreOptions};
 
@@ -68,6 +68,10 @@ pub(crate) struct Context {
     pub staging_count: Counter,
     /// The disk space that checkpoints of logged records will need.
     pub reserved_bytes: Counter,
+    /// The disk space that the next checkpoint needs for what it writes anew, apart from records.
+    pub rewrite_bytes: Counter,
+    /// What applying the accepted proposals would add to `rewrite_bytes`.
+    pub accepted_rewrite_bytes: Counter,
     /// The memory that only a checkpoint releases.
     pub dirty_bytes: Counter,
     /// The runs of records in `dirty_bytes`.
@@ -84,6 +88,10 @@ pub(crate) struct Context {
     pub running_checkpoint_count: Counter,
     /// Whether a write was refused for lack of space since the last tick.
     pub was_disk_full: AtomicBool,
+    /// The error of the latest checkpoint.
+    pub checkpoint_error: Mutex<Option<StoreError>>,
+    /// Each checkpoint that fails for lack of space raises it, and so frees less garbage in the next.
+    pub garbage_backoff: Counter,
     /// Wakes the checkpoint loop.
     pub maintenance_requested: Notify,
     /// Wakes the tick loop of an idle store.
@@ -117,6 +125,8 @@ impl Context {
             share_count: Counter::default(),
             staging_count: Counter::default(),
             reserved_bytes: Counter::default(),
+            rewrite_bytes: Counter::default(),
+            accepted_rewrite_bytes: Counter::default(),
             dirty_bytes: Counter::default(),
             dirty_run_count: Counter::default(),
             checkpoint_progress: Mutex::default(),
@@ -128,6 +138,8 @@ impl Context {
             checkpoint_count: Counter::default(),
             running_checkpoint_count: Counter::default(),
             was_disk_full: AtomicBool::new(false),
+            checkpoint_error: Mutex::default(),
+            garbage_backoff: Counter::default(),
             maintenance_requested: Notify::new(),
             share_activated: Notify::new(),
         })
@@ -182,6 +194,12 @@ impl Context {
         Ok(DiskSpace { capacity_bytes: disk.capacity_bytes.min(quota_bytes), free_bytes })
     }
 
+    /// Returns the reservations of records or of rewrites, whichever are larger. Both count the group
+    /// that an edit copies.
+    pub fn get_reservation_bytes(&self) -> u64 {
+        self.reserved_bytes.get_total().max(self.rewrite_bytes.get_total())
+    }
+
     /// Returns the length for the reserve file: the half of the headroom that no write may take, and the
     /// reservations in multiples of that. It grows only while that leaves a quarter of the headroom.
     pub fn compute_reserve_length(&self) -> u64 {
@@ -189,7 +207,7 @@ impl Context {
         let free_bytes = self.disk.get_space().map_or(0, |space| space.free_bytes);
         let max_bytes =
             self.reserve_file.get_allocated_bytes() + free_bytes.saturating_sub(step_bytes / 2);
-        let length = max_bytes.min(step_bytes + self.reserved_bytes.get_total());
+        let length = max_bytes.min(step_bytes + self.get_reservation_bytes());
         length.checked_div(step_bytes).unwrap_or(0) * step_bytes
     }
 
@@ -216,7 +234,14 @@ impl Context {
             return result;
         }
         let space = self.get_space_using_reserve(self.options.headroom_bytes / 2)?;
-        if byte_count <= space.free_bytes { Ok(()) } else { result }
+        if byte_count <= space.free_bytes {
+            return Ok(());
+        }
+        // The running checkpoint may have taken that half, and frees as much when it ends.
+        let rewrite_bytes = self.checkpoint_progress.lock().rewrite_bytes;
+        let is_transient =
+            rewrite_bytes > self.options.headroom_bytes / 4 && !self.is_checkpoint_failing();
+        if is_transient { Err(AWAITING_CHECKPOINT) } else { result }
     }
 
     /// Returns whether `free_bytes` is less than what a checkpoint may free: the reservations, and
@@ -224,6 +249,10 @@ impl Context {
     pub fn is_short_of_space(&self, free_bytes: u64) -> bool {
         free_bytes
             < self.reserved_bytes.get_total() + self.records.allocator.lock().get_logged_bytes()
+    }
+
+    pub fn is_checkpoint_failing(&self) -> bool {
+        self.checkpoint_error.lock().is_some()
     }
 
     /// Returns whether no checkpoint is running or scheduled.

@@ -34,6 +34,12 @@ pub(crate) struct Charge {
     amount: u64,
 }
 
+impl Charge {
+    pub fn get_amount(&self) -> u64 {
+        self.amount
+    }
+}
+
 impl Drop for Charge {
     fn drop(&mut self) {
         self.counter.subtract_amount(self.amount);

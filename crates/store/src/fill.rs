@@ -4,6 +4,7 @@
 //! moment, the fill counts them as freed in proportion to the checkpoint's writes, and is 1 at half of
 //! each limit. The other half holds what the running checkpoint has written and not yet freed.
 
+use crate::Result;
 use crate::context::Context;
 
 /// A checkpoint starts at this fill.
@@ -27,6 +28,7 @@ pub(crate) struct CheckpointProgress {
     pub log_bytes: u64,
     pub dirty_bytes: u64,
     pub dirty_run_count: u64,
+    pub rewrite_bytes: u64,
     /// The part of its writes that has completed.
     pub written_fraction: f64,
 }
@@ -58,12 +60,13 @@ impl Context {
         ))
     }
 
-    /// Returns the fill of the log or of the overlay, whichever is higher.
+    /// Returns the fill of the log, of the overlay or of the space for rewrites, whichever is highest.
     pub fn get_fill(&self) -> f64 {
         let progress = *self.checkpoint_progress.lock();
         let written_bytes = progress.dirty_bytes as f64 * progress.written_fraction;
         compute_fill(self.get_overlay_bytes(), written_bytes, self.options.overlay_bytes as f64)
             .max(self.compute_log_fill(progress))
+            .max(self.compute_rewrite_fill())
     }
 
     /// Returns whether the log alone requires a checkpoint.
@@ -79,6 +82,15 @@ impl Context {
     /// Returns whether checkpoints must run without pacing.
     pub fn is_overlay_nearly_full(&self) -> bool {
         self.get_fill() > URGENT_FILL
+    }
+
+    /// Fails with the error of the latest checkpoint, if it had one and the overlay exceeds `factor`
+    /// times its limit. No caller waits for checkpoints that fail.
+    pub fn check_overlay_limit(&self, factor: u64) -> Result<()> {
+        if self.get_overlay_bytes() / factor <= self.options.overlay_bytes {
+            return Ok(());
+        }
+        self.checkpoint_error.lock().clone().map_or(Ok(()), Err)
     }
 
     /// Returns whether new mutations must wait for a checkpoint.

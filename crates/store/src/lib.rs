@@ -25,6 +25,7 @@ mod options;
 mod position;
 mod reader;
 mod registry;
+mod replay;
 mod scrubbing;
 mod share;
 mod space;

@@ -40,7 +40,7 @@ fn is_short_of_space(context: &Context) -> bool {
 /// Returns whether the reservations take so much of the file system's free space that, with those of
 /// other servers on it, they could take all of it before a checkpoint ends.
 fn has_large_reservations(context: &Context) -> bool {
-    let reserved_bytes = context.reserved_bytes.get_total();
+    let reserved_bytes = context.get_reservation_bytes();
     reserved_bytes > context.options.headroom_bytes
         && (context.disk.get_space())
             .is_ok_and(|space| reserved_bytes > space.free_bytes / RESERVATION_DIVISOR)
@@ -50,8 +50,6 @@ pub(crate) struct Maintenance {
     pub registry: Registry,
     /// The number of callers of `wait_until_checkpointed`.
     pub flush_count: Counter,
-    /// The error of the latest checkpoint.
-    pub checkpoint_error: Mutex<Option<StoreError>>,
     /// Wakes all waiters after each checkpoint, and when the store fails.
     pub checkpoint_finished: Notify,
     /// Wakes all waiters when a checkpoint's writes lower the fill.
@@ -74,7 +72,6 @@ impl Maintenance {
         Self {
             registry,
             flush_count: Counter::default(),
-            checkpoint_error: Mutex::default(),
             checkpoint_finished: Notify::new(),
             checkpoint_advanced: Notify::new(),
             log_filled: Notify::new(),
@@ -262,7 +259,7 @@ impl Maintenance {
             let running = context.running_checkpoint_count.charge_amount(1);
             let result = self.write_checkpoint_using_reserve().await;
             context.log.check_health()?;
-            *self.checkpoint_error.lock() = result.clone().err();
+            *context.checkpoint_error.lock() = result.clone().err();
             self.expire_shares(false);
             drop(running);
             self.checkpoint_finished.notify_waiters();

@@ -1,4 +1,4 @@
-//! The loaded shares: lookup, creation, removal, eviction and log replay.
+//! The loaded shares: lookup, creation, removal, eviction and the replay of one entry.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -16,8 +16,6 @@ use crate::{LogPosition, Result, StoreError};
 
 /// One lookup examines at most this many shares for eviction.
 const EVICTION_STEP_COUNT: usize = 8;
-/// The number of log entries whose reads a start makes together.
-const REPLAY_CHUNK_LENGTH: usize = 2048;
 
 #[derive(Default)]
 struct LoadedShares {
@@ -156,7 +154,7 @@ impl Registry {
         Ok(guard.get_log_position())
     }
 
-    fn replay_entry(
+    pub fn replay_entry(
         &self,
         file_id: FileId,
         position: LogPosition,
@@ -185,35 +183,6 @@ impl Registry {
         share.lock().replay_entry(position, item)?;
         self.context.share_count.add_amount(u64::from(!share.is_removed()));
         self.context.share_count.subtract_amount(u64::from(was_counted));
-        Ok(())
-    }
-
-    /// Loads the shares and tiles of `items` concurrently, and then replays them in order.
-    fn replay_chunk(&self, items: Vec<(FileId, LogPosition, Replayed<LoggedEntry>)>) -> Result<()> {
-        self.context.disk.run_concurrently(items.len(), &|index| {
-            let reader = Reader::for_store(&self.context, IoMode::Blocking);
-            if let (file_id, _, Replayed::Entry(logged)) = &items[index]
-                && let Ok(Some(share)) = run_inline(self.load_share(*file_id, reader.clone()))
-            {
-                share.prefetch_entry(&logged.entry, reader);
-            }
-        });
-        items
-            .into_iter()
-            .try_for_each(|(file_id, position, item)| self.replay_entry(file_id, position, item))
-    }
-
-    pub fn replay_log(&self) -> Result<()> {
-        let mut items = Vec::new();
-        self.context.log.replay_entries(|file_id, position, item| {
-            if items.len() == REPLAY_CHUNK_LENGTH {
-                self.replay_chunk(std::mem::take(&mut items))?;
-            }
-            items.push((file_id, position, item));
-            Ok(())
-        })?;
-        self.replay_chunk(items)?;
-        self.list_active().iter().for_each(|share| share.lock().finish_replay());
         Ok(())
     }
 

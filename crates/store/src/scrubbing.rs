@@ -65,7 +65,8 @@ impl Maintenance {
     async fn wait_for_full_disk(&self) {
         loop {
             self.checkpoint_finished.notified().await;
-            if matches!(*self.checkpoint_error.lock(), Some(StoreError::DiskFull)) {
+            if matches!(*self.registry.context.checkpoint_error.lock(), Some(StoreError::DiskFull))
+            {
                 return;
             }
         }

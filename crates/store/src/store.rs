@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use truckee_format::{Blob, Encoding, FileId, ShareIndex};
 
-use crate::checkpoint::{punch_abandoned_writes, restore_checkpoint};
+use crate::checkpoint::restore_checkpoint;
 use crate::context::Context;
 use crate::direct_writer::run_direct_writes;
 use crate::disk::PAGE_BYTES;
@@ -17,8 +17,9 @@ use crate::log::Log;
 use crate::maintenance::Maintenance;
 use crate::reader::{IoMode, Reader, run_inline};
 use crate::registry::Registry;
+use crate::replay::replay_log;
 use crate::share::{Entry, Status};
-use crate::space::run_deferred_punches;
+use crate::space::{Margin, run_deferred_punches};
 use crate::{
     Disk, IoPriority, LogPosition, MAX_CONTROL_BYTES, Result, Share, StoreError, StoreOptions,
 };
@@ -73,9 +74,8 @@ impl Store {
         let context = Arc::new(Context::open(disk, options, log)?);
         restore_checkpoint(&Reader::for_store(&context, IoMode::Blocking))?;
         let registry = Registry::new(context);
-        registry.replay_log()?;
+        replay_log(&registry)?;
         let context = &registry.context;
-        punch_abandoned_writes(context);
         context.reserve_file.set_length(&*context.disk, context.compute_reserve_length());
         Ok(Self(Arc::new(Maintenance::new(registry))))
     }
@@ -136,7 +136,7 @@ impl Store {
             if is_done() {
                 return Ok(());
             }
-            if let Some(error) = self.0.checkpoint_error.lock().clone().filter(|_| has_waited) {
+            if let Some(error) = context.checkpoint_error.lock().clone().filter(|_| has_waited) {
                 return Err(error);
             }
             // Later checkpoints are requested by group commits, so this cannot spin.
@@ -172,6 +172,19 @@ impl Store {
             biased;
             result = self.wait_for_checkpoints(|| self.has_log_space()) => result,
             () = wait_for_progress => Ok(()),
+        }
+    }
+
+    /// Waits for checkpoints while `check_space` fails with [`StoreError::Busy`] and one is due.
+    pub async fn wait_for_disk_space(&self, check_space: impl Fn() -> Result<()>) {
+        let is_done = || {
+            !matches!(check_space(), Err(StoreError::Busy(_)))
+                || self.get_context().is_checkpointed()
+        };
+        if !is_done() {
+            let _request = self.0.flush_count.charge_amount(1);
+            // The mutation itself reports any error.
+            drop(self.wait_for_checkpoints(is_done).await);
         }
     }
 
@@ -211,7 +224,7 @@ impl Store {
 
     /// Returns the error of the latest checkpoint, if it had one.
     pub fn get_checkpoint_error(&self) -> Option<StoreError> {
-        self.0.checkpoint_error.lock().clone()
+        self.get_context().checkpoint_error.lock().clone()
     }
 
     /// Stops the store: mutations fail and [`Store::run`] resolves. Returns its first failure.
@@ -300,7 +313,9 @@ impl Store {
         if share_index.as_usize() >= encoding.total_shares() {
             return Err(StoreError::InvalidArgument("share_index is not below the share count"));
         }
-        self.get_context().check_space_using_reserve((PAGE_BYTES + control.len()) as u64)?;
+        let byte_count = (PAGE_BYTES + control.len()) as u64;
+        self.get_context().check_space_using_reserve(byte_count)?;
+        self.get_context().check_rewrite_space(byte_count, 0, Margin::Quarter)?;
         self.0.registry.create_share(file_id, encoding, share_index, Blob(control))
     }
 

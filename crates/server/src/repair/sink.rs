@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use truckee_format::{Change, Hash, NodeId, RecordRun, SegmentRange, StagingId, Version};
 use truckee_protocol::{MAX_INLINE_BYTES, MAX_NODE_COUNT, ServerStatus, get_max_range_segments};
@@ -111,11 +111,18 @@ impl<'a> Sink<'a> {
             }
             self.copy_batch(remote, source, &batch).await?;
         }
-        self.flush_to_staging().await?;
-        match self.staging_id {
-            Some(staging_id) => Ok(self.repair.hosted.store_share.seal_staging(staging_id).await?),
-            None => Ok(self.repair.server.store.wait_for_log_space().await?),
+        if self.staging_id.is_none() {
+            let (store, share) = (&self.repair.server.store, self.get_share());
+            store.wait_for_log_space().await?;
+            let check_space = || share.lock().check_install_space(&self.changes, &self.runs);
+            if self.base == StagingBase::Empty || check_space().is_ok() {
+                return Ok(());
+            }
         }
+        // A staging can take several checkpoints, and free the applied version meanwhile.
+        self.start_staging().await?;
+        let staging_id = self.staging_id.expect("the staging has started");
+        Ok(self.repair.hosted.store_share.seal_staging(staging_id).await?)
     }
 
     /// Fetches and rebuilds the holes and leaves in `batch`, in ascending order.
@@ -228,8 +235,7 @@ impl<'a> Sink<'a> {
         let Some(staging_id) = self.staging_id else { return Ok(()) };
         for Change { node, hash } in std::mem::take(&mut self.changes) {
             if hash.is_hole() && self.base == StagingBase::Applied {
-                self.prepare_range(node.get_segments()).await?;
-                self.get_share().lock().stage_hole(staging_id, node)?;
+                self.stage_hole(staging_id, node).await?;
                 self.superseded_ranges.add_range(self.get_share(), node.get_segments());
             }
         }
@@ -250,6 +256,37 @@ impl<'a> Sink<'a> {
         Ok(())
     }
 
+    /// Makes room after a step that began at `start_time` has failed with `error`, or returns it.
+    async fn make_room(&mut self, error: StoreError, start_time: Instant) -> RepairResult {
+        let store = &self.repair.server.store;
+        match error {
+            // Only a checkpoint or the root of another file's proposal is missing.
+            StoreError::Busy(_) if start_time.elapsed() < RELEASE_TIMEOUT => {
+                sleep(RELEASE_INTERVAL).await;
+                return Ok(());
+            }
+            StoreError::DiskFull => self.release_superseded_ranges().await?,
+            error => return Err(error.into()),
+        }
+        if self.release_time.is_none_or(|time| time.elapsed() >= RELEASE_TIMEOUT) {
+            return Err(StoreError::DiskFull.into());
+        }
+        if timeout(RELEASE_INTERVAL, store.wait_until_checkpointed()).await.is_ok() {
+            self.release_time = None;
+        }
+        Ok(())
+    }
+
+    async fn stage_hole(&mut self, staging_id: StagingId, node: NodeId) -> RepairResult {
+        let start_time = Instant::now();
+        loop {
+            self.prepare_range(node.get_segments()).await?;
+            let result = self.get_share().lock().stage_hole(staging_id, node);
+            let Err(error) = result else { return Ok(()) };
+            self.make_room(error, start_time).await?;
+        }
+    }
+
     async fn stage_run(&mut self, staging_id: StagingId, run: &RecordRun) -> RepairResult {
         let share = self.get_share();
         let range = run.get_segments(&share.get_encoding()).expect("a rebuilt run is valid");
@@ -259,22 +296,16 @@ impl<'a> Sink<'a> {
         {
             self.release_superseded_ranges().await?;
         }
+        let start_time = Instant::now();
         loop {
             self.prepare_range(range).await?;
             let permit = self.schedule.admit_write(run.records.len()).await;
             let result = share.lock().stage_records(staging_id, run);
-            if matches!(result, Err(StoreError::DiskFull)) {
+            if let Err(error) = result {
                 drop(permit);
-                self.release_superseded_ranges().await?;
-                if self.release_time.is_some_and(|time| time.elapsed() < RELEASE_TIMEOUT) {
-                    let checkpoints = self.repair.server.store.wait_until_checkpointed();
-                    if timeout(RELEASE_INTERVAL, checkpoints).await.is_ok() {
-                        self.release_time = None;
-                    }
-                    continue;
-                }
+                self.make_room(error, start_time).await?;
+                continue;
             }
-            result?;
             if self.repair.server.scheduler.has_foreground() {
                 // The scheduler's pause follows the time for which the permit is held.
                 let position = share.lock().get_log_position();

@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
-use truckee_format::FileId;
+use tokio::time::timeout;
+use truckee_format::{FileId, Payload, SignedProposal};
 use truckee_protocol::{FileRequest, Refusal};
+use truckee_store::StoreError;
 use truckee_transport::{Caller, Outcome};
 
 use super::answer::wait_for_response;
@@ -20,11 +23,31 @@ use crate::prefetch::Prefetch;
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// The memory of a queued request beyond its encoded length, including its prefetch.
 const REQUEST_OVERHEAD_BYTES: usize = 4096;
+/// How long a proposal waits for a checkpoint to make room for it. Its writer then has to repeat it.
+const DISK_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Answers the queued requests of one file.
 type QueueTask = BoxFuture<'static, ()>;
 /// Its output keeps the share loaded.
 type Preparation = BoxFuture<'static, Option<Arc<HostedShare>>>;
+
+/// What a request waits for before its dispatch.
+struct Prerequisites {
+    prefetch: Prefetch,
+    proposal: Option<(Arc<SignedProposal>, Payload)>,
+}
+
+impl Prerequisites {
+    fn from_request(request: &FileRequest) -> Self {
+        let proposal = match request {
+            FileRequest::Propose { proposal, payload, .. } => {
+                Some((proposal.clone(), payload.clone()))
+            }
+            _ => None,
+        };
+        Self { prefetch: Prefetch::from_request(request), proposal }
+    }
+}
 
 struct QueuedRequest {
     caller: Caller,
@@ -132,11 +155,11 @@ impl Server {
         if queues.state.lock().queues.contains_key(&file_id) {
             return queues.push_request(file_id, *caller, request);
         }
-        let prefetch = Prefetch::from_request(&request);
-        if prefetch.is_empty() && self.is_share_loaded(file_id) {
+        let prerequisites = Prerequisites::from_request(&request);
+        if prerequisites.prefetch.is_empty() && self.is_share_loaded(file_id) {
             return self.dispatch_file_request(caller, file_id, request);
         }
-        let mut preparation = self.clone().prepare_share(file_id, prefetch).boxed();
+        let mut preparation = self.clone().prepare_share(file_id, prerequisites).boxed();
         if let Some(_loaded_share) = (&mut preparation).now_or_never() {
             return self.dispatch_file_request(caller, file_id, request);
         }
@@ -150,10 +173,21 @@ impl Server {
     async fn prepare_share(
         self: Arc<Self>,
         file_id: FileId,
-        prefetch: Prefetch,
+        Prerequisites { prefetch, proposal }: Prerequisites,
     ) -> Option<Arc<HostedShare>> {
         let hosted = self.load_share(file_id).await.ok()??;
         prefetch.fill_caches(&hosted).await;
+        if let Some((proposal, payload)) = proposal {
+            let check_space =
+                || hosted.store_share.lock().check_proposal_space(&proposal.body, &payload.runs);
+            if matches!(check_space(), Err(StoreError::Busy(_))) {
+                let wait = Box::pin(timeout(
+                    DISK_SPACE_TIMEOUT,
+                    self.store.wait_for_disk_space(check_space),
+                ));
+                _ = wait.await;
+            }
+        }
         Some(hosted)
     }
 
@@ -168,10 +202,11 @@ impl Server {
             }
             let QueuedRequest { caller, request, sender, .. } = queues.pop_request(file_id);
             drop(sender.send(self.dispatch_file_request(&caller, file_id, request)));
-            let Some(prefetch) = queues.peek_or_close(file_id, Prefetch::from_request) else {
+            let Some(prerequisites) = queues.peek_or_close(file_id, Prerequisites::from_request)
+            else {
                 return;
             };
-            preparation = self.clone().prepare_share(file_id, prefetch).boxed();
+            preparation = self.clone().prepare_share(file_id, prerequisites).boxed();
         }
     }
 }

@@ -155,6 +155,7 @@ impl SpaceChanges {
         let allocator = volume.allocator.lock();
         let mut pool = allocator.pool.clone();
         pool.extend(self.incoming.list_extents().chain(allocator.punching.list_extents()));
+        pool.extend(allocator.withheld.list_extents());
         pool.extend(allocator.get_logged_groups()[covered_group_count..].iter().copied());
         let (end, spilled_bytes) = (allocator.end, self.spilled_bytes);
         SavedAllocator { end, spilled_bytes, pool: pool.list_extents().collect() }

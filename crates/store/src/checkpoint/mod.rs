@@ -31,10 +31,12 @@ use crate::registry::Registry;
 use crate::share::{HistoryBlocks, Snapshot, Status};
 use crate::space::Extent;
 use crate::tree::{Location, Tree};
-use crate::{LogPosition, Result};
+use crate::{LogPosition, Result, StoreError};
 
 /// The tiles of garbage that a checkpoint releases beyond what its own changes can add.
 const GARBAGE_TILE_COUNT: usize = 512;
+/// Releasing garbage rewrites index pages, so each step of this backoff halves it.
+const MAX_GARBAGE_BACKOFF: u64 = 20;
 
 /// The changes of all shares up to one log position.
 pub(crate) struct CheckpointSnapshot {
@@ -66,6 +68,7 @@ impl CheckpointSnapshot {
             log_bytes: context.log.get_used_bytes(),
             dirty_bytes: context.dirty_bytes.get_total(),
             dirty_run_count: context.dirty_run_count.get_total(),
+            rewrite_bytes: context.rewrite_bytes.get_total(),
             written_fraction: 0.0,
         };
         let shares = registry.list_active().into_iter();
@@ -79,6 +82,11 @@ impl CheckpointSnapshot {
             reserved_bytes: context.reserved_bytes.get_total(),
             leaks: context.leaks.lock().clone(),
         }
+    }
+
+    /// Makes the checkpoint cover the log only up to `position`, the last that replay has applied.
+    pub fn limit_to(self, position: LogPosition) -> Self {
+        Self { position, ..self }
     }
 
     /// Returns whether the checkpoint would end the retention of a version.
@@ -116,6 +124,12 @@ impl CheckpointSnapshot {
                 *context.checkpoint_progress.lock() = CheckpointProgress::default();
                 context.frozen_generation.store(0, Ordering::Relaxed);
                 context.schedule_checkpoint(Duration::ZERO);
+                if matches!(error, StoreError::DiskFull)
+                    && context.reserve_file.get_allocated_bytes() == 0
+                    && context.garbage_backoff.get_total() < MAX_GARBAGE_BACKOFF
+                {
+                    context.garbage_backoff.add_amount(2);
+                }
                 let abort = move |_: &Arc<Context>| {
                     transaction.abort_space();
                     Err(error)
@@ -179,15 +193,17 @@ impl CheckpointSnapshot {
             planner.free_dead_groups();
         }
         let (mut changes, mut history_blocks) = (Vec::new(), Vec::new());
+        let history_limit = reader.context.compute_history_block_limit()?;
         for (snapshot, previous, nodes, trees) in shares {
             planner.place_nodes(nodes)?;
-            let entry = write_share(&mut planner, snapshot, previous, &trees)?;
+            let entry = write_share(&mut planner, snapshot, previous, &trees, history_limit)?;
             history_blocks
                 .push(entry.as_ref().map(|entry| entry.history_blocks.clone()).unwrap_or_default());
             changes.push((snapshot.get_file_id(), entry));
         }
         self.leaks.iter().for_each(|leaks| planner.release_leaks(leaks));
-        planner.collect_garbage(garbage_tile_count)?;
+        let backoff = reader.context.garbage_backoff.get_total();
+        planner.collect_garbage((garbage_tile_count >> backoff).max(1))?;
         planner.finish_plan(&mut catalog)?;
         catalog.shares.apply_changes(transaction, &changes)?;
         catalog.share_count = self.share_count;
@@ -206,6 +222,8 @@ impl CheckpointSnapshot {
         context.dirty_bytes.subtract_amount(progress.dirty_bytes);
         context.dirty_run_count.subtract_amount(progress.dirty_run_count);
         context.reserved_bytes.subtract_amount(self.reserved_bytes);
+        context.rewrite_bytes.subtract_amount(progress.rewrite_bytes);
+        context.garbage_backoff.subtract_amount(1);
         context.checkpoint_count.add_amount(1);
     }
 }
@@ -217,6 +235,7 @@ fn write_share(
     snapshot: &Snapshot,
     previous: IndexEntry,
     trees: &[Tree],
+    history_limit: usize,
 ) -> Result<Option<IndexEntry>> {
     let (status, incarnation) = (snapshot.get_status(), snapshot.get_incarnation());
     if status == Status::Lost {
@@ -236,7 +255,7 @@ fn write_share(
     if status == Status::Removed {
         return Ok(None);
     }
-    snapshot.write_history(transaction, &mut history_blocks)?;
+    snapshot.write_history(transaction, &mut history_blocks, history_limit)?;
     let owned: BTreeSet<_> =
         trees.iter().filter(|tree| tree.location != Location::NONE).copied().collect();
     Ok(Some(IndexEntry {

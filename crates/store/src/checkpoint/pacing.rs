@@ -39,7 +39,6 @@ pub(crate) struct Pacing<'a> {
 }
 
 impl Pacing<'_> {
-    #[cfg(test)]
     pub const UNPACED: Self =
         Self { window: Duration::ZERO, is_urgent: &|| true, report_progress: &|_| {} };
 

@@ -3,6 +3,7 @@
 //! A group is overwritten in place only if the checkpoint ends every reference to its old content.
 //! Replay then never needs the overwritten slots. Everything else goes to free extents.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -22,6 +23,8 @@ use crate::tree::{
 
 /// Consecutive new groups get one extent of up to this length, so that one read covers them.
 const MAX_EXTENT_BYTES: usize = 2 << 20;
+/// The checkpoint block holds the list of garbage, in 48 bytes for each entry.
+const MAX_GARBAGE_LENGTH: usize = 32768;
 
 struct NewGroup {
     index: u64,
@@ -246,10 +249,19 @@ impl<'a> TreePlanner<'a> {
         self.garbage.extend(&leaks.garbage);
     }
 
-    /// Releases up to `tile_count` tiles of the garbage, depth first.
-    pub fn collect_garbage(&mut self, tile_count: usize) -> Result<()> {
-        for _ in 0..tile_count {
-            let Some((geometry, tree)) = self.garbage.pop() else { break };
+    /// Releases `tile_count` tiles of the garbage, depth first, and then more until the list has at most
+    /// [`MAX_GARBAGE_LENGTH`] entries.
+    pub fn collect_garbage(&mut self, mut tile_count: usize) -> Result<()> {
+        if self.garbage.len() > MAX_GARBAGE_LENGTH {
+            // The lowest subtrees shorten the list with the fewest reads.
+            self.garbage.sort_by_key(|(geometry, tree)| {
+                Reverse(tree.level.saturating_sub(geometry.get_group_level()))
+            });
+        }
+        while (tile_count > 0 || self.garbage.len() > MAX_GARBAGE_LENGTH)
+            && let Some((geometry, tree)) = self.garbage.pop()
+        {
+            tile_count = tile_count.saturating_sub(1);
             let mut nodes = DirtyNodes::new(geometry);
             // The top counts as replaced, by a tile that does not exist.
             let top = NodeId { level: geometry.find_stored_level(tree.level), index: 0 };

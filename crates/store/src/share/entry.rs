@@ -9,6 +9,8 @@ use truckee_format::{
 
 use super::runs::LoggedRun;
 use super::{DirectWrite, StagingBase};
+use crate::space::Extent;
+use crate::tree::Geometry;
 
 /// One mutation. The order of the variants is part of the stored format.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -82,6 +84,14 @@ impl Entry {
             | Self::StageRecords(_, runs) => runs,
             _ => &[],
         }
+    }
+
+    /// Iterates over the extents of the direct writes in a replayed entry.
+    pub fn list_stored_extents(&self, geometry: Geometry) -> impl Iterator<Item = Extent> {
+        self.get_runs().iter().filter_map(move |run| match run {
+            LoggedRun::Stored(run) => Some(run.get_extent(geometry)),
+            LoggedRun::Inline(_) | LoggedRun::Direct(_) => None,
+        })
     }
 
     pub fn list_direct_writes(&self) -> impl Iterator<Item = &Arc<DirectWrite>> {

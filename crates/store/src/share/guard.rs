@@ -10,7 +10,7 @@ use truckee_format::{
 };
 
 use super::history::check_root_size;
-use super::runs::{LoggedRun, estimate_disk_bytes};
+use super::runs::estimate_disk_bytes;
 use super::{Entry, ShareGuard};
 use crate::context::Context;
 use crate::error::{check_limit, check_node};
@@ -74,17 +74,18 @@ impl ShareGuard<'_> {
     pub fn set_control(&mut self, control: Bytes) -> Result<()> {
         self.check_intact()?;
         check_limit("the control record's byte count", control.len() as u64, MAX_CONTROL_BYTES)?;
+        // A deletion needs a promise, and may end the failure.
+        self.share.context.check_overlay_limit(2)?;
         self.submit_entry(Entry::SetControl(Blob(control)))
     }
 
-    /// Checks that `runs` are within the limits and fit on the disk, and prepares them for the log.
-    fn admit_runs(&self, runs: &[RecordRun], check_space: SpaceCheck) -> Result<Vec<LoggedRun>> {
+    /// Checks that `runs` are within the limits and fit on the disk.
+    fn admit_runs(&self, runs: &[RecordRun], check_space: SpaceCheck) -> Result<()> {
         let byte_count = runs.iter().map(|run| run.records.len() as u64).sum();
         check_limit("the inline record byte count", byte_count, MAX_INLINE_BYTES)?;
         check_limit("the run count", runs.len() as u64, MAX_NODE_COUNT)?;
         let disk_bytes = runs.iter().map(|run| estimate_disk_bytes(self.share.geometry, run)).sum();
-        check_space(&self.share.context, disk_bytes)?;
-        self.share.prepare_runs(runs)
+        check_space(&self.share.context, disk_bytes)
     }
 
     /// Replaces the accepted proposal, whose version must follow the applied one.
@@ -130,7 +131,9 @@ impl ShareGuard<'_> {
         if proposal.body.validate().is_err() {
             return Err(StoreError::InvalidArgument("the proposal is unordered or too large"));
         }
-        let runs = self.admit_runs(&payload.runs, check_space)?;
+        self.admit_runs(&payload.runs, check_space)?;
+        self.check_proposal_space(&proposal.body, &payload.runs)?;
+        let runs = self.share.prepare_runs(&payload.runs)?;
         self.submit_entry(Entry::Accept { proposal, runs, staging_id: payload.staging })?;
         self.renew_accepted_staging();
         Ok(())
@@ -210,7 +213,9 @@ impl ShareGuard<'_> {
         }
         self.check_root(&root)?;
         self.check_writable()?;
-        let runs = self.admit_runs(runs, Context::check_space)?;
+        self.admit_runs(runs, Context::check_space)?;
+        self.check_install_space(changes, runs)?;
+        let runs = self.share.prepare_runs(runs)?;
         self.submit_entry(Entry::Install { root, changes: changes.to_vec(), runs })
     }
 

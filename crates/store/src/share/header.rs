@@ -62,6 +62,7 @@ impl ShareGuard<'_> {
         (self.core.state, self.core.history_blocks) = (state, history_blocks);
         self.add_recent_roots(recent_roots);
         self.renew_accepted_staging();
+        self.reserve_accepted_rewrites();
         self.update_cache_charge();
     }
 }
@@ -121,10 +122,12 @@ impl Snapshot {
         &self,
         transaction: &mut Transaction,
         blocks: &mut HistoryBlocks,
+        block_limit: usize,
     ) -> Result<()> {
         let roots = self.recent_roots.values().filter(|_| self.writes_history());
         let window = get_window(&self.share.context.options, &self.state);
-        write_history(transaction, blocks, &roots.cloned().collect::<Vec<_>>(), window)
+        let roots: Vec<_> = roots.cloned().collect();
+        write_history(transaction, blocks, &roots, window, block_limit)
     }
 
     pub fn get_incarnation(&self) -> LogPosition {

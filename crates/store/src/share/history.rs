@@ -16,8 +16,8 @@ use crate::error::check_limit;
 use crate::reader::{IoMode, Reader, run_inline};
 use crate::{IoPriority, MAX_HISTORIC_ROOT_COUNT, Result, StoreOptions};
 
-const MAX_ROOT_BYTES: usize = 499;
-const BLOCK_VERSION_COUNT: u64 = 64;
+pub(super) const MAX_ROOT_BYTES: usize = 499;
+pub(super) const BLOCK_VERSION_COUNT: u64 = 64;
 
 /// Each history block by its number: its first version divided by [`BLOCK_VERSION_COUNT`].
 pub(crate) type HistoryBlocks = BTreeMap<u64, BlockPointer>;
@@ -45,18 +45,26 @@ async fn load_roots(reader: &Reader, pointer: Option<BlockPointer>) -> Result<Ar
     Ok(reader.load_block(BlockKind::History, pointer).await?.unwrap_or_default())
 }
 
-/// Adds the ascending `roots` to `blocks`, and frees the blocks before `window`. Blocks.
+/// Adds the ascending `roots` to `blocks`, and frees the blocks before `window`. Once there are
+/// `block_limit` blocks, each new one replaces the oldest. Blocks.
 pub(super) fn write_history(
     transaction: &mut Transaction,
     blocks: &mut HistoryBlocks,
     roots: &[Arc<SignedRoot>],
     window: RangeInclusive<u64>,
+    block_limit: usize,
 ) -> Result<()> {
-    let kept = blocks.split_off(&(window.start() / BLOCK_VERSION_COUNT));
+    let get_number = |root: &SignedRoot| root.version.0 / BLOCK_VERSION_COUNT;
+    let numbers: BTreeSet<u64> =
+        blocks.keys().copied().chain(roots.iter().map(|root| get_number(root))).collect();
+    let last_dropped = numbers.into_iter().nth_back(block_limit.max(blocks.len()));
+    let first_number =
+        last_dropped.map_or(0, |number| number + 1).max(window.start() / BLOCK_VERSION_COUNT);
+    let roots = &roots[roots.partition_point(|root| get_number(root) < first_number)..];
+    let kept = blocks.split_off(&first_number);
     for pointer in std::mem::replace(blocks, kept).into_values() {
         transaction.free_block(BlockKind::History, pointer);
     }
-    let get_number = |root: &SignedRoot| root.version.0 / BLOCK_VERSION_COUNT;
     for added in roots.chunk_by(|first, second| get_number(first) == get_number(second)) {
         let (number, mut merged) = (get_number(&added[0]), added.to_vec());
         let stored = run_inline(load_roots(&transaction.reader, blocks.get(&number).copied()))?;
@@ -141,7 +149,11 @@ impl ShareGuard<'_> {
         let recent =
             roots.iter().filter(|root| window.contains(&root.version.0) && !root.is_certified());
         let roots: Vec<_> = recent.cloned().map(Arc::new).collect();
-        if roots.is_empty() { Ok(()) } else { self.submit_entry(Entry::AddHistory(roots)) }
+        if roots.is_empty() {
+            return Ok(());
+        }
+        self.share.context.check_space((roots.len() * MAX_ROOT_BYTES) as u64)?;
+        self.submit_entry(Entry::AddHistory(roots))
     }
 
     /// Returns the newest run of missing roots below the version `before`.

@@ -7,6 +7,7 @@ mod history;
 mod pins;
 mod reads;
 mod replay_prefetch;
+mod rewrites;
 mod runs;
 mod staging;
 mod state;

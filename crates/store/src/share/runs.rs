@@ -80,6 +80,11 @@ impl BorshDeserialize for LoggedRun {
 }
 
 impl StoredRun {
+    pub(super) fn get_extent(&self, geometry: Geometry) -> Extent {
+        let length = self.group_hashes.len() as u64 * geometry.get_group_bytes() as u64;
+        Extent { address: self.address, length }
+    }
+
     fn locate_group(&self, geometry: Geometry, index: usize) -> Location {
         let address = self.address + (index * geometry.get_group_bytes()) as u64;
         Location::from_group(address, u16::MAX >> (16 - geometry.get_slot_count()))
@@ -270,9 +275,8 @@ impl Share {
         let (geometry, group_count) = (self.geometry, run.group_hashes.len() as u64);
         let slot_count = geometry.get_slot_count() as u64;
         let segments = self.check_segments(run.first_segment, group_count * slot_count)?;
-        let length = group_count * geometry.get_group_bytes() as u64;
         let (extent, mut allocator) =
-            (Extent { address: run.address, length }, self.context.records.allocator.lock());
+            (run.get_extent(geometry), self.context.records.allocator.lock());
         if !segments.start.is_multiple_of(slot_count) || !allocator.is_valid_extent(extent) {
             return Err(INVALID_RUN);
         }

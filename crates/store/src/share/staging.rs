@@ -14,6 +14,7 @@ use super::state::State;
 use super::transition::Transition;
 use super::{Entry, Share, ShareGuard};
 use crate::error::{check_limit, check_node};
+use crate::space::Margin;
 use crate::tree::{PayloadParts, Tree};
 use crate::{MAX_READ_BYTES, MAX_SHARE_STAGING_COUNT, Result, StoreError};
 
@@ -183,6 +184,7 @@ impl ShareGuard<'_> {
         let (share, geometry) = (self.share, self.share.geometry);
         let SegmentRange { mut start, end } = share.get_run_segments(run)?;
         share.context.check_space(estimate_disk_bytes(geometry, run))?;
+        self.check_install_space(&[], std::slice::from_ref(run))?;
         let entry_bytes = MAX_ENTRY_RECORD_BYTES.min(share.context.log.get_capacity_bytes() / 4);
         let group_count = (entry_bytes / geometry.get_group_bytes() as u64).max(1);
         let slot_count = geometry.get_slot_count() as u64;
@@ -221,6 +223,8 @@ impl ShareGuard<'_> {
         self.check_writable()?;
         check_node(change.node)?;
         self.renew_staging(staging_id)?;
+        // The applied tree keeps what the staging copies, so this space does not come back.
+        self.check_rewrites(&[change], &[], Margin::Half)?;
         self.submit_entry(Entry::StageHash(staging_id, change))
     }
 

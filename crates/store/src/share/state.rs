@@ -140,6 +140,10 @@ pub(super) struct Core {
     pub replaced_record_count: u64,
     /// Whether the share is in the store's set of active shares.
     pub is_active: bool,
+    /// The store's generation in which the rewrite of the header was last accounted for.
+    pub charged_generation: Option<u64>,
+    /// The disk space for applying the accepted proposal.
+    pub accepted_charge: Option<Charge>,
     pub cache_charge: Option<Charge>,
 }
 

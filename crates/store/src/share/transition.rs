@@ -108,7 +108,7 @@ impl Transition {
 impl ShareGuard<'_> {
     pub(super) fn begin_transition(&self, reader: Reader, group_hashes: GroupHashes) -> Transition {
         let reader = TreeReader { reader, geometry: self.share.geometry };
-        let editor = Editor { reader, group_hashes, dirty_bytes: 0 };
+        let editor = Editor { reader, group_hashes, dirty_bytes: 0, rewrite_bytes: 0 };
         Transition { state: self.core.state.clone(), editor, added_record_count: 0 }
     }
 
@@ -281,6 +281,9 @@ impl ShareGuard<'_> {
         let previous = std::mem::replace(&mut self.core.state, state);
         let Core { state, staging_uses, .. } = &mut *self.core;
         staging_uses.retain(|staging_id, _| state.stagings.contains_key(staging_id));
+        if self.get_accepted_digest() != previous.accepted.as_ref().map(|it| it.digest) {
+            self.reserve_accepted_rewrites();
+        }
         if ends_data {
             self.core.retained.clear();
         } else if (Version(1)..version).contains(&previous.get_applied_version()) {
@@ -316,6 +319,8 @@ impl ShareGuard<'_> {
         self.share.charge_runs(entry.get_runs());
         let memory_bytes = roots.len() * ROOT_MEMORY_BYTES + control_bytes.unwrap_or(0);
         context.dirty_bytes.add_amount((editor.dirty_bytes + memory_bytes) as u64);
+        context.rewrite_bytes.add_amount(editor.rewrite_bytes);
+        self.charge_block_rewrites(&entry, roots.len());
         let logged = LoggedEntry { entry, group_hashes: editor.group_hashes.into_hashes() };
         let append_entry = || context.log.append_entry(self.share.file_id, logged);
         let position = replayed_position.map_or_else(append_entry, Ok)?;
@@ -360,6 +365,22 @@ impl ShareGuard<'_> {
         }
         self.commit_state(position, State { status: Status::Lost, ..self.core.state.clone() }, 0);
         Ok(())
+    }
+
+    /// Applies the pin of an `entry` that follows `position` in the log, if its version is replaced. A
+    /// checkpoint at `position` then keeps that version.
+    pub(crate) fn replay_pin_early(&mut self, entry: &Entry, position: LogPosition) -> Result<()> {
+        match *entry {
+            Entry::Pin { pin_id, version, ttl_ms }
+                if version < self.get_applied_version()
+                    && self.core.find_tree(version).is_some() =>
+            {
+                let entry = Entry::Pin { pin_id, version, ttl_ms };
+                let logged = LoggedEntry { entry, group_hashes: Vec::new() };
+                self.replay_entry(position, Replayed::Entry(logged))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Prepares a replayed share for use.

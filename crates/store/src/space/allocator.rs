@@ -38,6 +38,8 @@ pub(crate) struct Allocator {
     pub frozen: Vec<Extent>,
     /// Free extents that have left the pool for the duration of their punch.
     pub punching: ExtentSet,
+    /// Free extents that have left the pool because a log entry that is not replayed yet refers to them.
+    pub withheld: ExtentSet,
     pub deferred_punches: DeferredPunches,
     /// No address from this one on was ever allocated.
     pub end: u64,
@@ -93,6 +95,7 @@ impl Allocator {
         let frozen_bytes: u64 = self.frozen.iter().map(|extent| extent.length).sum();
         self.pool.get_total_bytes()
             + self.punching.get_total_bytes()
+            + self.withheld.get_total_bytes()
             + self.spilled_bytes
             + frozen_bytes
     }
@@ -134,8 +137,21 @@ impl Allocator {
     pub fn claim_extent(&mut self, extent: Extent) {
         self.grow_to(extent.get_end());
         self.pool.remove_extent(extent);
+        self.withheld.remove_extent(extent);
         self.deferred_punches.remove_extent(extent);
         self.next_address = extent.get_end();
+    }
+
+    /// Keeps the free parts of `extent` for [`Allocator::claim_extent`].
+    pub fn withhold_extent(&mut self, extent: Extent) {
+        if self.is_valid_extent(extent) {
+            self.grow_to(extent.get_end());
+            self.withheld.extend(self.pool.remove_extent(extent));
+        }
+    }
+
+    pub fn release_withheld_extents(&mut self) {
+        self.pool.extend(std::mem::take(&mut self.withheld).list_extents());
     }
 
     /// Allocates from the shortest free extent that is long enough.

@@ -4,12 +4,14 @@ mod allocator;
 mod deferred_punches;
 mod extent_set;
 mod reserve;
+mod rewrites;
 mod volume;
 
 pub(crate) use allocator::{Allocator, SavedAllocator};
 pub(crate) use deferred_punches::run_deferred_punches;
 pub(crate) use extent_set::{Extent, ExtentSet};
 pub(crate) use reserve::ReserveFile;
+pub(crate) use rewrites::{AWAITING_CHECKPOINT, Margin};
 pub(crate) use volume::{Volume, create_first_file};
 
 /// The most files of one volume.

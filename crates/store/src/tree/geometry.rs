@@ -17,6 +17,8 @@ const MAX_GROUP_BYTES: usize = 40 << 10;
 /// Exceeds the record of every encoding.
 const MAX_RECORD_BYTES: u32 = 1025 << 10;
 const TILE_HEIGHT: u8 = 6;
+/// The length of one copy of a full tile.
+const MAX_TILE_SECTOR_COUNT: u16 = 6;
 
 /// Follows from the length of a record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -73,6 +75,33 @@ impl Geometry {
     pub fn get_tile_kind(self, level: u8) -> BlockKind {
         let is_upper = level > self.get_group_level() + 2 * TILE_HEIGHT;
         if is_upper { BlockKind::UpperTile } else { BlockKind::Tile }
+    }
+
+    /// Returns the most tiles whose parent survives the replacement of a node of `level`.
+    pub fn count_orphaned_tiles(self, level: u8) -> u32 {
+        let height = level.checked_sub(self.get_group_level() + TILE_HEIGHT);
+        height.map_or(0, |height| 1 << (height % TILE_HEIGHT))
+    }
+
+    /// Returns the most disk space of the groups and tiles above the ascending `nodes`, in a tree whose
+    /// top has `top_level`. Replacing the nodes rewrites those.
+    pub fn estimate_rewrite_bytes(self, nodes: &[NodeId], top_level: u8) -> u64 {
+        let (top, mut byte_count) = (NodeId { level: top_level, index: 0 }, 0);
+        let nodes =
+            &nodes[..nodes.partition_point(|it| it.get_segments().start < top.get_segments().end)];
+        for level in (0..=top_level).filter(|level| self.find_stored_level(*level) == *level) {
+            let tile = BlockPointer { address: 0, sector_count: MAX_TILE_SECTOR_COUNT, stamp: 0 };
+            let length = match level == self.get_group_level() {
+                true => self.get_group_bytes() as u64,
+                false => tile.get_extent(self.get_tile_kind(level)).length,
+            };
+            let mut previous_index = None;
+            for node in nodes.iter().filter(|node| node.level < level) {
+                let index = node.index >> (level - node.level);
+                byte_count += if previous_index.replace(index) == Some(index) { 0 } else { length };
+            }
+        }
+        byte_count
     }
 }
 

@@ -18,6 +18,11 @@ const TILE_MEMORY_BYTES: usize = 9600;
 /// The memory of a dirty group, apart from its records.
 pub(crate) const GROUP_MEMORY_BYTES: usize = 512;
 
+/// The memory with which a checkpoint releases a tile that a graft has orphaned, and its groups.
+const GARBAGE_MEMORY_BYTES: usize = 2048;
+/// The disk space of that tile's entry in both copies of the checkpoint block.
+const GARBAGE_DISK_BYTES: u64 = 96;
+
 /// The new hash of each group that a mutation changes in part, in the order of the changes.
 ///
 /// The log entry repeats them, so replay reads no group. It could not: an interrupted checkpoint
@@ -109,6 +114,8 @@ pub(crate) struct Editor {
     pub group_hashes: GroupHashes,
     /// The memory that the new trees hold until a checkpoint.
     pub dirty_bytes: usize,
+    /// The most disk space that their checkpoint takes for what they copy.
+    pub rewrite_bytes: u64,
 }
 
 impl Editor {
@@ -153,13 +160,21 @@ impl Editor {
         let level = geometry.find_stored_level(level.max(target.level));
         let top =
             self.graft_node(NodeId { level, index: 0 }, &target.build_ancestor(level), source)?;
-        Ok(Tree { level, top }.lower_top(geometry))
+        let tree = Tree { level, top }.lower_top(geometry);
+        self.rewrite_bytes += geometry.estimate_rewrite_bytes(source.nodes, tree.level);
+        Ok(tree)
     }
 
     fn graft_node(&mut self, node: NodeId, target: &Link, source: Source) -> Result<Link> {
         match source.nodes.first() {
             None => return Ok(target.clone()),
-            Some(first) if *first == node => return Ok(Link::from_subtrees(node, source.subtrees)),
+            Some(first) if *first == node => {
+                let geometry = self.reader.geometry;
+                let tile_count = geometry.count_orphaned_tiles(node.level).min(target.record_count);
+                self.dirty_bytes += tile_count as usize * GARBAGE_MEMORY_BYTES;
+                self.rewrite_bytes += u64::from(tile_count) * GARBAGE_DISK_BYTES;
+                return Ok(Link::from_subtrees(node, source.subtrees));
+            }
             Some(_) if node.level == self.reader.geometry.get_group_level() => {
                 return self.merge_groups(node, target, source);
             }

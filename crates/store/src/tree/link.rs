@@ -178,7 +178,7 @@ pub(crate) struct Tree {
 }
 
 /// Returns the level of the lowest node with index 0 that contains the segments below `end`.
-pub(super) fn find_covering_level(end: u64) -> u8 {
+pub(crate) fn find_covering_level(end: u64) -> u8 {
     end.next_power_of_two().ilog2() as u8
 }
 

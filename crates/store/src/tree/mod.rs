@@ -19,7 +19,7 @@ pub(crate) use graft::{Editor, GROUP_MEMORY_BYTES, GroupHashes};
 pub(crate) use group::{DirtyGroup, Fragment, MemoryRecords, Slot, list_source_extents};
 pub(crate) use group_batch::{GroupLeaves, LEAVES_MEMORY_BYTES};
 pub(crate) use group_map::GroupMap;
-pub(crate) use link::{Content, Link, StoredTree, Tree};
+pub(crate) use link::{Content, Link, StoredTree, Tree, find_covering_level};
 pub(crate) use payload::{PayloadParts, PayloadTree};
 pub(crate) use tile::{StoredTile, Tile};
 pub(crate) use view::TreeReader;

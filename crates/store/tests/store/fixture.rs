@@ -117,15 +117,29 @@ impl Content {
         written: impl IntoIterator<Item = u64>,
         tag: u64,
     ) -> Candidate {
+        self.build_edits(file_id, &[replaced], written, tag)
+    }
+
+    /// Like [`Content::build_edit`], for several ascending ranges.
+    pub fn build_edits(
+        &self,
+        file_id: FileId,
+        replaced: &[SegmentRange],
+        written: impl IntoIterator<Item = u64>,
+        tag: u64,
+    ) -> Candidate {
         let encoding = build_encoding();
         let mut content = self.clone();
-        content.segments.retain(|segment, _| !(replaced.start..replaced.end).contains(segment));
+        for range in replaced {
+            content.segments.retain(|segment, _| !(range.start..range.end).contains(segment));
+        }
         for segment in written {
             let record = build_record(tag, segment);
             let hash = compute_segment_hashes(&encoding, SHARE_INDEX, segment, &record)[0];
             content.segments.insert(segment, (tag, hash));
         }
-        let (changes, runs) = content.build_changes(&replaced.list_covering_nodes());
+        let nodes: Vec<_> = replaced.iter().flat_map(SegmentRange::list_covering_nodes).collect();
+        let (changes, runs) = content.build_changes(&nodes);
         let body = ProposalBody {
             file_id,
             version: self.get_version().get_next(),

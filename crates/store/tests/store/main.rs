@@ -2,6 +2,7 @@
 
 mod bad_sectors;
 mod basics;
+mod checkpoint_space;
 mod cold_data;
 mod corruption;
 mod descriptors;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use truckee_client::File;
+use truckee_client::{Edit, File};
 use truckee_testkit::{PowerLoss, SimulatedGrid, run_simulation};
 
 use crate::support::{
@@ -81,5 +81,32 @@ fn share_that_cannot_fit_waits_for_space_without_rewriting() {
         grid.get_disk(0).set_capacity(1 << 30);
         sleep(Duration::from_secs(400)).await;
         assert_shares_sound(&file).await;
+    });
+}
+
+#[test]
+fn trims_on_a_full_grid_are_applied_and_caught_up() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, mut model) = create_filled_file(&grid, 8 * MIB).await;
+        sleep(Duration::from_secs(20)).await;
+        for disk in (0..10).map(|server| grid.get_disk(server)) {
+            disk.set_capacity(disk.get_allocated_bytes() + 128 * KIB);
+        }
+        // Each hole makes a checkpoint copy the rest of its group, 2.8 MiB in all.
+        for offset in (20 * KIB..8 * MIB).step_by(64 * KIB as usize) {
+            if offset > 6 * MIB && offset < 6 * MIB + 64 * KIB {
+                grid.kill_server(0);
+            }
+            file.commit(Edit::new().zero(offset, 4 * KIB)).await.unwrap();
+            model[offset as usize..][..4 * KIB as usize].fill(0);
+        }
+        grid.start_server(0);
+        assert_shares_sound(&file).await;
+        assert_contents(&file, &model).await;
+        file.delete().await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        let (file, model) = create_filled_file(&grid, MIB).await;
+        assert_contents(&file, &model).await;
     });
 }

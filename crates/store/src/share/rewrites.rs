@@ -1,0 +1,102 @@
+//! Estimates and reserves what a checkpoint rewrites for the mutations of one share.
+
+use std::sync::atomic::Ordering;
+
+use truckee_format::{Change, ProposalBody, RecordRun};
+
+use super::history::{BLOCK_VERSION_COUNT, MAX_ROOT_BYTES};
+use super::runs::estimate_disk_bytes;
+use super::{Entry, ShareGuard};
+use crate::Result;
+use crate::counter::Charge;
+use crate::error::check_node;
+use crate::space::Margin;
+use crate::tree::find_covering_level;
+
+/// Both copies of a share's index page, and the parts of its header that are not in its state.
+const SHARE_REWRITE_BYTES: usize = 16 << 10;
+/// What a pin or a history block adds to the header and the index entry.
+const REFERENCE_BYTES: usize = 192;
+
+impl ShareGuard<'_> {
+    /// Returns the most disk space that applying `changes` adds to a checkpoint, apart from records.
+    fn estimate_rewrite_bytes(&self, changes: &[Change]) -> u64 {
+        let (geometry, mut nodes, mut end) = (self.share.geometry, Vec::new(), 0);
+        for change in changes.iter().filter(|change| check_node(change.node).is_ok()) {
+            nodes.push(change.node);
+            end = if change.hash.is_hole() { end } else { change.node.get_segments().end };
+        }
+        let top_level =
+            geometry.find_stored_level(self.core.state.tree.level.max(find_covering_level(end)));
+        geometry.estimate_rewrite_bytes(&nodes, top_level)
+    }
+
+    /// Returns the most disk space that the checkpoint of `changes` and their `runs` needs.
+    fn estimate_change_bytes(&self, changes: &[Change], runs: &[RecordRun]) -> u64 {
+        let record_bytes = runs.iter().map(|run| estimate_disk_bytes(self.share.geometry, run));
+        self.estimate_rewrite_bytes(changes) + record_bytes.sum::<u64>()
+    }
+
+    /// Fails unless the disk has room for `changes` and `runs` in place of the accepted proposal.
+    pub(super) fn check_rewrites(
+        &self,
+        changes: &[Change],
+        runs: &[RecordRun],
+        margin: Margin,
+    ) -> Result<()> {
+        let released_bytes = self.core.accepted_charge.as_ref().map_or(0, Charge::get_amount);
+        let byte_count = self.estimate_change_bytes(changes, runs);
+        self.share.context.check_rewrite_space(byte_count, released_bytes, margin)
+    }
+
+    /// Fails unless the disk has room for the checkpoint of `changes` and their `runs`.
+    ///
+    /// [`StoreError::Busy`](crate::StoreError::Busy) means that it will have after a checkpoint.
+    pub fn check_install_space(&self, changes: &[Change], runs: &[RecordRun]) -> Result<()> {
+        self.check_rewrites(changes, runs, Margin::Quarter)
+    }
+
+    /// Like [`ShareGuard::check_install_space`], for accepting `body`. A deletion is always admitted.
+    pub fn check_proposal_space(&self, body: &ProposalBody, runs: &[RecordRun]) -> Result<()> {
+        let is_truncation = self.get_applied_root().is_some_and(|root| body.size < root.size);
+        let margin = if is_truncation { Margin::Eighth } else { Margin::Quarter };
+        match self.get_accepted().map(|accepted| &accepted.body) {
+            accepted if body.deleted || accepted == Some(body) => Ok(()),
+            // The request's parent root will turn the accepted proposal's reservation into rewrites.
+            Some(accepted) if accepted.version < body.version => {
+                let byte_count = self.estimate_change_bytes(&body.changes, runs);
+                self.share.context.check_rewrite_space(byte_count, 0, margin)
+            }
+            _ => self.check_rewrites(&body.changes, runs, margin),
+        }
+    }
+
+    /// A root cannot be refused, so the accepted proposal holds the space for it until it is replaced.
+    pub(super) fn reserve_accepted_rewrites(&mut self) {
+        let byte_count =
+            self.get_accepted().map(|proposal| self.estimate_rewrite_bytes(&proposal.body.changes));
+        let counter = &self.share.context.accepted_rewrite_bytes;
+        self.core.accepted_charge = byte_count.map(|count| counter.charge_amount(count));
+    }
+
+    /// Accounts for the blocks that `entry`, which has `root_count` roots, makes the checkpoint rewrite.
+    pub(super) fn charge_block_rewrites(&mut self, entry: &Entry, root_count: usize) {
+        let context = &self.share.context;
+        let mut byte_count = root_count * MAX_ROOT_BYTES
+            + match entry {
+                Entry::Create { control, .. } | Entry::SetControl(control) => control.len(),
+                Entry::Accept { proposal, .. } => size_of_val(&proposal.body.changes[..]),
+                Entry::Pin { .. } | Entry::CreateStaging(..) => REFERENCE_BYTES,
+                _ => 0,
+            };
+        let generation = Some(context.generation.load(Ordering::Relaxed));
+        if std::mem::replace(&mut self.core.charged_generation, generation) != generation {
+            let (state, block_count) = (&self.core.state, self.core.history_blocks.len());
+            byte_count += SHARE_REWRITE_BYTES
+                + borsh::object_length(state).unwrap_or(0)
+                + (state.pins.len() + block_count) * REFERENCE_BYTES
+                + block_count.min(1) * BLOCK_VERSION_COUNT as usize * MAX_ROOT_BYTES;
+        }
+        context.rewrite_bytes.add_amount(byte_count as u64);
+    }
+}
