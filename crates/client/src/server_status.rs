@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use truckee_format::Encoding;
 use truckee_protocol::{
     MAX_QUARANTINE_COUNT, Placement, RackLayout, Reply, Request, ServerId, ServerState,
@@ -30,13 +30,34 @@ impl Client {
     /// They are raw bytes, before the expansion by the erasure code, of the servers that answer.
     /// A server's reserve is not free. A server that refuses new data has no free bytes, and neither
     /// has a grid in which fewer than a write quorum accept it.
+    /// While fewer than that answer, it asks again until the client's timeout.
     pub async fn measure_capacity(&self) -> (u64, u64) {
-        let (roster, deadline) = (self.0.pool.get_roster(), Instant::now() + PROBE_TIMEOUT);
+        let (roster, deadline) =
+            (self.0.pool.get_roster(), Instant::now() + self.0.options.timeout);
+        let layout = RackLayout::from_roster(&roster);
+        let quorums = layout
+            .resolve_encoding(Encoding::default())
+            .and_then(|encoding| layout.compute_quorums(&encoding));
+        let needed_count = quorums.map_or(0, |quorums| usize::from(quorums.write));
         let servers = roster.servers.iter().filter(|entry| entry.state == ServerState::Active);
         self.0.server_statuses.lock().retain(|_, (_, status)| {
             status.is_none_or(|status| status.free_bytes >= AMPLE_FREE_BYTES)
         });
-        join_all(servers.clone().map(|entry| self.probe_server(entry.id, deadline))).await;
+        loop {
+            let probe_deadline = Instant::now() + PROBE_TIMEOUT;
+            join_all(servers.clone().map(|entry| self.probe_server(entry.id, probe_deadline)))
+                .await;
+            let has_answered = |server: &ServerId| {
+                self.0.server_statuses.lock().get(server).is_some_and(|(_, it)| it.is_some())
+            };
+            if servers.clone().filter(|entry| has_answered(&entry.id)).count() >= needed_count
+                || probe_deadline >= deadline
+            {
+                break;
+            }
+            sleep_until(probe_deadline).await;
+            self.0.server_statuses.lock().retain(|_, (_, status)| status.is_some());
+        }
         let statuses = self.0.server_statuses.lock();
         let (mut capacity, mut free, mut accepting_count) = (0, 0, 0);
         for status in servers.filter_map(|entry| statuses.get(&entry.id)?.1) {
@@ -47,12 +68,7 @@ impl Client {
                 accepting_count += 1;
             }
         }
-        let layout = RackLayout::from_roster(&roster);
-        let quorums = layout
-            .resolve_encoding(Encoding::default())
-            .and_then(|encoding| layout.compute_quorums(&encoding));
-        let is_full = quorums.is_ok_and(|quorums| accepting_count < usize::from(quorums.write));
-        (capacity, if is_full { 0 } else { free })
+        (capacity, if accepting_count < needed_count { 0 } else { free })
     }
 
     pub(crate) async fn probe_server(&self, server: ServerId, deadline: Instant) {
