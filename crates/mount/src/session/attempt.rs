@@ -6,6 +6,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use tokio::time::Instant;
 use tokio_util::io::StreamReader;
 use truckee_client::{
     ContentId, Edit, Error, File, FileStatus, PendingWrite, Result, StreamPosition, Version,
@@ -156,18 +157,22 @@ impl Attempt {
         &mut self,
         directories: &Directories,
     ) -> Result<Commit, AttemptError> {
-        let status = match self.pending {
-            Some((pending, was_conditional)) if self.file.resolve_write(pending).await? => {
-                let status = self.file.fetch_past_status(pending.version).await?;
+        let mut receipt = None;
+        if let Some((pending, was_conditional)) = self.pending {
+            receipt = self.file.resolve_write_until(pending, Instant::now()).await?;
+            if receipt.is_some() {
                 (self.pending, self.is_conditional) = (None, was_conditional);
-                status
             }
-            _ => self.send_edit(directories).await?,
+        }
+        let WriteReceipt { version, size, content_id, .. } = match receipt {
+            Some(receipt) => receipt,
+            None => self.send_edit(directories).await?,
         };
+        let status = FileStatus { version, size, content_id, ..self.base.clone() };
         Ok(Commit { parent: self.find_parent_contents(&status).await, status })
     }
 
-    async fn send_edit(&mut self, directories: &Directories) -> Result<FileStatus, AttemptError> {
+    async fn send_edit(&mut self, directories: &Directories) -> Result<WriteReceipt, AttemptError> {
         self.pending = None;
         let file = match self.is_conditional {
             true => self.file.to_content_exclusive(&self.base),
@@ -185,7 +190,6 @@ impl Attempt {
         if let Err(Error::Indeterminate { pending, .. }) = &result {
             self.pending = Some((*pending, self.is_conditional));
         }
-        let WriteReceipt { version, size, content_id, .. } = result?;
-        Ok(FileStatus { version, size, content_id, ..self.base.clone() })
+        Ok(result?)
     }
 }
