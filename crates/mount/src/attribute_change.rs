@@ -55,6 +55,21 @@ impl AttributeChange {
         };
     }
 
+    /// Drops the fields that `committed`, a later change, has replaced.
+    pub(crate) fn remove_fields(&mut self, committed: Self) {
+        *self = Self {
+            mode: self.mode.filter(|_| committed.mode.is_none()),
+            user_id: self.user_id.filter(|_| committed.user_id.is_none()),
+            group_id: self.group_id.filter(|_| committed.group_id.is_none()),
+            access_time: self.access_time.filter(|_| committed.access_time.is_none()),
+            modification_time: self
+                .modification_time
+                .filter(|_| committed.modification_time.is_none()),
+            change_time: self.change_time.filter(|_| committed.change_time.is_none()),
+            drops_privileges: self.drops_privileges && committed.mode.is_none(),
+        };
+    }
+
     /// Applies the change, which was buffered while the modification time was `base_time`.
     pub(crate) fn update_attributes(&self, attributes: &mut Attributes, base_time: SystemTime) {
         attributes.mode = self.mode.unwrap_or(attributes.mode);

@@ -23,10 +23,12 @@ use tokio_util::sync::CancellationToken;
 use truckee_directory::{FileKind, MAX_NAME_BYTES};
 
 use crate::errno::{Failure, Result};
+use crate::interrupt::run_with_interrupt;
 use crate::kernel::{MAX_REQUEST_BYTES, ThreadId};
 use crate::listing::ListedEntry;
 use crate::lock_table::{LockKind, LockRequest};
 use crate::namespace::Creation;
+use crate::size_probe::SizeProbe;
 use crate::volume::Volume;
 
 const MAX_BACKGROUND_REQUESTS: u16 = 64;
@@ -42,8 +44,9 @@ const GENERATION: Generation = Generation(0);
 
 pub(crate) struct Dispatcher {
     volume: Arc<Volume>,
+    size_probe: Arc<SizeProbe>,
     runtime: Handle,
-    /// The lock and open requests in progress, which a signal to their caller interrupts.
+    /// The locks, opens and changes in progress, which a signal to their caller interrupts.
     interrupts: Arc<Mutex<HashMap<RequestId, CancellationToken>>>,
 }
 
@@ -99,8 +102,8 @@ fn build_creation(
 }
 
 impl Dispatcher {
-    pub(crate) fn new(volume: Arc<Volume>) -> Self {
-        Self { volume, runtime: Handle::current(), interrupts: Arc::default() }
+    pub(crate) fn new(volume: Arc<Volume>, size_probe: Arc<SizeProbe>) -> Self {
+        Self { volume, size_probe, runtime: Handle::current(), interrupts: Arc::default() }
     }
 
     /// Runs a request on this thread until it first waits, and from then on as a task. A buffered
@@ -140,7 +143,8 @@ impl Dispatcher {
         let (id, interrupts) = (request.request_id(), self.interrupts.clone());
         let interrupt = interrupts.lock().entry(id).or_default().clone();
         self.run_request(|volume| {
-            serve(volume, interrupt).map(move |()| _ = interrupts.lock().remove(&id))
+            run_with_interrupt(interrupt.clone(), serve(volume, interrupt))
+                .map(move |()| _ = interrupts.lock().remove(&id))
         });
     }
 
@@ -194,6 +198,10 @@ impl Filesystem for Dispatcher {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let caller = get_caller(request);
+        if let Some(number) = self.size_probe.find_target(caller) {
+            return self
+                .run_request(async move |volume| send_entry(reply, volume.look_up_node(number)));
+        }
         let name = name.as_bytes().to_vec();
         self.run_request(async move |volume| {
             send_entry(reply, volume.look_up_entry(parent, &name, caller).await);
@@ -213,6 +221,11 @@ impl Filesystem for Dispatcher {
         reply: ReplyAttr,
     ) {
         let caller = get_caller(request);
+        if self.size_probe.find_target(caller).is_some() {
+            return self.run_request(async move |volume| {
+                send_attributes(reply, volume.describe_node(number))
+            });
+        }
         self.run_request(async move |volume| {
             send_attributes(reply, volume.get_attributes(number, handle, caller).await);
         });
@@ -228,7 +241,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyAttr,
     ) {
         let caller = get_caller(request);
-        self.run_request(async move |volume| {
+        self.run_interruptible(request, async move |volume, _| {
             send_attributes(reply, volume.set_attributes(number, change, handle, caller).await);
         });
     }
@@ -402,7 +415,7 @@ impl Filesystem for Dispatcher {
             self.volume.record_unmapped_writer(handle, owner);
         }
         let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
-        self.run_request(async move |volume| {
+        self.run_interruptible(request, async move |volume, _| {
             match volume.write_file(handle, offset, data, (flags, write_flags), caller).await {
                 Ok(()) => reply.written(length),
                 Err(Failure(errno)) => reply.error(errno),
@@ -578,7 +591,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyEmpty,
     ) {
         let caller = get_caller(request);
-        self.run_request(async move |volume| {
+        self.run_interruptible(request, async move |volume, _| {
             send_status(reply, volume.allocate_range(handle, offset, length, mode, caller).await);
         });
     }

@@ -150,6 +150,7 @@ impl Volume {
         let OpenFile { session, reader, extents, .. } = &*self.open_files.get_handle(handle)?;
         let is_data = whence == Whence::Data;
         if !reader.is_pinned() {
+            session.write_back_mappings().await;
             // A flush would publish an unfinished rewrite, so all of it counts as data.
             if session.inspect_state(|state| state.has_rewrite()) {
                 let size =

@@ -46,6 +46,10 @@ pub trait Kernel: Send + Sync {
         last_byte: u8,
     ) -> BoxFuture<'static, io::Result<()>>;
 
+    /// Makes the kernel request the size of inode `number`, and returns the size that it keeps
+    /// afterwards, if any. It ignores the reply if another has overtaken it.
+    fn refresh_size(&self, number: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>>;
+
     /// Writes back and drops the cached pages of inode `number`, and drops its attributes. It
     /// completes only after the reads and writes of those pages have been answered.
     fn invalidate_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>>;

@@ -9,7 +9,6 @@
 //! the replies in flight to other threads, and can leave the old size in place.
 
 use crate::errno::Result;
-use crate::kernel::Kernel;
 use crate::nodes::Node;
 use crate::session::Session;
 
@@ -34,14 +33,6 @@ impl Node {
             session.raise_kernel_size(self.number, size).await?;
             self.record_extension(size);
             session.invalidate_inodes([self.number]).await;
-        }
-        Ok(())
-    }
-
-    /// Discards the replies in flight that may exceed `size`, which a lock now protects.
-    pub(crate) fn discard_larger_sizes(&self, kernel: &dyn Kernel, size: u64) -> Result<()> {
-        if self.state.lock().recent_sizes.iter().any(|old_size| *old_size > size) {
-            kernel.invalidate_attributes(self.number)?;
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ mod directory_link;
 mod dispatch;
 mod errno;
 mod file_data;
+mod interrupt;
 mod kernel;
 mod kernel_cache;
 mod lease_renewal;
@@ -30,6 +31,7 @@ mod read_run;
 mod recovery;
 mod rename;
 mod session;
+mod size_probe;
 mod unreported_drops;
 mod unsaved;
 mod volume;
@@ -37,7 +39,7 @@ mod write_back;
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -45,11 +47,13 @@ use truckee_directory::Directory;
 
 use crate::dispatch::Dispatcher;
 pub use crate::errno::Failure;
+pub use crate::interrupt::run_with_interrupt;
 pub use crate::kernel::{Kernel, MAX_REQUEST_BYTES, ProcessId, ThreadId};
 use crate::linux::LinuxKernel;
 pub use crate::listing::ListedEntry;
 pub use crate::lock_table::{LockKind, LockRequest};
 pub use crate::namespace::Creation;
+use crate::size_probe::SizeProbe;
 pub use crate::unsaved::{BaseComparison, ExtentSource, UnsavedChanges};
 pub use crate::volume::Volume;
 
@@ -149,9 +153,11 @@ impl Mount {
             MountOption::NoAtime,
             if options.is_read_only { MountOption::RO } else { MountOption::RW },
         ];
-        let kernel = Arc::new(LinuxKernel::default());
+        let size_probe = Arc::new(SizeProbe::new(mount_point.clone()));
+        let kernel =
+            Arc::new(LinuxKernel { notifier: OnceLock::new(), size_probe: size_probe.clone() });
         let volume = Arc::new(Volume::new(root, mount_point.clone(), options, kernel.clone()));
-        let dispatcher = Dispatcher::new(volume.clone());
+        let dispatcher = Dispatcher::new(volume.clone(), size_probe);
         let mut session = Session::new(dispatcher, &mount_point, &config).map_err(to_error)?;
         let unmounter = session.unmount_callable();
         kernel.notifier.get_or_init(|| session.notifier());

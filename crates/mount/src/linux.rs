@@ -1,7 +1,7 @@
 //! The [`Kernel`] of a real mount.
 
 use std::io;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use fuser::{INodeNo, Notifier};
 use futures::FutureExt;
@@ -10,11 +10,12 @@ use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tokio::task::spawn_blocking;
 
 use crate::kernel::{Kernel, ProcessId, ThreadId};
+use crate::size_probe::SizeProbe;
 
-#[derive(Default)]
 pub(crate) struct LinuxKernel {
     /// It is set before the first request is read.
     pub(crate) notifier: OnceLock<Notifier>,
+    pub(crate) size_probe: Arc<SizeProbe>,
 }
 
 /// Returns the value of the line that starts with `key` in the `/proc` status of `thread_id`.
@@ -41,6 +42,10 @@ impl Kernel for LinuxKernel {
         let notifier = self.notifier.wait().clone();
         async move { spawn_blocking(move || notifier.store(number, size - 1, &[last_byte])).await? }
             .boxed()
+    }
+
+    fn refresh_size(&self, number: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>> {
+        self.size_probe.clone().refresh_size(number).map(|size| size.map(Some)).boxed()
     }
 
     fn invalidate_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>> {

@@ -247,6 +247,12 @@ impl NodeTable {
         node
     }
 
+    /// Counts one more lookup of the node `number`.
+    pub(crate) fn count_lookup(&mut self, number: INodeNo) -> Result<()> {
+        self.by_number.get_mut(&number).ok_or(Errno::ESTALE)?.1 += 1;
+        Ok(())
+    }
+
     /// Makes later lookups of the file of `node` create another node.
     pub(crate) fn detach_node(&mut self, node: &Node) {
         if self.by_key.get(&node.key).is_some_and(|current| current.number == node.number) {

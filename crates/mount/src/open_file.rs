@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{Errno, FileAttr, FileHandle, INodeNo, LockOwner, LockType, OpenAccMode, OpenFlags};
+use fuser::{Errno, FileAttr, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use tokio_util::sync::CancellationToken;
@@ -208,10 +208,7 @@ impl Volume {
         open_file.session.set_lock(handle, request, waits, &interrupt).await?;
         // The holder must see what the previous one has written.
         open_file.runs.end_runs();
-        match request.lock_type {
-            LockType::Unlock => Ok(()),
-            _ => open_file.node.discard_larger_sizes(&*self.kernel, open_file.session.get_size()),
-        }
+        Ok(())
     }
 
     /// Returns a lock that conflicts with `request`, on this mount or on another client.

@@ -11,13 +11,13 @@ use fuser::Errno;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
-use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use truckee_client::{FileId, PrefetchBudget};
 use truckee_directory::Directories;
 
 use crate::base_versions::BaseTable;
 use crate::errno::Result;
+use crate::interrupt::Arrival;
 use crate::kernel::{Kernel, ProcessId};
 use crate::lock_waits::LockWaits;
 use crate::locked_files::{ChangeScope, LockedFiles, verify_locks};
@@ -142,19 +142,26 @@ impl WriteBack {
         self.transient_failure.notify_waiters();
     }
 
-    /// Waits for `progress`. It fails at the first failed commit after [`STALL_TIMEOUT`].
+    /// Waits for `progress`. It fails at the first failed commit after [`STALL_TIMEOUT`] or a signal.
     pub(crate) async fn wait_for_progress<T>(
         &self,
+        arrival: &Arrival,
         progress: impl Future<Output = T>,
     ) -> Result<T> {
         let wait_for_failure = async {
-            sleep(STALL_TIMEOUT).await;
-            self.transient_failure.notified().await;
+            loop {
+                self.transient_failure.notified().await;
+                if arrival.is_interrupted() {
+                    return Errno::EINTR;
+                } else if arrival.time.elapsed() > STALL_TIMEOUT {
+                    return Errno::EIO;
+                }
+            }
         };
         tokio::select! {
             biased;
             value = progress => Ok(value),
-            () = wait_for_failure => Err(Errno::EIO.into()),
+            errno = wait_for_failure => Err(errno.into()),
         }
     }
 

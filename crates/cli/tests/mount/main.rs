@@ -16,6 +16,7 @@ mod harness;
 mod history;
 mod identities;
 mod linearizability;
+mod lock_sizes;
 mod locks;
 mod paths;
 mod programs;

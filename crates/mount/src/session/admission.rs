@@ -20,6 +20,7 @@ use crate::attribute_change::AttributeChange;
 use crate::attributes::check_file_size;
 use crate::changes::ChangeSet;
 use crate::errno::{Failure, Result};
+use crate::interrupt::Arrival;
 use crate::kernel::{MAX_REQUEST_BYTES, ThreadId, is_maximal_request};
 use crate::locked_files::LockError;
 
@@ -31,7 +32,7 @@ pub(super) struct WaitingChange {
     pub(super) caller: ThreadId,
     pub(super) change: Change,
     pub(super) memory: Option<OwnedSemaphorePermit>,
-    pub(super) arrival_time: Instant,
+    pub(super) arrival: Arrival,
     /// Why the exclusive lease could not be acquired for it.
     pub(super) lease_error: Option<Error>,
     pub(super) reply: Reply<Result<ChangeOutcome>>,
@@ -96,6 +97,17 @@ impl State {
         }
     }
 
+    /// Fails the waiting changes for which `find_errno` gives an error. Pages have no caller to repeat them.
+    pub(super) fn fail_waiting_changes(&mut self, find_errno: impl Fn(&Arrival) -> Option<Errno>) {
+        for waiting in std::mem::take(&mut self.waiting_changes) {
+            let can_fail = !matches!(waiting.change, Change::Pages { .. });
+            match find_errno(&waiting.arrival).filter(|_| can_fail) {
+                Some(errno) => waiting.reply.send(Err(errno.into())),
+                None => self.waiting_changes.push_back(waiting),
+            }
+        }
+    }
+
     fn start_preparation(&mut self, job: Job) -> Admission {
         self.is_preparing = true;
         self.jobs.push(job);
@@ -117,7 +129,7 @@ impl State {
             if let Some(error) = &waiting.lease_error {
                 return Err(self.report_refusal("write", error.clone()));
             } else if change.needs_lease() {
-                return Ok(self.start_preparation(Job::AcquireLease(waiting.arrival_time)));
+                return Ok(self.start_preparation(Job::AcquireLease(waiting.arrival.time)));
             } else if change.is_append() && self.queue.is_empty() {
                 return Ok(if self.commits.is_paused {
                     Admission::Wait
@@ -201,7 +213,7 @@ impl State {
         if can_buffer {
             return Ok(Admission::Buffer);
         }
-        Ok(self.start_preparation(Job::AcquireLease(waiting.arrival_time)))
+        Ok(self.start_preparation(Job::AcquireLease(waiting.arrival.time)))
     }
 
     fn buffer_change(&mut self, waiting: &mut WaitingChange) -> Result<()> {
@@ -214,6 +226,8 @@ impl State {
         }
         let has_lease = self.exclusive_lease.is_some();
         let descriptor = self.descriptors.get_mut(&handle).ok_or(Errno::EBADF)?;
+        // The kernel updates only the size of the inode that is written.
+        self.size_versions.retain(|inode, _| *inode == descriptor.inode);
         descriptor.record_writer(&*self.write_back.kernel, waiting.caller);
         if has_lease && change.needs_lease() {
             descriptor.holds_lease |= !self.locks.needs_lease(LeaseMode::Exclusive);
@@ -301,9 +315,9 @@ impl State {
         // The failure is that of every change that has waited for it, unless it has time left.
         let busy_timeout = self.write_back.directories.get_options().busy_timeout;
         let is_busy = matches!(error, Error::Leased { .. });
-        for (index, waiting) in self.waiting_changes.iter_mut().enumerate() {
-            let has_time_left = is_busy && waiting.arrival_time.elapsed() < busy_timeout;
-            if index == 0 || (waiting.change.needs_lease() && !has_time_left) {
+        for waiting in &mut self.waiting_changes {
+            let has_time_left = is_busy && waiting.arrival.time.elapsed() < busy_timeout;
+            if waiting.change.needs_lease() && !has_time_left {
                 waiting.lease_error = Some(error.clone());
             }
         }

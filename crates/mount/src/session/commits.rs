@@ -171,6 +171,10 @@ impl State {
             Error::Leased { .. } | Error::Conflict { .. } if attempt.is_conditional => {
                 self.mark_leases_lost(&error.to_string());
             }
+            // Other clients have written the file for long. The batch may be applied, so it is not sent again.
+            Error::OutcomeUnknown { .. } => {
+                self.drop_batches(0, Errno::ESTALE.into(), &error.to_string());
+            }
             error => self.drop_batches(0, error.clone().into(), &error.to_string()),
         }
     }
@@ -216,13 +220,10 @@ impl State {
         if self.commits.is_in_doubt() {
             self.fail_deferred_events(error);
         }
-        for waiting in take(&mut self.waiting_changes) {
-            let can_fail = !matches!(waiting.change, Change::Pages { .. });
-            match can_fail && waiting.arrival_time.elapsed() > STALL_TIMEOUT {
-                true => waiting.reply.send(Err(Errno::EIO.into())),
-                false => self.waiting_changes.push_back(waiting),
-            }
-        }
+        self.fail_waiting_changes(|arrival| match arrival.is_interrupted() {
+            true => Some(Errno::EINTR),
+            false => (arrival.time.elapsed() > STALL_TIMEOUT).then_some(Errno::EIO),
+        });
     }
 
     /// Fails everything that relied on excluding other clients. Buffered appends do not.
@@ -276,6 +277,8 @@ impl State {
         let file_id = self.get_file_id();
         let origin = RecoveryOrigin { path, file_id, version, content_id };
         self.drops.add_drop(failure);
+        // The next lock drops the pages, even if a failed mapping remains.
+        self.size_versions.clear();
         self.write_back.unreported_drops.insert_file(file_id, failure);
         self.save_count += 1;
         self.jobs.push(Job::Save(Save {

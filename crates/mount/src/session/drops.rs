@@ -9,7 +9,9 @@ use std::sync::Arc;
 use fuser::{Errno, FileHandle, LockOwner, LockType};
 
 use super::Session;
+use super::descriptor::Descriptor;
 use super::event::{Event, FlushScope};
+use super::job::Job;
 use super::state::State;
 use crate::errno::{Failure, Result};
 use crate::lock_table::{LockKind, LockRequest, LockTable};
@@ -18,6 +20,8 @@ use crate::lock_table::{LockKind, LockRequest, LockTable};
 pub(super) struct Drops {
     count: u64,
     last_failure: Option<Failure>,
+    /// Whether the kernel may still cache dropped bytes.
+    has_cached_bytes: bool,
     /// For each descriptor, `count` at its open or its last `fsync`.
     descriptor_counts: BTreeMap<FileHandle, u64>,
     /// For each owner that has set a write lock, `count` at that time or at its last unlock.
@@ -27,6 +31,7 @@ pub(super) struct Drops {
 impl Drops {
     pub(super) fn add_drop(&mut self, failure: Failure) {
         (self.count, self.last_failure) = (self.count + 1, Some(failure));
+        self.has_cached_bytes = true;
     }
 
     pub(super) fn add_descriptor(&mut self, handle: FileHandle) {
@@ -59,6 +64,20 @@ impl Drops {
 }
 
 impl State {
+    /// Removes dropped bytes from the page cache, once no failed mapping can still have dirty pages.
+    /// Each of those would be refused by itself, and start another invalidation.
+    pub(super) fn invalidate_dropped_pages(&mut self) {
+        let has_failed =
+            |writer: &Descriptor| writer.failure.is_some() && writer.has_writable_mapping();
+        if self.drops.has_cached_bytes && !self.descriptors.values().any(has_failed) {
+            self.drops.has_cached_bytes = false;
+            let inodes = self.pages.keys().copied();
+            let inodes: Vec<_> =
+                inodes.filter(|inode| !self.keeps_other_version(*inode, self.get_size())).collect();
+            self.jobs.extend(inodes.into_iter().map(Job::InvalidatePages));
+        }
+    }
+
     /// Fails the call with `failure`, which thereby counts as reported.
     fn report_drop(&self, failure: Option<Failure>) -> Result<()> {
         let Some(failure) = failure else { return Ok(()) };

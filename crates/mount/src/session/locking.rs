@@ -20,6 +20,8 @@ use crate::lock_table::{HeldLock, LockKind, LockRemoval, LockRequest, MAX_LOCK_C
 /// How long a request that must not block waits for a holder that may already have closed its
 /// descriptor. The kernel reports the last close only after `close` has returned.
 pub(super) const RELEASE_DELAY: Duration = Duration::from_millis(100);
+/// How long an upgrade that must not block waits for the other clients' upgrades to fail and unlock.
+const UPGRADE_DELAY: Duration = Duration::from_millis(250);
 const OUTAGE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// What keeps a lock from being granted.
@@ -129,6 +131,12 @@ impl Session {
         // The new lock may have replaced a stronger one.
         self.locks_changed.notify_waiters();
         self.refresh_mappings().await;
+        if (held.is_none() || request.kind == LockKind::Flock && downgraded.is_none())
+            && let Err(failure) = self.refresh_sizes(handle, request.pid).await
+        {
+            _ = self.remove_locks(LockRemoval::Range(request)).await;
+            return Err(failure);
+        }
         if request.lock_type == LockType::Write {
             return Ok(());
         }
@@ -260,12 +268,20 @@ impl Session {
         is_upgrade: bool,
         interrupt: Option<&CancellationToken>,
     ) -> Result<Arc<Lease>, Error> {
-        let file = self.get_file();
+        let (file, delay) =
+            (self.get_file(), if is_upgrade { UPGRADE_DELAY } else { RELEASE_DELAY });
         let lease = match interrupt {
             Some(interrupt) => {
                 file.wait_for_lease_until(mode, is_upgrade, interrupt.cancelled()).await?
             }
-            None => file.wait_for_lease(mode, Some(Instant::now() + RELEASE_DELAY)).await?,
+            // Of several clients that upgrade, all but the first fail at once and can unlock. A new
+            // reader lets that one go first, and passes the waiters only after the delay.
+            None => match file.wait_for_lease_until(mode, is_upgrade, sleep(delay)).await {
+                Err(Error::Leased { .. }) if mode == LeaseMode::Shared => {
+                    file.acquire_lease(mode).await?
+                }
+                result => result?,
+            },
         };
         self.observe_status(lease.get_status()).await?;
         Ok(Arc::new(lease))

@@ -15,6 +15,7 @@ mod descriptor;
 mod drops;
 mod event;
 mod job;
+mod lock_refresh;
 mod locking;
 mod page_reads;
 mod pages;

@@ -57,6 +57,8 @@ pub(crate) struct State {
     /// Whether the lease under `locks` was lost. It is cleared with the last of them.
     pub(super) are_locks_lost: bool,
     pub(super) pages: BTreeMap<INodeNo, CachedPages>,
+    /// For each inode whose size in the kernel has been current, `last_foreign_change` at that time.
+    pub(super) size_versions: BTreeMap<INodeNo, Version>,
     /// The last replies with attributes to two different threads, the newest first.
     pub(super) size_replies: Vec<(ThreadId, Instant)>,
     /// The events for which [`Self::must_defer`] held.
@@ -90,6 +92,7 @@ impl State {
             locks: LockTable::default(),
             are_locks_lost: false,
             pages: BTreeMap::new(),
+            size_versions: BTreeMap::new(),
             size_replies: Vec::new(),
             deferred_events: Vec::new(),
             jobs: Vec::new(),
@@ -105,12 +108,13 @@ impl State {
         self.admit_changes();
         self.start_commit(self.commits.is_in_doubt() && !self.deferred_events.is_empty());
         self.upload_next_batch();
+        self.invalidate_dropped_pages();
         if self.queue.batches.iter().all(Batch::is_incomplete) {
             self.commits.retained_locks.clear();
         }
         let needs_pin =
             || !self.has_lease() && self.descriptors.values().any(Descriptor::needs_pin);
-        if !self.has_timer && (!self.queue.is_empty() || needs_pin()) {
+        if !self.has_timer && (!self.queue.is_empty() || self.is_preparing || needs_pin()) {
             self.has_timer = true;
             self.jobs.push(Job::Sleep);
         }
@@ -161,6 +165,7 @@ impl State {
                 for other in self.descriptors.values_mut() {
                     other.has_shared_pages |= other.inode == descriptor.inode;
                 }
+                self.record_opened_size(&descriptor);
                 self.descriptors.insert(handle, *descriptor);
                 self.drops.add_descriptor(handle);
             }
@@ -209,7 +214,7 @@ impl State {
                 self.queue
                     .batches
                     .iter_mut()
-                    .for_each(|batch| batch.attributes.merge_change(change));
+                    .for_each(|batch| batch.attributes.remove_fields(change));
             }
             Event::WaitForSaves(reply) => reply.send(()),
             Event::Stop(reply) => {
@@ -254,6 +259,10 @@ impl State {
     }
 
     fn handle_tick(&mut self) {
+        // A wait for commits that succeed is the write's normal progress, which no signal ends.
+        if self.commits.is_delayed || (self.is_preparing && self.exclusive_lease.is_none()) {
+            self.fail_waiting_changes(|arrival| arrival.is_interrupted().then_some(Errno::EINTR));
+        }
         self.queue.end_expired_partial_write();
         self.queue.request_commit();
         // No commit frees the memory of a rewrite, so many small ones could keep all of it.
@@ -269,6 +278,7 @@ impl State {
         // The kernel drops the pages at the next open.
         if self.list_descriptors(inode).next().is_none() {
             self.pages.remove(&inode);
+            self.size_versions.remove(&inode);
         }
         self.drops.remove_descriptor(handle);
         self.end_rewrite(|batch| batch.rewriter == Some(handle));

@@ -13,6 +13,7 @@ use super::event::{Change, ChangeOutcome, Event, FlushScope, WriteRequest};
 use super::state::State;
 use crate::attribute_change::AttributeChange;
 use crate::errno::Result;
+use crate::interrupt::Arrival;
 use crate::kernel::ThreadId;
 
 /// How long the lease that came with a file's creation waits for a write or a lock.
@@ -94,8 +95,9 @@ impl Session {
         self: &Arc<Self>,
         (handle, caller): (FileHandle, ThreadId),
         change: Change,
+        arrival: Arrival,
     ) -> Result<ChangeOutcome> {
-        let (write_back, arrival_time) = (&self.write_back, Instant::now());
+        let write_back = &self.write_back;
         let memory = match &change {
             Change::Pages { data, .. } => {
                 write_back
@@ -103,9 +105,11 @@ impl Session {
                     .run_until_cancelled(write_back.reserve_memory(data.len()))
                     .await
             }
-            Change::Write(WriteRequest { data, .. }) => {
-                Some(write_back.wait_for_progress(write_back.reserve_memory(data.len())).await?)
-            }
+            Change::Write(WriteRequest { data, .. }) => Some(
+                write_back
+                    .wait_for_progress(&arrival, write_back.reserve_memory(data.len()))
+                    .await?,
+            ),
             _ => None,
         };
         if !matches!(change, Change::Pages { .. }) {
@@ -127,7 +131,7 @@ impl Session {
                 caller,
                 change,
                 memory,
-                arrival_time,
+                arrival,
                 lease_error: None,
                 reply,
             })
@@ -162,13 +166,16 @@ impl Session {
         (handle, caller): (FileHandle, ThreadId),
         change: Change,
     ) -> Result<bool> {
-        let start_time = Instant::now();
+        let arrival = Arrival::from_current_request();
         loop {
-            match self.submit_change((handle, caller), change.clone()).await? {
+            match self.submit_change((handle, caller), change.clone(), arrival.clone()).await? {
                 ChangeOutcome::Buffered => return Ok(false),
                 ChangeOutcome::Committed => return Ok(true),
+                ChangeOutcome::Refused(Error::Leased { .. }) if arrival.is_interrupted() => {
+                    return Err(Errno::EINTR.into());
+                }
                 ChangeOutcome::Refused(Error::Leased { .. })
-                    if self.wait_for_retry(start_time).await => {}
+                    if self.wait_for_retry(arrival.time).await => {}
                 ChangeOutcome::Refused(error) => {
                     return Err(
                         self.inspect_state(|state| state.report_refusal("append to", error))

@@ -1,11 +1,15 @@
 //! Every wait of a write ends.
 
 use bytes::Bytes;
-use fuser::Errno;
-use fuser::LockType::Write;
+use fuser::LockType::{Read, Unlock, Write};
+use fuser::{Errno, LockOwner};
 use futures::future::join_all;
-use libc::{O_RDWR, O_TRUNC};
-use tokio::time::{Instant, timeout};
+use libc::{O_APPEND, O_RDWR, O_TRUNC};
+use tokio::join;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use truckee_mount::LockKind::Posix;
+use truckee_mount::{LockRequest, run_with_interrupt};
 
 use crate::page_cache::{SECOND, run_with_page_cache};
 use crate::support::Descriptor;
@@ -38,4 +42,53 @@ fn concurrent_writes_each_wait_for_one_busy_timeout() {
         assert_eq!(results, [Err(Errno::EBUSY); 8]);
         assert_eq!(start_time.elapsed().as_secs(), 5);
     });
+}
+
+#[test]
+fn capacity_outlasts_a_short_outage() {
+    run_with_page_cache(async |mounts| {
+        sleep(10 * SECOND).await;
+        let outage = mounts.fixture.inject_outage(2 * SECOND);
+        assert!(join!(biased; outage, mounts.local.measure_capacity()).1.is_ok());
+    });
+}
+
+/// Like SQLite, each mount upgrades a read lock without blocking, and starts again after a refusal.
+#[test]
+fn competing_upgrades_that_must_not_block_all_succeed_soon() {
+    run_with_page_cache(async |mounts| {
+        let run_transaction = async |index: u32| {
+            let volume = mounts.fixture.start_volume().await;
+            let file = Descriptor::open_file(&volume, "file", O_RDWR).await;
+            let try_lock = async |lock_type| {
+                let request = LockRequest::for_whole_file(Posix, LockOwner(1), lock_type, 1);
+                volume.set_lock(file.handle, request, false, Default::default()).await.is_ok()
+            };
+            while !(try_lock(Read).await && try_lock(Write).await) {
+                try_lock(Unlock).await;
+                sleep(SECOND / 100 * (index + 1)).await;
+            }
+            file.write_bytes(0, "new").await.unwrap();
+            assert!(try_lock(Unlock).await);
+        };
+        timeout(5 * SECOND, join_all((0..8).map(run_transaction))).await.unwrap();
+    });
+}
+
+#[test]
+fn signal_ends_the_wait_for_a_lease_but_no_other_write() {
+    for flags in [O_RDWR, O_RDWR | O_APPEND] {
+        run_with_page_cache(async |mounts| {
+            let (file, interrupt) =
+                (mounts.open_file("file", flags).await, CancellationToken::new());
+            interrupt.cancel();
+            let holder = Descriptor::open_file(&mounts.remote, "file", O_RDWR).await;
+            holder.set_lock(1, Write).await.unwrap();
+            let write_byte = || run_with_interrupt(interrupt.clone(), file.write_bytes(3, "x"));
+            assert_eq!(timeout(3 * SECOND, write_byte()).await, Ok(Err(Errno::EINTR)));
+            holder.set_lock(1, Unlock).await.unwrap();
+            write_byte().await.and(file.sync_file().await).unwrap();
+            assert_eq!(mounts.read_remotely("file").await, "oldx");
+        });
+    }
 }

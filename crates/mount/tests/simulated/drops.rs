@@ -1,5 +1,7 @@
 //! No call acknowledges data that the mount has dropped.
 
+use std::sync::atomic::Ordering;
+
 use fuser::LockType::{Read, Unlock, Write};
 use fuser::{Errno, INodeNo, RenameFlags};
 use libc::{O_RDONLY, O_RDWR, O_TRUNC};
@@ -120,5 +122,22 @@ fn close_during_shutdown_commits_no_rewrite() {
         let results = join!(biased; mounts.local.shut_down(), try_close(&rewriter));
         assert_eq!(mounts.read_remotely("file").await, "OLD");
         assert_eq!(results, (1, Err(Errno::ENOTCONN)));
+    });
+}
+
+#[test]
+fn dropped_bytes_leave_the_page_cache_with_their_writer() {
+    run_with_page_cache(async |mounts| {
+        let _viewer = mounts.open_file("file", O_RDONLY).await;
+        let file = mounts.open_file("file", O_RDWR).await;
+        mounts.pages.store_bytes(&file, 0, "new").await;
+        mounts.fill_disks();
+        mounts.pages.write_back().await;
+        assert_eq!(file.sync_file().await, Err(Errno::ENOSPC));
+        let count_invalidations = || mounts.pages.invalidation_count.load(Ordering::Relaxed);
+        let previous_count = count_invalidations();
+        file.release_file().await;
+        sleep(SECOND).await;
+        assert_eq!(count_invalidations(), previous_count + 1);
     });
 }

@@ -22,7 +22,7 @@ async fn lock_remotely(mounts: &TwoMounts) {
 }
 
 /// Cuts the local mount off. Its node precedes that of the remote one.
-fn isolate_local_mount(mounts: &TwoMounts) {
+pub fn isolate_local_mount(mounts: &TwoMounts) {
     let network = mounts.fixture.grid.get_network();
     let nodes: Vec<Node> = network.list_nodes();
     network.isolate_nodes(&[nodes[nodes.len() - 2]]);

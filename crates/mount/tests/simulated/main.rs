@@ -1,6 +1,7 @@
 //! File data through a [`truckee_mount::Volume`] on a simulated grid.
 
 mod acknowledgement;
+mod buffered_state;
 mod deadlines;
 mod drops;
 mod lock_ends;

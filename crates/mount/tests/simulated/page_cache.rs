@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -29,6 +30,7 @@ pub const INVALIDATION_DURATION: Duration = Duration::from_millis(10);
 pub struct PageCache {
     volume: OnceLock<Weak<Volume>>,
     dirty_bytes: Mutex<BTreeMap<u64, (FileHandle, Bytes)>>,
+    pub invalidation_count: AtomicUsize,
 }
 
 impl PageCache {
@@ -52,8 +54,13 @@ impl Kernel for PageCache {
         ready(Ok(())).boxed()
     }
 
+    fn refresh_size(&self, _: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>> {
+        ready(Ok(None)).boxed()
+    }
+
     fn invalidate_pages(&self, _: INodeNo) -> BoxFuture<'static, io::Result<()>> {
         let volume = self.volume.get().and_then(Weak::upgrade).unwrap();
+        self.invalidation_count.fetch_add(1, Ordering::Relaxed);
         let dirty_bytes = std::mem::take(&mut *self.dirty_bytes.lock());
         Box::pin(async move {
             for (offset, (handle, data)) in dirty_bytes {

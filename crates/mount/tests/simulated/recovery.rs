@@ -4,9 +4,13 @@ use std::fs;
 
 use fuser::Errno;
 use libc::{O_RDWR, O_TRUNC};
+use tokio::time::sleep;
+use truckee_client::Edit;
+use truckee_format::HISTORY_LENGTH;
 use truckee_mount::{BaseComparison, UnsavedChanges};
 
-use crate::page_cache::{run_with_page_cache, try_close};
+use crate::lost_locks::isolate_local_mount;
+use crate::page_cache::{SECOND, run_with_page_cache, try_close};
 
 #[test]
 fn refused_pages_name_the_version_that_they_were_read_from() {
@@ -58,5 +62,26 @@ fn sparse_rewrite_replaces_the_whole_target() {
         let changes = UnsavedChanges::load(&mounts.list_recovery_directories()[0]).unwrap();
         assert!(changes.is_whole_file());
         assert_eq!(changes.list_extents(201).last().unwrap().0, 100..104);
+    });
+}
+
+#[test]
+fn commit_whose_outcome_is_older_than_the_history_frees_its_file() {
+    run_with_page_cache(async |mounts| {
+        let file = mounts.open_file("file", O_RDWR).await;
+        file.write_bytes(0, "A").await.and(file.sync_file().await).unwrap();
+        file.write_bytes(1, "A").await.unwrap();
+        isolate_local_mount(mounts);
+        assert_eq!(file.sync_file().await, Err(Errno::EIO));
+        let rival = mounts.open_with_library("file").await;
+        rival.break_leases().await.unwrap();
+        for _ in 0..HISTORY_LENGTH + 100 {
+            rival.commit(Edit::new().set_size(2)).await.unwrap();
+        }
+        mounts.fixture.grid.get_network().heal_partitions();
+        sleep(30 * SECOND).await;
+        assert_eq!(try_close(&file).await, Err(Errno::ESTALE));
+        assert_eq!(mounts.list_recovery_directories().len(), 1);
+        assert_eq!(mounts.open_file("file", O_RDWR).await.read_bytes(0, 9).await, "Al");
     });
 }

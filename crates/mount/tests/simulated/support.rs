@@ -31,6 +31,10 @@ impl Kernel for EmptyKernel {
         Box::pin(async { Ok(()) })
     }
 
+    fn refresh_size(&self, _: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>> {
+        ready(Ok(None)).boxed()
+    }
+
     fn invalidate_pages(&self, _: INodeNo) -> BoxFuture<'static, io::Result<()>> {
         ready(Ok(())).boxed()
     }

@@ -1,0 +1,97 @@
+//! Gives the new holder of a lock the current size and pages.
+//!
+//! The kernel sends no request for the size that limits `sendfile` and mappings, or from which it takes
+//! the offset of an append.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::{Errno, FileHandle, INodeNo};
+use tokio::time::sleep;
+
+use super::Session;
+use super::descriptor::Descriptor;
+use super::state::State;
+use crate::errno::Result;
+
+/// How often the size is sent while other threads' requests make the kernel ignore it.
+const MAX_ATTEMPT_COUNT: usize = 1000;
+const RETRY_DELAY: Duration = Duration::from_millis(1);
+
+impl State {
+    /// Follows the open of `descriptor`. A kernel that has been told only the current size has it.
+    pub(super) fn record_opened_size(&mut self, descriptor: &Descriptor) {
+        let (node_state, size) = (descriptor.node.state.lock(), self.get_size());
+        if node_state.extended_size <= size && node_state.recent_sizes.iter().all(|it| *it == size)
+        {
+            self.size_versions.entry(descriptor.inode).or_insert(self.last_foreign_change.version);
+        }
+    }
+
+    /// Returns the inodes of `handle` and of process `pid` whose size may be out of date. One that stays
+    /// at an older version keeps its size.
+    fn list_stale_sizes(&self, handle: FileHandle, pid: u32) -> BTreeSet<INodeNo> {
+        let is_stale = |descriptor: &Descriptor| {
+            self.size_versions.get(&descriptor.inode) != Some(&self.last_foreign_change.version)
+                && descriptor.node.get_pin().is_none()
+                && !self.keeps_other_version(descriptor.inode, self.get_size())
+        };
+        let descriptors = self.descriptors.iter().filter(|(other_handle, descriptor)| {
+            (**other_handle == handle || descriptor.process.pid == pid) && is_stale(descriptor)
+        });
+        descriptors.map(|(_, descriptor)| descriptor.inode).collect()
+    }
+}
+
+impl Session {
+    /// Returns once the kernel has the current size of `inode`. Adopting a reply makes it ignore those
+    /// to all earlier requests, and later ones are current.
+    async fn refresh_size(&self, inode: INodeNo) -> std::io::Result<()> {
+        let kernel = &self.write_back.kernel;
+        // The size may be right already, while an older reply is in flight.
+        kernel.invalidate_attributes(inode)?;
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let old_size = self.get_size();
+            let Some(kernel_size) = kernel.refresh_size(inode).await? else { return Ok(()) };
+            // Another process of this mount may be writing.
+            let new_size = self.get_size();
+            if (old_size.min(new_size)..=old_size.max(new_size)).contains(&kernel_size) {
+                return Ok(());
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        Err(std::io::Error::other(format!("the kernel has ignored {MAX_ATTEMPT_COUNT} replies")))
+    }
+
+    /// Follows the grant of a first lock to process `pid` through `handle`.
+    pub(super) async fn refresh_sizes(
+        self: &Arc<Self>,
+        handle: FileHandle,
+        pid: u32,
+    ) -> Result<()> {
+        let (inodes, version) = self.inspect_state(|state| {
+            (state.list_stale_sizes(handle, pid), state.last_foreign_change.version)
+        });
+        for inode in inodes {
+            let result = self.refresh_size(inode).await;
+            // Another thread's invalidation of older pages may not have finished.
+            self.invalidate_inodes([inode]).await;
+            let state = &mut *self.state.lock();
+            match result {
+                _ if state.list_descriptors(inode).next().is_none() => {}
+                Ok(()) => _ = state.size_versions.insert(inode, version),
+                // The kernel may have forgotten the inode of a descriptor that is being released.
+                Err(_) if state.get_descriptor(handle)?.inode != inode => {}
+                Err(error) => {
+                    let path = &state.path;
+                    tracing::error!(
+                        "cannot lock {path}: cannot update its size through the mount point: {error}"
+                    );
+                    return Err(Errno::ENOLCK.into());
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! Makes Linux adopt the current size of an inode, by looking the inode up from inside the mount.
+//!
+//! No notification lowers a size, and the one that raises it overwrites a cached byte. The reply to a
+//! lookup does both. A thread of the mount therefore looks up a name that only it can resolve.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use fuser::{FileAttr, INodeNo};
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use tokio::sync::oneshot;
+
+use crate::attributes::Snapshot;
+use crate::errno::Result;
+use crate::kernel::ThreadId;
+use crate::volume::Volume;
+
+pub(crate) struct SizeProbe {
+    mount_point: PathBuf,
+    /// The inode that each running thread looks up.
+    targets: Mutex<BTreeMap<u32, INodeNo>>,
+}
+
+/// Gives the calling thread an empty table of descriptors, and returns its ID.
+///
+/// A killed thread keeps waiting for a request that the mount has read. If it shared the descriptor of
+/// `/dev/fuse`, the connection would never be aborted, and the process would never end.
+#[expect(unsafe_code, reason = "rustix has no close_range")]
+fn detach_thread() -> io::Result<u32> {
+    // SAFETY: the call closes no descriptor of another thread, and this one uses none afterwards.
+    match unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } {
+        // SAFETY: the call has no precondition.
+        0 => Ok(unsafe { libc::gettid() } as u32),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+impl SizeProbe {
+    pub(crate) fn new(mount_point: PathBuf) -> Self {
+        Self { mount_point, targets: Mutex::default() }
+    }
+
+    /// Returns the inode that `caller` looks up, if it is a probing thread.
+    pub(crate) fn find_target(&self, caller: ThreadId) -> Option<INodeNo> {
+        self.targets.lock().get(&caller.0).copied()
+    }
+
+    fn look_up_size(&self, number: INodeNo) -> io::Result<u64> {
+        let thread_id = detach_thread()?;
+        let path = self.mount_point.join(format!(".truckee-inode.{}", number.0));
+        self.targets.lock().insert(thread_id, number);
+        let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
+        let status = statx(CWD, path, flags, StatxFlags::SIZE);
+        self.targets.lock().remove(&thread_id);
+        Ok(status?.stx_size)
+    }
+
+    /// Looks up inode `number`, and returns the size that the kernel has afterwards.
+    pub(crate) async fn refresh_size(self: Arc<Self>, number: INodeNo) -> io::Result<u64> {
+        let (sender, receiver) = oneshot::channel();
+        std::thread::Builder::new().spawn(move || _ = sender.send(self.look_up_size(number)))?;
+        receiver.await.map_err(io::Error::other)?
+    }
+}
+
+impl Volume {
+    /// Answers a probing thread's request for the attributes of inode `number`. It asks no server.
+    pub(crate) fn describe_node(&self, number: INodeNo) -> Result<FileAttr> {
+        let node = self.get_node(number)?;
+        let (attributes, size) = {
+            let state = node.state.lock();
+            (state.attributes, state.recent_sizes.front().copied().unwrap_or(0))
+        };
+        let snapshot = match self.write_back.find_session(node.get_file_id()) {
+            Some(session) => session.build_snapshot(attributes),
+            None => Snapshot { version: None, size, attributes },
+        };
+        Ok(self.build_file_attr(&node, snapshot))
+    }
+
+    /// Answers a probing thread's lookup. The kernel then holds one more reference to inode `number`.
+    pub(crate) fn look_up_node(&self, number: INodeNo) -> Result<FileAttr> {
+        let file_attr = self.describe_node(number)?;
+        self.nodes.lock().count_lookup(number)?;
+        Ok(FileAttr { ino: number, ..file_attr })
+    }
+}
