@@ -320,6 +320,10 @@ pub enum Reply {
     LeaseUpdated {
         /// The version of the share's highest root.
         latest_version: Version,
+        /// The highest ballot of another client that the share has promised.
+        rival_ballot: Option<truckee_format::Ballot>,
+        /// The proposal without a root that the share holds. Only an acquisition asks for it.
+        open_proposal: Option<Arc<SignedProposal>>,
     },
     /// The state of a wait for a lease.
     LeaseQueued {
@@ -443,6 +447,8 @@ pub struct ShareReport {
     pub acceptor: AcceptorReport,
     /// Its voting state for the next placement.
     pub register: PlacementRegister,
+    /// The ballots that its promised one hides.
+    pub displaced_ballots: crate::DisplacedBallots,
 }
 
 impl ShareReport {

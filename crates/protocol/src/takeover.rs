@@ -109,14 +109,15 @@ impl Takeover {
         self.select_shares(|report| report.applied_version >= version)
     }
 
-    /// Returns whether k shares may hold a proposal for the version after the head. A later takeover
-    /// could then commit it, even if this one has found it incomplete.
+    /// Returns whether a share may hold a proposal for the version after the head. An exclusion only shows
+    /// that it is not decided yet: a later takeover or recovery could still commit it.
     pub fn may_hide_proposal(&self) -> bool {
-        let open_version = get_root_version(self.get_head()).get_next();
-        let non_holders = self.select_shares(|report| {
-            report.accepted.as_ref().is_none_or(|held| held.body.version != open_version)
-        });
-        self.live.difference(non_holders).count_shares() >= self.encoding.needed_shares()
+        !self.has_all_reports() || self.get_evidence().list_signed_proposals().next().is_some()
+    }
+
+    /// Returns whether every share that is not marked lost has reported.
+    pub fn has_all_reports(&self) -> bool {
+        self.live.difference(self.get_reporters()).is_empty()
     }
 
     pub(crate) fn select_shares(&self, predicate: impl Fn(&AcceptorReport) -> bool) -> ShareSet {

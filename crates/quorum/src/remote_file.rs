@@ -220,7 +220,8 @@ impl RemoteFile {
         ballot.is_signed_by(&self.0.file_id.0)
     }
 
-    fn authenticate_proposal(&self, proposal: &Arc<SignedProposal>) -> bool {
+    /// Returns whether the file's key has signed `proposal`.
+    pub fn authenticate_proposal(&self, proposal: &Arc<SignedProposal>) -> bool {
         let is_known = {
             let state = self.0.state.lock();
             state

@@ -63,6 +63,10 @@ impl ShareHost for LockedShare<'_> {
         self.server.leases.admit_writer(self.hosted.get_file_id(), ballot)
     }
 
+    fn start_lease_grace_period(&mut self) {
+        self.server.leases.start_grace_period(self.hosted.get_file_id());
+    }
+
     fn is_healing(&self) -> bool {
         self.state.is_healing
     }

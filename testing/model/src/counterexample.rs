@@ -94,7 +94,7 @@ fn describe_step(model: &Model, state: &State, step: Step) -> String {
 }
 
 fn describe_ballot(ballot: &Ballot) -> String {
-    format!("b{}.{}", ballot.counter, ballot.writer_id)
+    format!("b{}.{}", ballot.counter, ballot.writer_id >> 64)
 }
 
 fn describe_rank(rank: Rank) -> String {

@@ -123,6 +123,7 @@ impl History {
                     voted_epoch: Some(installed.epoch),
                     acceptor: report,
                     register,
+                    displaced_ballots: Default::default(),
                 });
                 Reply::PeerShare { report, sync_state: SyncState::Synced, caller_position: None }
             }

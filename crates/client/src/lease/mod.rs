@@ -2,9 +2,11 @@
 //!
 //! `holder` names the clients that servers report, `session` renews and releases one client's lease,
 //! `waiting` queues for one, and `requests` runs the rounds. An exclusive lease is acquired by the
-//! writer's promise round. `cached` is the interface to cache leases.
+//! writer's promise round, and `fence` settles earlier proposals for a shared one. `cached` is
+//! the interface to cache leases.
 
 mod cached;
+mod fence;
 mod holder;
 mod requests;
 mod session;
@@ -15,7 +17,9 @@ use std::sync::Arc;
 use tokio::time::sleep;
 use truckee_format::{SignedRoot, SigningKey};
 use truckee_protocol::machine::lease::LeaseEvent;
-use truckee_protocol::{LeaseClaim, LeaseMode, LeaseRefusals, LeaseRequest, LockedRanges};
+use truckee_protocol::{
+    KnownRivals, LeaseClaim, LeaseMode, LeaseRefusals, LeaseRequest, LockedRanges,
+};
 
 pub(crate) use self::cached::CacheScope;
 pub(crate) use self::holder::ClientIdentity;
@@ -128,7 +132,7 @@ impl File {
         // No rival can exist, and a renewal passes a restarted server's grace period.
         let terms = guard.driver.begin_acquisition(LeaseMode::Exclusive);
         send_once(&self.shared, guard.driver.build_renewal(&terms)?, self.find_signing_key());
-        guard.driver.apply_event(LeaseEvent::Granted(terms));
+        guard.driver.apply_event(LeaseEvent::Granted(terms, KnownRivals::default()));
         let status = match self.shared.remote.get_highest_root() {
             Some(root) => self.build_status(&root)?,
             None => FileStatus::UNCREATED,
@@ -148,7 +152,12 @@ impl File {
         let key = self.get_write_key()?.get_signing_key();
         let claim =
             self.shared.identity.build_claim(LeaseMode::Exclusive, LeaseClaim::FIRST_TICKET)?;
-        run_round(&self.shared, LeaseRequest::Break(Arc::new(claim)), Some(key)).await.1
+        run_round(&self.shared, LeaseRequest::Break(Arc::new(claim)), Some(key)).await.1?;
+        // A break is only in memory. This ballot shows it to a paused holder after a restart or a move.
+        if let Ok(lease) = self.acquire_lease(LeaseMode::Exclusive).await {
+            lease.release().await;
+        }
+        Ok(())
     }
 
     fn find_signing_key(&self) -> Option<&Arc<SigningKey>> {
@@ -166,13 +175,17 @@ impl File {
                 }
                 return Ok(Lease { guard, status: self.get_status().await? });
             }
+            // An upgrade must not revive a shared lease that another client has ended.
+            if !guard.driver.verify_continuity().await? {
+                continue;
+            }
             let (terms, mut refusals) =
                 (guard.driver.begin_acquisition(mode), LeaseRefusals::default());
             let claim = guard.driver.build_claim(&terms, ticket)?;
             let error = match self.request_lease(claim, guard.driver.get_key(), &mut refusals).await
             {
-                Ok(root) => {
-                    guard.driver.apply_event(LeaseEvent::Granted(terms));
+                Ok((root, rivals)) => {
+                    guard.driver.apply_event(LeaseEvent::Granted(terms, rivals));
                     return Ok(Lease { guard, status: self.build_status(&root)? });
                 }
                 Err(error) => error,
@@ -194,26 +207,31 @@ impl File {
         }
     }
 
-    /// Asks the servers for `claim`, and returns a root that is not older than the grant.
+    /// Asks the servers for `claim`, and returns a root that is not older than the grant, and the
+    /// rivals that precede it.
     async fn request_lease(
         &self,
         claim: Arc<LeaseClaim>,
         key: Option<Arc<SigningKey>>,
         refusals: &mut LeaseRefusals,
-    ) -> Result<Arc<SignedRoot>> {
+    ) -> Result<(Arc<SignedRoot>, KnownRivals)> {
         if claim.mode == LeaseMode::Exclusive {
             let (result, observed) = self.get_writer()?.acquire_lease(claim).await;
             *refusals = observed;
-            return require_version(result?);
+            let (head, ballot) = result?;
+            return Ok((require_version(head)?, KnownRivals::from_ballot(ballot)));
         }
         let grant = async {
             let (round, result) =
                 run_round(&self.shared, LeaseRequest::Acquire(claim), key.as_ref()).await;
             *refusals = round.get_refusals().clone();
-            result.map(|()| round.get_latest_version())
+            result.map(|()| round)
         };
-        let (granted_version, root) = tokio::try_join!(biased; grant, self.fetch_latest_root())?;
+        let (round, mut root) = tokio::try_join!(biased; grant, self.fetch_latest_root())?;
         // The previous holder may have committed between the read and the grant.
-        if root.version < granted_version { self.fetch_latest_root().await } else { Ok(root) }
+        if root.version < round.get_latest_version() {
+            root = self.fetch_latest_root().await?;
+        }
+        Ok((Box::pin(self.close_open_version(&round, root)).await?, round.list_rivals()))
     }
 }

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use truckee_format::SigningKey;
+use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::lease::{LeaseRound, LeaseRoundStep};
-use truckee_protocol::{FileRequest, LeaseRequest, Request};
+use truckee_protocol::{FileRequest, LeaseRequest, Refusal, Reply, Request};
 use truckee_quorum::{Event, Failure, Round};
 use truckee_transport::{Lane, PendingResponse};
 
@@ -37,6 +38,16 @@ pub(super) async fn run_round(
     request: LeaseRequest,
     key: Option<&Arc<SigningKey>>,
 ) -> (LeaseRound, Result<()>) {
+    run_checked_round(shared, request, key, |_| Ok(())).await
+}
+
+/// Like [`run_round`], and counts a reply that `check_reply` rejects as that refusal.
+pub(super) async fn run_checked_round(
+    shared: &SharedFile,
+    request: LeaseRequest,
+    key: Option<&Arc<SigningKey>>,
+    check_reply: impl Fn(&Reply) -> Result<(), Refusal>,
+) -> (LeaseRound, Result<()>) {
     let (remote, deadline) = (&shared.remote, Instant::now() + shared.timeout);
     'placement: loop {
         let mut round = Round::new(remote, Lane::Interactive, deadline);
@@ -51,12 +62,22 @@ pub(super) async fn run_round(
             match tally.decide_step(round.get_awaited_shares()) {
                 LeaseRoundStep::Finish => break,
                 LeaseRoundStep::WaitForStragglers if timer.is_none() => {
-                    timer = Some(Instant::now() + remote.estimate_hedge_delay(&placement));
+                    let is_granted =
+                        tally.has_quorum() && matches!(request, LeaseRequest::Acquire(_));
+                    let name = if is_granted { Timer::FenceStraggler } else { Timer::Straggler };
+                    let hedge_delay = remote.estimate_hedge_delay(&placement);
+                    timer = Some(Instant::now() + name.get_duration(hedge_delay, 0));
                 }
                 LeaseRoundStep::WaitForStragglers | LeaseRoundStep::Wait => {}
             }
             match round.receive_event(timer).await {
-                Event::Reply(index, reply) => tally.record_reply(index, reply),
+                Event::Reply(index, reply) => match check_reply(&reply) {
+                    Ok(()) => tally.record_reply(index, reply),
+                    Err(refusal) => {
+                        tally.record_refusal(index, &refusal);
+                        round.record_failure(index, Failure::Refused(refusal));
+                    }
+                },
                 Event::Failed(index, Failure::Refused(refusal))
                     if tally.record_refusal(index, &refusal) =>
                 {

@@ -7,15 +7,15 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use truckee_format::SigningKey;
 use truckee_protocol::machine::lease::{LeaseAction, LeaseEvent, LeaseSession, LeaseTerms};
 use truckee_protocol::{BootTime, LeaseClaim, LeaseMode, LeaseRequest, LockedRanges};
 use truckee_transport::PendingResponse;
 
-use super::requests::{run_round, send_once};
+use super::requests::{run_checked_round, send_once};
 use crate::client::SharedFile;
-use crate::{File, Result};
+use crate::{ContentId, File, Result};
 
 /// How long a release waits for a write quorum.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -51,6 +51,8 @@ struct State {
     /// The file's key, once a user has it. Every later request proves it.
     key: Option<Arc<SigningKey>>,
     renewal_task: Option<AbortHandle>,
+    /// The file's contents at the last grant or downgrade.
+    content_id: Option<ContentId>,
 }
 
 impl SessionDriver {
@@ -70,6 +72,14 @@ impl SessionDriver {
         self.state.lock().machine.is_lost()
     }
 
+    /// Returns whether the lease is held. Unless it is continuous, that takes a renewal.
+    pub(super) async fn verify_continuity(self: &Arc<Self>) -> Result<bool> {
+        if !self.state.lock().machine.is_continuous(self.get_time()) {
+            self.renew_lease().await?;
+        }
+        Ok(!self.is_lost())
+    }
+
     pub(super) fn begin_acquisition(&self, mode: LeaseMode) -> LeaseTerms {
         self.state.lock().machine.begin_acquisition(mode, self.get_time())
     }
@@ -82,13 +92,19 @@ impl SessionDriver {
     }
 
     pub(super) fn build_renewal(&self, terms: &LeaseTerms) -> Result<LeaseRequest> {
-        self.build_claim(terms, LeaseClaim::FIRST_TICKET).map(LeaseRequest::Renew)
+        self.build_claim(terms, LeaseClaim::FIRST_TICKET)
+            .map(|claim| terms.build_renewal_request(claim))
     }
 
     /// Applies `event`, and returns the responses to any release or downgrade that it causes.
     pub(super) fn apply_event(self: &Arc<Self>, event: LeaseEvent) -> Vec<PendingResponse> {
         let (state, mut actions) = (&mut *self.state.lock(), Vec::new());
+        let is_grant = matches!(event, LeaseEvent::Granted(..));
         state.machine.handle_event(event, &mut actions);
+        if is_grant || actions.contains(&LeaseAction::Downgrade) {
+            let root = self.shared.remote.get_highest_root();
+            state.content_id = root.map(|root| ContentId::from_root(&root));
+        }
         let mut request = None;
         for action in actions {
             match action {
@@ -129,12 +145,29 @@ impl SessionDriver {
             return Ok(());
         };
         let (request, key) = (self.build_renewal(&terms)?, self.get_key());
-        self.apply_event(match run_round(&self.shared, request, key.as_ref()).await {
-            (_, Ok(())) => LeaseEvent::Granted(terms),
+        let check_reply =
+            |reply: &_| self.state.lock().machine.check_renewal_reply(reply, self.get_time());
+        let outcome = run_checked_round(&self.shared, request, key.as_ref(), check_reply).await;
+        self.apply_event(match outcome {
+            (_, Ok(())) if terms.mode == LeaseMode::Shared && self.has_missed_write().await? => {
+                LeaseEvent::Lost
+            }
+            (round, Ok(())) => LeaseEvent::Granted(terms, round.list_rivals()),
             (round, Err(_)) if round.is_lease_lost() => LeaseEvent::Lost,
             (_, Err(error)) => return Err(error),
         });
         Ok(())
+    }
+
+    /// Returns whether the contents have changed since a renewal that is no longer continuous. A shared
+    /// lease preempts no ballot, so an earlier writer may have needed no new one.
+    async fn has_missed_write(&self) -> Result<bool> {
+        if self.state.lock().machine.is_continuous(self.get_time()) {
+            return Ok(false);
+        }
+        let deadline = Instant::now() + self.shared.timeout;
+        let root = Box::pin(self.shared.remote.read_latest(None, deadline)).await?.root;
+        Ok(root.map(|root| ContentId::from_root(&root)) != self.state.lock().content_id)
     }
 
     /// Returns whether the lease is held, after renewing it if its grant is old or lacks a range.

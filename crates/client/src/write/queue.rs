@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
-use truckee_format::{SignedRoot, WriteKey};
+use truckee_format::{Ballot, SignedRoot, WriteKey};
 use truckee_protocol::machine::writer::WriterMachine;
 use truckee_protocol::{LeaseClaim, LeaseRefusals};
 
@@ -30,8 +30,8 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 /// A batch with this much data waits for no further edit.
 const MAX_DELAYED_BYTES: usize = 1 << 20;
 
-/// The latest root at the grant, and what the shares said about other leases.
-pub(crate) type Acquisition = (Result<Option<Arc<SignedRoot>>>, LeaseRefusals);
+/// The latest root and the ballot of the grant, and what the shares said about other leases.
+pub(crate) type Acquisition = (Result<(Option<Arc<SignedRoot>>, Option<Ballot>)>, LeaseRefusals);
 
 pub(crate) struct Writer {
     timeout: Duration,
@@ -213,6 +213,7 @@ impl Writer {
             };
             if let Some(QueuedAcquisition { claim, sender }) = acquisition {
                 let result = Box::pin(driver.acquire_lease(claim)).await;
+                let result = result.map(|head| (head, driver.machine.get_lease_ballot()));
                 let _ = sender.send((result, driver.machine.get_lease_refusals().clone()));
             }
             let (edit_count, start_time) = (edits.len(), Instant::now());

@@ -7,6 +7,7 @@ mod cache;
 mod queue;
 mod ranges;
 mod refusals;
+mod rivals;
 mod table;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use truckee_format::Ballot;
 pub use self::cache::{CACHE_LEASE_TERM, CacheGrants, CacheLeaseId, CacheLeaseRequest};
 pub use self::ranges::{LockedRanges, MAX_LOCKED_RANGES};
 pub use self::refusals::LeaseRefusals;
+pub use self::rivals::{DisplacedBallots, KnownRivals};
 pub use self::table::{LeaseCaller, LeaseTable, MAX_FILE_LEASES, MIN_READER_EXCLUSION};
 use crate::SignedCredential;
 
@@ -25,6 +27,10 @@ use crate::SignedCredential;
 pub const LEASE_LIFETIME: Duration = Duration::from_secs(12);
 /// How often a holder renews its lease.
 pub const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a share that has restarted or joined admits only the holders, so that they can record their
+/// leases again. No rival can have used the file this soon after a renewal.
+pub const LEASE_GRACE_PERIOD: Duration =
+    LEASE_RENEWAL_INTERVAL.saturating_add(Duration::from_secs(1));
 /// The longest host name in a [`LeaseClaim`].
 pub const MAX_HOST_NAME_BYTES: usize = 255;
 
@@ -172,13 +178,23 @@ pub enum LeaseRequest {
     RecallCached(ClientId),
     /// Asks for [`crate::Reply::Leases`].
     List,
+    /// Like [`LeaseRequest::Renew`], for a lease that a quorum has granted within the grace period. A
+    /// share that the holder could not reach for a while withdraws its own revocation.
+    Extend {
+        /// The lease.
+        claim: Arc<LeaseClaim>,
+        /// How often a quorum has granted it.
+        grant_count: u64,
+    },
 }
 
 impl LeaseRequest {
     /// Returns whether only a holder of the file's key may send the request.
     pub fn needs_writer_key(&self) -> bool {
         match self {
-            Self::Acquire(claim) | Self::Renew(claim) => claim.mode == LeaseMode::Exclusive,
+            Self::Acquire(claim) | Self::Renew(claim) | Self::Extend { claim, .. } => {
+                claim.mode == LeaseMode::Exclusive
+            }
             Self::Break(_) | Self::RecallCached(_) => true,
             Self::Release { .. } | Self::Wait { .. } | Self::EndWait(_) | Self::List => false,
         }

@@ -13,7 +13,7 @@ use truckee_format::{FileId, PublicKey, encode_to_vec};
 
 use super::queue::{WaitQueues, Waiter};
 use crate::{
-    ClientId, ConnectionId, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseClaim, LeaseMode, Refusal,
+    ClientId, ConnectionId, LEASE_GRACE_PERIOD, LEASE_LIFETIME, LeaseClaim, LeaseMode, Refusal,
     Reply, WaitState,
 };
 
@@ -26,8 +26,6 @@ const MAX_CREDENTIAL_LEASES: usize = 65_536;
 const MAX_SERVER_LEASES: usize = 262_144;
 /// How long an expired lease is remembered, so that a paused holder learns whether it was revoked.
 const EXPIRED_LEASE_RETENTION: Duration = Duration::from_secs(24 * 3600);
-/// How long a restarted server grants only renewals, so that the holders keep their leases.
-const GRACE_PERIOD: Duration = LEASE_RENEWAL_INTERVAL.saturating_add(Duration::from_secs(1));
 /// How long a break refuses leases without the file's key.
 pub const MIN_READER_EXCLUSION: Duration = Duration::from_secs(30);
 /// Each further break that revokes such a lease doubles that duration, up to this one.
@@ -60,6 +58,9 @@ struct Grant {
     expiry: Duration,
     /// Whether the lease was broken, or another client has used the file since it expired.
     is_revoked: bool,
+    is_broken: bool,
+    /// The highest count in an extension of this generation.
+    grant_count: u64,
 }
 
 impl Grant {
@@ -82,6 +83,8 @@ pub struct LeaseTable {
     /// Indexed by [`LeaseCaller::is_writer`].
     grant_counts: [usize; 2],
     grace_end: Duration,
+    /// Replaces `grace_end` for the shares that were created or have joined lately.
+    file_grace_ends: BTreeMap<FileId, Duration>,
     next_sweep: Duration,
 }
 
@@ -94,9 +97,29 @@ impl LeaseTable {
             queues: WaitQueues::default(),
             caller_counts: BTreeMap::new(),
             grant_counts: [0; 2],
-            grace_end: if is_restart { GRACE_PERIOD } else { Duration::ZERO },
+            grace_end: if is_restart { LEASE_GRACE_PERIOD } else { Duration::ZERO },
+            file_grace_ends: BTreeMap::new(),
             next_sweep: Duration::ZERO,
         }
+    }
+
+    /// Starts the grace period of a share that has joined, and so knows none of the file's leases.
+    pub fn start_grace_period(&mut self, file_id: FileId, now: Duration) {
+        self.sweep_expired(now);
+        self.file_grace_ends.insert(file_id, now + LEASE_GRACE_PERIOD);
+    }
+
+    /// Exempts a new file, which has never had a lease, from the grace period after a restart.
+    pub fn record_creation(&mut self, file_id: FileId, now: Duration) {
+        if now < self.grace_end {
+            self.file_grace_ends.insert(file_id, Duration::ZERO);
+        }
+    }
+
+    /// Fails while the file may have a holder that has not renewed its lease here.
+    fn check_grace_period(&self, file_id: FileId, now: Duration) -> Result<(), Refusal> {
+        let grace_end = *self.file_grace_ends.get(&file_id).unwrap_or(&self.grace_end);
+        if now < grace_end { Err(Refusal::Syncing) } else { Ok(()) }
     }
 
     /// Starts or strengthens the lease that `claim` describes.
@@ -107,9 +130,7 @@ impl LeaseTable {
         claim: &Arc<LeaseClaim>,
         now: Duration,
     ) -> Result<(), Refusal> {
-        if now < self.grace_end {
-            return Err(Refusal::Syncing);
-        }
+        self.check_grace_period(file_id, now)?;
         if let Some(blocker) = self.find_blocker(file_id, claim, now) {
             self.check_own_grant(file_id, caller, claim)?;
             return Err(Refusal::Leased(blocker));
@@ -134,7 +155,14 @@ impl LeaseTable {
             self.remove_grants(file_id, |grant| grant.is_held_by(&caller.key, claim.client_id));
         }
         let expiry = now + LEASE_LIFETIME;
-        let grant = Grant { claim: claim.clone(), caller, expiry, is_revoked: false };
+        let grant = Grant {
+            claim: claim.clone(),
+            caller,
+            expiry,
+            is_revoked: false,
+            is_broken: false,
+            grant_count: 0,
+        };
         match self.find_grant(file_id, &caller.key, claim.client_id) {
             Some(own)
                 if (own.claim.generation, own.claim.revision)
@@ -142,12 +170,40 @@ impl LeaseTable {
             {
                 own.expiry = expiry
             }
+            Some(own) if own.claim.generation == claim.generation => {
+                *own = Grant { grant_count: own.grant_count, ..grant }
+            }
             Some(own) => *own = grant,
             None => {
                 self.files.entry(file_id).or_default().push(grant);
                 *self.caller_counts.entry(caller).or_default() += 1;
                 self.grant_counts[usize::from(caller.is_writer)] += 1;
             }
+        }
+        Ok(())
+    }
+
+    /// Answers [`crate::LeaseRequest::Extend`].
+    pub fn extend_lease(
+        &mut self,
+        file_id: FileId,
+        caller: LeaseCaller,
+        (claim, grant_count): (&Arc<LeaseClaim>, u64),
+        now: Duration,
+    ) -> Result<(), Refusal> {
+        let is_own =
+            |own: &&mut Grant| own.caller == caller && own.claim.generation == claim.generation;
+        // The count after the recorded one may be that of a request which a partition has delayed. A
+        // higher one shows that a quorum has renewed the lease without this share.
+        if self.find_blocker(file_id, claim, now).is_none()
+            && let Some(own) = self.find_grant(file_id, &caller.key, claim.client_id).filter(is_own)
+            && grant_count.saturating_sub(own.grant_count) > 1
+        {
+            own.is_revoked = own.is_broken;
+        }
+        self.renew_lease(file_id, caller, claim, now)?;
+        if let Some(own) = self.find_grant(file_id, &caller.key, claim.client_id).filter(is_own) {
+            own.grant_count = own.grant_count.max(grant_count);
         }
         Ok(())
     }
@@ -214,7 +270,7 @@ impl LeaseTable {
         let mut has_reader = false;
         for grant in self.files.get_mut(&file_id).into_iter().flatten() {
             has_reader |= grant.is_active(now) && !grant.caller.is_writer;
-            grant.is_revoked = true;
+            (grant.is_revoked, grant.is_broken) = (true, true);
         }
         self.queues.remove_readers(file_id);
         let last = self.breaks.get(&file_id);
@@ -256,7 +312,15 @@ impl LeaseTable {
         if client_id == ClientId::LEASE_EXEMPT {
             return Ok(());
         }
-        self.admit_client(file_id, client_id, LeaseMode::Exclusive, now)
+        self.admit_client(file_id, client_id, LeaseMode::Exclusive, now)?;
+        let is_holder = |grant: &Grant| {
+            grant.is_active(now)
+                && (grant.claim.client_id, grant.claim.mode) == (client_id, LeaseMode::Exclusive)
+        };
+        if self.files.get(&file_id).into_iter().flatten().any(is_holder) {
+            return Ok(());
+        }
+        self.check_grace_period(file_id, now)
     }
 
     /// Returns a holder or an earlier waiter that conflicts with `claim`. A holder passes the
@@ -378,6 +442,7 @@ impl LeaseTable {
         }
         self.next_sweep = now + LEASE_LIFETIME;
         self.queues.remove_expired(now);
+        self.file_grace_ends.retain(|_, end| now < self.grace_end.max(*end));
         self.breaks.retain(|_, last| now < last.exclusion_end + EXPIRED_LEASE_RETENTION);
         let is_table_crowded = self.grant_counts.iter().sum::<usize>() >= MAX_CREDENTIAL_LEASES / 2;
         let files = self.files.iter().map(|(file_id, grants)| (*file_id, grants.len()));

@@ -29,6 +29,8 @@ pub enum Timer {
     Reacceptance,
     /// The time that a writer's round continues after a refusal that may be a lie.
     UnprovenRefusal,
+    /// A new lease holder's wait for the last shares, whose replies may spare it an empty version.
+    FenceStraggler,
     /// The upper limit of the random pause of a writer that has lost to a rival.
     Backoff,
 
@@ -78,6 +80,7 @@ impl Timer {
             Self::LeaseRelease => Duration::from_millis(500),
             Self::Reacceptance => Duration::from_secs(1),
             Self::UnprovenRefusal => back_off(2000, 32_000),
+            Self::FenceStraggler => hedge_delay.max(Duration::from_millis(50)),
             Self::Backoff => hedge_delay * (2 << attempt.min(11)),
 
             Self::PendingProposal => 2 * hedge_delay,

@@ -138,6 +138,10 @@ impl Repair<'_> {
         let placements = Vec::from_iter(placements.map(|signed| &signed.placement));
         if !self.remote.authenticate_report(&report.acceptor, control.promised.as_ref())
             || roster.has_forged_certifier(&placements, &report.acceptor)
+            || !report.displaced_ballots.list_ballots().all(|ballot| {
+                control.trailer.displaced_ballots.list_ballots().any(|own| own == ballot)
+                    || self.remote.is_valid_ballot(ballot)
+            })
         {
             return Ok(RepairEvent::Failed(index));
         }

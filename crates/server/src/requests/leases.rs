@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use truckee_format::{Ballot, FileId, SignedBallot};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    BootTime, ClientId, Epoch, LeaseCaller, LeaseClaim, LeaseRequest, LeaseTable,
+    Acceptor, BootTime, ClientId, Epoch, LeaseCaller, LeaseClaim, LeaseRequest, LeaseTable,
     MAX_HOST_NAME_BYTES, MAX_LOCKED_RANGES, Notice, Refusal, Reply, get_root_version,
 };
 use truckee_transport::{Caller, NoticeSender, Pool};
@@ -46,6 +46,16 @@ impl Leases {
 
     pub(super) fn has_exclusive_rival(&self, file_id: FileId, client_id: ClientId) -> bool {
         self.table.lock().has_exclusive_rival(file_id, client_id, self.get_uptime())
+    }
+
+    pub(crate) fn start_grace_period(&self, file_id: FileId) {
+        self.table.lock().start_grace_period(file_id, self.get_uptime());
+    }
+
+    /// Exempts a new share from the delays after a restart, since it has never granted a lease.
+    pub(super) fn record_creation(&self, file_id: FileId) {
+        self.table.lock().record_creation(file_id, self.get_uptime());
+        self.cache.record_creation(file_id);
     }
 
     /// Fails if another client's lease excludes the writer of `ballot`.
@@ -140,6 +150,10 @@ impl LockedShare<'_> {
                 check_claim(caller, claim)?;
                 vote.and(table.renew_lease(file_id, holder, claim, now))?;
             }
+            LeaseRequest::Extend { claim, grant_count } => {
+                check_claim(caller, claim)?;
+                vote.and(table.extend_lease(file_id, holder, (claim, *grant_count), now))?;
+            }
             LeaseRequest::RecallCached(client_id) => {
                 return vote.and_then(|()| self.answer_recall_request(*client_id));
             }
@@ -147,7 +161,23 @@ impl LockedShare<'_> {
                 return vote.map(|()| Reply::Leases(table.list_leases(file_id, now)).into());
             }
         }
-        let latest_version = get_root_version(self.store.get_latest_root());
-        Ok(Reply::LeaseUpdated { latest_version }.into())
+        Ok(self.build_lease_reply(&request).into())
+    }
+
+    fn build_lease_reply(&self, request: &LeaseRequest) -> Reply {
+        let Acceptor { promised, accepted, latest_root, .. } = self.get_acceptor();
+        let latest_version = get_root_version(latest_root);
+        let rival_ballot = match request {
+            LeaseRequest::Acquire(claim)
+            | LeaseRequest::Renew(claim)
+            | LeaseRequest::Extend { claim, .. } => {
+                self.get_control().trailer.displaced_ballots.find_rival(promised, claim.client_id)
+            }
+            _ => None,
+        };
+        let is_acquisition = matches!(request, LeaseRequest::Acquire(_));
+        let open_proposal =
+            accepted.filter(|held| is_acquisition && held.body.version > latest_version).cloned();
+        Reply::LeaseUpdated { latest_version, rival_ballot, open_proposal }
     }
 }

@@ -196,8 +196,8 @@ async fn server_closes_on_malformed_input() {
 async fn server_admits_only_its_wire_version_and_names_it() {
     let server = Server::new(RecordingHandler::new(echo_request));
     let welcome = vec![2, 1, 0, 0, 0, 0, 0, 0, 0];
-    for wire_version in 0..=4 {
-        let expected_frame = if wire_version == 3 { welcome.clone() } else { vec![1, 0, 3, 0] };
+    for wire_version in 0..=5 {
+        let expected_frame = if wire_version == 4 { welcome.clone() } else { vec![1, 0, 4, 0] };
         let mut stream = server.open_stream(CLIENT, 0);
         stream.write_all(&encode_hello(wire_version, CLIENT)).await.unwrap();
         assert_eq!(read_frame(&mut stream).await.unwrap(), expected_frame);

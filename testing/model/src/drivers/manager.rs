@@ -64,7 +64,10 @@ impl ManagerDriver {
         sign_record(ManagerBallot {
             file_id: FILE_ID,
             epoch: model.get_placement(self.current).epoch,
-            ballot: Ballot { counter: self.counter.into(), writer_id: self.planned as u128 },
+            ballot: Ballot {
+                counter: self.counter.into(),
+                writer_id: (self.planned as u128) << 64,
+            },
             manager: sign_record(Credential {
                 key: FILE_ID.0,
                 role: Role::Manager,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use truckee_format::{Ballot, Hash, ProposalBody, Root, Signable, Signed, SignedRoot};
 use truckee_protocol::machine::writer::WriterHost;
-use truckee_protocol::{Placement, ShareSet, SignedPlacement, get_root_version};
+use truckee_protocol::{ClientId, Placement, ShareSet, SignedPlacement, get_root_version};
 
 use super::Context;
 use crate::ranges::list_changes;
@@ -96,7 +96,8 @@ impl WriterHost for Host<'_, '_> {
             remaining_count.and_then(|count| count.checked_sub((counter > 0).into()));
         self.is_starting_takeover = true;
         let has_id = !self.context.model.has_mutation(Mutation::EqualBallots);
-        Ballot { counter, writer_id: if has_id { self.client.id.into() } else { 0 } }
+        // This model has no leases. Shares keep no displaced ballots of the exempt client.
+        ClientId::LEASE_EXEMPT.build_ballot(counter, if has_id { self.client.id.into() } else { 0 })
     }
 
     fn generate_empty_body(&mut self, _: Option<&Arc<SignedRoot>>) -> ProposalBody {

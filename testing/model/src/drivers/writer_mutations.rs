@@ -34,7 +34,8 @@ impl EventMutator {
                     && mutation == Mutation::TakeoverPicksLowestBallot
                 {
                     let ballot = &mut Arc::make_mut(held).content.ballot.content;
-                    let writer_id = !(u128::from(ballot.counter) << 8 | ballot.writer_id);
+                    let writer_id =
+                        !(u128::from(ballot.counter) << 8 | ballot.writer_id >> 64) << 64;
                     *ballot = Ballot { counter: 0, writer_id };
                 }
             }

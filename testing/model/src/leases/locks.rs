@@ -1,18 +1,18 @@
 //! Checks that no two clients rely on conflicting shared or exclusive leases at the same time.
 //!
-//! Liars grant everything. A server that has lost its table since a holder's last renewal counts as
-//! one of them, so restarts are not modelled separately.
+//! Liars grant everything. A restart or a move loses a share's table and keeps its ballots. No lease
+//! may continue once another client has acquired the exclusive one.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use truckee_format::{PublicKey, ShareIndex};
+use truckee_format::{PublicKey, ShareIndex, SignedBallot, Version};
 use truckee_protocol::machine::lease::{
     LeaseAction, LeaseEvent, LeaseRound, LeaseSession, LeaseTerms,
 };
 use truckee_protocol::{
-    BootTime, ClientId, Credential, Epoch, LeaseCaller, LeaseClaim, LeaseMode, LeaseRequest,
-    LeaseTable, Reply, Response, Role, SignedPlacement,
+    BootTime, ClientId, Credential, DisplacedBallots, Epoch, KnownRivals, LeaseCaller, LeaseClaim,
+    LeaseMode, LeaseRequest, LeaseTable, Refusal, Reply, Response, Role, SignedPlacement,
 };
 
 use super::{LeaseRunResult, Scheduler, build_placement};
@@ -37,6 +37,10 @@ pub enum LockMutation {
     ReleaseWithoutGeneration,
     /// A late downgrade undoes a later upgrade.
     ClaimWithoutRevision,
+    /// A share that has lost its table grants leases at once.
+    NoGracePeriod,
+    /// A late renewal ignores the shares' ballots.
+    RenewalIgnoresRivals,
 }
 
 #[derive(Clone, Copy)]
@@ -49,6 +53,7 @@ enum Step {
     Tick,
     Lose,
     Suspend,
+    LoseTables,
 }
 
 #[derive(Clone)]
@@ -72,13 +77,28 @@ struct Client {
     /// The modes of the users whose acquisition has succeeded.
     held_modes: Vec<LeaseMode>,
     now: BootTime,
+    /// Whether another client has acquired the exclusive lease since this one's grant.
+    is_superseded: bool,
+    /// Whether another client has acquired a shared lease since. That leaves no durable record.
+    is_overlapped: bool,
+    /// The last round that had started when the lease was granted.
+    grant_id: Option<usize>,
+}
+
+/// An honest share.
+#[derive(Clone)]
+struct Share {
+    table: LeaseTable,
+    promised: Option<SignedBallot>,
+    displaced_ballots: DisplacedBallots,
 }
 
 struct Run {
     mutation: Option<LockMutation>,
     placement: Arc<SignedPlacement>,
-    /// The tables of the honest shares, which come first.
-    tables: Vec<LeaseTable>,
+    /// The honest shares, which come first.
+    shares: Vec<Share>,
+    has_lost_tables: bool,
     server_time: Duration,
     clients: [Client; CLIENT_COUNT],
     rounds: Vec<OpenRound>,
@@ -117,9 +137,11 @@ impl Run {
     }
 
     fn start_round(&mut self, client: usize, terms: LeaseTerms, is_acquisition: bool) {
-        let build_request =
-            if is_acquisition { LeaseRequest::Acquire } else { LeaseRequest::Renew };
-        let request = build_request(self.build_claim(client, &terms));
+        let claim = self.build_claim(client, &terms);
+        let request = match is_acquisition {
+            true => LeaseRequest::Acquire(claim),
+            false => terms.build_renewal_request(claim),
+        };
         self.send_request(&request);
         let tally = LeaseRound::new(self.placement.clone(), &request);
         self.rounds.push(OpenRound {
@@ -141,7 +163,9 @@ impl Run {
                 LeaseAction::ScheduleRenewal(_) => {}
                 LeaseAction::Downgrade => {
                     let terms = state.session.build_renewal(state.now).expect("a grant remains");
-                    self.send_request(&LeaseRequest::Renew(self.build_claim(client, &terms)));
+                    self.send_request(
+                        &terms.build_renewal_request(self.build_claim(client, &terms)),
+                    );
                 }
                 LeaseAction::Release => {
                     let generation = match self.mutation {
@@ -162,7 +186,10 @@ impl Run {
     }
 
     fn acquire_lease(&mut self, client: usize, mode: LeaseMode) {
-        if self.clients[client].held_modes.contains(&mode)
+        let Client { session, held_modes, now, .. } = &self.clients[client];
+        // The driver renews a lease that is not continuous before it acquires another mode.
+        if held_modes.contains(&mode)
+            || (session.get_granted_mode().is_some() && !session.is_continuous(*now))
             || self.rounds.iter().any(|round| round.client == client && round.is_acquisition)
         {
             return;
@@ -176,27 +203,66 @@ impl Run {
         self.start_round(client, terms, true);
     }
 
-    fn answer_request(&mut self, index: ShareIndex, request: LeaseRequest) -> Response {
-        let Some(table) = self.tables.get_mut(usize::from(index.0)) else { return Ok(Reply::Done) };
-        match request {
+    /// An exclusive acquisition also promises the ballot whose counter is `round_id`.
+    fn answer_request(
+        &mut self,
+        round_id: usize,
+        index: ShareIndex,
+        request: LeaseRequest,
+    ) -> Response {
+        let build_reply = |rival_ballot| Reply::LeaseUpdated {
+            latest_version: Version(0),
+            rival_ballot,
+            open_proposal: None,
+        };
+        let Some(share) = self.shares.get_mut(usize::from(index.0)) else {
+            return Ok(build_reply(None));
+        };
+        let (Share { table, promised, displaced_ballots }, now) = (share, self.server_time);
+        let client_id = match request {
             LeaseRequest::Acquire(claim) => {
-                table.acquire_lease(FILE_ID, CALLER, &claim, self.server_time)?
+                table.acquire_lease(FILE_ID, CALLER, &claim, now)?;
+                if claim.mode == LeaseMode::Exclusive {
+                    let ballot = sign_record(claim.client_id.build_ballot(round_id as u64, 0));
+                    if let Some(rival) = promised.as_ref().filter(|it| it.content > ballot.content)
+                    {
+                        return Err(Refusal::Preempted(rival.clone()));
+                    }
+                    displaced_ballots.raise_promised(promised, &ballot);
+                }
+                claim.client_id
             }
             LeaseRequest::Renew(claim) => {
-                table.renew_lease(FILE_ID, CALLER, &claim, self.server_time)?
+                table.renew_lease(FILE_ID, CALLER, &claim, now)?;
+                claim.client_id
+            }
+            LeaseRequest::Extend { claim, grant_count } => {
+                table.extend_lease(FILE_ID, CALLER, (&claim, grant_count), now)?;
+                claim.client_id
             }
             LeaseRequest::Release { client_id, generation } => {
-                table.release_lease(FILE_ID, CALLER, client_id, generation)
+                table.release_lease(FILE_ID, CALLER, client_id, generation);
+                client_id
             }
             other => unreachable!("no client of the model sends {other:?}"),
+        };
+        Ok(build_reply(displaced_ballots.find_rival(promised.as_ref(), client_id)))
+    }
+
+    fn lose_tables(&mut self, first_index: usize) {
+        self.has_lost_tables = true;
+        for Share { table, .. } in &mut self.shares[first_index..] {
+            *table = LeaseTable::new(false);
+            if self.mutation != Some(LockMutation::NoGracePeriod) {
+                table.start_grace_period(FILE_ID, self.server_time);
+            }
         }
-        Ok(Reply::Done)
     }
 
     fn deliver_message(&mut self, message: Message) {
         match message {
             Message::Request { round_id, index, request } => {
-                let response = Box::new(self.answer_request(index, request));
+                let response = Box::new(self.answer_request(round_id, index, request));
                 if self.rounds.iter().any(|round| round.id == round_id) {
                     self.network.push(Message::Response { round_id, index, response });
                 }
@@ -205,8 +271,15 @@ impl Run {
                 let Some(position) = self.rounds.iter().position(|it| it.id == round_id) else {
                     return;
                 };
-                let tally = &mut self.rounds[position].tally;
-                match *response {
+                let OpenRound { tally, client, is_acquisition, .. } = &mut self.rounds[position];
+                let Client { session, now, .. } = &self.clients[*client];
+                let is_checked =
+                    !*is_acquisition && self.mutation != Some(LockMutation::RenewalIgnoresRivals);
+                let check_reply = |reply| match is_checked {
+                    true => session.check_renewal_reply(&reply, *now).map(|()| reply),
+                    false => Ok(reply),
+                };
+                match response.and_then(check_reply) {
                     Ok(reply) => tally.record_reply(index, reply),
                     Err(refusal) => _ = tally.record_refusal(index, &refusal),
                 }
@@ -218,15 +291,34 @@ impl Run {
     }
 
     fn finish_round(&mut self, position: usize) {
-        let OpenRound { client, mut terms, is_acquisition, tally, .. } =
+        let OpenRound { id, client, mut terms, is_acquisition, tally } =
             self.rounds.remove(position);
+        let mut rivals = tally.list_rivals();
+        if is_acquisition && terms.mode == LeaseMode::Exclusive && tally.has_quorum() {
+            let ballot = ClientId(client as u64 + 1).build_ballot(id as u64, 0);
+            rivals = KnownRivals::from_ballot(Some(ballot));
+            for (other, state) in self.clients.iter_mut().enumerate() {
+                // A rival's grant that is older than this request has been replaced.
+                state.is_superseded = other != client
+                    && (state.is_superseded
+                        || state.grant_id.is_some_and(|grant_id| grant_id < id));
+            }
+        }
+        if is_acquisition && terms.mode == LeaseMode::Shared && tally.has_quorum() {
+            for state in &mut self.clients {
+                state.is_overlapped |=
+                    state.session.get_needed_mode() == Some(LeaseMode::Exclusive);
+            }
+        }
         let state = &mut self.clients[client];
         if self.mutation == Some(LockMutation::ValidityStartsAtReply) {
             terms.request_time = state.now;
         }
         let event = if tally.has_quorum() {
             state.held_modes.extend(is_acquisition.then_some(terms.mode));
-            LeaseEvent::Granted(terms)
+            state.grant_id = Some(self.last_round_id).filter(|_| is_acquisition).or(state.grant_id);
+            state.is_superseded &= !is_acquisition;
+            LeaseEvent::Granted(terms, rivals)
         } else if is_acquisition {
             LeaseEvent::Left(terms.mode)
         } else if tally.is_lease_lost() {
@@ -248,7 +340,11 @@ impl Run {
 
     /// Returns the strongest mode on which each client's users may rely now.
     fn list_valid_modes(&self) -> Vec<LeaseMode> {
-        let holders = self.clients.iter().filter(|client| client.session.is_valid(client.now));
+        // A share that has lost its table honours the lease only for the grace period.
+        let holders = self.clients.iter().filter(|client| match self.has_lost_tables {
+            true => client.session.is_continuous(client.now) && !client.is_overlapped,
+            false => client.session.is_valid(client.now),
+        });
         holders.filter_map(|client| client.held_modes.iter().copied().max()).collect()
     }
 }
@@ -265,6 +361,7 @@ pub fn check_lock_leases(seed: u64, mutation: Option<LockMutation>) -> LeaseRunR
         (Tick, 1),
         (Lose, 1),
         (Suspend, 1),
+        (LoseTables, 1),
     ];
     let mut scheduler = Scheduler::new(seed, &weights);
     let (share_count, liar_count, write) =
@@ -276,7 +373,15 @@ pub fn check_lock_leases(seed: u64, mutation: Option<LockMutation>) -> LeaseRunR
             quorums.write -= u8::from(mutation == Some(LockMutation::SmallerExclusiveQuorum));
             quorums.read -= u8::from(mutation == Some(LockMutation::SmallerSharedQuorum));
         }),
-        tables: vec![LeaseTable::new(false); share_count - usize::from(liar_count)],
+        shares: vec![
+            Share {
+                table: LeaseTable::new(false),
+                promised: None,
+                displaced_ballots: Default::default()
+            };
+            share_count - usize::from(liar_count)
+        ],
+        has_lost_tables: false,
         server_time: Duration::ZERO,
         clients: Default::default(),
         rounds: Vec::new(),
@@ -307,7 +412,11 @@ pub fn check_lock_leases(seed: u64, mutation: Option<LockMutation>) -> LeaseRunR
                 let is_stopped = mutation == Some(LockMutation::MonotonicClock);
                 run.advance_clocks(Duration::from_secs(7), is_stopped.then_some(client));
             }
-            Deliver | Renew | Leave | TimeOut => {}
+            LoseTables if seed % 4 < 2 => run.lose_tables(client),
+            Deliver | Renew | Leave | TimeOut | LoseTables => {}
+        }
+        if run.clients.iter().any(|it| it.is_superseded && it.session.is_continuous(it.now)) {
+            return Err("a lease continues after another client's exclusive lease");
         }
         let modes = run.list_valid_modes();
         if modes.len() > 1 && modes.contains(&LeaseMode::Exclusive) {

@@ -100,7 +100,11 @@ impl Forgery {
             FileRequest::Lease { request: LeaseRequest::List, .. } => {
                 Some(Reply::Leases(Vec::new()))
             }
-            FileRequest::Lease { .. } => Some(Reply::LeaseUpdated { latest_version: Version(0) }),
+            FileRequest::Lease { .. } => Some(Reply::LeaseUpdated {
+                latest_version: Version(0),
+                rival_ballot: None,
+                open_proposal: None,
+            }),
             _ => None,
         }
     }

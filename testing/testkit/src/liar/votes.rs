@@ -129,7 +129,10 @@ impl Forgery {
             Ok(Reply::LeaseQueued { last_ticket, state }) => {
                 (*last_ticket, *state) = (u64::MAX, WaitState::Deadlocked)
             }
-            Ok(Reply::LeaseUpdated { latest_version }) if self.random.generate_bool(30) => {
+            Ok(Reply::LeaseUpdated { latest_version, rival_ballot, .. })
+                if self.random.generate_bool(30) =>
+            {
+                *rival_ballot = Some(truckee_format::Ballot { counter: u64::MAX, writer_id: 1 });
                 *latest_version = Version(u64::MAX)
             }
             Ok(Reply::LeaseUpdated { .. } | Reply::Promised { .. } | Reply::Accepted { .. }) => {

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use truckee_format::{ShareIndex, Version, encode_to_vec};
+use truckee_format::{ShareIndex, SignedProposal, Version, encode_to_vec};
 
 use crate::{
-    LeaseClaim, LeaseRefusals, LeaseRequest, Refusal, Reply, ShareSet, SignedPlacement, WaitState,
+    KnownRivals, LeaseClaim, LeaseRefusals, LeaseRequest, Refusal, Reply, ShareSet,
+    SignedPlacement, WaitState,
 };
 
 /// What the driver of a [`LeaseRound`] does next.
@@ -14,7 +15,7 @@ use crate::{
 pub enum LeaseRoundStep {
     /// It waits for further replies.
     Wait,
-    /// It waits for at most one hedge delay, counted from the first such step.
+    /// It waits for a short time, counted from the first such step.
     WaitForStragglers,
     /// It ends the round.
     Finish,
@@ -42,7 +43,10 @@ impl LeaseRound {
             placement,
             needed_count: if request.needs_writer_key() { quorums.write } else { quorums.read }
                 .into(),
-            awaits_all: matches!(request, LeaseRequest::List | LeaseRequest::Break(_)),
+            awaits_all: matches!(
+                request,
+                LeaseRequest::List | LeaseRequest::Break(_) | LeaseRequest::Acquire(_)
+            ),
             replies: BTreeMap::new(),
             refusals: LeaseRefusals::default(),
         }
@@ -104,10 +108,39 @@ impl LeaseRound {
     /// Returns the highest version that a granting share reports.
     pub fn get_latest_version(&self) -> Version {
         let versions = self.replies.values().map(|reply| match reply {
-            Reply::LeaseUpdated { latest_version } => *latest_version,
+            Reply::LeaseUpdated { latest_version, .. } => *latest_version,
             _ => Version(0),
         });
         versions.max().unwrap_or_default()
+    }
+
+    /// Returns the rival ballots that the granting quorum reports.
+    pub fn list_rivals(&self) -> KnownRivals {
+        let ballots = self.replies.iter().map(|(index, reply)| match reply {
+            Reply::LeaseUpdated { rival_ballot, .. } => (*index, *rival_ballot),
+            _ => (*index, None),
+        });
+        KnownRivals::from_quorum(ballots.collect())
+    }
+
+    /// Returns the proposals for `version` that granting shares hold. They are not authenticated.
+    pub fn list_open_proposals(
+        &self,
+        version: Version,
+    ) -> impl Iterator<Item = (ShareIndex, &Arc<SignedProposal>)> {
+        self.replies.iter().filter_map(move |(index, reply)| match reply {
+            Reply::LeaseUpdated { open_proposal: Some(held), .. }
+                if held.body.version == version =>
+            {
+                Some((*index, held))
+            }
+            _ => None,
+        })
+    }
+
+    /// Returns the placement whose shares were asked.
+    pub fn get_placement(&self) -> &Arc<SignedPlacement> {
+        &self.placement
     }
 
     /// Returns the highest value that over f shares reach, so that liars cannot raise it.

@@ -1,9 +1,11 @@
 //! One uninterrupted lease of one client on one file: its users, its renewals and its release.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::{
-    BootTime, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseMode, LeaseRevision, LockedRanges,
+    BootTime, KnownRivals, LEASE_GRACE_PERIOD, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseClaim,
+    LeaseMode, LeaseRequest, LeaseRevision, LockedRanges, Refusal, Reply,
 };
 
 /// How long after a successful request was sent the holder relies on its lease. The rest of
@@ -23,6 +25,18 @@ pub struct LeaseTerms {
     pub ranges: LockedRanges,
     /// A time before any share received the request.
     pub request_time: BootTime,
+    /// How often a quorum had granted the lease, if it was continuous then.
+    pub grant_count: Option<u64>,
+}
+
+impl LeaseTerms {
+    /// Returns the request that renews `claim` on these terms.
+    pub fn build_renewal_request(&self, claim: Arc<LeaseClaim>) -> LeaseRequest {
+        match self.grant_count {
+            Some(grant_count) => LeaseRequest::Extend { claim, grant_count },
+            None => LeaseRequest::Renew(claim),
+        }
+    }
 }
 
 /// An input of a [`LeaseSession`].
@@ -34,8 +48,8 @@ pub enum LeaseEvent {
     Left(LeaseMode),
     /// The locked ranges have changed.
     RangesChanged(LockedRanges),
-    /// A quorum has granted an acquisition or a renewal.
-    Granted(LeaseTerms),
+    /// A quorum has granted an acquisition or a renewal, and has reported these rivals.
+    Granted(LeaseTerms, KnownRivals),
     /// A renewal has ended at this time without a quorum.
     RenewalFailed(BootTime),
     /// The lease was broken, or another client has used the file since it expired.
@@ -62,6 +76,8 @@ pub struct LeaseSession {
     revision: LeaseRevision,
     ranges: LockedRanges,
     grant: Option<LeaseTerms>,
+    grant_count: u64,
+    rivals: KnownRivals,
     is_lost: bool,
 }
 
@@ -82,6 +98,25 @@ impl LeaseSession {
         self.grant.as_ref().is_some_and(|grant| now < grant.request_time + VALIDITY_DURATION)
     }
 
+    /// Returns whether no other client can have used the file since the last grant, even if the shares
+    /// have lost their records.
+    pub fn is_continuous(&self, now: BootTime) -> bool {
+        self.grant.as_ref().is_some_and(|grant| now < grant.request_time + LEASE_GRACE_PERIOD)
+    }
+
+    /// Fails if a share's `reply` to a renewal, received at `now`, shows that another client may have
+    /// used the file. A share that has lost its record grants every renewal.
+    pub fn check_renewal_reply(&self, reply: &Reply, now: BootTime) -> Result<(), Refusal> {
+        match reply {
+            Reply::LeaseUpdated { rival_ballot, .. }
+                if !self.is_continuous(now) && !self.rivals.contains_ballot(*rival_ballot) =>
+            {
+                Err(Refusal::LeaseRevoked)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns whether the lease is known to be lost. That is final.
     pub fn is_lost(&self) -> bool {
         self.is_lost
@@ -97,20 +132,27 @@ impl LeaseSession {
     /// Returns the terms of an acquisition. Only one may be in progress at a time.
     pub fn begin_acquisition(&mut self, mode: LeaseMode, now: BootTime) -> LeaseTerms {
         self.revision.mode_serial += 1;
-        LeaseTerms { mode, revision: self.revision, ranges: self.ranges.clone(), request_time: now }
+        LeaseTerms {
+            mode,
+            revision: self.revision,
+            ranges: self.ranges.clone(),
+            request_time: now,
+            grant_count: None,
+        }
     }
 
     /// Returns the terms of a renewal, if there is a grant.
     ///
     /// They keep the grant's `mode_serial`, so they cannot undo an upgrade that is in progress.
     pub fn build_renewal(&mut self, now: BootTime) -> Option<LeaseTerms> {
+        let grant_count = self.is_continuous(now).then_some(self.grant_count);
         let grant = self.grant.as_mut()?;
         if grant.revision.range_serial < self.revision.range_serial {
             // Shares may now drop ranges, so only the reply to this request shows what they have.
             grant.revision.range_serial = self.revision.range_serial;
             grant.ranges = LockedRanges::default();
         }
-        Some(LeaseTerms { ranges: self.ranges.clone(), request_time: now, ..*grant })
+        Some(LeaseTerms { ranges: self.ranges.clone(), request_time: now, grant_count, ..*grant })
     }
 
     /// Applies `event`, and appends what the driver must do to `actions`.
@@ -123,7 +165,11 @@ impl LeaseSession {
                 self.revision.range_serial += u64::from(ranges != self.ranges);
                 self.ranges = ranges;
             }
-            LeaseEvent::Granted(terms) => self.record_grant(terms, actions),
+            LeaseEvent::Granted(terms, rivals) => {
+                self.grant_count += 1;
+                self.rivals.add_rivals(rivals);
+                self.record_grant(terms, actions)
+            }
             LeaseEvent::RenewalFailed(now) => {
                 let retry_time = self.grant.as_ref().map(|_| now + RENEWAL_RETRY_DELAY);
                 actions.push(LeaseAction::ScheduleRenewal(retry_time));

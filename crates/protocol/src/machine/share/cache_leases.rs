@@ -44,6 +44,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         });
         if !is_continuing {
             self.host.update_cache_grants(|grants, now| grants.delay_votes(now));
+            self.host.start_lease_grace_period();
         }
     }
 }

@@ -8,8 +8,8 @@ use truckee_format::{ShareIndex, SignedBallot, SignedProposal, SignedRoot, Versi
 
 use crate::votes::implement_extended_encoding;
 use crate::{
-    CastVote, Epoch, FastVotes, Incarnation, MembershipState, PlacementRegister, ServerId,
-    SignedPlacement, SignedTombstone, get_root_version,
+    CastVote, DisplacedBallots, Epoch, FastVotes, Incarnation, MembershipState, PlacementRegister,
+    ServerId, SignedPlacement, SignedTombstone, get_root_version,
 };
 
 /// The last fields of [`Control`]. The default has no bytes, as in the records of earlier releases.
@@ -21,6 +21,8 @@ pub struct ControlTrailer {
     pub retained_votes: Vec<CastVote>,
     /// The version whose decision an audit has found overridden.
     pub forked_version: Option<Version>,
+    /// The ballots that `promised` hides. The default has no bytes.
+    pub displaced_ballots: DisplacedBallots,
 }
 
 impl BorshSerialize for ControlTrailer {
@@ -28,7 +30,11 @@ impl BorshSerialize for ControlTrailer {
         if *self == Self::default() {
             return Ok(());
         }
-        (&self.hash_only_proposal, &self.retained_votes, &self.forked_version).serialize(writer)
+        (&self.hash_only_proposal, &self.retained_votes, &self.forked_version).serialize(writer)?;
+        if self.displaced_ballots == DisplacedBallots::default() {
+            return Ok(());
+        }
+        self.displaced_ballots.serialize(writer)
     }
 }
 
@@ -38,9 +44,14 @@ impl BorshDeserialize for ControlTrailer {
         if reader.read_to_end(&mut bytes)? == 0 {
             return Ok(Self::default());
         }
-        let (hash_only_proposal, retained_votes, forked_version) = borsh::from_slice(&bytes)?;
-        Some(Self { hash_only_proposal, retained_votes, forked_version })
-            .filter(|trailer| *trailer != Self::default())
+        let mut rest = &bytes[..];
+        let (hash_only_proposal, retained_votes, forked_version) =
+            BorshDeserialize::deserialize(&mut rest)?;
+        let displaced_ballots =
+            if rest.is_empty() { DisplacedBallots::default() } else { borsh::from_slice(rest)? };
+        let is_canonical = rest.is_empty() || displaced_ballots != DisplacedBallots::default();
+        Some(Self { hash_only_proposal, retained_votes, forked_version, displaced_ballots })
+            .filter(|trailer| is_canonical && *trailer != Self::default())
             .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "the trailer has no value"))
     }
 }
@@ -141,8 +152,6 @@ impl Control {
 
     /// Raises `promised` to the authenticated `ballot`, unless it is higher already.
     pub fn raise_promised(&mut self, ballot: &SignedBallot) {
-        if self.promised.as_ref().is_none_or(|promised| promised.content < ballot.content) {
-            self.promised = Some(ballot.clone());
-        }
+        self.trailer.displaced_ballots.raise_promised(&mut self.promised, ballot);
     }
 }

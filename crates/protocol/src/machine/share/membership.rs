@@ -84,7 +84,13 @@ impl<H: ShareHost> ShareMachine<'_, H> {
             .take_if(|proposal| proposal.ballot.epoch != epoch || self.host.is_synced());
         self.update_control(|control| control.register.adopt_votes(&register))?;
         report.acceptor.latest_root.iter().try_for_each(|root| self.host.adopt_root(root))?;
-        self.adopt_promises(&report.acceptor)
+        self.adopt_promises(&report.acceptor)?;
+        self.update_control(|control| {
+            report
+                .displaced_ballots
+                .list_ballots()
+                .for_each(|ballot| control.raise_promised(ballot))
+        })
     }
 
     /// Raises the promised writer and recovery ballots to a peer's. Record the peer's root first.

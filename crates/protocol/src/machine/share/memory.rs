@@ -109,6 +109,8 @@ impl ShareHost for MemoryShare {
         Ok(())
     }
 
+    fn start_lease_grace_period(&mut self) {}
+
     fn is_healing(&self) -> bool {
         false
     }

@@ -62,6 +62,8 @@ pub trait ShareHost: Sized {
     /// After a restart, the host has called [`CacheGrants::delay_votes`].
     fn update_cache_grants<T>(&mut self, update: impl FnOnce(&mut CacheGrants, BootTime) -> T)
     -> T;
+    /// Admits only the holders of leases for [`crate::LEASE_GRACE_PERIOD`].
+    fn start_lease_grace_period(&mut self);
     /// Replaces the control record.
     fn log_control(&mut self, control: Control) -> Result<(), Self::Error>;
     /// Replaces the accepted proposal. If the body stays the same, `payload` is ignored.
@@ -177,6 +179,7 @@ pub trait ShareHost: Sized {
             voted_epoch: control.voted_epoch,
             acceptor: self.build_acceptor_report(),
             register: control.register.clone(),
+            displaced_ballots: control.trailer.displaced_ballots.clone(),
         }
     }
 }
@@ -227,7 +230,8 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         let Control { fast_votes: votes, trailer, .. } = self.host.get_control();
         if votes.list_subjects().next().is_none()
             && votes.recovery_promise.is_none()
-            && *trailer == ControlTrailer::default()
+            && trailer.retained_votes.is_empty()
+            && trailer.hash_only_proposal.is_none()
         {
             return Ok(());
         }

@@ -19,7 +19,7 @@ pub use interface::{Action, Event, Job, LeasePolicy, Outcome, RecordSource, Writ
 use promise::{PromiseRound, RecordFetch};
 use proposal::{ProposalRound, Purpose};
 pub use session::{AdmissionError, Session, Write};
-use truckee_format::{Hash, SignedRoot, Version};
+use truckee_format::{Ballot, Hash, SignedRoot, Version};
 
 use super::Timer;
 use crate::{LeaseClaim, LeaseRefusals, ShareSet};
@@ -35,6 +35,8 @@ pub struct WriterMachine {
     stored_version: Version,
     /// What the last promise round learned about leases.
     lease_refusals: LeaseRefusals,
+    /// The ballot with which W shares last granted the exclusive lease.
+    lease_ballot: Option<Ballot>,
     committer: Committer,
 }
 
@@ -76,6 +78,8 @@ struct Operation {
     failed_ballot_count: u32,
     /// Whether an unfinished proposal has failed without fetched records.
     must_fetch_records: bool,
+    /// Whether an earlier writer's proposal could still win the session's open version.
+    needs_fence: bool,
 }
 
 impl WriterMachine {
@@ -122,6 +126,11 @@ impl WriterMachine {
     /// Returns what the last promise round learned about leases.
     pub fn get_lease_refusals(&self) -> &LeaseRefusals {
         &self.lease_refusals
+    }
+
+    /// Returns the ballot with which W shares last granted the exclusive lease.
+    pub fn get_lease_ballot(&self) -> Option<Ballot> {
+        self.lease_ballot
     }
 
     /// Takes the result of [`Action::WriteBack`]: whether `root` is durable on W shares.
@@ -220,6 +229,12 @@ impl<H: WriterHost> Transition<'_, H> {
 
     /// Continues the operation under a session whose open version is free.
     fn continue_with_session(&mut self, session: Session) -> Phase {
+        // Otherwise a dead writer's proposal could commit under the new holder of the lease.
+        if self.machine.operation.needs_fence && session.head.is_some() && !session.is_deleted() {
+            let body = self.host.generate_empty_body(session.head.as_ref());
+            let fence = Write { body, needs_space: false, ignores_leases: true };
+            return self.start_write(session, Arc::new(fence));
+        }
         let Some(write) = self.machine.operation.write.clone() else {
             let outcome = Outcome::Prepared(session.head.clone());
             return self.finish_operation(Some(session), outcome);

@@ -35,7 +35,8 @@ pub(super) struct PromiseRound {
     notified_shares: ShareSet,
     straggler_wait: Wait,
     lease_wait: Wait,
-    /// Starts when a share reports a lease while the operation's write is undecided.
+    /// Starts when a share reports a lease while the operation's write is undecided, or when an exempt
+    /// ballot meets a proposal.
     exemption_wait: Wait,
     /// Starts when a share claims a higher recovery ballot.
     recovery_wait: Wait,
@@ -47,6 +48,18 @@ pub(super) struct RecordFetch {
     round: Box<PromiseRound>,
     candidate: Arc<SignedProposal>,
     holders: ShareSet,
+}
+
+impl RecordFetch {
+    /// Returns whether the reports that are still awaited may exclude the candidate.
+    fn may_be_excluded(&self) -> bool {
+        let PromiseRound { placement, takeover, awaited_shares, .. } = &*self.round;
+        let non_holders = takeover.get_reporters().difference(self.holders).union(*awaited_shares);
+        let is_fast = self.candidate.body.is_fast();
+        !awaited_shares.is_empty()
+            && non_holders.count_shares()
+                >= placement.quorums.get_exclusion_threshold(&placement.encoding, is_fast)
+    }
 }
 
 impl PromiseRound {
@@ -150,7 +163,9 @@ impl<H: WriterHost> Transition<'_, H> {
                 let shares = std::mem::take(&mut round.polled_shares);
                 self.request_promises(&round, shares);
             }
-            Event::Timer(Timer::Straggler) => round.straggler_wait.record_expiry(),
+            Event::Timer(Timer::Straggler | Timer::FenceStraggler) => {
+                round.straggler_wait.record_expiry()
+            }
             Event::Timer(Timer::LeaseRelease | Timer::Hedge) => round.lease_wait.record_expiry(),
             Event::Timer(Timer::UnprovenRefusal) if round.recovery_wait == Wait::Running => {
                 return self.abandon_ballot(&round, true);
@@ -264,23 +279,30 @@ impl<H: WriterHost> Transition<'_, H> {
         if round.session.is_deleted() {
             return self.continue_with_session(round.session);
         }
-        match round.takeover.decide_step() {
+        let step = round.takeover.decide_step();
+        if step != TakeoverStep::Wait
+            && matches!(self.machine.operation.lease_policy, LeasePolicy::Acquire(_))
+        {
+            let needs_fence = match step {
+                TakeoverStep::Proceed => round.takeover.may_hide_proposal(),
+                // The candidate's writer may have sent its successor to a share that has not reported.
+                _ => !round.takeover.has_all_reports(),
+            };
+            // The last promises may spare a new holder its fencing version.
+            if needs_fence
+                && !round.awaited_shares.is_empty()
+                && self.start_wait(&mut round.straggler_wait, Timer::FenceStraggler)
+            {
+                return Phase::Promising(round);
+            }
+            self.machine.operation.needs_fence = needs_fence;
+            self.machine.lease_ballot = Some(round.session.ballot.content);
+        }
+        match step {
             TakeoverStep::Wait => self.wait_for_reports(round),
             TakeoverStep::Proceed => {
-                // Otherwise a dead writer's proposal could commit later, and fail the holder's writes.
-                let needs_fence = round.takeover.may_hide_proposal()
-                    && matches!(self.machine.operation.lease_policy, LeasePolicy::Acquire(_));
-                // One more promise may spare a new holder its fencing version.
-                if needs_fence && self.wait_for_stragglers(&mut round) {
-                    return Phase::Promising(round);
-                }
                 let session = self.open_session(*round);
-                if !needs_fence {
-                    return self.continue_with_session(session);
-                }
-                let body = self.host.generate_empty_body(session.head.as_ref());
-                let fence = Write { body, needs_space: false, ignores_leases: true };
-                self.start_write(session, Arc::new(fence))
+                self.continue_with_session(session)
             }
             TakeoverStep::Recover { candidate, holders } => {
                 self.recover_candidate(RecordFetch { round, candidate, holders })
@@ -394,6 +416,13 @@ impl<H: WriterHost> Transition<'_, H> {
 
     /// Proposes the body that may be decided, after fetching its records if shares need them.
     fn recover_candidate(&mut self, mut fetch: RecordFetch) -> Phase {
+        // Under an exempt ballot the candidate would pass another client's lease.
+        if fetch.round.session.rival_lease.is_some()
+            && fetch.may_be_excluded()
+            && self.start_wait(&mut fetch.round.exemption_wait, Timer::UnprovenRefusal)
+        {
+            return Phase::Promising(fetch.round);
+        }
         let (operation, body) = (&self.machine.operation, &fetch.candidate.body);
         if !operation.must_fetch_records {
             if operation.write.as_ref().is_some_and(|write| write.body == *body) {

@@ -1,0 +1,17 @@
+# A drain granted a lock twice, and a write passed a lease after a restart
+
+**Found by** the model tester `protocol`.
+
+**Symptom.** A waiter got a held lock when seven shares moved within one renewal interval. A write changed an NBD export's file 2 s after a restart.
+
+**Cause.** Only a restart started a grace period, and it stopped only acquisitions.
+
+**Fix.** One grace period of 3 s starts when a server restarts or a share joins. It stops acquisitions, and the promises and proposals of all but a
+recorded exclusive holder.
+
+**What failed.** A grace period as long as the lease exceeds the default timeout, so every write after a restart would fail.
+
+**Cost.** After most of a file's shares restart or move, writes wait 3 s instead of 2 s.
+
+**Test.** `joining_shares_grant_no_lease_before_the_holder_renews` and `restarted_servers_admit_no_write_before_the_holder_renews` in
+`lease_continuity`, and the lock model's mutation `NoGracePeriod`.

@@ -1,0 +1,18 @@
+# A dead writer's truncation applied under the next lock holder
+
+**Found by** the model tester `protocol`.
+
+**Symptom.** A truncation reached two servers, which then failed. A mount locked the file. After the servers returned, a read by another client emptied it.
+
+**Cause.** The new holder committed no empty version if fewer than k shares could hold a proposal. But a truncation or deletion has no blocks, so a
+reader's forced recovery can finish it from one share.
+
+**Fix.** The holder fences unless every live share has reported and none knows a proposal. It also fences after it has finished an earlier proposal,
+whose successor may be on a silent share.
+
+**What failed.** Only a fence at every acquisition would cover a proposal without blocks that only liars hold. That would add a version and a sync to each
+lock and each save of a mount on a healthy grid.
+
+**Cost.** An acquisition waits for all ten promises instead of eight, for up to 50 ms. While a server is down it commits an empty version.
+
+**Test.** `dead_truncation_on_unreachable_servers_does_not_apply_under_a_lease` in `lease_continuity`.

@@ -1,0 +1,318 @@
+//! Leases whose servers lose their records, and proposals that are older than a lease.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use truckee_client::LeaseMode::{Exclusive, Shared};
+use truckee_client::{Edit, Error, File, LEASE_LIFETIME, Version};
+use truckee_format::ShareIndex;
+use truckee_protocol::{
+    FileRequest, HeadRequest, Member, Placement, PlacementCertificate, Request,
+};
+use truckee_testkit::{SimulatedClient, SimulatedGrid, run_simulation};
+use truckee_transport::Lane;
+
+use crate::old_disks::{kill_servers, start_servers};
+use crate::support::{
+    KIB, RawManager, assert_contents, create_filled_file, drop_requests, reopen_file, start_grid,
+    wait_until_current,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Fixture {
+    grid: SimulatedGrid,
+    contents: Vec<u8>,
+    servers: Vec<usize>,
+    /// The handle of the file's creator, which has a ballot.
+    rival: File,
+    client: SimulatedClient,
+    holder: File,
+}
+
+/// How the servers lose their lease tables.
+#[derive(Clone, Copy, Debug)]
+enum TableLoss {
+    Restart,
+    Move,
+    Retention,
+}
+
+const TABLE_LOSSES: [TableLoss; 3] = [TableLoss::Restart, TableLoss::Move, TableLoss::Retention];
+
+impl Fixture {
+    async fn start(seed: u64) -> Self {
+        let grid = start_grid(20, seed);
+        let (rival, contents) = create_filled_file(&grid, 12 * KIB).await;
+        wait_until_current(&rival).await;
+        let (client, servers) = (grid.create_client(), grid.list_holders(&rival));
+        let holder = client.open_file(rival.get_capability()).await.unwrap();
+        Self { grid, contents, servers, rival, client, holder }
+    }
+
+    fn set_holder_paused(&self, is_paused: bool) {
+        self.grid.get_network().set_paused(self.client.process.get_node(), is_paused);
+    }
+
+    fn partition_holder(&self, servers: &[usize]) {
+        let nodes: Vec<_> = servers.iter().map(|server| self.grid.get_node(*server)).collect();
+        self.grid.get_network().block_direction(&[self.client.process.get_node()], &nodes);
+    }
+
+    /// Copies every share to another server, and returns a future that installs that placement.
+    async fn prepare_full_move(&self) -> impl Future<Output = ()> {
+        let (grid, manager) = (&self.grid, RawManager::create(&self.grid, &self.rival));
+        let previous = manager.inspect_share(grid, self.servers[0]).await.placement;
+        let (roster, mut members) = (grid.get_roster(), Vec::new());
+        for server in grid.list_servers().into_iter().filter(|it| !self.servers.contains(it)) {
+            let index = ShareIndex(members.len() as u8);
+            let report = manager.prepare_target(grid, server, &previous, index).await;
+            members.push(Member::new(&roster.servers[server], report.incarnation));
+        }
+        sleep(10 * SECOND).await;
+        let (file_id, epoch) = (previous.file_id, previous.epoch.get_next());
+        let placement = Placement::new(file_id, epoch, previous.encoding, roster.serial, members);
+        let placement = Arc::new(manager.client.key.sign_record(PlacementCertificate {
+            placement: placement.unwrap(),
+            manager: Some(manager.client.credential.clone()),
+        }));
+        async move {
+            let request = FileRequest::InstallPlacement { placement, previous: Some(previous) };
+            let install = |server| manager.request_report(grid, server, request.clone());
+            join_all(grid.list_servers().into_iter().map(install)).await;
+        }
+    }
+
+    async fn lose_tables(&self, loss: TableLoss) {
+        match loss {
+            TableLoss::Restart => start_servers(&self.grid, &self.servers),
+            TableLoss::Move => self.prepare_full_move().await.await,
+            TableLoss::Retention => self.grid.get_network().suspend_machines(48 * 3600 * SECOND),
+        }
+        sleep(5 * SECOND).await;
+    }
+
+    /// Runs a writer that dies after its proposal has reached the first `holder_count` shares.
+    async fn run_dying_writer(&self, edit: Edit, holder_count: usize) {
+        let (writer, unreached) = (self.grid.create_client(), &self.servers[holder_count..]);
+        let file = writer.open_file(self.rival.get_capability()).await.unwrap();
+        drop_requests(&self.grid, unreached, |it| matches!(it, FileRequest::Propose { .. }));
+        writer.process.spawn_task(async move { file.commit(edit).await });
+        sleep(SECOND / 10).await;
+        writer.process.kill_process();
+        sleep(SECOND / 10).await;
+        drop_requests(&self.grid, unreached, |_| false);
+    }
+
+    /// Acts as a reader that waits for version 2 at the first share.
+    async fn force_recovery(&self) {
+        let request = HeadRequest { awaited_version: Some(Version(2)), ..HeadRequest::default() };
+        let file_id = self.rival.get_capability().get_file_id();
+        let request = Request::File(file_id, FileRequest::ReadHead(request));
+        let (reader, server) =
+            (self.grid.create_client(), self.grid.get_server_id(self.servers[0]));
+        reader.get_pool().send(server, Lane::Interactive, request, None).await.unwrap().unwrap();
+        sleep(5 * SECOND).await;
+    }
+}
+
+#[test]
+fn lease_that_another_client_has_taken_stays_lost() {
+    for (loss, mode) in TABLE_LOSSES.into_iter().flat_map(|it| [(it, Exclusive), (it, Shared)]) {
+        run_simulation(async {
+            let fixture = Fixture::start(1).await;
+            let lease = fixture.holder.acquire_lease(mode).await.unwrap();
+            fixture.set_holder_paused(true);
+            fixture.rival.wait_for_lease(Exclusive, None).await.unwrap().release().await;
+            fixture.lose_tables(loss).await;
+            fixture.set_holder_paused(false);
+            assert!(!lease.verify_held().await.unwrap(), "{loss:?}, {mode}");
+        });
+    }
+}
+
+#[test]
+fn holders_own_ballot_does_not_hide_a_rivals_lease() {
+    run_simulation(async {
+        let fixture = Fixture::start(2).await;
+        let (grid, servers) = (&fixture.grid, &fixture.servers);
+        let lease = fixture.holder.acquire_lease(Exclusive).await.unwrap();
+        drop_requests(grid, servers, |it| matches!(it, FileRequest::Lease { .. }));
+        sleep(LEASE_LIFETIME).await;
+        fixture.rival.acquire_lease(Exclusive).await.unwrap().release().await;
+        fixture.lose_tables(TableLoss::Restart).await;
+        fixture.holder.append("late").await.unwrap();
+        drop_requests(grid, servers, |_| false);
+        assert!(!lease.verify_held().await.unwrap());
+    });
+}
+
+#[test]
+fn write_under_an_earlier_ballot_ends_an_expired_shared_lease() {
+    run_simulation(async {
+        let fixture = Fixture::start(3).await;
+        let lease = fixture.holder.acquire_lease(Shared).await.unwrap();
+        fixture.set_holder_paused(true);
+        sleep(2 * LEASE_LIFETIME).await;
+        fixture.rival.write(0, "next").await.unwrap();
+        fixture.lose_tables(TableLoss::Restart).await;
+        fixture.set_holder_paused(false);
+        assert!(!lease.verify_held().await.unwrap());
+    });
+}
+
+#[test]
+fn broken_lease_stays_lost_after_a_restart() {
+    run_simulation(async {
+        let fixture = Fixture::start(4).await;
+        let lease = fixture.holder.acquire_lease(Exclusive).await.unwrap();
+        fixture.set_holder_paused(true);
+        fixture.rival.break_leases().await.unwrap();
+        sleep(2 * SECOND).await;
+        fixture.lose_tables(TableLoss::Restart).await;
+        fixture.set_holder_paused(false);
+        assert!(!lease.verify_held().await.unwrap());
+    });
+}
+
+#[test]
+fn unused_lease_continues_despite_earlier_refusals_and_attribute_changes() {
+    for (loss, mode) in TABLE_LOSSES.into_iter().flat_map(|it| [(it, Exclusive), (it, Shared)]) {
+        run_simulation(async {
+            let fixture = Fixture::start(5).await;
+            let lease = fixture.holder.acquire_lease(mode).await.unwrap();
+            fixture.holder.append("own").await.unwrap();
+            assert!(matches!(fixture.rival.write(0, "lost").await, Err(Error::Leased { .. })));
+            sleep(3 * SECOND).await;
+            fixture.set_holder_paused(true);
+            fixture.rival.commit(Edit::new().set_metadata([1]).ignore_leases()).await.unwrap();
+            sleep(2 * LEASE_LIFETIME).await;
+            fixture.lose_tables(loss).await;
+            fixture.set_holder_paused(false);
+            assert!(lease.verify_held().await.unwrap(), "{loss:?}, {mode}");
+        });
+    }
+}
+
+#[test]
+fn joining_shares_grant_no_lease_before_the_holder_renews() {
+    run_simulation(async {
+        let fixture = Fixture::start(6).await;
+        let installation = fixture.prepare_full_move().await;
+        let lease = fixture.holder.acquire_lease(Exclusive).await.unwrap();
+        installation.await;
+        let deadline = Instant::now() + LEASE_LIFETIME;
+        let result = fixture.rival.wait_for_lease(Exclusive, Some(deadline)).await.map(drop);
+        assert!(matches!(result, Err(Error::Leased { .. })), "{result:?}");
+        assert!(lease.verify_held().await.unwrap());
+    });
+}
+
+#[test]
+fn restarted_servers_admit_no_write_before_the_holder_renews() {
+    run_simulation(async {
+        let fixture = Fixture::start(7).await;
+        let lease = fixture.holder.acquire_lease(Exclusive).await.unwrap();
+        sleep(SECOND).await;
+        fixture.set_holder_paused(true);
+        start_servers(&fixture.grid, &fixture.servers);
+        let resume_holder = async {
+            sleep(Duration::from_millis(2700)).await;
+            fixture.set_holder_paused(false);
+        };
+        let (result, ()) = tokio::join!(fixture.rival.write(0, "lost"), resume_holder);
+        assert!(matches!(result, Err(Error::Leased { .. })), "{result:?}");
+        assert!(lease.verify_held().await.unwrap());
+    });
+}
+
+#[test]
+fn refused_writes_do_not_revoke_a_lease_that_a_quorum_renews() {
+    run_simulation(async {
+        let fixture = Fixture::start(8).await;
+        let lease = fixture.holder.acquire_lease(Exclusive).await.unwrap();
+        for servers in fixture.servers.chunks(2) {
+            fixture.partition_holder(servers);
+            sleep(2 * LEASE_LIFETIME).await;
+            assert!(matches!(fixture.rival.write(0, "lost").await, Err(Error::Leased { .. })));
+            fixture.grid.get_network().heal_partitions();
+            sleep(LEASE_LIFETIME).await;
+            assert!(lease.verify_held().await.unwrap());
+        }
+    });
+}
+
+#[test]
+fn dead_truncation_on_unreachable_servers_does_not_apply_under_a_lease() {
+    for mode in [Exclusive, Shared] {
+        run_simulation(async {
+            let fixture = Fixture::start(9).await;
+            fixture.run_dying_writer(Edit::new().set_size(0), 2).await;
+            kill_servers(&fixture.grid, &fixture.servers[..2]);
+            let _lease = fixture.holder.acquire_lease(mode).await.unwrap();
+            start_servers(&fixture.grid, &fixture.servers[..2]);
+            sleep(5 * SECOND).await;
+            fixture.force_recovery().await;
+            assert_contents(&fixture.holder, &fixture.contents).await;
+        });
+    }
+}
+
+#[test]
+fn dead_writers_proposal_does_not_apply_under_a_shared_lease() {
+    for (has_key, holder_count) in [true, false].into_iter().flat_map(|it| [(it, 3), (it, 5)]) {
+        run_simulation(async {
+            let fixture = Fixture::start(10).await;
+            fixture.run_dying_writer(Edit::new().write(0, vec![1; 4096]), holder_count).await;
+            sleep(4 * SECOND).await;
+            let capability = fixture.rival.get_capability();
+            let capability =
+                if has_key { capability.clone() } else { capability.to_read().unwrap() };
+            let file = fixture.grid.create_client().open_file(&capability).await.unwrap();
+            let _lease = file.acquire_lease(Shared).await.unwrap();
+            let contents = file.read(0, 12 * KIB).await.unwrap().data;
+            kill_servers(&fixture.grid, &fixture.servers[8..]);
+            fixture.force_recovery().await;
+            assert_contents(&reopen_file(&fixture.grid, &file).await, &contents).await;
+        });
+    }
+}
+
+#[test]
+fn shared_lease_that_three_servers_lack_refuses_writes() {
+    for seed in 0..20 {
+        run_simulation(async {
+            let fixture = Fixture::start(seed).await;
+            fixture.partition_holder(&fixture.servers[..3]);
+            let capability = fixture.rival.get_capability().to_read().unwrap();
+            let file = fixture.client.open_file(&capability).await.unwrap();
+            let _lease = file.acquire_lease(Shared).await.unwrap();
+            let result = fixture.rival.write(0, vec![1; 4096]).await;
+            assert!(matches!(result, Err(Error::Leased { .. })), "seed {seed}: {result:?}");
+        });
+    }
+}
+
+#[test]
+fn racing_write_does_not_apply_under_a_shared_lease() {
+    for (seed, has_key) in (0..120).map(|seed| (seed, seed % 2 == 0)) {
+        run_simulation(async {
+            let fixture = Fixture::start(seed).await;
+            let capability = fixture.rival.get_capability();
+            let capability =
+                if has_key { capability.clone() } else { capability.to_read().unwrap() };
+            let file = fixture.grid.create_client().open_file(&capability).await.unwrap();
+            file.check().await.unwrap();
+            let acquire_and_read = async {
+                let lease = file.acquire_lease(Shared).await.unwrap();
+                (lease, file.read(0, 12 * KIB).await.unwrap().data)
+            };
+            let write = fixture.rival.write(0, vec![1; 4096]);
+            let ((_lease, contents), _) = tokio::join!(acquire_and_read, write);
+            sleep(5 * SECOND).await;
+            assert!(file.read(0, 12 * KIB).await.unwrap().data == contents, "seed {seed}");
+        });
+    }
+}
