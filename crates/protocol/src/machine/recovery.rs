@@ -88,6 +88,8 @@ pub struct RecoveryMachine {
     placement: Arc<SignedPlacement>,
     parent: Option<Arc<SignedRoot>>,
     is_forced: bool,
+    /// Whether the proposal is too large to copy while a reader waits.
+    is_large: bool,
     /// The members that have failed in the current phase.
     failed_shares: ShareSet,
     false_holders: FalseHolders,
@@ -113,11 +115,18 @@ impl RecoveryMachine {
             placement,
             parent,
             is_forced,
+            is_large: false,
             failed_shares: ShareSet::default(),
             false_holders: FalseHolders::default(),
             full_shares: ShareSet::default(),
             phase,
         }
+    }
+
+    /// Makes the attempt recover an excluded proposal that over k members hold. The failure of two racks
+    /// could end that exclusion after the other members have freed the writer's staging.
+    pub fn mark_proposal_large(&mut self) {
+        self.is_large = true;
     }
 
     /// Applies `event`, and appends what the driver must do to `actions`.
@@ -214,7 +223,7 @@ impl RecoveryMachine {
                 .is_none()
         {
             *is_excluded = true;
-            if !self.is_forced {
+            if !self.is_forced && !self.is_large {
                 return self.finish_attempt(RecoveryOutcome::Excluded, actions);
             }
         }
@@ -238,9 +247,13 @@ impl RecoveryMachine {
         // readers a proposal that excludes all lower ones, which only a liar may have held so far.
         let origin =
             evidence.list_signed_proposals().max_by_key(|proposal| proposal.ballot.content);
-        let Some(origin) = origin.filter(|_| {
+        let Some(origin) = origin.filter(|origin| {
             reports.len() >= usize::from(self.placement.quorums.write)
                 && evidence.list_signed_proposals().any(|proposal| proposal.body.is_fast())
+                && (self.is_forced
+                    || !*is_excluded
+                    || evidence.select_holders(&origin.body).count_shares()
+                        > self.placement.encoding.needed_shares())
         }) else {
             let outcome =
                 if *is_excluded { RecoveryOutcome::Excluded } else { RecoveryOutcome::Failed };

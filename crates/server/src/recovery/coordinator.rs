@@ -20,6 +20,9 @@ use truckee_transport::Lane;
 use crate::Server;
 use crate::hosted_share::{HostedShare, LockedShare};
 
+/// The failed attempts after which a share leaves a large proposal excluded.
+const MAX_EXCLUDED_ATTEMPT_COUNT: u32 = 8;
+
 pub(super) struct Coordinator<'a> {
     server: &'a Server,
     hosted: &'a Arc<HostedShare>,
@@ -75,6 +78,11 @@ impl<'a> Coordinator<'a> {
             is_forced,
             &mut actions,
         );
+        if self.failure_count < MAX_EXCLUDED_ATTEMPT_COUNT
+            && self.hosted.store_share.lock().is_accepted_staged()
+        {
+            machine.mark_proposal_large();
+        }
         let false_holders = self.hosted.lock(self.server).state.recovery.false_holders.clone();
         if let Some((_, proposal, shares)) =
             false_holders.filter(|(epoch, ..)| *epoch == self.placement.epoch)

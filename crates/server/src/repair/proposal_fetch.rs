@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use truckee_format::{Payload, ProposalBody, SignedProposal};
+use truckee_format::{Change, Payload, ProposalBody, SignedProposal, StagingId, View};
 use truckee_protocol::machine::repair::RepairEvent;
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    FastVotes, Refusal, ShareSet, SignedPlacement, SyncState, get_root_version,
+    FastVotes, MAX_INLINE_BYTES, MAX_NODE_COUNT, Refusal, ShareSet, SignedPlacement, SyncState,
+    get_root_version,
 };
 use truckee_quorum::{RemoteFile, TreeSource, TreeWalk};
-use truckee_store::{StagingBase, StoreError};
+use truckee_store::{IoPriority, StagingBase, StoreError};
 use truckee_transport::Lane;
 
 use super::sink::Sink;
@@ -71,7 +72,8 @@ impl Repair<'_> {
         if is_covered() {
             return Ok(RepairEvent::Completed);
         }
-        let mut sink = Sink::new(self, StagingBase::Empty).await;
+        let (mut sink, mut payload) =
+            (Sink::new(self, StagingBase::Empty).await, Payload::default());
         if !build_report().holds_body(&proposal.body) {
             let remote =
                 RemoteFile::new(server.pool.clone(), server.entropy.clone(), source.clone());
@@ -83,27 +85,64 @@ impl Repair<'_> {
                         denying_shares: error.denying_shares,
                     });
                 }
-                result => result?,
+                result => payload = result?,
             }
         }
-        let payload = Payload { staging: sink.staging_id, runs: sink.runs.clone() };
         hosted.lock(server).get_machine().adopt_proposal(proposal, votes, Some(&payload))?;
         Ok(RepairEvent::Completed)
     }
 
-    /// Adds the blocks of `body` to `sink`. The share's applied root must be the body's parent.
+    /// Returns the changes of `body` that have blocks and that the sealed staging `staging_id` lacks.
+    async fn list_unstaged_changes(
+        &self,
+        staging_id: StagingId,
+        body: &ProposalBody,
+    ) -> Result<Vec<Change>, StoreError> {
+        let mut unstaged = Vec::new();
+        for changes in body.changes.chunks(MAX_NODE_COUNT) {
+            let nodes: Vec<_> = changes.iter().map(|change| change.node).collect();
+            let view = View::Staged(staging_id);
+            let view = self.hosted.store_share.lock().get_view(view, IoPriority::Foreground)?;
+            let hashes = changes.iter().zip(view.get_node_hashes(&nodes).await?);
+            let missing =
+                hashes.filter(|(change, hash)| !change.hash.is_hole() && change.hash != *hash);
+            unstaged.extend(missing.map(|(change, _)| *change));
+        }
+        Ok(unstaged)
+    }
+
+    /// Returns the sealed staging that the writer of `body` has left on this share, if any, and the
+    /// changes that travelled with the proposal instead.
+    async fn find_writer_staging(&self, body: &ProposalBody) -> Option<(StagingId, Vec<Change>)> {
+        let staging_ids = self.hosted.store_share.lock().list_sealed_stagings();
+        let max_segment_count = MAX_INLINE_BYTES / self.remote.get_encoding().record_bytes();
+        for staging_id in staging_ids {
+            let Ok(unstaged) = self.list_unstaged_changes(staging_id, body).await else { continue };
+            let segment_count: u64 =
+                unstaged.iter().map(|change| change.node.get_segments().count_segments()).sum();
+            if segment_count <= max_segment_count as u64 {
+                return Some((staging_id, unstaged));
+            }
+        }
+        None
+    }
+
+    /// Returns the share's blocks of `body`, which are valid while `sink` lives. It fetches only those
+    /// that the writer has not staged here. The share's applied root must be the body's parent.
     async fn copy_proposal(
         &self,
         remote: &RemoteFile,
         body: &ProposalBody,
         holders: ShareSet,
         sink: &mut Sink<'_>,
-    ) -> RepairResult {
+    ) -> RepairResult<Payload> {
+        let (staging_id, changes) = self.find_writer_staging(body).await.unzip();
         let parent_root = self.hosted.store_share.lock().get_applied_root().cloned();
         let parent = TreeSource::from_root(parent_root.as_ref(), Lane::Interactive, FETCH_TIMEOUT);
         let result = match remote.build_accepted_source(&parent, body, holders).await {
             Ok(source) => {
-                let walk = TreeWalk::new(remote, &source, body.changes.clone());
+                let walk =
+                    TreeWalk::new(remote, &source, changes.unwrap_or_else(|| body.changes.clone()));
                 sink.copy_tree(remote, &source, walk, None).await
             }
             Err(_) => Err(RepairError::TooFewPeers),
@@ -112,6 +151,7 @@ impl Repair<'_> {
             self.hosted.lock(self.server).record_root(&root)?;
         }
         result
+            .map(|()| Payload { staging: staging_id.or(sink.staging_id), runs: sink.runs.clone() })
     }
 }
 
@@ -129,14 +169,13 @@ pub(crate) async fn fetch_proposal_blocks<T>(
     let remote = RemoteFile::new(server.pool.clone(), server.entropy.clone(), placement);
     let repair = Repair { server, hosted, remote, large_passes: Default::default() };
     let mut sink = Sink::new(&repair, StagingBase::Empty).await;
-    if let Err(error) =
-        Box::pin(repair.copy_proposal(&repair.remote, &proposal.body, peers, &mut sink)).await
-    {
+    let copy = Box::pin(repair.copy_proposal(&repair.remote, &proposal.body, peers, &mut sink));
+    let payload = copy.await.map_err(|error| {
         tracing::debug!(file_id = %hosted.get_file_id(), %error, "cannot fetch a proposal");
-        return Err(match error {
+        match error {
             RepairError::Store(StoreError::DiskFull) => Refusal::DiskFull,
             _ => Refusal::Behind,
-        });
-    }
-    accept(&Payload { staging: sink.staging_id, runs: sink.runs.clone() })
+        }
+    })?;
+    accept(&payload)
 }
