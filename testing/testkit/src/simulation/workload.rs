@@ -8,8 +8,8 @@ use futures::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 use truckee_checker::{ReadOutcome, Resolution, Step, WriteOutcome, generate_bytes};
 use truckee_client::{
-    CACHE_LEASE_TERM, ClientOptions, Edit, Error, File, LeaseMode, ReadResult, StreamPosition,
-    Version, WriteReceipt,
+    CACHE_LEASE_TERM, ClientOptions, Edit, Error, File, LEASE_LIFETIME, LeaseMode, ReadResult,
+    StreamPosition, Version, WriteReceipt,
 };
 use truckee_format::FileId;
 use truckee_protocol::Role;
@@ -258,6 +258,7 @@ impl RecordedFile<'_> {
             random.choose_item(&[LeaseMode::Exclusive, LeaseMode::Exclusive, LeaseMode::Shared]);
         let holder = Arc::new((self.actor.client.key.get_public_key(), self.get_file_id()));
         world.state.lock().lease_holders.push(Arc::downgrade(&holder));
+        let start_time = Instant::now();
         let lease = match self.file.acquire_lease(mode).await {
             Ok(lease) => lease,
             Err(Error::Leased { .. } | Error::Deleted) => return Ok(()),
@@ -270,10 +271,27 @@ impl RecordedFile<'_> {
             Err(error) => bail!("unexpected lease error: {error}"),
         };
         world.count_event(Event::LeaseAcquired);
+        let grant_time = Instant::now();
+        if mode == LeaseMode::Exclusive {
+            world.state.lock().exclusive_leases.push((*holder, start_time..grant_time));
+        }
         let (base, edit) = (lease.get_status().version, build_edit(&steps));
         sleep(random.generate_delay(world.plan.max_think_ms.max(1))).await;
         let _outcome =
             self.record_write(steps, Some(base), self.file.commit(edit.if_version(base))).await?;
+        // A holder relies on a grant for less than the lifetime, whatever the servers have lost.
+        let is_superseded = world.state.lock().exclusive_leases.iter().any(|(rival, times)| {
+            (rival.0 != holder.0 && rival.1 == holder.1)
+                && times.start > grant_time
+                && times.end.elapsed() > LEASE_LIFETIME / 2
+        });
+        if is_superseded
+            && matches!(lease.verify_held().await, Ok(true))
+            && world.get_level() != truckee_checker::Level::Integrity
+            && world.plan.profile != Profile::OldDisks
+        {
+            bail!("a {mode} lease continues after another client's exclusive lease");
+        }
         lease.release().await;
         Ok(())
     }

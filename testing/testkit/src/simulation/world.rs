@@ -76,6 +76,8 @@ pub(super) struct State {
     pub(super) leased_read_times: BTreeMap<(u64, u64), u64>,
     /// The client key and file of each operation that uses a lease, while it runs.
     pub(super) lease_holders: Vec<Weak<(PublicKey, FileId)>>,
+    /// The client key and file of each exclusive acquisition, and when it ran.
+    pub(super) exclusive_leases: Vec<((PublicKey, FileId), std::ops::Range<Instant>)>,
     /// The end time of each acknowledged write that another party has decided, by its client, file and
     /// start time.
     pub(super) recovered_writes: BTreeMap<(u64, u64, u64), u64>,
