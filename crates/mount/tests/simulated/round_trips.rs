@@ -43,11 +43,12 @@ fn lease_adds_no_round_trip_to_an_edit() {
                 })
                 .await;
                 assert!(count <= max_count, "{count} round trips with flags {flags:#o}");
-                for pause in [Duration::ZERO, Duration::from_secs(60)] {
+                // An idle writer first reads the head. No lease stops other clients' attribute changes.
+                for (pause, expected_count) in [(Duration::ZERO, 1), (Duration::from_secs(60), 2)] {
                     sleep(pause).await;
                     assert_eq!(
                         count_round_trips(edit_durably(&file)).await.0,
-                        1,
+                        expected_count,
                         "flags {flags:#o}"
                     );
                 }
