@@ -21,7 +21,7 @@ use crate::hosted_share::HostedShare;
 use crate::metrics::{RepairMetrics, RequestMetrics};
 use crate::recovery::{AuditSchedule, WatchList, run_audits, run_recoveries};
 use crate::repair::{self, RepairLimits};
-use crate::requests::{Announcements, Leases, RequestHandler, RequestQueues, Uploads};
+use crate::requests::{Announcements, DelayBudget, Leases, RequestHandler, RequestQueues, Uploads};
 use crate::rollback::{BlockedFiles, RollbackDetector, WitnessTable, run_rollback_detection};
 use crate::scheduler::Scheduler;
 use crate::share_host::read_control;
@@ -57,6 +57,7 @@ pub struct Server {
     pub(crate) announcements: Announcements,
     pub(crate) leases: Leases,
     pub(crate) request_queues: RequestQueues,
+    pub(crate) delay_budget: DelayBudget,
     pub(crate) scheduler: Scheduler,
     pub(crate) uploads: Uploads,
     repair_receiver: Mutex<Option<mpsc::Receiver<Arc<HostedShare>>>>,
@@ -120,6 +121,7 @@ impl Server {
             repair_metrics: RepairMetrics::default(),
             catch_up_failures: CatchUpFailures::default(),
             request_queues: RequestQueues::new(),
+            delay_budget: DelayBudget::default(),
             uploads: Uploads::default(),
             repair_queue,
             repair_receiver: Mutex::new(Some(repair_receiver)),

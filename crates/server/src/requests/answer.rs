@@ -9,6 +9,7 @@ use truckee_protocol::{HeadRequest, RecoveryRequest, Refusal, Reply, Response};
 use truckee_store::LogPosition;
 use truckee_transport::Outcome;
 
+use super::delay_budget::DelayPermit;
 use super::reads::PendingRead;
 use crate::Server;
 use crate::error::convert_store_error;
@@ -28,8 +29,8 @@ pub(super) struct Answer {
 /// An authenticated request whose reply waits for other processes.
 pub(super) enum DelayedRequest {
     Blocked(super::cache_leases::BlockedRequest),
-    Head(HeadRequest),
-    Recovery(RecoveryRequest),
+    Head(HeadRequest, DelayPermit),
+    Recovery(RecoveryRequest, DelayPermit),
 }
 
 impl From<Reply> for Answer {
@@ -122,8 +123,10 @@ impl Server {
             DelayedRequest::Blocked(request) => {
                 Box::pin(self.answer_blocked_request(&hosted, request)).await
             }
-            DelayedRequest::Head(request) => self.read_awaited_head(&hosted, request).await,
-            DelayedRequest::Recovery(request) => {
+            DelayedRequest::Head(request, _permit) => {
+                self.read_awaited_head(&hosted, request).await
+            }
+            DelayedRequest::Recovery(request, _permit) => {
                 Box::pin(self.vote_in_recovery(&hosted, request)).await
             }
         };

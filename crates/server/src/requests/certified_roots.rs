@@ -35,8 +35,13 @@ impl Server {
         placement: Arc<SignedPlacement>,
         request: FileRequest,
     ) -> Outcome {
+        let permit = match self.delay_budget.reserve_request(&caller, &request) {
+            Ok(permit) => permit,
+            Err(refusal) => return self.build_outcome(Err(refusal)),
+        };
         let server = self.clone();
         let outcome = async move {
+            let _permit = permit;
             let root = request.get_root().expect("the request has a certified root");
             let answered = if corroborate_root(&server.pool, &placement, root).await {
                 server.answer_file_request(&caller, placement.file_id, request)

@@ -22,8 +22,7 @@ impl LockedShare<'_> {
     ) -> Answered {
         if let Some(pending) = self.get_pending_proposal().filter(|_| request.awaits_pending_root) {
             let awaited_version = Some(pending.body.version);
-            return Ok(self
-                .delay_request(DelayedRequest::Head(HeadRequest { awaited_version, ..request })));
+            return self.delay_head_request(caller, HeadRequest { awaited_version, ..request });
         }
         if request.awaited_version <= Some(get_root_version(self.store.get_latest_root())) {
             let grants_cache_lease = self.grant_cache_lease(caller, &request);
@@ -31,7 +30,12 @@ impl LockedShare<'_> {
         }
         self.get_machine().check_vote(request.epoch)?;
         self.request_recovery();
-        Ok(self.delay_request(DelayedRequest::Head(request)))
+        self.delay_head_request(caller, request)
+    }
+
+    fn delay_head_request(&self, caller: &Caller, request: HeadRequest) -> Answered {
+        let permit = self.server.delay_budget.reserve_request(caller, &request)?;
+        Ok(self.delay_request(DelayedRequest::Head(request, permit)))
     }
 
     /// Needs no sync: a root or a proposal that a crash takes back is still authentic evidence.

@@ -5,9 +5,11 @@ mod announcements;
 mod answer;
 mod cache_leases;
 mod certified_roots;
+mod delay_budget;
 mod heads;
 mod leases;
 mod membership;
+mod pins;
 mod positions;
 mod queue;
 mod reads;
@@ -21,6 +23,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 pub(crate) use announcements::Announcements;
 use answer::{Answer, Answered, DelayedRequest};
+pub(crate) use delay_budget::DelayBudget;
 use futures::FutureExt;
 pub(crate) use leases::Leases;
 pub(crate) use queue::RequestQueues;
@@ -80,6 +83,9 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
 
 impl Handler for RequestHandler {
     fn handle_request(&self, caller: &Caller, request: Request) -> Outcome {
+        // Servers are untrusted, so one that has a key of its own making is no writer.
+        let caller =
+            &Caller { is_writer: caller.is_writer && caller.role != Role::Server, ..*caller };
         let server = &self.0;
         server.request_metrics.count_request(&request);
         let answered = match request {
@@ -266,7 +272,8 @@ impl Server {
             }
             FileRequest::Recover(request) => {
                 share.authenticate_recovery(caller, &request)?;
-                Ok(share.delay_request(DelayedRequest::Recovery(request)))
+                let permit = self.delay_budget.reserve_request(caller, &request)?;
+                Ok(share.delay_request(DelayedRequest::Recovery(request, permit)))
             }
             FileRequest::Stage { staging_id, step } => share.update_staging(staging_id, step),
             FileRequest::ReadRange { view, root, range, omissions } => {
@@ -291,12 +298,9 @@ impl Server {
             }
             FileRequest::Pin { pin_id, root } => {
                 share.receive_root(caller, Some(&root))?;
-                share.pin_version(pin_id, root.version)
+                share.pin_version(caller, pin_id, root.version)
             }
-            FileRequest::Unpin { pin_id } => {
-                share.store.unpin(pin_id);
-                Ok(Reply::Done.into())
-            }
+            FileRequest::Unpin { pin_id } => share.release_pin(caller, pin_id),
             FileRequest::Scrub(range) => share.scrub_range(range),
             FileRequest::PromisePlacement(ballot) => share.promise_placement(&ballot),
             FileRequest::ProposePlacement(proposal) => share.accept_placement(&proposal),

@@ -6,8 +6,7 @@ use std::sync::Arc;
 use truckee_format::{NodeId, SegmentRange, Version, View};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    MAX_ROOT_COUNT, Omissions, PIN_LIFETIME, Refusal, Reply, Response, TreeProof,
-    get_max_range_segments,
+    MAX_ROOT_COUNT, Omissions, Refusal, Reply, Response, TreeProof, get_max_range_segments,
 };
 use truckee_store::{IoPriority, TreeView};
 
@@ -169,13 +168,6 @@ impl LockedShare<'_> {
             return Err(Refusal::ViewUnavailable(self.store.get_latest_root().cloned()));
         }
         Ok(Reply::Roots(roots).into())
-    }
-
-    pub(super) fn pin_version(&mut self, pin_id: u128, version: Version) -> Answered {
-        self.store
-            .pin(pin_id, version, PIN_LIFETIME)
-            .map_err(|error| self.handle_store_error(error))?;
-        Ok(self.answer_durably(Reply::Done))
     }
 
     pub(super) fn scrub_range(&mut self, range: SegmentRange) -> Answered {

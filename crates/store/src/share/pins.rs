@@ -1,5 +1,6 @@
 //! Pins, which keep a version readable. A pin is a durable reference to that version's tree.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -78,6 +79,11 @@ impl ShareGuard<'_> {
             // Only a store that has stopped refuses the entry.
             drop(self.submit_entry(Entry::Unpin(pin_id)));
         }
+    }
+
+    /// Returns the number of pins whose identifiers are in `pin_ids`.
+    pub fn count_pins(&self, pin_ids: RangeInclusive<u128>) -> usize {
+        self.core.state.pins.range(pin_ids).count()
     }
 
     /// Returns the version of the permanent pin.

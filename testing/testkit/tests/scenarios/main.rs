@@ -46,6 +46,7 @@ mod regressions;
 mod repair_cost;
 mod restarts;
 mod round_trips;
+mod server_permissions;
 mod shared_rounds;
 mod sparse_replacement;
 mod staged_edits;
