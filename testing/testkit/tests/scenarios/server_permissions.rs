@@ -63,6 +63,20 @@ async fn fetch_root(grid: &SimulatedGrid, file: &File) -> Arc<SignedRoot> {
     }
 }
 
+/// Makes any lease claim in `request` one of the credential of `pool`.
+fn assign_claim(mut request: Request, pool: &Pool) -> Request {
+    if let Request::File(
+        _,
+        FileRequest::PromiseWithLease { claim, .. }
+        | FileRequest::Lease { request: LeaseRequest::Break(claim), .. },
+    ) = &mut request
+        && let Some(credential) = pool.get_credential()
+    {
+        Arc::make_mut(claim).credential = credential.clone();
+    }
+    request
+}
+
 #[test]
 fn each_request_needs_its_role_and_key() {
     const ANYONE: &str = "cCmMsS";
@@ -140,8 +154,8 @@ fn each_request_needs_its_role_and_key() {
             let mut permitted = String::new();
             for (index, letter) in ANYONE.char_indices() {
                 let key = letter.is_uppercase().then_some(key);
-                let response =
-                    send_request((&grid, pools[index / 2]), 1, request.clone(), key).await;
+                let request = assign_claim(request.clone(), pools[index / 2]);
+                let response = send_request((&grid, pools[index / 2]), 1, request, key).await;
                 permitted.extend((response != Err(Refusal::Forbidden)).then_some(letter));
             }
             assert_eq!(permitted, expected, "{:.60}", format!("{request:?}"));
