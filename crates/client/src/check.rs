@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::stream::{self, StreamExt};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 use truckee_format::{SegmentRange, ShareIndex, Version};
 use truckee_protocol::{
     FileRequest, MembershipState, Omissions, Refusal, Reply, ShareSet, get_max_range_segments,
 };
 use truckee_quorum::{Event, Failure, RangeCollector, Round, TreeSource, TreeWalk, group_leaves};
-use truckee_transport::{CallError, Lane};
+use truckee_transport::{CallError, Direction, Lane};
 
 use crate::{File, PinnedReader, Result, ShareLocation};
 
@@ -18,6 +19,8 @@ const GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// How long a share on a live connection may take to answer, catch up or join, unless the client's
 /// timeout is longer.
 const LIVE_SHARE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a check goes on while the server of a lagging share copies records. That server may lie.
+const MAX_CATCH_UP_WAIT: Duration = Duration::from_secs(600);
 const INSPECTION_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The ranges that a verification reads from all shares at once.
 const VERIFY_WINDOW: usize = 8;
@@ -78,7 +81,8 @@ impl File {
     /// Asks every share for its state. It needs only a verify capability.
     ///
     /// A write is acknowledged before all shares have it. So this waits for a silent server up to the
-    /// client's timeout, and for a share that is slow or catching up for at least 30 s.
+    /// client's timeout, and for a share that is slow or catching up for at least 30 s, and up to 10
+    /// minutes while its server keeps copying.
     pub async fn check(&self) -> Result<CheckReport> {
         let root = self.fetch_latest_root().await?;
         let states = self.inspect_shares(root.version).await?;
@@ -133,7 +137,48 @@ impl File {
         CheckReport { version, size, shares: shares.collect() }
     }
 
+    /// Returns the bytes that each share's server has copied from its peers, if it answers.
+    async fn fetch_rebuilt_bytes(&self) -> Vec<Option<u64>> {
+        let (pool, placement) = (self.shared.remote.get_pool(), self.shared.remote.get_placement());
+        let probe_server = async |server| match timeout(GRACE_PERIOD, pool.probe(server)).await {
+            Ok(Ok(Ok(Reply::Status(status)))) => Some(status.rebuilt_bytes),
+            _ => None,
+        };
+        join_all(placement.members.iter().map(|member| member.server).map(probe_server)).await
+    }
+
+    /// Repeats [`Self::run_inspection`] while a share that lags at its end makes progress.
     async fn inspect_shares(&self, version: Version) -> Result<Vec<ShareState>> {
+        let max_deadline = Instant::now() + MAX_CATCH_UP_WAIT;
+        loop {
+            let mut earlier_counts = Vec::new();
+            let sample_counts = async {
+                sleep(LIVE_SHARE_TIMEOUT / 2).await;
+                earlier_counts = self.fetch_rebuilt_bytes().await;
+                std::future::pending().await
+            };
+            let states = tokio::select! {
+                biased;
+                states = self.run_inspection(version) => states?,
+                states = sample_counts => states,
+            };
+            let is_lagging =
+                |state: &ShareState| matches!(state, ShareState::Stale(_) | ShareState::Joining);
+            if earlier_counts.is_empty()
+                || !states.iter().any(is_lagging)
+                || Instant::now() >= max_deadline
+            {
+                return Ok(states);
+            }
+            let counts = earlier_counts.into_iter().zip(self.fetch_rebuilt_bytes().await);
+            let mut shares = states.iter().zip(counts);
+            if !shares.any(|(state, (earlier, later))| is_lagging(state) && later > earlier) {
+                return Ok(states);
+            }
+        }
+    }
+
+    async fn run_inspection(&self, version: Version) -> Result<Vec<ShareState>> {
         let remote = &self.shared.remote;
         remote.publish_root();
         'placement: loop {
@@ -226,6 +271,9 @@ impl File {
         range: SegmentRange,
     ) -> (SegmentRange, Vec<(ShareIndex, ShareState)>) {
         let remote = &self.shared.remote;
+        let range_bytes = range.count_segments() * self.get_encoding().record_bytes() as u64;
+        let byte_count = range_bytes * shares.count_shares() as u64;
+        let permit = remote.get_pool().acquire_permit(Direction::Download, byte_count).await;
         let placement = remote.get_placement();
         let retry_deadline = self.get_deadline();
         let live_deadline = retry_deadline.max(Instant::now() + LIVE_SHARE_TIMEOUT);
@@ -266,6 +314,7 @@ impl File {
                 Event::Moved | Event::Timer | Event::Ended => break,
             }
         }
+        permit.record_completion();
         problems.extend(
             round
                 .get_outstanding_shares()

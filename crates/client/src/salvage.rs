@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream, FuturesOrdered, StreamExt, TryStreamExt};
-use tokio::time::timeout;
+use tokio::time::Instant;
 use truckee_format::{
     Capability, Encoding, FileId, Hash, ProposalBody, RangeData, ReadKey, Root, SegmentCodec,
     SegmentRange, ShareIndex, SignedProposal, SignedRoot, Version, View, list_siblings,
@@ -21,7 +21,7 @@ use truckee_protocol::{
     ServerState, TreeProof, get_max_range_segments, get_root_version, is_valid_proposal,
 };
 use truckee_quorum::{Failure, RangeCollector, Unavailable, VerifiedRange};
-use truckee_transport::{Lane, Pool};
+use truckee_transport::{Direction, Lane, Pool, Transfer};
 
 use crate::range_reader::decode_range;
 use crate::{Client, Error, Result};
@@ -180,9 +180,20 @@ fn find_hole_end(data: &RangeData, range: SegmentRange, tree_root: &Hash) -> Opt
 
 impl Survivors {
     async fn call_server(&self, server: ServerId, request: FileRequest) -> Result<Reply, Failure> {
-        let response =
-            self.pool.send_with_retries(server, Lane::Bulk, Request::File(self.file_id, request));
-        let response = timeout(self.timeout, response).await.map_err(|_| Failure::Silent)?;
+        let transfer = Transfer::new(Encoding::default().tolerated_liars());
+        self.call_in_transfer(server, request, &transfer).await
+    }
+
+    async fn call_in_transfer(
+        &self,
+        server: ServerId,
+        request: FileRequest,
+        transfer: &Transfer,
+    ) -> Result<Reply, Failure> {
+        let (request, mut deadline) =
+            (Request::File(self.file_id, request), Instant::now() + self.timeout);
+        let response = self.pool.send_with_retries(server, Lane::Bulk, request, Some(transfer));
+        let response = transfer.wait_until(&mut deadline, response).await.ok_or(Failure::Silent)?;
         response.map_err(Failure::Call)?.map_err(|refusal| {
             Failure::from_refusal(refusal, &self.pool.get_roster(), &self.file_id)
         })
@@ -425,11 +436,18 @@ impl Survivors {
         });
         let mut collector = RangeCollector::new(root.encoding, range, root.tree_root);
         let (mut failures, mut hole_end) = (Vec::new(), None);
+        let byte_count = range.count_segments() * root.encoding.segment_bytes() as u64;
+        let permit = self.pool.acquire_permit(Direction::Download, byte_count).await;
+        // A wave has at most k requests, which may all be needed to show that the link is slow.
+        let encoding = root.encoding;
+        let transfer = Transfer::new(encoding.tolerated_liars().min(encoding.needed_shares() - 1));
         while !unasked.is_empty() {
             let wave: Vec<_> =
                 unasked.drain(..collector.count_missing_shares().min(unasked.len())).collect();
-            let answers =
-                join_all(wave.iter().map(|holder| self.read_holder(holder, root, range))).await;
+            let answers = join_all(
+                wave.iter().map(|holder| self.read_holder(holder, root, range, &transfer)),
+            )
+            .await;
             for (holder, answer) in wave.into_iter().zip(answers) {
                 hole_end = hole_end
                     .or_else(|| find_hole_end(answer.as_ref().ok()?, range, &root.tree_root));
@@ -440,6 +458,7 @@ impl Survivors {
                 }
             }
             if let Some((runs, hole_end)) = collector.build_result().zip(hole_end) {
+                permit.record_completion();
                 return Ok(FetchedRange { range, runs, hole_end });
             }
         }
@@ -459,6 +478,7 @@ impl Survivors {
         holder: &Holder,
         root: &Root,
         range: SegmentRange,
+        transfer: &Transfer,
     ) -> Result<RangeData, Failure> {
         let accepted_digest = holder
             .accepted
@@ -473,7 +493,7 @@ impl Survivors {
         for view in views {
             let request =
                 FileRequest::ReadRange { view, root: None, range, omissions: Default::default() };
-            result = match self.call_server(holder.server, request).await {
+            result = match self.call_in_transfer(holder.server, request, transfer).await {
                 Ok(Reply::Range(data)) => return Ok(data),
                 Ok(_) => Err(Failure::InvalidReply),
                 Err(failure @ Failure::Refused(_)) => Err(failure),

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 use truckee_format::Encoding;
 use truckee_protocol::{
     MAX_QUARANTINE_COUNT, Placement, RackLayout, Reply, Request, ServerId, ServerState,
     ServerStatus,
 };
-use truckee_transport::{CallError, Lane};
+use truckee_transport::{CallError, Lane, Transfer};
 
 use crate::Client;
 
@@ -23,6 +23,11 @@ pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT_DIVISOR: u32 = 7;
 /// The pause before a probe is sent again on a new connection.
 pub(crate) const RESEND_DELAY: Duration = Duration::from_millis(10);
+
+/// Starts the transfer that concurrent probes share.
+pub(crate) fn start_probe_transfer() -> Transfer {
+    Transfer::new(Encoding::default().tolerated_liars())
+}
 
 impl Client {
     /// Returns the bytes that the grid's active servers can hold, and how many of them are free.
@@ -44,9 +49,12 @@ impl Client {
             status.is_none_or(|status| status.free_bytes >= AMPLE_FREE_BYTES)
         });
         loop {
-            let probe_deadline = Instant::now() + PROBE_TIMEOUT;
-            join_all(servers.clone().map(|entry| self.probe_server(entry.id, probe_deadline)))
-                .await;
+            let (transfer, probe_deadline) =
+                (start_probe_transfer(), Instant::now() + PROBE_TIMEOUT);
+            join_all(
+                servers.clone().map(|entry| self.probe_server(entry.id, &transfer, probe_deadline)),
+            )
+            .await;
             let has_answered = |server: &ServerId| {
                 self.0.server_statuses.lock().get(server).is_some_and(|(_, it)| it.is_some())
             };
@@ -71,7 +79,12 @@ impl Client {
         (capacity, if accepting_count < needed_count { 0 } else { free })
     }
 
-    pub(crate) async fn probe_server(&self, server: ServerId, deadline: Instant) {
+    pub(crate) async fn probe_server(
+        &self,
+        server: ServerId,
+        transfer: &Transfer,
+        deadline: Instant,
+    ) {
         let now = Instant::now();
         if self
             .0
@@ -83,9 +96,12 @@ impl Client {
             return;
         }
         let probe_timeout = PROBE_TIMEOUT.max(self.0.options.timeout / PROBE_TIMEOUT_DIVISOR);
+        let send_request = |request| {
+            self.0.pool.send_in_transfer(server, Lane::Interactive, request, None, Some(transfer))
+        };
         let response = async {
             loop {
-                match self.0.pool.send(server, Lane::Interactive, Request::GetStatus, None).await {
+                match send_request(Request::GetStatus).await {
                     // Unlike a refused connection, a lost one does not show that the server is down.
                     Err(CallError::ConnectionLost) => sleep(RESEND_DELAY).await,
                     Err(CallError::TimedOut) if probe_timeout > PROBE_TIMEOUT => {
@@ -95,26 +111,20 @@ impl Client {
                 }
             }
         };
-        let deadline = deadline.min(now + probe_timeout);
-        let Ok(Ok(Ok(Reply::Status(status)))) = timeout_at(deadline, response).await else {
+        let mut deadline = deadline.min(now + probe_timeout);
+        let response = transfer.wait_until(&mut deadline, response).await;
+        let Some(Ok(Ok(Reply::Status(status)))) = response else {
             return self.remember_status(server, None);
         };
-        let quarantines = match status.has_quarantines {
-            true => self.fetch_quarantines(server, deadline).await,
-            false => Vec::new(),
-        };
+        let mut quarantines = Vec::new();
+        if status.has_quarantines
+            && let Some(Ok(Ok(Reply::Quarantines(servers)))) =
+                transfer.wait_until(&mut deadline, send_request(Request::GetQuarantines)).await
+        {
+            quarantines.extend(servers.iter().take(MAX_QUARANTINE_COUNT));
+        }
         self.0.reported_quarantines.lock().insert(server, quarantines);
         self.remember_status(server, Some(status));
-    }
-
-    async fn fetch_quarantines(&self, server: ServerId, deadline: Instant) -> Vec<ServerId> {
-        let response = self.0.pool.send(server, Lane::Interactive, Request::GetQuarantines, None);
-        match timeout_at(deadline, response).await {
-            Ok(Ok(Ok(Reply::Quarantines(servers)))) => {
-                servers.iter().take(MAX_QUARANTINE_COUNT).copied().collect()
-            }
-            _ => Vec::new(),
-        }
     }
 
     /// Returns whether more members of `placement` than it tolerates liars call `server` quarantined.

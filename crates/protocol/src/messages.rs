@@ -379,6 +379,8 @@ pub struct ServerStatus {
     pub accepts_new_shares: bool,
     /// Whether it knows of a quarantined server.
     pub has_quarantines: bool,
+    /// The record bytes that its repairs have copied from peers since its start.
+    pub rebuilt_bytes: u64,
 }
 
 impl ServerStatus {

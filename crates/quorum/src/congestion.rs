@@ -8,7 +8,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout_at};
+use truckee_format::SegmentRange;
 use truckee_protocol::{Member, Refusal};
+use truckee_transport::{PAUSE_CHECK_INTERVAL, PauseDetector, WindowPermit};
 
 use crate::busy::{MAX_BUSY_WAIT, STALL_TIMEOUT};
 use crate::{Failure, RemoteFile, Unavailable};
@@ -129,13 +131,19 @@ impl ReadWindow {
 }
 
 impl RemoteFile {
-    /// Runs `read` once the window admits it. Its timeout counts from the last progress of earlier reads.
+    /// Runs `read` once the window admits it, and the link has room for `range`. Its timeout counts from the last progress of earlier reads.
     pub(crate) async fn run_in_window<T, F: Future<Output = Result<T, Unavailable>>>(
         &self,
-        deadline: Instant,
+        range: Option<SegmentRange>,
+        mut deadline: Instant,
         read: impl FnOnce(Instant) -> F,
     ) -> Result<T, Unavailable> {
-        let window = &self.0.read_window;
+        let (window, mut link_permit) = (&self.0.read_window, WindowPermit::default());
+        if let Some(range) = range {
+            let arrival_time = Instant::now();
+            link_permit = self.acquire_range_permit(range).await;
+            deadline += arrival_time.elapsed() - link_permit.get_stall_duration();
+        }
         let (permit, deadline) = match window.permits.try_acquire() {
             Ok(permit) => (ReadPermit::Window(permit), deadline),
             Err(_) => Box::pin(self.wait_for_window(deadline)).await?,
@@ -143,6 +151,7 @@ impl RemoteFile {
         let start_time = Instant::now();
         let output = read(deadline).await?;
         window.record_success(permit, start_time);
+        link_permit.record_completion();
         Ok(output)
     }
 
@@ -159,14 +168,18 @@ impl RemoteFile {
         })?;
         let max_deadline = deadline + MAX_BUSY_WAIT;
         let mut acquisition = std::pin::pin!(window.acquire_permit(read_timeout / 3));
+        let mut pauses = PauseDetector::default();
         loop {
-            let result = timeout_at(deadline, &mut acquisition).await;
+            let wake_time = deadline.min(Instant::now() + PAUSE_CHECK_INTERVAL);
+            let result = timeout_at(wake_time, &mut acquisition).await;
+            deadline += pauses.measure_pause(Instant::now());
             let (placement, success_time) =
                 (self.get_placement(), window.state.lock().last_success_time);
             let shares = self.get_reachable_shares(&placement);
             let busy_deadline = (self.get_last_busy_deadline(&placement, shares, STALL_TIMEOUT))
                 .filter(|_| placement.quorums.is_read_quorum(shares));
-            let extensions = [success_time.map(|time| time + read_timeout), busy_deadline];
+            let progress_time = success_time.max(self.0.pool.get_progress_time());
+            let extensions = [progress_time.map(|time| time + read_timeout), busy_deadline];
             deadline = extensions.into_iter().flatten().fold(deadline, Ord::max).min(max_deadline);
             match result {
                 Ok(permit) => return Ok((permit, deadline)),

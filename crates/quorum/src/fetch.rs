@@ -10,7 +10,7 @@ use truckee_format::{
     list_siblings,
 };
 use truckee_protocol::{FileRequest, Refusal, Reply, ShareSet, TreeProof, get_root_version};
-use truckee_transport::Lane;
+use truckee_transport::{Direction, Lane, WindowPermit};
 
 use crate::ranking::{INVALID_REPLY_PENALTY, LATE_REPLY_PENALTY};
 use crate::{Event, Failure, RangeCollector, RemoteFile, Round, Unavailable, VerifiedRange};
@@ -33,7 +33,7 @@ pub struct TreeSource {
     pub excluded: ShareSet,
     /// The lane for ranges.
     pub lane: Lane,
-    /// How long one fetch may take.
+    /// How long one fetch may take, besides its waits for the link.
     pub timeout: Duration,
 }
 
@@ -145,7 +145,7 @@ impl RemoteFile {
         lane: Lane,
         fetch: &mut impl HedgedFetch,
     ) -> Result<(), FetchError> {
-        let deadline = Instant::now() + source.timeout;
+        let mut deadline = Instant::now() + source.timeout;
         'placement: loop {
             let mut round = Round::new(self, lane, deadline);
             // A false holder of a proposal must not delay the takeover that follows a failed fetch.
@@ -168,7 +168,8 @@ impl RemoteFile {
                     round.send_request(index, fetch.build_request(index, position == 0));
                     hedge_time = Instant::now() + hedge_delay;
                 }
-                match round.receive_event((!unasked.is_empty()).then_some(hedge_time)).await {
+                let timer = (!unasked.is_empty()).then_some(hedge_time);
+                match round.receive_event_or_hedge(timer, hedge_delay).await {
                     Event::Reply(index, reply) => {
                         let verdict = fetch.add_reply(index, reply);
                         if verdict.is_none() {
@@ -189,7 +190,10 @@ impl RemoteFile {
                     // A damaged or wiped share may have voted, so it must not count as a non-holder.
                     Event::Failed(..) => {}
                     Event::Timer => late = round.get_awaited_shares(),
-                    Event::Moved => continue 'placement,
+                    Event::Moved => {
+                        deadline += round.get_transfer().get_link_wait();
+                        continue 'placement;
+                    }
                     Event::Ended => {
                         let needed_count = usable.count_shares() + missing_count;
                         let cause =
@@ -203,7 +207,7 @@ impl RemoteFile {
                     && unasked.is_empty()
                     && denying_shares.count_shares() > placement.encoding.tolerated_liars()
                 {
-                    round.set_deadline(deadline.min(hedge_time + 4 * hedge_delay));
+                    round.shorten_deadline(hedge_time + 4 * hedge_delay);
                 }
             }
             for index in late.intersection(round.get_awaited_shares()).iter() {
@@ -238,6 +242,12 @@ impl RemoteFile {
         Ok(collector.build_result().expect("no share is missing"))
     }
 
+    /// Waits until the link has room for the records of `range`.
+    pub(crate) async fn acquire_range_permit(&self, range: SegmentRange) -> WindowPermit {
+        let byte_count = range.count_segments() * self.get_encoding().segment_bytes() as u64;
+        self.get_pool().acquire_permit(Direction::Download, byte_count).await
+    }
+
     /// Fetches what `collector` still lacks. Shares with corrupt records are asked to repair them.
     pub async fn complete_range(
         &self,
@@ -250,7 +260,11 @@ impl RemoteFile {
             let source = &TreeSource { excluded, ..source.clone() };
             let (non_provers, provers) = Default::default();
             let mut fetch = RangeFetch { source, collector, non_provers, provers };
+            let permit = self.acquire_range_permit(fetch.collector.get_range()).await;
             result = Box::pin(self.fetch_hedged(source, source.lane, &mut fetch)).await;
+            if result.is_ok() {
+                permit.record_completion();
+            }
         }
         let (corrupt_shares, stale_shares) =
             (collector.get_corrupt_shares(), collector.get_stale_shares());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
-use truckee_format::SignedRoot;
+use truckee_format::{SegmentRange, SignedRoot};
 use truckee_protocol::machine::reader::ReadGoal;
 use truckee_protocol::{FileRequest, ShareSet, get_root_version};
 
@@ -26,6 +26,10 @@ pub struct LatestRead {
     pub collector: Option<RangeCollector>,
 }
 
+fn find_uncached_range(query: Option<&RangeQuery>) -> Option<SegmentRange> {
+    query.filter(|query| !query.is_fully_cached()).map(|query| query.range)
+}
+
 impl RemoteFile {
     /// Returns a root at least as new as every one acknowledged or returned before the call, and in
     /// the same round trip asks k shares for `query`.
@@ -34,7 +38,8 @@ impl RemoteFile {
         query: Option<RangeQuery>,
         deadline: Instant,
     ) -> Result<LatestRead, Unavailable> {
-        self.run_in_window(deadline, |deadline| self.share_freshness_round(query, deadline)).await
+        let range = find_uncached_range(query.as_ref());
+        self.run_in_window(range, deadline, |it| self.share_freshness_round(query, it)).await
     }
 
     async fn share_freshness_round(
@@ -73,8 +78,9 @@ impl RemoteFile {
         if proposal_time.is_none_or(|time| time.elapsed() > ACTIVE_WRITER_DURATION) {
             return self.read_latest(query, deadline).await;
         }
+        let range = find_uncached_range(query.as_ref());
         let read = |deadline| self.run_freshness_round(query, ReadGoal::Bytes, deadline);
-        Box::pin(self.run_in_window(deadline, read)).await
+        Box::pin(self.run_in_window(range, deadline, read)).await
     }
 
     /// Learns the placement and the roots of a read quorum. It writes nothing back and waits for no
@@ -129,6 +135,9 @@ impl RemoteFile {
                 let mut read = QuorumRead::new(self, query, ReadGoal::Blocks, deadline);
                 read.collect_answers(deadline).await.ok()??
             };
+        // The link may have delayed both rounds.
+        let deadline = deadline
+            .max(self.get_pool().get_progress_time().map_or(now, |time| time + (deadline - now)));
         let root = timeout_at(deadline, follower.wait_for_root()).await.ok()??;
         if root.version > get_root_version(answers.head.as_ref()) {
             (answers.head, answers.head_holders) = (Some(root), ShareSet::default());

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep_until, timeout_at};
-use truckee_format::{Entropy, FileId};
+use truckee_format::{Encoding, Entropy, FileId};
 use truckee_protocol::{
     Epoch, FileRequest, Reply, Request, ServerId, SignedPlacement, rank_servers,
 };
-use truckee_transport::{Lane, Pool};
+use truckee_transport::{Lane, Pool, Transfer};
 
 use crate::{Failure, RemoteFile, Unavailable};
 
@@ -29,17 +29,19 @@ async fn search_servers(
     file_id: FileId,
     min_epoch: Epoch,
     server_limit: usize,
-    deadline: Instant,
+    deadline: &mut Instant,
 ) -> Result<Arc<SignedPlacement>, BTreeMap<ServerId, Failure>> {
     let roster = pool.get_roster();
     let mut unasked = rank_servers(&roster, &file_id).into_iter().take(server_limit);
     let mut failures = BTreeMap::new();
     let mut pending = FuturesUnordered::new();
     let mut wave_size = FIRST_WAVE_SIZE;
-    while Instant::now() < deadline {
+    let transfer = Transfer::new(Encoding::default().tolerated_liars());
+    while Instant::now() < *deadline {
         for entry in unasked.by_ref().take(wave_size) {
             let (server, request) = (entry.id, Request::File(file_id, FileRequest::Locate));
-            let response = pool.send(server, Lane::Interactive, request, None);
+            let response =
+                pool.send_in_transfer(server, Lane::Interactive, request, None, Some(&transfer));
             pending.push(async move { (server, response.await) });
             failures.insert(server, Failure::Silent);
         }
@@ -47,8 +49,10 @@ async fn search_servers(
         if pending.is_empty() {
             break;
         }
-        let wave_end = deadline.min(Instant::now() + WAVE_DELAY);
-        while let Ok(Some((server, result))) = timeout_at(wave_end, pending.next()).await {
+        let wave_end = (*deadline).min(Instant::now() + WAVE_DELAY);
+        while let Some(Ok(Some((server, result)))) =
+            transfer.wait_until(deadline, timeout_at(wave_end, pending.next())).await
+        {
             let failure = match result {
                 Ok(Ok(Reply::Placement(placement)))
                     if placement.epoch >= min_epoch
@@ -77,18 +81,22 @@ impl RemoteFile {
         pool: &Pool,
         entropy: &Entropy,
         file_id: FileId,
-        deadline: Instant,
+        mut deadline: Instant,
     ) -> Result<Self, Unavailable> {
         loop {
             let serial = pool.get_roster().serial;
             let attempt_deadline = deadline.min(Instant::now() + REFRESH_INTERVAL);
+            let mut extended_deadline = attempt_deadline;
             let failures =
-                match search_servers(pool, file_id, Epoch(0), usize::MAX, attempt_deadline).await {
+                match search_servers(pool, file_id, Epoch(0), usize::MAX, &mut extended_deadline)
+                    .await
+                {
                     Ok(placement) => {
                         return Ok(Self::new(pool.clone(), entropy.clone(), placement));
                     }
                     Err(failures) => failures,
                 };
+            deadline += extended_deadline - attempt_deadline;
             let roster = pool.get_roster();
             let may_succeed =
                 roster.serial > serial || failures.values().any(Failure::is_transient);
@@ -128,13 +136,9 @@ impl RemoteFile {
             *last_lookup = Some(now);
         }
         let (pool, min_epoch) = (self.get_pool(), self.get_placement().epoch.get_next());
-        let search = search_servers(
-            pool,
-            self.get_file_id(),
-            min_epoch,
-            MAX_REFRESH_SERVERS,
-            now + REFRESH_INTERVAL,
-        );
+        let mut deadline = now + REFRESH_INTERVAL;
+        let search =
+            search_servers(pool, self.get_file_id(), min_epoch, MAX_REFRESH_SERVERS, &mut deadline);
         if let Ok(placement) = search.await {
             self.follow_move(&placement);
         }

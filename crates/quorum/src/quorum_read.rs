@@ -143,9 +143,10 @@ impl<'a> QuorumRead<'a> {
                 .machine
                 .get_pending_version()
                 .filter(|it| *it > get_root_version(self.answers.head.as_ref()));
+            let timer = self.timer.map(|(_, time)| time);
             let received = tokio::select! {
                 biased;
-                received = self.round.receive_event(self.timer.map(|(_, time)| time)) => received,
+                received = self.round.receive_event_or_hedge(timer, self.hedge_delay) => received,
                 () = file.wait_for_write_back(awaited_version.unwrap_or_default(), true), if awaited_version.is_some() => {
                     let root = file.get_readable_root().expect("the awaited version is readable");
                     event = ReaderEvent::ReadableRoot(self.answers.head.insert(root).clone());

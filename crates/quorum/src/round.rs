@@ -14,7 +14,7 @@ use truckee_format::{ShareIndex, SignedRoot, SigningKey};
 use truckee_protocol::{
     FileRequest, Refusal, Reply, Request, Response, ShareSet, SignedPlacement, get_reported_root,
 };
-use truckee_transport::{Lane, PendingResponse};
+use truckee_transport::{Lane, PAUSE_CHECK_INTERVAL, PauseDetector, PendingResponse, Transfer};
 
 use crate::ranking::{INVALID_REPLY_PENALTY, LATE_REPLY_PENALTY};
 use crate::{Failure, MAX_BUSY_WAIT, RemoteFile, STALL_TIMEOUT, Unavailable, corroborate_root};
@@ -26,6 +26,11 @@ const RELOCATION_DELAY: Duration = Duration::from_secs(1);
 
 /// The step by which a busy server extends a deadline.
 const BUSY_EXTENSION: Duration = Duration::from_secs(2);
+/// A round that starts on a full link has this long to advance, since the link may have made the
+/// earlier steps of its operation use up the deadline.
+const LINK_GRACE_PERIOD: Duration = Duration::from_secs(3);
+/// This many requests for each share may extend the deadline, so that polling on a full link ends.
+const MAX_ADVANCING_REQUESTS: usize = 3;
 
 /// What happened next in a [`Round`].
 #[derive(Debug)]
@@ -72,6 +77,14 @@ pub struct Round {
     /// The shares that the round needs, and the time until which busy servers may extend its deadline.
     busy_wait: Option<(usize, Instant)>,
     stall_timeout: Duration,
+    transfer: Transfer,
+    /// `deadline` before any wait for the link, unless [`Self::set_deadline`] has fixed it.
+    base_deadline: Option<Instant>,
+    /// When the link last made progress before the round.
+    link_progress_time: Option<Instant>,
+    sent_count: usize,
+    pauses: PauseDetector,
+    pause_check_time: Instant,
     calls: Vec<Call>,
     failures: BTreeMap<ShareIndex, Failure>,
     timer: Pin<Box<Sleep>>,
@@ -84,8 +97,10 @@ pub struct Round {
 }
 
 impl Round {
-    /// Starts a round on the file's current placement that ends at `deadline`.
+    /// Starts a round on the file's current placement that ends at `deadline`. Waits for the link of
+    /// this process, and its pauses, postpone that.
     pub fn new(file: &RemoteFile, lane: Lane, deadline: Instant) -> Self {
+        let now = Instant::now();
         Self {
             file: file.clone(),
             placement: file.get_placement(),
@@ -95,10 +110,16 @@ impl Round {
             deadline,
             busy_wait: None,
             stall_timeout: STALL_TIMEOUT,
+            transfer: Transfer::new(file.get_encoding().tolerated_liars()),
+            base_deadline: Some(deadline),
+            link_progress_time: file.get_pool().get_progress_time(),
+            sent_count: 0,
+            pauses: PauseDetector::default(),
+            pause_check_time: now + PAUSE_CHECK_INTERVAL,
             calls: Vec::with_capacity(file.get_encoding().total_shares()),
             failures: BTreeMap::new(),
             timer: Box::pin(sleep_until(deadline)),
-            relocation_time: Instant::now() + RELOCATION_DELAY,
+            relocation_time: now + RELOCATION_DELAY,
             relocation: None,
             corroboration: None,
             fork_reporters: ShareSet::default(),
@@ -135,12 +156,29 @@ impl Round {
         self.placement.clone()
     }
 
-    /// Moves the round's deadline, and cancels [`Self::wait_for_busy_servers`].
-    pub fn set_deadline(&mut self, deadline: Instant) {
-        (self.deadline, self.busy_wait) = (deadline, None);
+    /// Returns the record of the round's waits for the link.
+    pub fn get_transfer(&self) -> &Transfer {
+        &self.transfer
     }
 
-    /// Returns the deadline, which busy servers may have extended.
+    /// Declares that the time since the last event was spent on other work, and was no pause.
+    pub fn resume_polling(&mut self) {
+        self.pauses = PauseDetector::default();
+    }
+
+    /// Moves the round's deadline, which nothing extends from then on.
+    pub fn set_deadline(&mut self, deadline: Instant) {
+        (self.deadline, self.base_deadline, self.busy_wait) = (deadline, None, None);
+    }
+
+    /// Makes the round end by `deadline`, besides its waits for the link, and cancels
+    /// [`Self::wait_for_busy_servers`].
+    pub fn shorten_deadline(&mut self, deadline: Instant) {
+        self.base_deadline = self.base_deadline.map(|base_deadline| base_deadline.min(deadline));
+        (self.deadline, self.busy_wait) = (self.deadline.min(deadline), None);
+    }
+
+    /// Returns the deadline, which may have been extended.
     pub fn get_deadline(&self) -> Instant {
         self.deadline
     }
@@ -153,22 +191,40 @@ impl Round {
     }
 
     fn extend_deadline(&mut self, now: Instant) {
-        let Some((needed_count, max_deadline)) = self.busy_wait else { return };
+        let Some(base_deadline) = self.base_deadline else { return };
         let outstanding = self.get_outstanding_shares();
         let failed = self.failures.keys().copied().collect::<ShareSet>().difference(outstanding);
         let candidates = self.file.get_reachable_shares(&self.placement).difference(failed);
-        if candidates.count_shares() >= needed_count
-            && let Some(busy_deadline) =
-                self.file.get_last_busy_deadline(&self.placement, outstanding, self.stall_timeout)
+        if self.busy_wait.is_some_and(|(needed_count, _)| candidates.count_shares() < needed_count)
         {
-            self.deadline =
-                busy_deadline.min(max_deadline).min(now + BUSY_EXTENSION).max(self.deadline);
+            return;
+        }
+        let link_wait = self.transfer.get_link_wait();
+        self.deadline = self.deadline.max(base_deadline + link_wait);
+        let Some((_, max_deadline)) = self.busy_wait else { return };
+        let grace_deadline =
+            self.link_progress_time.map(|time| time + LINK_GRACE_PERIOD + link_wait);
+        let busy_deadline = (self.file)
+            .get_last_busy_deadline(&self.placement, outstanding, self.stall_timeout)
+            .map(|time| time.min(max_deadline + link_wait).min(now + BUSY_EXTENSION));
+        self.deadline =
+            grace_deadline.into_iter().chain(busy_deadline).fold(self.deadline, Ord::max);
+    }
+
+    fn discount_pause(&mut self, now: Instant) {
+        let pause = self.pauses.measure_pause(now);
+        if let Some(base_deadline) = &mut self.base_deadline {
+            *base_deadline += pause;
+            self.deadline += pause;
+        }
+        if now >= self.pause_check_time {
+            self.pause_check_time = now + PAUSE_CHECK_INTERVAL;
         }
     }
 
     /// Queues `request` for the share `index`.
     pub fn send_request(&mut self, index: ShareIndex, request: FileRequest) {
-        let state = self.transmit_request(index, &request);
+        let state = self.transmit_request(index, request.clone());
         self.calls.push(Call { index, request, retry_delay: FIRST_RETRY_DELAY, state });
     }
 
@@ -185,19 +241,21 @@ impl Round {
         self.calls.push(Call { index, request, retry_delay: FIRST_RETRY_DELAY, state });
     }
 
-    fn transmit_request(&self, index: ShareIndex, request: &FileRequest) -> CallState {
-        let mut request = request.clone();
+    fn transmit_request(&mut self, index: ShareIndex, mut request: FileRequest) -> CallState {
         let root_key = match &mut request {
             FileRequest::ReadHead(request) => self.file.attach_root(index, request),
             _ => None,
         };
         let request = Request::File(self.placement.file_id, request);
         let server = self.placement.get_member(index).server;
-        CallState::Sent(self.file.get_pool().send(
+        self.sent_count += 1;
+        let may_advance = self.sent_count <= MAX_ADVANCING_REQUESTS * self.placement.members.len();
+        CallState::Sent(self.file.get_pool().send_in_transfer(
             server,
             self.lane,
             request,
             self.writer_key.as_ref().or(root_key.as_ref()),
+            may_advance.then_some(&self.transfer),
         ))
     }
 
@@ -249,21 +307,40 @@ impl Round {
         poll_fn(|context| self.poll_event(context, timer)).await
     }
 
+    /// Like [`Self::receive_event`] with the timer of a hedge, which a full link postpones.
+    pub(crate) async fn receive_event_or_hedge(
+        &mut self,
+        mut hedge_time: Option<Instant>,
+        hedge_delay: Duration,
+    ) -> Event {
+        loop {
+            let event = self.receive_event(hedge_time).await;
+            let min_time = self.transfer.get_min_hedge_time(hedge_delay);
+            if !matches!(event, Event::Timer) || min_time <= Some(Instant::now()) {
+                return event;
+            }
+            hedge_time = min_time;
+        }
+    }
+
     fn poll_event(&mut self, context: &mut Context<'_>, timer: Option<Instant>) -> Poll<Event> {
         if self.file.get_fork().is_some() {
             return Poll::Ready(Event::Ended);
         }
         loop {
             let now = Instant::now();
+            self.discount_pause(now);
             if now >= self.deadline {
                 self.extend_deadline(now);
             }
-            let mut wake_time = timer.unwrap_or(self.deadline).min(self.deadline);
+            let mut wake_time =
+                timer.unwrap_or(self.deadline).min(self.deadline).min(self.pause_check_time);
             for position in 0..self.calls.len() {
                 let call = &self.calls[position];
                 if matches!(call.state, CallState::Scheduled(time) if time <= now && now < self.deadline)
                 {
-                    self.calls[position].state = self.transmit_request(call.index, &call.request);
+                    self.calls[position].state =
+                        self.transmit_request(call.index, call.request.clone());
                 }
                 if let CallState::Scheduled(time) = self.calls[position].state {
                     wake_time = wake_time.min(time);

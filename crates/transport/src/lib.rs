@@ -17,8 +17,9 @@ pub use link::{Link, Network, Stream};
 #[cfg(feature = "memory-network")]
 pub use memory::MemoryNetwork;
 pub use pool::{
-    BusyReport, CallError, Lane, NoticeSubscription, PendingResponse, Pool, PoolOptions,
-    ServerPenalties, Traffic,
+    BusyReport, CallError, Direction, Lane, NoticeSubscription, PAUSE_CHECK_INTERVAL,
+    PauseDetector, PendingResponse, Pool, PoolOptions, ServerPenalties, Traffic, Transfer,
+    WindowPermit,
 };
 pub use roster_cell::RosterCell;
 pub use serve::{

@@ -40,14 +40,14 @@ impl Client {
         placement: Placement,
         build_request: RequestBuilder,
         usable_servers: &BTreeSet<ServerId>,
-        deadline: Instant,
+        deadline: &mut Instant,
     ) -> Attempt {
         let (signing_key, quorums) = (key.get_signing_key(), placement.quorums);
         let placement =
             Arc::new(signing_key.sign_record(PlacementCertificate { placement, manager: None }));
         let remote =
             RemoteFile::new(self.0.pool.clone(), self.0.entropy.clone(), placement.clone());
-        let round_deadline = deadline.max(Instant::now() + PROBE_TIMEOUT / 2);
+        let round_deadline = (*deadline).max(Instant::now() + PROBE_TIMEOUT / 2);
         // A second copy of this request could give a wiped server its vote back.
         let mut round = Round::new(&remote, Lane::Interactive, round_deadline)
             .with_writer_key(signing_key)
@@ -61,7 +61,8 @@ impl Client {
                 Event::Reply(index, _) => {
                     created_shares.insert(index);
                     if created_shares.count_shares() == usize::from(quorums.write) {
-                        round.set_deadline(Instant::now() + PROBE_TIMEOUT);
+                        let link_wait = round.get_transfer().get_link_wait();
+                        round.set_deadline(Instant::now() + PROBE_TIMEOUT + link_wait);
                     }
                     if !has_lost_connection
                         && quorums.is_write_quorum(created_shares)
@@ -82,13 +83,14 @@ impl Client {
                     // A silent server must not use up the time of the next attempt.
                     let possible_shares = created_shares.union(round.get_outstanding_shares());
                     if has_lost_connection || !quorums.is_write_quorum(possible_shares) {
-                        round.set_deadline(deadline.min(Instant::now() + PROBE_TIMEOUT));
+                        round.shorten_deadline((*deadline).min(Instant::now() + PROBE_TIMEOUT));
                     }
                 }
                 Event::Ended | Event::Timer => break,
                 Event::Moved => {}
             }
         }
+        *deadline += round.get_transfer().get_link_wait();
         let mut may_improve = has_lost_connection;
         for index in placement.get_all_shares().difference(created_shares).iter() {
             let server = placement.get_member(index).server;

@@ -80,6 +80,7 @@ impl Client {
         let Attempt { remote, key, .. } = loop {
             // A key signs one epoch-0 placement, so each attempt has a new key.
             let key = generate_key();
+            let deadline = &mut policy.deadline;
             let placement = self.choose_placement(key.get_file_id(), requested, deadline).await?;
             let servers = placement.members.iter().map(|member| member.server);
             usable_servers.extend(servers.filter(|server| self.has_room(server)));

@@ -69,7 +69,7 @@ impl Client {
         &self,
         file_id: FileId,
         requested: Encoding,
-        deadline: Instant,
+        deadline: &mut Instant,
     ) -> Result<Placement> {
         let (mut skipped, mut slow) = (BTreeSet::new(), BTreeSet::new());
         loop {

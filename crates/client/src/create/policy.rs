@@ -28,7 +28,8 @@ pub(super) enum NextStep {
 
 pub(super) struct RetryPolicy {
     start_time: Instant,
-    deadline: Instant,
+    /// Waits for the link postpone it.
+    pub(super) deadline: Instant,
     attempt_count: usize,
     /// The attempt with the most shares, if one has a write quorum. A later attempt may do worse.
     best_attempt: Option<Box<Attempt>>,

@@ -10,6 +10,7 @@ use truckee_protocol::{FileRequest, ServerId, ShareSet};
 use truckee_quorum::{Event, Round};
 
 use crate::Client;
+use crate::server_status::start_probe_transfer;
 
 /// TCP, TLS, admission and the request take four.
 const FIRST_PROBE_ROUND_TRIPS: u32 = 6;
@@ -54,12 +55,13 @@ impl Client {
         servers: &[ServerId],
         may_skip: impl Fn(&ServerId) -> bool,
         list_spares: impl Fn(usize) -> Vec<ServerId>,
-        deadline: Instant,
+        deadline: &mut Instant,
     ) -> Vec<ServerId> {
         let (start_time, mut late_servers) = (Instant::now(), servers.to_vec());
+        let (transfer, probe_deadline) = (start_probe_transfer(), *deadline);
         let start_probe = |&server: &ServerId| {
-            let client = self.clone();
-            async move { client.probe_server(server, deadline).map(|()| server).await }
+            let (client, transfer) = (self.clone(), transfer.clone());
+            async move { client.probe_server(server, &transfer, probe_deadline).map(|()| server).await }
         };
         let mut probes: FuturesUnordered<_> = servers.iter().map(start_probe).collect();
         while let Some(server) = probes.next().await {
@@ -89,6 +91,7 @@ impl Client {
             // Their results spare later creations the wait.
             tokio::spawn(probes.count());
         }
+        *deadline += transfer.get_link_wait();
         late_servers
     }
 }

@@ -16,6 +16,8 @@ use crate::client::SharedFile;
 
 /// How soon a share that reports a rival is asked again.
 const RIVAL_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A renewal that has waited this long behind the client's other requests is repeated on its own lane.
+const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Queues `request` for every share, once.
 pub(super) fn send_once(
@@ -49,8 +51,10 @@ pub(super) async fn run_checked_round(
     check_reply: impl Fn(&Reply) -> Result<(), Refusal>,
 ) -> (LeaseRound, Result<()>) {
     let (remote, deadline) = (&shared.remote, Instant::now() + shared.timeout);
+    let is_renewal = matches!(request, LeaseRequest::Renew(_) | LeaseRequest::Extend { .. });
+    let mut lane = Lane::Interactive;
     'placement: loop {
-        let mut round = Round::new(remote, Lane::Interactive, deadline);
+        let mut round = Round::new(remote, lane, deadline);
         if let Some(key) = key {
             round = round.with_writer_key(key);
         }
@@ -70,7 +74,16 @@ pub(super) async fn run_checked_round(
                 }
                 LeaseRoundStep::WaitForStragglers | LeaseRoundStep::Wait => {}
             }
-            match round.receive_event(timer).await {
+            let check_time = (is_renewal && lane == Lane::Interactive)
+                .then(|| Instant::now() + LINK_CHECK_INTERVAL);
+            let event = round.receive_event(timer.or(check_time)).await;
+            // Servers let the lease expire, however long this process allows for its own queue.
+            if check_time.is_some() && round.get_transfer().get_link_wait() >= LINK_CHECK_INTERVAL {
+                lane = Lane::Urgent;
+                continue 'placement;
+            }
+            match event {
+                Event::Timer if timer.is_none() => {}
                 Event::Reply(index, reply) => match check_reply(&reply) {
                     Ok(()) => tally.record_reply(index, reply),
                     Err(refusal) => {

@@ -8,6 +8,7 @@ use truckee_format::{MAX_CHANGE_COUNT, SignedRoot, Version};
 use truckee_protocol::machine::writer::{AdmissionError, Event, LeasePolicy, Write};
 use truckee_protocol::{ClientId, get_root_version};
 use truckee_quorum::Unavailable;
+use truckee_transport::Direction;
 
 use super::driver::Driver;
 use super::encoder::{EncodedPlan, encode_plan};
@@ -208,6 +209,9 @@ impl<'a> Batch<'a> {
         if let Err(error) = self.check_admission(&write) {
             return if self.suspect_head() { Ok(()) } else { Err(error) };
         }
+        let (pool, inline_bytes) = (self.context.remote.get_pool(), records.count_inline_bytes());
+        let permit =
+            self.driver.run_alongside(pool.acquire_permit(Direction::Upload, inline_bytes)).await;
         self.driver.refresh_old_head().await?;
         let (body, precondition) = (&write.body, self.edits[0].precondition.clone());
         let highest_root = self.context.remote.get_highest_root();
@@ -222,6 +226,7 @@ impl<'a> Batch<'a> {
             return Err(Error::Deleted);
         }
         let root = decision.map_err(to_indeterminate)?;
+        permit.record_completion();
         if root.write_id != pending.write_id {
             let commit = Box::pin(self.driver.wait_until_committed(Some(&root)));
             commit.await.map_err(to_indeterminate)?;

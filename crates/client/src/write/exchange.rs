@@ -35,6 +35,8 @@ pub(super) struct Exchange {
     remote: RemoteFile,
     pub(super) round: Round,
     pub(super) hedge_delay: Duration,
+    /// The part of the round's wait for the link that the operation's deadline includes.
+    pub(super) link_wait: Duration,
     /// The ballot of the round's promise requests. Its copies in the reports need no signature check.
     ballot: Option<SignedBallot>,
     /// The round's proposal, while no proof has shown its tree root.
@@ -64,6 +66,7 @@ impl Exchange {
             remote,
             round,
             hedge_delay,
+            link_wait: Duration::ZERO,
             ballot: None,
             unproved: None,
             cached_proof: PartialTreeProof::default(),

@@ -8,7 +8,7 @@ use truckee_format::{
 };
 use truckee_protocol::{Member, Refusal, Reply, ShareSet, StagingStep};
 use truckee_quorum::{Event, Failure, RemoteFile};
-use truckee_transport::CallError;
+use truckee_transport::{CallError, WindowPermit};
 
 use super::change_list::ChangeList;
 use super::staged_blocks::{INCOMPLETE_STAGING, Refill, StagedBlocks};
@@ -84,7 +84,7 @@ impl Stager {
         timeout: Duration,
         quorum: StagingQuorum,
     ) -> Result<Self> {
-        let deadline = Instant::now() + timeout;
+        let (mut deadline, mut is_first_attempt) = (Instant::now() + timeout, true);
         loop {
             // A vote finds the current placement, and waits out servers that are restarting.
             remote.refresh_highest_root(deadline).await?;
@@ -100,6 +100,11 @@ impl Stager {
                 staging_id: StagingId(remote.get_entropy().generate_u128()),
             };
             let start_time = Instant::now();
+            // The vote may have waited for the link.
+            if let Some(time) = remote.get_pool().get_progress_time().filter(|_| is_first_attempt) {
+                deadline = deadline.max(time + timeout);
+            }
+            is_first_attempt = false;
             let mut stager = Self {
                 window: StagingWindow::new(staged, quorum, deadline - start_time),
                 tree: ChangeList::new(0),
@@ -112,7 +117,7 @@ impl Stager {
                     remote.get_encoding().total_shares()
                 ],
             };
-            stager.send_step(0, |_| StagingStep::Begin);
+            stager.send_step(0, WindowPermit::default(), |_| StagingStep::Begin);
             stager.window.wait_for_quorum().await;
             stager.window.timeout = timeout;
             match stager.check_quorum().await {
@@ -137,7 +142,8 @@ impl Stager {
         self.gap_count += u32::from(first_segment > self.tree.end_segment);
         self.tree.append_changes(changes);
         self.sent_bytes += encoded.shares[0].len() as u64;
-        self.send_step(encoded.shares[0].len(), |index| {
+        let permit = self.window.acquire_permit(encoded.shares[0].len()).await;
+        self.send_step(encoded.shares[0].len(), permit, |index| {
             let records = Blob(encoded.shares[index.as_usize()].clone());
             StagingStep::Append(RecordRun { first_segment, records })
         });
@@ -148,7 +154,7 @@ impl Stager {
     /// Restarts the staging's idle timeout, and completes every step. Call it while the source is
     /// slow, so that restarts of servers are not all discovered at once.
     pub(crate) async fn renew_staging(&mut self) -> Result<()> {
-        self.send_step(0, |_| {
+        self.send_step(0, WindowPermit::default(), |_| {
             StagingStep::Append(RecordRun { first_segment: 0, records: Blob::default() })
         });
         self.window.wait_for_all_steps().await;
@@ -167,15 +173,20 @@ impl Stager {
         self.window.timeout = self.window.timeout.max(SEAL_TIMEOUT.min(sync_time));
         // A share that has every record is worth its whole credit, however slow its sync.
         self.window.straggler_timeout = self.window.timeout;
-        self.send_step(0, |_| StagingStep::Seal);
+        self.send_step(0, WindowPermit::default(), |_| StagingStep::Seal);
         self.window.wait_for_all_steps().await;
         self.check_quorum().await?;
         Ok(self.window.staged)
     }
 
-    fn send_step(&mut self, byte_count: usize, build_step: impl Fn(ShareIndex) -> StagingStep) {
+    fn send_step(
+        &mut self,
+        byte_count: usize,
+        permit: WindowPermit,
+        build_step: impl Fn(ShareIndex) -> StagingStep,
+    ) {
         let build_request = |staged: &StagedBlocks, index| staged.build_request(build_step(index));
-        self.window.send_step(byte_count, Reply::Done, build_request);
+        self.window.send_step(byte_count, permit, Reply::Done, build_request);
     }
 
     /// Drops the shares that lack appends which they have answered, as one with an old disk does.
@@ -184,7 +195,7 @@ impl Stager {
         let expected_reply = Reply::Nodes(vec![self.tree.compute_tree_root()]);
         let build_request =
             |staged: &StagedBlocks, _| staged.build_nodes_request(vec![NodeId::ROOT]);
-        self.window.send_step(0, expected_reply, build_request);
+        self.window.send_step(0, WindowPermit::default(), expected_reply, build_request);
         self.window.wait_for_all_steps().await;
         self.window.has_resent_step = false;
     }

@@ -7,7 +7,9 @@ use tokio::time::Instant;
 use truckee_format::ShareIndex;
 use truckee_protocol::{FileRequest, Refusal, Reply, ShareSet};
 use truckee_quorum::{Event, Failure, MAX_BUSY_WAIT, Round, STALL_TIMEOUT};
-use truckee_transport::{CallError, Lane};
+use truckee_transport::{
+    CallError, Direction, Lane, PAUSE_CHECK_INTERVAL, PauseDetector, WindowPermit,
+};
 
 use super::staged_blocks::{INCOMPLETE_STAGING, StagedBlocks};
 use super::stager::StagingQuorum;
@@ -17,10 +19,9 @@ use super::straggler_budget::StragglerBudget;
 const WINDOW_BYTES: usize = 4 << 20;
 const MAX_WINDOW_REQUESTS: usize = 256;
 /// A share that keeps an idle quorum waiting this long for one step has stalled, unless it says that
-/// it is busy.
+/// it is busy or the step advances.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
-const BUSY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// The pause before a step is sent again on a new connection.
+/// The pause before a step is sent again on a new connection, or to a full queue.
 const RESEND_DELAY: Duration = Duration::from_millis(10);
 
 /// One step that is on its way to every live share.
@@ -32,6 +33,8 @@ struct PendingStep {
     /// The size for one share.
     byte_count: usize,
     done_shares: ShareSet,
+    /// Whether it was sent after a stall, so that its completion shows the end of that.
+    ends_stall: bool,
 }
 
 pub(super) struct StagingWindow {
@@ -48,6 +51,8 @@ pub(super) struct StagingWindow {
     pub(super) slow_drop_counts: Vec<u32>,
     /// When a quorum last completed a step, or the upload last resumed waiting for one.
     pub(super) progress_time: Instant,
+    /// How long the steps in flight had stalled when the newest one was admitted.
+    stall_duration: Duration,
     answered_shares: ShareSet,
     /// The live shares whose servers refuse connections. They get their steps again until a quorum has
     /// them, because the window may hold the only copy.
@@ -68,6 +73,7 @@ impl StagingWindow {
             failures: BTreeMap::new(),
             has_resent_step: false,
             progress_time: Instant::now(),
+            stall_duration: Duration::ZERO,
             answered_shares: ShareSet::default(),
             connection_errors: BTreeMap::new(),
             steps: VecDeque::new(),
@@ -99,14 +105,27 @@ impl StagingWindow {
         round.with_writer_key(&self.staged.key).with_single_attempt(&self.staged.placement)
     }
 
+    /// Waits until the link has room for a step of `byte_count` for each share.
+    pub(super) async fn acquire_permit(&mut self, byte_count: usize) -> WindowPermit {
+        let pool = self.staged.remote.get_pool();
+        let permit = pool.acquire_permit(Direction::Upload, byte_count as u64).await;
+        self.stall_duration = self.stall_duration.max(permit.get_stall_duration());
+        permit
+    }
+
     pub(super) fn send_step(
         &mut self,
         byte_count: usize,
+        permit: WindowPermit,
         expected_reply: Reply,
         build_request: impl Fn(&StagedBlocks, ShareIndex) -> FileRequest,
     ) {
         self.connection_errors.retain(|index, _| !self.failures.contains_key(index));
         let mut round = self.start_round(Instant::now() + self.timeout);
+        let quorum_size = usize::from(self.staged.placement.quorums.write);
+        round
+            .get_transfer()
+            .hold_permit(permit, quorum_size.min(self.get_live_shares().count_shares()));
         let indexes = self.staged.placement.encoding.list_share_indexes();
         let requests: Vec<_> = indexes.map(|index| build_request(&self.staged, index)).collect();
         for index in self.get_live_shares().iter() {
@@ -119,6 +138,7 @@ impl StagingWindow {
             expected_reply,
             byte_count,
             done_shares,
+            ends_stall: !self.stall_duration.is_zero(),
         });
     }
 
@@ -148,19 +168,26 @@ impl StagingWindow {
 
     fn record_progress(&mut self) {
         if self.is_quorum(self.get_live_shares()) {
-            self.progress_time = Instant::now();
+            self.progress_time = Instant::now() - self.stall_duration.min(self.timeout / 3);
         }
     }
 
     /// Completes steps, oldest first, until `is_done` holds or none is left.
     async fn wait_until(&mut self, is_done: impl Fn(&Self) -> bool) {
-        let mut straggler_deadline = None;
+        let (mut straggler_deadline, mut pauses) = (None, PauseDetector::default());
         self.record_progress();
         while let Some(oldest) = self.steps.front().filter(|_| !is_done(self)) {
             let late_shares = self.get_live_shares().difference(oldest.done_shares);
             let now = Instant::now();
+            let pause = pauses.measure_pause(now);
+            if !pause.is_zero() {
+                (self.progress_time, straggler_deadline) = (self.progress_time + pause, None);
+                self.budget.discount_pause(pause);
+            }
             if late_shares.is_empty() {
-                self.steps.pop_front();
+                if self.steps.pop_front().is_some_and(|step| step.ends_stall) {
+                    self.stall_duration = Duration::ZERO;
+                }
                 straggler_deadline = None;
                 self.record_progress();
                 continue;
@@ -179,19 +206,29 @@ impl StagingWindow {
                 straggler_deadline.get_or_insert(now + self.straggler_timeout);
             }
             let StagedBlocks { remote, placement, .. } = &self.staged;
+            let transfer = oldest.round.get_transfer();
+            if may_succeed {
+                self.progress_time = self.progress_time.max(transfer.get_link_wait_end());
+            }
             let step_deadline = self.progress_time + self.timeout;
             let get_drop_time = |index| {
                 let busy_deadline = remote.get_busy_deadline(placement, index, STALL_TIMEOUT);
                 let busy_deadline = busy_deadline.filter(|_| may_succeed).unwrap_or(now);
                 match straggler_deadline.filter(|_| stragglers.contains(index)) {
-                    Some(time) => time.max(busy_deadline).min(now + self.budget.get_credit(index)),
+                    Some(time) => {
+                        let advance_time =
+                            transfer.get_advance_time(placement.get_member(index).server);
+                        let time =
+                            advance_time.map_or(time, |it| time.max(it + self.straggler_timeout));
+                        time.max(busy_deadline).min(now + self.budget.get_credit(index))
+                    }
                     None => busy_deadline.clamp(step_deadline, step_deadline + MAX_BUSY_WAIT),
                 }
             };
             let drop_times = late_shares.iter().map(|index| (get_drop_time(index), index));
             let (drop_time, index) = drop_times.min().expect("a share is late");
             // A server may become busy or stop being so during the wait.
-            let deadline = drop_time.min(now + BUSY_CHECK_INTERVAL);
+            let deadline = drop_time.min(now + PAUSE_CHECK_INTERVAL);
             let has_response = self.receive_response(deadline).await;
             if !has_response && (drop_time <= now || self.staged.remote.get_fork().is_some()) {
                 let error = self.connection_errors.remove(&index);
@@ -238,6 +275,10 @@ impl StagingWindow {
                 let request = step.requests[index.as_usize()].clone();
                 step.round.schedule_request(index, request, RESEND_DELAY);
                 self.has_resent_step = true;
+            }
+            Event::Failed(index, Failure::Call(CallError::QueueFull)) => {
+                let request = step.requests[index.as_usize()].clone();
+                step.round.schedule_request(index, request, RESEND_DELAY);
             }
             Event::Failed(index, failure) => _ = self.failures.insert(index, failure),
             Event::Moved | Event::Timer | Event::Ended => return false,

@@ -48,6 +48,11 @@ impl StragglerBudget {
         (self.update_time, self.stragglers) = (now, stragglers);
     }
 
+    /// Makes the next [`Self::set_stragglers`] ignore a `pause` of this process.
+    pub(super) fn discount_pause(&mut self, pause: Duration) {
+        self.update_time += pause;
+    }
+
     pub(super) fn get_credit(&self, index: ShareIndex) -> Duration {
         self.credits[index.as_usize()]
     }

@@ -32,6 +32,11 @@ impl Records {
         }
     }
 
+    /// Returns the record bytes that the proposal carries to each share.
+    pub(super) fn count_inline_bytes(&self) -> u64 {
+        self.inline_runs.iter().map(|(_, encoded)| encoded.shares[0].len() as u64).sum()
+    }
+
     /// Returns whether accepting the proposal takes space that a server has not given yet.
     pub(super) fn needs_space(&self) -> bool {
         !self.inline_runs.is_empty() && self.staged.is_none()

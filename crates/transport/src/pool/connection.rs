@@ -10,15 +10,17 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 use truckee_protocol::{Reply, Response};
 
 use super::peer::{Call, LaneGuard, Peer, QueuedCall};
-use super::{CallError, Lane, Traffic};
+use super::{CallError, Direction, Lane, Traffic};
 use crate::roster_cell::RosterListener;
 use crate::wire::{
     Channel, DeltaCoder, Frame, HEARTBEAT_INTERVAL, MAX_FRAMES_PER_POLL, MAX_HELLO_BYTES,
-    ProofCache, WIRE_VERSION,
+    MIN_ADVANCE_BYTES, ProofCache, WIRE_VERSION,
 };
 
 /// How often a connection checks its timeouts.
 const TICK_INTERVAL: Duration = HEARTBEAT_INTERVAL;
+/// The least time between two records that requests advance, and the least age of such a request.
+const ADVANCE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Connects, then carries the lane's requests until it fails or is idle.
 pub(super) async fn run_connection(mut guard: LaneGuard) {
@@ -88,6 +90,9 @@ struct Connection {
     is_idle: bool,
     received_bytes_at_tick: u64,
     last_response_time: Instant,
+    /// For each [`Direction`], when requests were last recorded as advancing.
+    advance_times: [Instant; 2],
+    received_bytes_at_advance: u64,
     reported_traffic: Traffic,
 }
 
@@ -117,6 +122,8 @@ impl Connection {
             stall_time: Duration::ZERO,
             is_idle: false,
             last_response_time: Instant::now(),
+            advance_times: [Instant::now(); 2],
+            received_bytes_at_advance: 0,
             reported_traffic: Traffic::default(),
         }
     }
@@ -125,6 +132,13 @@ impl Connection {
         self.roster_listener.register_waker(context);
         // Reading comes first, so that a rejection is reported in place of the write error after it.
         self.read_responses(context)?;
+        let reader = &self.channel.reader;
+        if let Some(id) = reader.get_partial_response_id()
+            && reader.total_bytes >= self.received_bytes_at_advance + MIN_ADVANCE_BYTES
+        {
+            self.received_bytes_at_advance = reader.total_bytes;
+            self.record_advance(Direction::Download, id);
+        }
         let mut is_unused = self.write_requests(context)?;
         while self.ticks.poll_tick(context).is_ready() {
             is_unused |= self.is_idle;
@@ -145,6 +159,7 @@ impl Connection {
                 Frame::RosterSerial(serial) => self.channel.receive_serial(serial),
                 Frame::Notice(file_id, notice) => self.guard.peer.deliver_notice(file_id, notice),
                 Frame::Heartbeat => {}
+                Frame::Receiving(id) => self.record_advance(Direction::Upload, id),
                 Frame::Busy(stall_ms) => self.guard.peer.record_busy_report(stall_ms),
                 Frame::Rejected(rejection) => return Err(CallError::Rejected(rejection)),
                 _ => return Err(CallError::MalformedReply),
@@ -152,6 +167,29 @@ impl Connection {
         }
         context.waker().wake_by_ref();
         Ok(())
+    }
+
+    /// Records that the request `first_id` has advanced, and so all that wait behind it.
+    fn record_advance(&mut self, direction: Direction, first_id: u64) {
+        let (now, peer) = (Instant::now(), &self.guard.peer);
+        if now < self.advance_times[direction as usize] + ADVANCE_INTERVAL {
+            return;
+        }
+        self.advance_times[direction as usize] = now;
+        let mut state = peer.state.lock();
+        let queued_calls = state.get_lane(self.guard.lane).queue.iter_mut().map(|it| &mut it.call);
+        let calls =
+            self.written_calls.range_mut(first_id..).map(|(_, call)| call).chain(queued_calls);
+        let progress_times =
+            calls.take_while(|call| now >= call.start_time + ADVANCE_INTERVAL).filter_map(|call| {
+                call.advance_time = now;
+                call.transfer.as_ref()?.record_advance(peer.id, now)
+            });
+        if let Some(time) = progress_times.max() {
+            peer.shared.windows[direction as usize].record_progress(time);
+            let mut progress_time = peer.shared.progress_time.lock();
+            *progress_time = progress_time.max(Some(time));
+        }
     }
 
     fn deliver_response(&mut self, id: u64, response: Response) -> Result<(), CallError> {
@@ -228,10 +266,12 @@ impl Connection {
     fn check_timeouts(&mut self) -> Result<(), CallError> {
         let (now, options) = (Instant::now(), &self.guard.peer.shared.options);
         let lifetime = match self.guard.lane {
-            Lane::Interactive if !self.guard.peer.is_busy() => options.interactive_timeout,
-            Lane::Interactive | Lane::Bulk => options.bulk_timeout,
+            Lane::Interactive | Lane::Urgent if !self.guard.peer.is_busy() => {
+                options.interactive_timeout
+            }
+            _ => options.bulk_timeout,
         };
-        let is_expired = |call: &Call| now - call.start_time >= lifetime;
+        let is_expired = |call: &Call| now - call.advance_time >= lifetime;
         let mut state = self.guard.peer.state.lock();
         let lane_state = state.get_lane(self.guard.lane);
 

@@ -5,11 +5,15 @@ mod error;
 mod notices;
 mod peer;
 mod penalties;
+mod transfer;
+mod window;
 
 pub use error::CallError;
 pub use notices::NoticeSubscription;
 pub use peer::BusyReport;
 pub use penalties::ServerPenalties;
+pub use transfer::{PAUSE_CHECK_INTERVAL, PauseDetector, Transfer};
+pub use window::{Direction, WindowPermit};
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
@@ -18,7 +22,7 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -28,16 +32,19 @@ use truckee_protocol::{BootTime, Request, Response, ServerId, SignedCredential, 
 use crate::wire::measure_bytes;
 use crate::{Network, RosterCell};
 use peer::{Call, Peer, QueuedCall};
+use window::Window;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Selects one of the two connections to a server, so that transfers do not delay small requests.
+/// Selects one of the connections to a server, so that transfers do not delay small requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
     /// Requests whose latency matters.
     Interactive,
     /// Staging, downloads and repair.
     Bulk,
+    /// Lease renewals that large requests have delayed on the interactive lane.
+    Urgent,
 }
 
 /// The timeouts of a pool, and the limits of each of its connections.
@@ -47,7 +54,7 @@ pub struct PoolOptions {
     pub connect_timeout: Duration,
     /// How long a server may send nothing, not even a heartbeat, while requests are outstanding.
     pub stall_timeout: Duration,
-    /// The lifetime of a request on the interactive lane.
+    /// The lifetime of a request on the interactive lane, from when it last advanced.
     pub interactive_timeout: Duration,
     /// The lifetime of a request on the bulk lane, or to a busy server.
     pub bulk_timeout: Duration,
@@ -91,8 +98,12 @@ struct Shared {
     roster: RosterCell,
     options: PoolOptions,
     subscribers: RwLock<notices::Subscribers>,
-    /// One for each [`Lane`]. Without them, a task runs on the runtime of its caller.
+    /// One for small requests, and one for [`Lane::Bulk`]. Without them, a task runs on the runtime of its caller.
     runtimes: OnceLock<[Handle; 2]>,
+    /// One for each [`Direction`].
+    windows: [Arc<Window>; 2],
+    /// The latest [`Transfer::get_progress_time`].
+    progress_time: Mutex<Option<Instant>>,
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
     request_count: AtomicU64,
@@ -100,7 +111,9 @@ struct Shared {
 
 impl Shared {
     fn get_runtime(&self, lane: Lane) -> Handle {
-        self.runtimes.get().map_or_else(Handle::current, |runtimes| runtimes[lane as usize].clone())
+        self.runtimes.get().map_or_else(Handle::current, |runtimes| {
+            runtimes[usize::from(lane == Lane::Bulk)].clone()
+        })
     }
 }
 
@@ -139,6 +152,8 @@ impl Pool {
             options,
             subscribers: RwLock::default(),
             runtimes: OnceLock::new(),
+            windows: [Direction::Upload, Direction::Download].map(Window::new),
+            progress_time: Mutex::default(),
             bytes_sent,
             bytes_received,
             request_count,
@@ -192,12 +207,34 @@ impl Pool {
         request: Request,
         writer_key: Option<&Arc<SigningKey>>,
     ) -> PendingResponse {
-        let Some(peer) = self.find_peer(server) else {
-            let (sender, receiver) = oneshot::channel();
-            drop(sender.send(Err(CallError::RevokedServer)));
-            return PendingResponse(receiver);
-        };
-        peer.send_request(lane, request, writer_key)
+        self.send_in_transfer(server, lane, request, writer_key, None)
+    }
+
+    /// Like [`Self::send`], and records in `transfer` when the request advances.
+    pub fn send_in_transfer(
+        &self,
+        server: ServerId,
+        lane: Lane,
+        request: Request,
+        writer_key: Option<&Arc<SigningKey>>,
+        transfer: Option<&Transfer>,
+    ) -> PendingResponse {
+        let (call, response) = Call::new(transfer.cloned());
+        match self.find_peer(server) {
+            Some(peer) => peer.send_request(lane, call, request, writer_key),
+            None => call.complete_with(Err(CallError::RevokedServer)),
+        }
+        response
+    }
+
+    /// Waits until the link has room for a transfer of `byte_count`, or has made no progress for 2 s.
+    pub async fn acquire_permit(&self, direction: Direction, byte_count: u64) -> WindowPermit {
+        self.0.shared.windows[direction as usize].acquire_permit(byte_count).await
+    }
+
+    /// Returns when any transfer last made progress while it waited for the link.
+    pub fn get_progress_time(&self) -> Option<Instant> {
+        *self.0.shared.progress_time.lock()
     }
 
     /// Sends an idempotent `request`, and again whenever its connection times out. The caller sets the
@@ -207,9 +244,10 @@ impl Pool {
         server: ServerId,
         lane: Lane,
         request: Request,
+        transfer: Option<&Transfer>,
     ) -> Result<Response, CallError> {
         loop {
-            match self.send(server, lane, request.clone(), None).await {
+            match self.send_in_transfer(server, lane, request.clone(), None, transfer).await {
                 Err(CallError::TimedOut) => tokio::time::sleep(RETRY_DELAY).await,
                 result => return result,
             }
@@ -271,14 +309,12 @@ impl Peer {
     fn send_request(
         self: &Arc<Self>,
         lane: Lane,
+        call: Call,
         request: Request,
         writer_key: Option<&Arc<SigningKey>>,
-    ) -> PendingResponse {
-        let (sender, receiver) = oneshot::channel();
-        let call = Call { sender, start_time: Instant::now() };
+    ) {
         let (request_bytes, writer_key) = (measure_bytes(&request), writer_key.cloned());
         self.enqueue_call(lane, QueuedCall { call, request, request_bytes, writer_key });
-        PendingResponse(receiver)
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use truckee_format::FileId;
 use truckee_protocol::{Notice, Request};
 
-use super::peer::Peer;
+use super::peer::{Call, Peer};
 use super::{Lane, Pool, Shared};
 
 type Callback = Box<dyn Fn(Notice) + Send + Sync>;
@@ -51,11 +51,13 @@ impl Peer {
         self.shared.subscribers.read().callbacks.range(keys).for_each(|(_, call)| call(notice));
         // Any holder of the lease is a subscriber, and has now dropped it.
         if let Notice::CacheLeaseRecalled(id) = notice {
-            drop(self.send_request(
+            let (call, _) = Call::new(None);
+            self.send_request(
                 Lane::Interactive,
+                call,
                 Request::ReleaseCacheLease(file_id, id),
                 None,
-            ));
+            );
         }
     }
 }

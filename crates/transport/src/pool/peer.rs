@@ -13,7 +13,7 @@ use truckee_format::SigningKey;
 use truckee_protocol::{MAX_MESSAGE_BYTES, Request, Response, ServerId};
 
 use super::connection::run_connection;
-use super::{CallError, Lane, Shared};
+use super::{CallError, Lane, PendingResponse, Shared, Transfer};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
@@ -38,12 +38,21 @@ pub struct BusyReport {
 
 /// A caller that waits for a response.
 pub(super) struct Call {
-    pub(super) sender: oneshot::Sender<Result<Response, CallError>>,
+    sender: oneshot::Sender<Result<Response, CallError>>,
     pub(super) start_time: Instant,
+    /// When the request last advanced, or `start_time`. Its lifetime counts from then.
+    pub(super) advance_time: Instant,
+    pub(super) transfer: Option<Transfer>,
 }
 
 impl Call {
+    pub(super) fn new(transfer: Option<Transfer>) -> (Self, PendingResponse) {
+        let ((sender, receiver), start_time) = (oneshot::channel(), Instant::now());
+        (Self { sender, start_time, advance_time: start_time, transfer }, PendingResponse(receiver))
+    }
+
     pub(super) fn complete_with(self, result: Result<Response, CallError>) {
+        self.transfer.inspect(Transfer::record_call_end);
         // The caller may have dropped its `PendingResponse`.
         let _ = self.sender.send(result);
     }
@@ -76,7 +85,7 @@ pub(super) struct LaneState {
     /// The start of the current wait for a connection or for the next response.
     pub(super) waiting_since: Option<Instant>,
     pub(super) waker: Option<Waker>,
-    /// Whether the other lane has just stalled.
+    /// Whether another lane has just stalled.
     pub(super) is_suspect: bool,
     smoothed_round_trip: Duration,
 }
@@ -105,8 +114,8 @@ struct Failure {
 
 #[derive(Default)]
 pub(super) struct PeerState {
-    lanes: [LaneState; 2],
-    /// The last failure of either lane, unless a connection has succeeded since.
+    lanes: [LaneState; 3],
+    /// The last failure of any lane, unless a connection has succeeded since.
     failure: Option<Failure>,
     /// The serial of the last roster in which the server was live.
     live_serial: Option<u64>,
@@ -269,12 +278,15 @@ impl LaneGuard {
         !self.is_open
     }
 
-    /// Makes the other lane check its connection. A NAT or a network change drops both silently, and
+    /// Makes the other lanes check their connections. A NAT or a network change drops all silently, and
     /// a second stall would outlast the timeout of the operation.
     pub(super) fn report_stall(&self, state: &mut PeerState) {
-        let other = &mut state.lanes[1 - self.lane as usize];
-        other.is_suspect = other.phase == Phase::Connected;
-        other.waker.take().into_iter().for_each(Waker::wake);
+        for (index, other) in state.lanes.iter_mut().enumerate() {
+            if index != self.lane as usize {
+                other.is_suspect = other.phase == Phase::Connected;
+                other.waker.take().into_iter().for_each(Waker::wake);
+            }
+        }
     }
 
     /// Closes the lane, starts the backoff and fails the queued requests.

@@ -23,8 +23,8 @@ use super::{Admission, Caller, Handler, Outcome, RequestPermit};
 use crate::Rejection;
 use crate::roster_cell::RosterListener;
 use crate::wire::{
-    Channel, DeltaCoder, Frame, HEARTBEAT_INTERVAL, ProofCache, READ_BUFFER_BYTES,
-    create_format_error, measure_bytes,
+    Channel, DeltaCoder, Frame, HEARTBEAT_INTERVAL, MIN_ADVANCE_BYTES, ProofCache,
+    READ_BUFFER_BYTES, create_format_error, measure_bytes,
 };
 
 /// Dispatch pauses while unsent replies and the estimates for pending ones reach this size.
@@ -74,6 +74,7 @@ pub(super) struct Connection {
     is_ticking: bool,
     /// Whether the caller has been told since the last tick that the server is busy.
     has_sent_busy: bool,
+    next_request_id: u64,
     time_slice_bytes: usize,
     input_monitor: TransferMonitor,
     output_monitor: TransferMonitor,
@@ -107,6 +108,7 @@ impl Connection {
             timer: Box::pin(sleep(IDLE_TIMEOUT)),
             is_ticking: false,
             has_sent_busy: false,
+            next_request_id: 0,
             time_slice_bytes: 0,
             input_monitor: TransferMonitor::default(),
             output_monitor: TransferMonitor::default(),
@@ -204,6 +206,7 @@ impl Connection {
         if self.blocked_request.is_none() {
             match ready!(self.poll_reserved_frame(context))? {
                 Frame::Request { id, writer_proof, request } => {
+                    self.next_request_id = id.wrapping_add(1);
                     let received = ReceivedRequest::new(id, writer_proof, request);
                     if received.is_large_read() {
                         let memory = self.budget.reserve_read(received.estimated_reply_bytes);
@@ -344,15 +347,19 @@ impl Connection {
                 } else if !self.is_ticking {
                     return Err(CloseReason::Idle);
                 }
+                let is_receiving = reader.has_unread_bytes()
+                    && reader.total_bytes >= self.input_monitor.total_bytes + MIN_ADVANCE_BYTES;
                 self.check_transfers(context)?;
                 self.has_sent_busy = false;
                 if has_unanswered_requests && self.channel.writer.is_flushed() {
-                    let frame = if self.is_waiting_for_turn() || self.handler.is_busy() {
-                        self.build_busy_frame()
-                    } else {
-                        Frame::Heartbeat
-                    };
-                    self.channel.writer.push_frame(frame);
+                    if is_receiving {
+                        self.channel.writer.push_frame(Frame::Receiving(self.next_request_id));
+                    }
+                    if self.is_waiting_for_turn() || self.handler.is_busy() {
+                        self.channel.writer.push_frame(self.build_busy_frame());
+                    } else if !is_receiving {
+                        self.channel.writer.push_frame(Frame::Heartbeat);
+                    }
                 }
             }
             self.is_ticking = is_active;

@@ -20,6 +20,7 @@ pub(crate) const MAX_FRAME_BYTES: usize = 5 << 20;
 /// The header, request identifier and optional signature around a message.
 const MAX_ENVELOPE_BYTES: usize = HEADER_BYTES + 8 + 65;
 const ROSTER_TAG: u8 = 4;
+const RESPONSE_TAG: u8 = 7;
 
 /// Why a server does not admit a caller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -78,6 +79,15 @@ pub(crate) enum Frame {
     Busy(u32),
     /// A request that is coded against the connection's previous proposal.
     RequestDelta(Box<RequestDelta>),
+    /// A heartbeat which adds that bytes have arrived for the request with this identifier.
+    Receiving(u64),
+}
+
+/// Returns the identifier of the response that starts with `bytes`, if they reach that far.
+pub(crate) fn peek_response_id(bytes: &[u8]) -> Option<u64> {
+    let (header, fields) = bytes.split_first_chunk::<HEADER_BYTES>()?;
+    let id = fields.first_chunk().copied().map(u64::from_le_bytes);
+    id.filter(|_| header[LENGTH_BYTES] == RESPONSE_TAG)
 }
 
 /// Returns the largest frame, header included, with variant `tag`.

@@ -22,6 +22,8 @@ use std::time::Duration;
 
 /// How often a server tells a waiting caller that it is still working.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// A frame that grows by less between two checks does not advance.
+pub(crate) const MIN_ADVANCE_BYTES: u64 = 1 << 10;
 /// The most frames that a connection handles before it yields to other tasks.
 pub(crate) const MAX_FRAMES_PER_POLL: usize = 256;
 

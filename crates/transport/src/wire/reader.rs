@@ -9,7 +9,7 @@ use tokio_util::io::poll_read_buf;
 
 use super::attachment::decode_frame;
 use super::create_format_error;
-use super::frame::{Frame, HEADER_BYTES, LENGTH_BYTES, get_frame_limit};
+use super::frame::{Frame, HEADER_BYTES, LENGTH_BYTES, get_frame_limit, peek_response_id};
 use crate::Stream;
 use crate::buffers::{acquire_buffer, release_buffer};
 
@@ -33,6 +33,11 @@ impl FrameReader {
     /// Returns whether part of a frame is buffered.
     pub(crate) fn has_unread_bytes(&self) -> bool {
         !self.get_unread().is_empty()
+    }
+
+    /// Returns the identifier of the response of which a part is buffered.
+    pub(crate) fn get_partial_response_id(&self) -> Option<u64> {
+        peek_response_id(self.get_unread())
     }
 
     fn poll_fill(

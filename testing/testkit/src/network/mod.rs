@@ -123,6 +123,11 @@ impl SimulatedNetwork {
         self.0.lock().nodes[node.0].extra_delay = delay;
     }
 
+    /// Limits each direction of the link of `node`, which all its connections share.
+    pub fn set_link_rate(&self, node: Node, bits_per_second: Option<u32>) {
+        self.0.lock().nodes[node.0].bits_per_second = bits_per_second;
+    }
+
     /// Holds back everything that `sources` send to `destinations`. The reverse direction works.
     pub fn block_direction(&self, sources: &[Node], destinations: &[Node]) {
         self.add_to_block_counts(sources, destinations, 1);

@@ -25,6 +25,10 @@ pub(super) struct NodeState {
     pub(super) is_paused: bool,
     pub(super) has_power: bool,
     pub(super) extra_delay: Duration,
+    /// The limit of each direction, if any.
+    pub(super) bits_per_second: Option<u32>,
+    /// When the limited link has sent, and received, everything that is queued for it.
+    link_idle_times: [Option<Instant>; 2],
     pub(super) remaining_write_count: Option<u64>,
     pub(super) listener: Option<Listener>,
     pub(super) tasks: Vec<AbortHandle>,
@@ -40,6 +44,8 @@ impl NodeState {
             is_paused: false,
             has_power: true,
             extra_delay: Duration::ZERO,
+            bits_per_second: None,
+            link_idle_times: [None; 2],
             remaining_write_count: None,
             listener: None,
             tasks: Vec::new(),
@@ -141,6 +147,20 @@ impl State {
             + jitter
             + self.nodes[source.0].extra_delay
             + self.nodes[destination.0].extra_delay
+    }
+
+    /// Queues `byte_count` bytes on the limited links of a route, and returns when they have passed.
+    pub(super) fn reserve_bandwidth(&mut self, route: [Node; 2], byte_count: usize) -> Instant {
+        let mut time = Instant::now();
+        for (direction, node) in route.into_iter().enumerate() {
+            let NodeState { bits_per_second, link_idle_times, .. } = &mut self.nodes[node.0];
+            if let Some(rate) = *bits_per_second {
+                time = time.max(link_idle_times[direction].unwrap_or(time))
+                    + Duration::from_secs(8 * byte_count as u64) / rate;
+                link_idle_times[direction] = Some(time);
+            }
+        }
+        time
     }
 
     pub(super) fn get_socket(&mut self, id: SocketId) -> &mut Socket {

@@ -14,6 +14,9 @@ use super::state::SocketId;
 
 /// The most bytes in flight in one direction.
 const WINDOW_BYTES: usize = 256 << 10;
+/// Through a link with a limited rate, TCP's congestion window holds this fraction of a second.
+const LIMITED_WINDOWS_PER_SECOND: usize = 500;
+const MIN_WINDOW_BYTES: usize = 8 << 10;
 /// The bytes of each write that enter the trace digest.
 const TRACED_BYTES: usize = 128;
 
@@ -65,14 +68,11 @@ impl AsyncRead for SimulatedStream {
         let socket = state.get_socket(*id);
         let byte_count = socket.incoming[0].1.len().min(buffer.remaining());
         if byte_count > 0 {
-            let was_full = socket.incoming_bytes >= WINDOW_BYTES;
             buffer.put_slice(&socket.incoming[0].1.split_to(byte_count));
             socket.incoming.pop_front_if(|(_, chunk)| chunk.is_empty());
             socket.incoming_bytes -= byte_count;
             state.nodes[node.0].traffic.received_bytes += byte_count as u64;
-            if was_full {
-                state.get_socket(*id ^ 1).write_waker.take().into_iter().for_each(Waker::wake);
-            }
+            state.get_socket(*id ^ 1).write_waker.take().into_iter().for_each(Waker::wake);
         }
         Poll::Ready(Ok(()))
     }
@@ -95,12 +95,18 @@ impl AsyncWrite for SimulatedStream {
             state.waiters.push(context.waker().clone());
             return Poll::Pending;
         }
-        let free_bytes = WINDOW_BYTES.saturating_sub(state.get_socket(id ^ 1).incoming_bytes);
+        let route = [node, destination];
+        let rate = route.iter().filter_map(|node| state.nodes[node.0].bits_per_second).min();
+        let (window_bytes, max_write_bytes) = rate.map_or((WINDOW_BYTES, WINDOW_BYTES), |rate| {
+            let window_bytes = MIN_WINDOW_BYTES.max(rate as usize / 8 / LIMITED_WINDOWS_PER_SECOND);
+            (window_bytes, window_bytes / 2)
+        });
+        let free_bytes = window_bytes.saturating_sub(state.get_socket(id ^ 1).incoming_bytes);
         if free_bytes == 0 {
             state.get_socket(id).write_waker = Some(context.waker().clone());
             return Poll::Pending;
         }
-        let bytes = &bytes[..bytes.len().min(free_bytes)];
+        let bytes = &bytes[..bytes.len().min(free_bytes).min(max_write_bytes)];
         match &mut state.nodes[node.0].remaining_write_count {
             Some(0) => {
                 drop(state);
@@ -114,7 +120,8 @@ impl AsyncWrite for SimulatedStream {
         (now - state.start_time, id, bytes.len(), &bytes[..bytes.len().min(TRACED_BYTES)])
             .hash(&mut state.trace);
         state.nodes[node.0].traffic.sent_bytes += bytes.len() as u64;
-        let arrival_time = now + state.generate_delay(node, destination);
+        let arrival_time =
+            state.reserve_bandwidth(route, bytes.len()) + state.generate_delay(node, destination);
         state.get_socket(id ^ 1).push_chunk(arrival_time, Bytes::copy_from_slice(bytes));
         Poll::Ready(Ok(bytes.len()))
     }

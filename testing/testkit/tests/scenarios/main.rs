@@ -48,6 +48,7 @@ mod restarts;
 mod round_trips;
 mod server_permissions;
 mod shared_rounds;
+mod slow_links;
 mod sparse_replacement;
 mod staged_edits;
 mod streaming_reader;

@@ -142,7 +142,7 @@ impl AdminSession {
     async fn probe_roster(&self, roster: Arc<VerifiedRoster>) -> ProbeReport {
         let probe_server = async |entry: &ServerEntry| {
             let probe =
-                self.pool.send_with_retries(entry.id, Lane::Interactive, Request::GetStatus);
+                self.pool.send_with_retries(entry.id, Lane::Interactive, Request::GetStatus, None);
             let result = match timeout(self.timeout, probe).await {
                 Ok(Ok(Ok(Reply::Status(status)))) => Ok(status),
                 Ok(Ok(Ok(_))) => Err(Failure::InvalidReply),
@@ -191,8 +191,12 @@ impl AdminSession {
     async fn wait_until_saved(&self, server: ServerId, serial: u64) -> Result<(), Failure> {
         let poll_server = async {
             loop {
-                let request =
-                    self.pool.send_with_retries(server, Lane::Interactive, Request::GetHealth);
+                let request = self.pool.send_with_retries(
+                    server,
+                    Lane::Interactive,
+                    Request::GetHealth,
+                    None,
+                );
                 match request.await.map_err(Failure::Call)?.map_err(Failure::Refused)? {
                     Reply::Health(health) if health.saved_roster_serial >= serial => return Ok(()),
                     Reply::Health(_) => sleep(SAVE_POLL_INTERVAL).await,

@@ -104,6 +104,10 @@ impl Driver {
         let OperationState { exchange, timers, job, deadline, max_busy_deadline, .. } =
             &mut self.operation;
         let exchange = get_exchange(exchange);
+        let link_wait = exchange.round.get_transfer().get_link_wait();
+        let new_wait =
+            link_wait.saturating_sub(std::mem::replace(&mut exchange.link_wait, link_wait));
+        (*deadline, *max_busy_deadline) = (*deadline + new_wait, *max_busy_deadline + new_wait);
         *deadline = exchange.round.get_deadline().min(*max_busy_deadline).max(*deadline);
         let deadline = *deadline;
         let event = match event {
@@ -116,7 +120,9 @@ impl Driver {
                 return self.expire_timer(earliest);
             }
             RoundEvent::Moved => Event::RoundEnded,
-            RoundEvent::Ended if Instant::now() >= deadline => Event::Abort,
+            RoundEvent::Ended if Instant::now() >= deadline.min(exchange.round.get_deadline()) => {
+                Event::Abort
+            }
             // All members that know of a move may be gone.
             RoundEvent::Ended => {
                 let remote = self.host.context.remote.clone();
@@ -286,6 +292,7 @@ impl Driver {
     fn finish_job(&mut self, result: Result<JobOutput, JobError>) {
         let (context, operation) = (&self.host.context, &mut self.operation);
         operation.job = None;
+        operation.exchange.iter_mut().for_each(|exchange| exchange.round.resume_polling());
         let event = match result {
             Ok(JobOutput::BackoffEnded) => {
                 if self.contention.observe_progress(&context.remote) {
