@@ -90,7 +90,7 @@ pub(super) struct Batch<'a> {
 
 impl<'a> Batch<'a> {
     pub(super) fn new(driver: &'a mut Driver, edits: Vec<QueuedEdit>) -> Self {
-        driver.contention = Default::default();
+        driver.host.contention = Default::default();
         let (context, result) = (driver.host.context.clone(), BatchResult::default());
         Self { driver, context, edits, result, head_state: HeadState::Assumed }
     }

@@ -15,6 +15,7 @@ use truckee_protocol::{
 use truckee_quorum::RemoteFile;
 
 use super::VersionPrecondition;
+use super::contention::Contention;
 use crate::cache::ReadCache;
 use crate::client::SharedFile;
 use crate::lease::ClientIdentity;
@@ -70,13 +71,14 @@ pub(super) struct Host {
     pub(super) context: Arc<WriteContext>,
     /// The exclusive handle whose write is being decided. It must recognize an empty version as its own.
     pub(super) precondition: Option<VersionPrecondition>,
+    pub(super) contention: Contention,
     /// The tree root that was last proved, with its changes and their siblings.
     proved_tree: Option<(Hash, Vec<Change>, Vec<Hash>)>,
 }
 
 impl Host {
     pub(super) fn new(context: Arc<WriteContext>) -> Self {
-        Self { context, precondition: None, proved_tree: None }
+        Self { context, precondition: None, contention: Contention::default(), proved_tree: None }
     }
 
     /// Keeps the verified `proof` until the root is signed.
@@ -113,6 +115,10 @@ impl WriterHost for Host {
         let client_id =
             if is_lease_exempt { ClientId::LEASE_EXEMPT } else { identity.get_client_id() };
         client_id.build_ballot(counter, remote.get_entropy().generate_u128() as u64)
+    }
+
+    fn get_counter_step(&self) -> u64 {
+        self.contention.get_counter_step()
     }
 
     fn generate_empty_body(&mut self, head: Option<&Arc<SignedRoot>>) -> ProposalBody {

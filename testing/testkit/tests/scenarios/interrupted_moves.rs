@@ -136,6 +136,29 @@ fn file_stays_readable_when_two_racks_fail_as_it_spreads_to_ten_racks() {
 
 /// The other five members could still serve reads of the previous epoch, which would miss that root.
 #[test]
+fn file_with_a_read_quorum_stays_readable_when_its_repair_is_interrupted() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, contents) = create_filled_file(&grid, 16 * KIB).await;
+        wait_until_current(&file).await;
+        let (manager, holders) = (RawManager::create(&grid, &file), grid.list_holders(&file));
+        let decided = Move::prepare_move(&grid, &manager, holders[9], 10).await;
+        kill_servers(&grid, &holders[6..]);
+        decided.install_placement(&grid, &manager, holders[0]).await;
+        assert_contents(&reopen_file(&grid, &file).await, &contents).await;
+        assert_contents(&file, &contents).await;
+
+        // No root may count as written back, since reads stay monotonic on ten racks.
+        let root = manager.inspect_share(&grid, holders[0]).await.acceptor.latest_root.unwrap();
+        let request = FileRequest::Commit { epoch: decided.next.epoch, root };
+        let request = Request::File(decided.next.file_id, request);
+        let (pool, server) = (manager.client.get_pool(), grid.get_server_id(holders[0]));
+        let response = pool.send(server, Lane::Interactive, request, None).await;
+        assert_eq!(response, Ok(Err(Refusal::Syncing)));
+    });
+}
+
+#[test]
 fn joiner_without_a_write_quorum_of_installations_makes_no_root_final() {
     for (reachable_count, expected) in [(5, Refusal::ReadOnly), (4, Refusal::Syncing)] {
         run_simulation(async {

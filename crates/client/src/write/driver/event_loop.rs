@@ -172,6 +172,7 @@ impl Driver {
                 *exchange =
                     Some(Box::new(Exchange::new(context, placement, deadline, stall_timeout)));
                 operation.timers.clear();
+                operation.proposal = None;
             }
             Action::Send(shares, request) => get_exchange(exchange).send_request(shares, request),
             Action::SendProposal { parent, proposal, records, is_new_body } => {
@@ -182,6 +183,7 @@ impl Driver {
                     RecordSource::Omitted => Some(&Records::default()),
                     RecordSource::HashesOnly => None,
                 };
+                operation.proposal = Some(proposal.clone());
                 let sent = SentProposal { parent, proposal };
                 let slow_shares =
                     get_exchange(exchange).send_proposal(sent, records, &mut self.host);
@@ -251,12 +253,15 @@ impl Driver {
         self.extend_deadline_for_busy_servers();
         let (context, deadline) = (self.host.context.clone(), self.operation.deadline);
         self.operation.job = Some(match job {
-            Job::BackOff => match self.contention.check_duration(context.timeout) {
+            Job::BackOff => match self.host.contention.check_duration(context.timeout) {
                 Err(error) if !self.machine.has_undecided_write() => {
                     std::future::ready(Err(error.into())).boxed()
                 }
                 _ => {
-                    let backoff = self.contention.start_backoff(&context, deadline);
+                    let counter = self.machine.get_highest_counter();
+                    let preemption = self.operation.proposal.take().map(|it| (it, counter));
+                    let backoff =
+                        self.host.contention.start_backoff(&context, deadline, preemption);
                     backoff.map(|()| Ok(JobOutput::BackoffEnded)).boxed()
                 }
             },
@@ -295,7 +300,7 @@ impl Driver {
         operation.exchange.iter_mut().for_each(|exchange| exchange.round.resume_polling());
         let event = match result {
             Ok(JobOutput::BackoffEnded) => {
-                if self.contention.observe_progress(&context.remote) {
+                if self.host.contention.observe_progress(&context.remote) {
                     operation.deadline = Instant::now() + context.timeout;
                 }
                 if Instant::now() < operation.deadline { Event::BackoffEnded } else { Event::Abort }

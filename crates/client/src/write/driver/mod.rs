@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tokio::time::Instant;
-use truckee_format::SignedRoot;
+use truckee_format::{SignedProposal, SignedRoot};
 use truckee_protocol::LeaseClaim;
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::writer::{
@@ -38,7 +38,6 @@ type WriteBack = BoxFuture<'static, (Arc<SignedRoot>, Result<(), Unavailable>)>;
 pub(super) struct Driver {
     pub(super) machine: WriterMachine,
     pub(super) host: Host,
-    pub(super) contention: Contention,
     actions: Vec<Action>,
     operation: OperationState,
     /// The timer that delivers the last signed root. It outlasts an operation.
@@ -59,6 +58,8 @@ struct OperationState {
     /// Whether `deadline` was extended so that a lease could expire.
     has_awaited_lease: bool,
     exchange: Option<Box<Exchange>>,
+    /// The proposal of the last round, if it had one.
+    proposal: Option<Arc<SignedProposal>>,
     /// The round's timers. They and its replies wait while a job runs.
     timers: Vec<(Instant, Timer)>,
     job: Option<BoxFuture<'static, Result<JobOutput, JobError>>>,
@@ -81,6 +82,7 @@ impl OperationState {
             stall_timeout: STALL_TIMEOUT,
             has_awaited_lease: false,
             exchange: None,
+            proposal: None,
             timers: Vec::new(),
             job: None,
             ready_events: VecDeque::new(),
@@ -103,7 +105,6 @@ impl Driver {
             machine,
             root_delay: RootDelay::new(&host.context.remote),
             host,
-            contention: Contention::default(),
             actions: Vec::new(),
             operation: OperationState::new(Instant::now(), Records::default()),
             root_timer: None,
@@ -171,7 +172,7 @@ impl Driver {
         &mut self,
         claim: Arc<LeaseClaim>,
     ) -> Result<Option<Arc<SignedRoot>>> {
-        self.contention = Contention::default();
+        self.host.contention = Contention::default();
         let head = self.prepare_session(Event::Prepare(LeasePolicy::Acquire(claim))).await?;
         self.wait_until_committed(head.as_ref()).await?;
         Ok(head)
@@ -264,11 +265,11 @@ impl Driver {
 
     /// Pauses after a rival has won a version. It fails if rivals have won for too long.
     pub(super) async fn back_off(&mut self) -> Result<()> {
-        self.contention.check_duration(self.host.context.timeout)?;
+        self.host.contention.check_duration(self.host.context.timeout)?;
         let deadline = self.compute_deadline();
-        let backoff = self.contention.start_backoff(&self.host.context, deadline);
+        let backoff = self.host.contention.start_backoff(&self.host.context, deadline, None);
         self.run_alongside(backoff).await;
-        self.contention.observe_progress(&self.host.context.remote);
+        self.host.contention.observe_progress(&self.host.context.remote);
         Ok(())
     }
 }

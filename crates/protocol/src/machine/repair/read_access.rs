@@ -35,7 +35,7 @@ pub(super) fn judge_previous_members(
     } else {
         // Elsewhere two racks leave W members, and reads are linearizable.
         let keeps_quorum = quorums.is_writable_without(&encoding, quorums.two_rack_shares.into());
-        (!keeps_quorum).then_some(ReadAccess::Reduced)
+        Some(if keeps_quorum { ReadAccess::ReadsOnly } else { ReadAccess::Reduced })
     }
 }
 

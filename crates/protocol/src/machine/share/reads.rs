@@ -6,6 +6,9 @@ use crate::{Epoch, Refusal};
 /// What a share's answers to reads and commits count for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ReadAccess {
+    /// Reads count toward R, and commits for nothing. So a reader returns only a root that needs no
+    /// write-back, as it does when R members remain outside a move.
+    ReadsOnly,
     /// They count toward R. The previous placement may still serve reads, so they never count
     /// toward the W holders that make a root final.
     Reduced,
@@ -42,6 +45,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         match self.check_read(epoch)? {
             ReadAccess::Full => Ok(()),
             ReadAccess::Reduced => Err(Refusal::ReadOnly),
+            ReadAccess::ReadsOnly => Err(Refusal::Syncing),
         }
     }
 }

@@ -32,6 +32,11 @@ pub trait WriterHost {
     /// Signs `root` with the file's key, and remembers it for [`Self::get_highest_root`].
     fn sign_root(&mut self, root: Root) -> Arc<SignedRoot>;
 
+    /// Returns the least step to the next ballot's counter. It tells rivals how often this writer has lost.
+    fn get_counter_step(&self) -> u64 {
+        1
+    }
+
     /// Returns the version of [`Self::get_highest_root`].
     fn get_highest_version(&self) -> Version {
         get_root_version(self.get_highest_root().as_ref())

@@ -103,6 +103,11 @@ impl WriterMachine {
         self.get_session().is_some_and(|session| session.ballot.counter < self.highest_counter)
     }
 
+    /// Returns the highest ballot counter that this writer has used or seen.
+    pub fn get_highest_counter(&self) -> u64 {
+        self.highest_counter
+    }
+
     /// Returns whether the running operation has proposed a write, so that it cannot fail definitely.
     pub fn has_undecided_write(&self) -> bool {
         self.operation.write.is_some()

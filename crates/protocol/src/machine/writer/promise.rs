@@ -87,7 +87,8 @@ impl<H: WriterHost> Transition<'_, H> {
         machine.lease_refusals = LeaseRefusals::default();
         // Rivals raise the counter during a backoff, so a step of 1 would be preempted forever.
         let exponent = machine.operation.failed_ballot_count.min(MAX_COUNTER_STEP_EXPONENT);
-        machine.highest_counter = machine.highest_counter.saturating_add(1 << exponent);
+        let step = self.host.get_counter_step().max(1 << exponent);
+        machine.highest_counter = machine.highest_counter.saturating_add(step);
         let rival_lease = machine.operation.rival_lease.clone();
         let ballot = self.host.generate_ballot(machine.highest_counter, rival_lease.is_some());
         let placement = self.host.get_placement();

@@ -1,0 +1,41 @@
+//! A writer with a long round trip gets its turn beside a busy one on the servers' network.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use truckee_client::Edit;
+use truckee_testkit::run_simulation;
+
+use crate::support::{KIB, create_filled_file, start_grid};
+
+#[test]
+fn busy_rival_does_not_starve_a_distant_writer() {
+    for (rack_count, delay_ms, offset) in [(10, 25, 0), (10, 100, 1), (5, 25, 1), (5, 100, 0)] {
+        run_simulation(async {
+            let grid = start_grid(rack_count, delay_ms);
+            let ((rival, _), client) =
+                (create_filled_file(&grid, 16 * KIB).await, grid.create_client());
+            let file = client.open_file(rival.get_capability()).await.unwrap();
+            let delay = Duration::from_millis(delay_ms);
+            grid.get_network().set_extra_delay(client.process.get_node(), delay);
+            let build_edit = |offset| Edit::new().write(offset, vec![1; 4096]).retry_on_conflict();
+            let write_continuously = async {
+                loop {
+                    rival.commit(build_edit(8 * KIB)).await.unwrap();
+                }
+            };
+            let write_from_a_distance = async {
+                for _ in 0..3 {
+                    sleep(Duration::from_millis(200)).await;
+                    let result = timeout(200 * delay, file.commit(build_edit(offset))).await;
+                    result.expect("the write took over 100 round trips").unwrap();
+                }
+            };
+            tokio::select! {
+                biased;
+                () = write_from_a_distance => {}
+                _ = write_continuously => {}
+            }
+        });
+    }
+}

@@ -1,0 +1,102 @@
+//! Known faults. Each test asserts the promised behaviour, and fails for the stated reason.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use truckee_client::{Encoding, File};
+use truckee_protocol::FileRequest;
+use truckee_testkit::{SimulatedGrid, run_simulation};
+
+use crate::old_disks::kill_servers;
+use crate::support::{
+    KIB, create_filled_file, drop_requests, reopen_file, start_grid, wait_until_current,
+};
+
+/// Runs a writer that dies after the requests that `predicate` selects have missed `unreached`.
+async fn run_dying_writer(
+    grid: &SimulatedGrid,
+    file: &File,
+    unreached: &[usize],
+    predicate: fn(&FileRequest) -> bool,
+) {
+    wait_until_current(file).await;
+    let writer = grid.create_client();
+    let handle = writer.open_file(file.get_capability()).await.unwrap();
+    drop_requests(grid, unreached, predicate);
+    writer.process.spawn_task(async move { handle.write(0, vec![2; 4096]).await });
+    sleep(Duration::from_millis(100)).await;
+    writer.process.kill_process();
+    drop_requests(grid, unreached, |_| false);
+}
+
+#[test]
+#[should_panic(expected = "settling an earlier write")]
+fn classic_proposal_does_not_block_a_write_quorum() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let encoding = Encoding::new(5, 10, 2, 4096).unwrap();
+        let file = grid.create_client().allocate_file(encoding).await.unwrap();
+        file.write(0, vec![1; 4096]).await.unwrap();
+        let servers = grid.list_holders(&file);
+        run_dying_writer(&grid, &file, &servers[4..], |it| {
+            matches!(it, FileRequest::Propose { .. })
+        })
+        .await;
+        kill_servers(&grid, &servers[8..]);
+        reopen_file(&grid, &file).await.write(0, "next").await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "a later read returned an older version")]
+fn reads_are_monotonic_on_five_racks() {
+    run_simulation(async {
+        let grid = start_grid(5, 0);
+        let (file, _) = create_filled_file(&grid, 4 * KIB).await;
+        let mut servers = grid.list_holders(&file);
+        servers.sort_by_key(|server| grid.get_rack(*server));
+        let is_commit = |it: &FileRequest| matches!(it, FileRequest::Commit { root, .. } if root.version.0 == 2);
+        run_dying_writer(&grid, &file, &servers[1..], is_commit).await;
+        // Two racks and one more server are unreachable for each reader.
+        let read_version = async |reachable: &[usize]| {
+            let others =
+                Vec::from_iter(servers.iter().copied().filter(|it| !reachable.contains(it)));
+            let (client, network) = (grid.create_client(), grid.get_network());
+            let nodes = Vec::from_iter(others.iter().map(|server| grid.get_node(*server)));
+            network.block_direction(&[client.process.get_node()], &nodes);
+            client
+                .open_file(file.get_capability())
+                .await
+                .unwrap()
+                .get_status()
+                .await
+                .unwrap()
+                .version
+        };
+        let first_version = read_version(&servers[..5]).await;
+        assert!(
+            read_version(&servers[5..]).await >= first_version,
+            "a later read returned an older version"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "deciding an unfinished write")]
+fn file_stays_readable_with_four_full_disks_and_two_racks_down() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, _) = create_filled_file(&grid, 4 * KIB).await;
+        let servers = grid.list_holders(&file);
+        wait_until_current(&file).await;
+        run_dying_writer(&grid, &file, &servers[6..], |it| {
+            matches!(it, FileRequest::Propose { .. })
+        })
+        .await;
+        for disk in servers[6..].iter().map(|server| grid.get_disk(*server)) {
+            disk.set_capacity(disk.get_allocated_bytes());
+        }
+        kill_servers(&grid, &servers[..2]);
+        reopen_file(&grid, &file).await.get_status().await.unwrap();
+    });
+}
