@@ -92,6 +92,14 @@ impl WriteId {
         Self(prefix << Self::RANDOM_BIT_COUNT | random_bits & ((1 << Self::RANDOM_BIT_COUNT) - 1))
     }
 
+    /// Returns an identifier of the same kind for an empty version that replaces its writer's own
+    /// proposal with `digest`. It keeps the low 16 bits, and takes the next 72 from `digest`.
+    pub fn into_withdrawal(self, digest: &crate::Hash) -> Self {
+        let digest_bits =
+            u128::from_le_bytes(*digest.0.first_chunk().expect("a hash has 32 bytes"));
+        Self::new(digest_bits << 16 | u128::from(self.0 as u16), self.is_fast())
+    }
+
     /// Returns whether the proposal follows the one-round rules. A classic one takes two rounds.
     pub fn is_fast(self) -> bool {
         self.0 >> Self::RANDOM_BIT_COUNT == Self::FAST_PREFIX

@@ -2,7 +2,7 @@
 //!
 //! Such a proposal may be acknowledged although no server has its root, so no comparison of roots shows
 //! the fork. Its votes do: with at most f liars, no rival of a decided proposal gets a higher ballot or
-//! a root, even if the liars count as its voters.
+//! a root, even if the liars count as its voters. Only its own writer may withdraw it unacknowledged.
 
 use std::sync::Arc;
 
@@ -34,7 +34,7 @@ pub struct VersionVotes {
 /// The result of a [`DecisionAudit`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AuditVerdict {
-    /// The proposal has a root, or was not decided under that ballot. The votes on it may be discarded.
+    /// The proposal has a root, is withdrawn, or was not decided under that ballot. The votes on it may be discarded.
     Consistent,
     /// It was decided, and a rival has a root or a higher ballot.
     Overridden,
@@ -56,6 +56,7 @@ pub struct DecisionAudit<'a> {
     rival_root_holders: ShareSet,
     has_signed_root: bool,
     has_signed_rival: bool,
+    is_withdrawn: bool,
 }
 
 impl<'a> DecisionAudit<'a> {
@@ -72,6 +73,7 @@ impl<'a> DecisionAudit<'a> {
             rival_root_holders: ShareSet::default(),
             has_signed_root: false,
             has_signed_rival: false,
+            is_withdrawn: false,
         }
     }
 
@@ -85,6 +87,9 @@ impl<'a> DecisionAudit<'a> {
                 self.confirmers.insert(index);
             }
         }
+        let proposal_id = answer.proposal.iter().map(|held| held.body.write_id);
+        let mut write_ids = proposal_id.chain(answer.root.iter().map(|root| root.write_id));
+        self.is_withdrawn |= write_ids.any(|id| id == id.into_withdrawal(&subject.digest));
         self.has_signed_rival |= answer.proposal.as_ref().is_some_and(|held| {
             held.body.version == subject.version
                 && Rank::from(&held.ballot) > subject.rank
@@ -112,7 +117,9 @@ impl<'a> DecisionAudit<'a> {
         let has_root = self.has_signed_root || self.root_holders.count_shares() > liar_count;
         let has_rival =
             self.has_signed_rival || self.rival_root_holders.count_shares() > liar_count;
-        if has_rival && self.is_decided_with(ShareSet::default()) {
+        if self.is_withdrawn {
+            AuditVerdict::Consistent
+        } else if has_rival && self.is_decided_with(ShareSet::default()) {
             AuditVerdict::Overridden
         } else if (has_root && !has_rival) || !self.is_decided_with(self.silent_shares) {
             AuditVerdict::Consistent

@@ -6,10 +6,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use truckee_format::{Encoding, ProposalBody, ShareIndex, SignedProposal, SignedRoot};
+use truckee_format::{Ballot, Encoding, ProposalBody, ShareIndex, SignedProposal, SignedRoot};
 
 use crate::{
-    AcceptorReport, Epoch, Evidence, FalseHolders, Placement, Quorums, ShareSet, get_root_version,
+    AcceptorReport, Epoch, Evidence, FalseHolders, Placement, Quorums, Rank, ShareSet,
+    get_root_version,
 };
 
 /// What the reports so far allow.
@@ -113,6 +114,16 @@ impl Takeover {
     /// that it is not decided yet: a later takeover or recovery could still commit it.
     pub fn may_hide_proposal(&self) -> bool {
         !self.has_all_reports() || self.get_evidence().list_signed_proposals().next().is_some()
+    }
+
+    /// Returns whether a report holds a proposal for the version after the head above `ballot`.
+    pub fn has_proposal_above(&self, ballot: Ballot) -> bool {
+        let (version, rank) =
+            (get_root_version(self.get_head()).get_next(), Rank { ballot, origin: None });
+        self.reports.values().any(|report| {
+            report.accepted.iter().any(|held| held.body.version == version)
+                && report.get_held_rank() > Some(rank)
+        })
     }
 
     /// Returns whether every share that is not marked lost has reported.

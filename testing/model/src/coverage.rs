@@ -71,6 +71,8 @@ pub enum Milestone {
     ReadNeededRecovery,
     /// After the faults of a run, a new writer's write was acknowledged.
     FinalWrite,
+    /// A writer replaced its own proposal, which full disks had refused.
+    Withdrawal,
 }
 
 impl Milestone {

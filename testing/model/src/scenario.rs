@@ -69,6 +69,8 @@ pub struct Scenario {
     pub has_false_holders: bool,
     /// The servers with full disks, each with the first version whose blocks do not fit.
     pub full_disks: Vec<(usize, u64)>,
+    /// Whether a writer withdraws a write that too many of those refuse.
+    pub withdraws_writes: bool,
     /// The number of writes and of ballots for each writer.
     pub writers: Vec<(u8, u8)>,
     /// The kind of their bodies.

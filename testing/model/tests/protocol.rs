@@ -33,13 +33,13 @@ fn check_randomly(name: &str, seed_count: u64, expected_milestones: &[Milestone]
     assert_reached(name, coverage, expected_milestones);
 }
 
-/// Returns the milestones that need no restart, false holder or forged certificate, except `excluded`.
+/// Returns the milestones that need no restart, false holder, forgery or withdrawal, except `excluded`.
 fn list_milestones_except(excluded: &[Milestone]) -> Vec<Milestone> {
     let milestones = Milestone::value_variants().iter().copied();
     milestones
         .filter(|milestone| {
             !milestone.needs_restart()
-                && ![FalseHolder, ForgedCertificate].contains(milestone)
+                && ![FalseHolder, ForgedCertificate, Withdrawal].contains(milestone)
                 && !excluded.contains(milestone)
         })
         .collect()
@@ -172,6 +172,11 @@ fn full_disks_leave_a_file_readable_and_deletable() {
     check_exhaustively("full-disks", &[CertifiedRoot, SecondVersion]);
     let milestones = [ReadNeededRecovery, Recovery, HandoverRecovery, SyncRecovery, FinalWrite];
     check_randomly("full-disks", 4000, &milestones);
+}
+
+#[test]
+fn withdrawals_keep_one_winner_and_raise_no_alarm() {
+    check_randomly("withdrawals", 4000, &[Withdrawal, Recovery, Conflict, FinalWrite]);
 }
 
 #[test]

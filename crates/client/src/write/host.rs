@@ -121,8 +121,15 @@ impl WriterHost for Host {
         self.contention.get_counter_step()
     }
 
-    fn generate_empty_body(&mut self, head: Option<&Arc<SignedRoot>>) -> ProposalBody {
-        let body = self.context.build_empty_body(head);
+    fn generate_empty_body(
+        &mut self,
+        head: Option<&Arc<SignedRoot>>,
+        withdrawn_digest: Option<Hash>,
+    ) -> ProposalBody {
+        let mut body = self.context.build_empty_body(head);
+        if let Some(digest) = withdrawn_digest {
+            body.write_id = body.write_id.into_withdrawal(&digest);
+        }
         if let Some(precondition) = &self.precondition {
             precondition.record_attempt(body.write_id);
         }

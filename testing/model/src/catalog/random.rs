@@ -12,7 +12,7 @@ use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 pub type ScenarioBuilder = fn(u64) -> Scenario;
 
 /// The named families of random scenarios.
-pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 14] = [
+pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 15] = [
     ("small-grids", build_small_scenario),
     ("4-racks", |seed| build_default_scenario(4, seed)),
     ("5-racks", |seed| build_default_scenario(5, seed)),
@@ -27,6 +27,11 @@ pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 14] = [
     ("audits", build_audit_scenario),
     ("drains", build_drain_scenario),
     ("full-disks", build_full_disk_scenario),
+    ("withdrawals", |seed| Scenario {
+        withdraws_writes: true,
+        has_audits: true,
+        ..build_full_disk_scenario(seed)
+    }),
 ];
 
 fn draw_servers(

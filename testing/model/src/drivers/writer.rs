@@ -158,7 +158,8 @@ impl WriterDriver {
         }
         let body = self.client.generate_body(session.head.as_ref(), context);
         self.write_id = Some(body.write_id);
-        Event::Propose(Arc::new(Write { body, needs_space: false, ignores_leases: false }))
+        let needs_space = context.model.scenario.withdraws_writes && !body.deleted;
+        Event::Propose(Arc::new(Write { body, needs_space, ignores_leases: false }))
     }
 
     fn convert_response(&mut self, response: &Response, context: &mut Context) -> Event {

@@ -100,8 +100,23 @@ impl WriterHost for Host<'_, '_> {
         ClientId::LEASE_EXEMPT.build_ballot(counter, if has_id { self.client.id.into() } else { 0 })
     }
 
-    fn generate_empty_body(&mut self, _: Option<&Arc<SignedRoot>>) -> ProposalBody {
-        unreachable!("the model has no leases, and no write of it sets needs_space")
+    fn generate_empty_body(
+        &mut self,
+        head: Option<&Arc<SignedRoot>>,
+        withdrawn_digest: Option<Hash>,
+    ) -> ProposalBody {
+        // The model's shares need space for this body too, which only adds failures.
+        let mut client = Client {
+            remaining_write_count: 15 - self.client.remaining_write_count,
+            ..self.client.clone()
+        };
+        let mut body = client.generate_body(head, self.context);
+        self.context.mark_milestone(Milestone::Withdrawal, withdrawn_digest.is_some());
+        if let Some(digest) = withdrawn_digest {
+            body.write_id = body.write_id.into_withdrawal(&digest);
+            body.changes = list_changes(body.write_id);
+        }
+        body
     }
 
     fn sign_record<T: Signable>(&mut self, content: T) -> Signed<T> {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use truckee_client::Error;
+use truckee_client::{Edit, Error};
 use truckee_format::{SegmentRange, Version, View};
 use truckee_protocol::{
     FileRequest, HeadRequest, RecoveryRequest, RecoveryStep, Refusal, Request, Response,
@@ -29,6 +29,11 @@ fn set_free_bytes(grid: &SimulatedGrid, servers: &[usize], free_bytes: u64) {
     }
 }
 
+/// Returns an edit that its writer does not withdraw from full disks.
+fn build_reserve_edit() -> Edit {
+    Edit::new().write(0, vec![7; 64 << 10]).use_reserve()
+}
+
 /// Returns a writer whose shares 6 to 9 are on full disks.
 async fn start_with_full_disks() -> RawWriter {
     let writer = RawWriter::start().await;
@@ -47,6 +52,51 @@ async fn read_first_version(writer: &RawWriter, index: usize) -> Response {
 }
 
 #[test]
+fn live_writer_withdraws_a_write_that_a_write_quorum_cannot_store() {
+    for (rack_count, failed_count) in [(5, 0), (10, 0), (10, 2)] {
+        run_simulation(async {
+            let grid = start_grid(rack_count, 0);
+            let (file, contents) = create_filled_file(&grid, 64 * KIB).await;
+            wait_until_current(&file).await;
+            let servers = grid.list_holders(&file);
+            set_free_bytes(&grid, &servers[..4], FULL_DISK_FREE_BYTES);
+            servers[4..][..failed_count].iter().for_each(|server| grid.kill_server(*server));
+            let result = file.write(0, vec![7; 64 << 10]).await;
+            assert!(matches!(result, Err(Error::DiskFull { .. })), "{result:?}");
+            sleep(Duration::from_secs(10)).await;
+            assert_contents(&reopen_file(&grid, &file).await, &contents).await;
+            file.commit(Edit::new().set_size(0)).await.unwrap();
+            assert_contents(&file, &[]).await;
+        });
+    }
+}
+
+#[test]
+fn liars_cannot_report_a_withdrawal_as_a_fork() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, contents) = create_filled_file(&grid, 64 * KIB).await;
+        wait_until_current(&file).await;
+        let servers = grid.list_holders(&file);
+        set_free_bytes(&grid, &servers[..2], FULL_DISK_FREE_BYTES);
+        // These two complete F acceptances, and tell the writer that they are full.
+        let deny_acceptance = |handler: &dyn Handler, caller: &Caller, request| {
+            let has_blocks = matches!(&request, Request::File(_, FileRequest::Propose { payload, .. })
+                if !payload.runs.is_empty());
+            map_response(handler.handle_request(caller, request), move |response| {
+                if has_blocks { Err(Refusal::DiskFull) } else { response }
+            })
+        };
+        for server in &servers[2..4] {
+            grid.set_interceptor(*server, Some(Arc::new(deny_acceptance)));
+        }
+        file.write(0, vec![7; 64 << 10]).await.unwrap_err();
+        sleep(Duration::from_secs(60)).await;
+        assert_contents(&reopen_file(&grid, &file).await, &contents).await;
+    });
+}
+
+#[test]
 fn write_is_readable_at_once_and_acknowledged_only_on_a_write_quorum() {
     for rack_count in [5, 10] {
         run_simulation(async {
@@ -56,7 +106,7 @@ fn write_is_readable_at_once_and_acknowledged_only_on_a_write_quorum() {
             let full_servers = &grid.list_holders(&file)[..4];
             set_free_bytes(&grid, full_servers, FULL_DISK_FREE_BYTES);
             let contents = vec![7; 64 << 10];
-            let result = file.write(0, contents.clone()).await;
+            let result = file.commit(build_reserve_edit()).await;
             let Err(Error::Indeterminate { pending, cause }) = result else { panic!("{result:?}") };
             assert!(cause.count_full_disks() >= 3, "{cause}");
             assert_contents(&reopen_file(&grid, &file).await, &contents).await;
@@ -184,7 +234,7 @@ fn resolution_that_finishes_the_write_does_not_report_it_as_refused() {
         let holders = grid.list_holders(&file);
         set_free_bytes(&grid, &holders[..4], FULL_DISK_FREE_BYTES);
         drop_requests(&grid, &holders, |it| matches!(it, FileRequest::ProposeHashes { .. }));
-        let result = file.write(0, vec![7; 64 << 10]).await;
+        let result = file.commit(build_reserve_edit()).await;
         let Err(Error::Indeterminate { pending, .. }) = result else { panic!("{result:?}") };
         holders.iter().for_each(|server| grid.set_interceptor(*server, None));
         let result = file.resolve_write(pending).await;
@@ -214,7 +264,7 @@ fn write_returns_if_its_write_back_fails_before_its_blocks_are_stored() {
             };
             grid.set_interceptor(server, Some(Arc::new(refuse_first_commit)));
         }
-        let write = timeout(Duration::from_secs(60), file.write(0, vec![7; 64 << 10]));
+        let write = timeout(Duration::from_secs(60), file.commit(build_reserve_edit()));
         write.await.expect("the write did not return within 60 s").unwrap();
         assert_contents(&reopen_file(&grid, &file).await, &[7; 64 << 10]).await;
     });

@@ -25,8 +25,13 @@ pub trait WriterHost {
     fn get_highest_root(&self) -> Option<Arc<SignedRoot>>;
     /// Returns a ballot with `counter` that no other writer uses.
     fn generate_ballot(&mut self, counter: u64, is_lease_exempt: bool) -> Ballot;
-    /// Returns a body with a new write id that follows `head` and changes nothing.
-    fn generate_empty_body(&mut self, head: Option<&Arc<SignedRoot>>) -> ProposalBody;
+    /// Returns a body with a new write id that follows `head` and changes nothing. If it replaces
+    /// the proposal with `withdrawn_digest`, the id is [`truckee_format::WriteId::into_withdrawal`].
+    fn generate_empty_body(
+        &mut self,
+        head: Option<&Arc<SignedRoot>>,
+        withdrawn_digest: Option<Hash>,
+    ) -> ProposalBody;
     /// Signs a ballot, a proposal or a confirmation with the file's key.
     fn sign_record<T: Signable>(&mut self, content: T) -> Signed<T>;
     /// Signs `root` with the file's key, and remembers it for [`Self::get_highest_root`].

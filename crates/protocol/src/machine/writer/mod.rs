@@ -68,6 +68,8 @@ struct Operation {
     prepares_deletion: bool,
     /// The shares that have refused the write's last proposal for lack of space.
     full_shares: ShareSet,
+    /// The ballot of that proposal, if those shares leave no write quorum.
+    withdrawn_ballot: Option<Ballot>,
     /// The write that has been proposed, and whose version has no known root.
     write: Option<Arc<Write>>,
     /// The lease from which further ballots are exempt.
@@ -236,7 +238,7 @@ impl<H: WriterHost> Transition<'_, H> {
     fn continue_with_session(&mut self, session: Session) -> Phase {
         // Otherwise a dead writer's proposal could commit under the new holder of the lease.
         if self.machine.operation.needs_fence && session.head.is_some() && !session.is_deleted() {
-            let body = self.host.generate_empty_body(session.head.as_ref());
+            let body = self.host.generate_empty_body(session.head.as_ref(), None);
             let fence = Write { body, needs_space: false, ignores_leases: true };
             return self.start_write(session, Arc::new(fence));
         }
@@ -259,7 +261,7 @@ impl<H: WriterHost> Transition<'_, H> {
             self.fail_operation()
         } else {
             // After a new lease or a full disk, an empty version makes the failure definite.
-            let body = self.host.generate_empty_body(session.head.as_ref());
+            let body = self.host.generate_empty_body(session.head.as_ref(), None);
             self.propose_body(session, body, RecordSource::Omitted, Purpose::Retry)
         }
     }

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use truckee_format::{ShareIndex, SignedProposal, SignedRoot};
+use truckee_format::{Hash, ShareIndex, SignedProposal, SignedRoot};
 
 use super::round::Wait;
 use super::{
-    Action, Event, Job, LeasePolicy, Outcome, Phase, Purpose, RecordSource, Session, Transition,
-    Write, WriterHost,
+    Action, Event, Job, LeasePolicy, Operation, Outcome, Phase, Purpose, RecordSource, Session,
+    Transition, Write, WriterHost,
 };
 use crate::machine::Timer;
 use crate::{
@@ -280,6 +280,9 @@ impl<H: WriterHost> Transition<'_, H> {
         if round.session.is_deleted() {
             return self.continue_with_session(round.session);
         }
+        if let Some(digest) = self.find_withdrawn_digest(&round) {
+            return self.propose_withdrawal(*round, digest);
+        }
         let step = round.takeover.decide_step();
         if step != TakeoverStep::Wait
             && matches!(self.machine.operation.lease_policy, LeasePolicy::Acquire(_))
@@ -309,6 +312,29 @@ impl<H: WriterHost> Transition<'_, H> {
                 self.recover_candidate(RecordFetch { round, candidate, holders })
             }
         }
+    }
+
+    /// Returns the digest of the operation's write if an empty version may replace it.
+    ///
+    /// Only this writer can sign a root from the votes under its own ballot, and it never will. Anyone
+    /// else needs a higher ballot, whose decision W promises show.
+    fn find_withdrawn_digest(&self, round: &PromiseRound) -> Option<Hash> {
+        let Operation { write, withdrawn_ballot, .. } = &self.machine.operation;
+        let body = &write.as_ref()?.body;
+        (!round.takeover.has_proposal_above((*withdrawn_ballot)?)
+            && body.version == round.session.get_open_version()
+            && !round.session.is_deletion_only)
+            .then(|| body.compute_digest())
+    }
+
+    /// Replaces a write that full shares could only finish without its blocks, which blocks the file.
+    fn propose_withdrawal(&mut self, round: PromiseRound, digest: Hash) -> Phase {
+        let mut session = self.open_session(round);
+        for index in self.machine.operation.full_shares.iter() {
+            session.record_space(index, false);
+        }
+        let body = self.host.generate_empty_body(session.head.as_ref(), Some(digest));
+        self.propose_body(session, body, RecordSource::Omitted, Purpose::Retry)
     }
 
     /// Returns whether the first proposal under the round's ballot will be a deletion.

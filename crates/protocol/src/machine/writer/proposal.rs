@@ -154,7 +154,11 @@ impl<H: WriterHost> Transition<'_, H> {
         match event {
             Event::Accepted { index, tree_root, has_space } => {
                 round.tree_root = round.tree_root.or(tree_root);
-                round.session.record_space(index, has_space);
+                let has_refused_write = self.machine.operation.full_shares.contains(index);
+                let is_withdrawal = self.machine.operation.withdrawn_ballot.is_some();
+                round
+                    .session
+                    .record_space(index, has_space && !(is_withdrawal && has_refused_write));
                 self.record_acceptance(&mut round, index);
             }
             Event::Confirmed(index) if round.tally.asked_confirmers.contains(index) => {
@@ -345,9 +349,16 @@ impl<H: WriterHost> Transition<'_, H> {
     pub(super) fn retry_proposal(&mut self, round: &ProposalRound) -> Phase {
         let operation = &mut self.machine.operation;
         if round.purpose != Purpose::Recovery {
+            let (placement, full_shares) = (&round.placement, round.tally.full_shares);
+            let lacks_space = operation.write.as_ref().is_some_and(|write| {
+                write.body == round.proposal.body
+                    && write.needs_new_space(round.session.head.as_ref())
+                    && !round.is_write_quorum(placement.get_all_shares().difference(full_shares))
+            });
             *operation = Operation {
                 write: operation.write.take(),
-                full_shares: round.tally.full_shares,
+                full_shares,
+                withdrawn_ballot: lacks_space.then_some(round.proposal.ballot.content),
                 ..Operation::default()
             };
             return self.back_off();

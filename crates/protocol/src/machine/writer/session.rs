@@ -17,6 +17,13 @@ pub struct Write {
     pub ignores_leases: bool,
 }
 
+impl Write {
+    /// Returns whether full disks refuse the write after `head`. A truncation may use their reserve.
+    pub(super) fn needs_new_space(&self, head: Option<&Arc<SignedRoot>>) -> bool {
+        self.needs_space && head.is_none_or(|head| self.body.size >= head.size)
+    }
+}
+
 /// Why a write may not be proposed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum AdmissionError {
@@ -77,7 +84,7 @@ impl Session {
     }
 
     /// Fails if a lease excludes `write`, or so many shares are full that it cannot reach a write
-    /// quorum. A truncation may use the servers' reserve.
+    /// quorum.
     pub fn check_admission(
         &self,
         placement: &Placement,
@@ -87,8 +94,7 @@ impl Session {
             return Err(AdmissionError::Leased(claim.clone()));
         }
         let shares_with_space = placement.get_all_shares().difference(self.full_shares);
-        let lacks_space = write.needs_space
-            && self.head.as_ref().is_none_or(|head| write.body.size >= head.size)
+        let lacks_space = write.needs_new_space(self.head.as_ref())
             && !placement.quorums.is_write_quorum(shares_with_space);
         if lacks_space || (self.is_deletion_only && !write.body.deleted && !self.is_deleted()) {
             return Err(AdmissionError::DiskFull { full_count: self.full_shares.count_shares() });
