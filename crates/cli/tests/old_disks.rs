@@ -4,6 +4,7 @@ mod common;
 
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
 use common::{Grid, Server, wait_until};
 use serde_json::Value;
@@ -63,4 +64,38 @@ fn restored_servers_detect_the_rollback_and_wait_for_the_operator() {
     let branch = grid.run(&["salvage", &target, "-", "--branch-of", &grid.list_servers()[9].id]);
     assert_eq!(branch.expect_text(), "replaced");
     grid.run(&["salvage", &target, "-", "--branch-of", "absent"]).expect_failure(1, "no server");
+}
+
+#[test]
+fn restore_over_the_existing_files_is_detected_once() {
+    let grid = Grid::start_with_options(&["--servers", "10", "--racks", "10", "--no-manager"]);
+    let target = grid.put_data(b"original");
+    grid.wait_until_current(&target);
+    // The servers do not restart before the restore, so the backup has their latest boot history.
+    back_up_disks(&grid.list_servers()[..2]);
+    grid.run_with_input(&["put", "-", &target], b"replaced").expect_text();
+    std::thread::sleep(Duration::from_millis(200));
+    let servers = grid.list_servers();
+    grid.kill_servers(&servers[..3]);
+    for (Server { data_directory, .. }, option) in servers.iter().zip(["-a", "-r"]) {
+        let source = data_directory.with_extension("backup").join(".");
+        assert!(
+            Command::new("cp")
+                .arg(option)
+                .args([&source, data_directory])
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+    let count_detections = |server: &Server| {
+        let log = fs::read_to_string(server.data_directory.with_file_name("server.log")).unwrap();
+        log.matches("the data directory is a copy").count()
+    };
+    for _ in 0..2 {
+        grid.restart_servers();
+        assert_eq!(Vec::from_iter(servers[..3].iter().map(count_detections)), [1, 1, 0]);
+        grid.assert_contents(&target, b"replaced");
+        grid.kill_servers(&grid.list_servers()[..3]);
+    }
 }

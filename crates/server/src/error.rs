@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use truckee_config::ConfigError;
-use truckee_protocol::Refusal;
+use truckee_protocol::{Refusal, ServerId};
 use truckee_store::StoreError;
 
 /// Why a server did not start, or stopped.
@@ -21,6 +21,16 @@ pub enum ServerError {
         path: PathBuf,
         /// The operating system's error.
         cause: io::Error,
+    },
+    /// The data directory holds the shares of another server.
+    #[error(
+        "the data directory belongs to the server with the key {owner}, and this server's key is {id}; mount this server's disk there, or use an empty directory"
+    )]
+    ForeignDataDirectory {
+        /// The server that has used the directory.
+        owner: ServerId,
+        /// This server.
+        id: ServerId,
     },
     /// The address cannot be bound.
     #[error("cannot listen on {address}: {cause}")]

@@ -22,7 +22,9 @@ use crate::metrics::{RepairMetrics, RequestMetrics};
 use crate::recovery::{AuditSchedule, WatchList, run_audits, run_recoveries};
 use crate::repair::{self, RepairLimits};
 use crate::requests::{Announcements, DelayBudget, Leases, RequestHandler, RequestQueues, Uploads};
-use crate::rollback::{BlockedFiles, RollbackDetector, WitnessTable, run_rollback_detection};
+use crate::rollback::{
+    BlockedFiles, DirectoryCheck, RollbackDetector, WitnessTable, run_rollback_detection,
+};
 use crate::scheduler::Scheduler;
 use crate::share_host::read_control;
 use crate::{ServerError, ServerOptions};
@@ -97,16 +99,24 @@ impl Server {
         options: ServerOptions,
     ) -> Result<Arc<Self>, ServerError> {
         let (repair_queue, repair_receiver) = mpsc::channel(MAX_QUEUED_REPAIRS);
+        let id = ServerId(key.get_public_key());
+        let directory_check = DirectoryCheck::examine_directory(&*disk, id)?;
         let store = Store::open(disk.clone(), options.store.clone())?;
         Ok(Arc::new(Self {
-            id: ServerId(key.get_public_key()),
+            id,
             scheduler: Scheduler::new(store.clone(), key.get_public_key()),
             key: key.clone(),
             watch_list: WatchList::default(),
             disk_watchdog: DiskWatchdog::new(disk.clone()),
             announcements: Announcements::open(disk.clone())?,
             witness_table: WitnessTable::open(disk.clone())?,
-            rollback_detector: RollbackDetector::open(key, disk, store.clone(), entropy.clone())?,
+            rollback_detector: RollbackDetector::open(
+                key,
+                disk,
+                store.clone(),
+                entropy.clone(),
+                directory_check,
+            )?,
             blocked_files: BlockedFiles::default(),
             audit_schedule: AuditSchedule::default(),
             suspected_forks: SuspectedForks::default(),

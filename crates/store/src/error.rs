@@ -145,6 +145,6 @@ pub(crate) fn check_node(node: NodeId) -> Result<()> {
 }
 
 /// Returns whether `error` means that stored bytes are gone, as opposed to a transient failure.
-pub(crate) fn is_data_loss(error: &io::Error) -> bool {
+pub fn is_data_loss(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::NotFound || Errno::from_io_error(error) == Some(Errno::IO)
 }

@@ -34,12 +34,12 @@ mod tree;
 
 pub use block::{BlockKind, FoundBlock, find_block_owner, find_blocks};
 pub use disk::{
-    DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, FileSystemDisk, IoPriority,
+    DirectoryEntry, Disk, DiskDirectory, DiskFile, DiskSpace, FileSystemDisk, FileTimes, IoPriority,
 };
 #[cfg(feature = "memory-disk")]
 pub use disk::{DiskCounters, DiskSnapshot, MemoryDisk, PowerLoss};
-pub use error::{Result, StoreError};
-pub use log::LogPosition;
+pub use error::{Result, StoreError, is_data_loss};
+pub use log::{LOG_PATH, LogPosition};
 pub use options::{
     MAX_CONTROL_BYTES, MAX_HISTORIC_ROOT_COUNT, MAX_INLINE_BYTES, MAX_NODE_COUNT, MAX_PIN_COUNT,
     MAX_READ_BYTES, MAX_READ_SEGMENTS, MAX_SHARE_STAGING_COUNT, StoreOptions,

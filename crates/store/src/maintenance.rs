@@ -139,7 +139,17 @@ impl Maintenance {
             if !self.is_reserve_released.load(Ordering::Relaxed) {
                 self.resize_reserve_file(context.compute_reserve_length()).await?;
             }
-            if !context.log.request_flush() && !has_active_shares {
+            let has_refused_punches =
+                context.records.has_refused_punches() || context.metadata.has_refused_punches();
+            if has_refused_punches {
+                let punch = |context: &Arc<Context>| {
+                    context.records.repeat_refused_punches();
+                    context.metadata.repeat_refused_punches();
+                    Ok(())
+                };
+                IoMode::Async(IoPriority::Background).run_job(context, punch).await?;
+            }
+            if !context.log.request_flush() && !has_active_shares && !has_refused_punches {
                 context.share_activated.notified().await;
             }
         }

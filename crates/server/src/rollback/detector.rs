@@ -12,9 +12,10 @@ use truckee_format::{Entropy, SigningKey};
 use truckee_protocol::{BootHistory, ServerId, SignedPosition, SyncState};
 use truckee_store::{Disk, Store, StoreError};
 
+use super::DirectoryCheck;
 use super::state_file::{read_state_file, save_state_file, write_state_file};
 
-const HISTORY_PATH: &str = "boot-history";
+pub(super) const HISTORY_PATH: &str = "boot-history";
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The log positions of the current boot whose publication the process remembers.
 const MAX_PUBLISHED_COUNT: usize = 4096;
@@ -24,6 +25,17 @@ struct HistoryFile {
     history: BootHistory,
     /// The creation time of the log file, which no file copy preserves.
     log_creation_nanoseconds: Option<u128>,
+}
+
+/// Makes the history name no existing log, so that the directory counts as a copy even if this start
+/// fails after it has written to the log. Blocks.
+pub(super) fn record_overwrite(disk: &dyn Disk) -> Result<(), StoreError> {
+    if let Some(stored) = read_state_file::<HistoryFile>(disk, HISTORY_PATH)? {
+        let file = HistoryFile { log_creation_nanoseconds: Some(0), ..stored };
+        // On a full disk, `RollbackDetector::open` reports the error and repeats the write.
+        drop(write_state_file(disk, HISTORY_PATH, &file));
+    }
+    Ok(())
 }
 
 struct State {
@@ -60,6 +72,7 @@ impl RollbackDetector {
         disk: Arc<dyn Disk>,
         store: Store,
         entropy: Entropy,
+        directory_check: DirectoryCheck,
     ) -> Result<Self, StoreError> {
         let boot_id = entropy.generate_u128();
         let log_creation_nanoseconds = store.get_log_creation_time().map(|time| time.as_nanos());
@@ -68,7 +81,9 @@ impl RollbackDetector {
             history = stored.history;
             history.begin_boot(boot_id, store.get_recovered_position());
             let times = stored.log_creation_nanoseconds.zip(log_creation_nanoseconds);
-            if times.is_some_and(|(recorded, actual)| recorded != actual) {
+            if directory_check.is_overwritten
+                || times.is_some_and(|(recorded, actual)| recorded != actual)
+            {
                 tracing::warn!("the data directory is a copy, so its shares may be old");
                 history.record_copy();
             }
@@ -82,6 +97,9 @@ impl RollbackDetector {
         let result = write_state_file(&*disk, HISTORY_PATH, &file).inspect_err(|error| {
             tracing::warn!(%error, path = HISTORY_PATH, "cannot save the boot history; retrying")
         });
+        if result.is_ok() {
+            directory_check.record_owner(&*disk, ServerId(key.get_public_key()));
+        }
         if is_rolled_back && result.is_ok() {
             store.clear_rollback()?;
         }

@@ -2,12 +2,14 @@
 
 mod blocked_files;
 mod detector;
+mod directory_check;
 mod publisher;
 pub(crate) mod state_file;
 mod witness;
 
 pub(crate) use blocked_files::BlockedFiles;
 pub(crate) use detector::RollbackDetector;
+pub(crate) use directory_check::DirectoryCheck;
 pub(crate) use witness::WitnessTable;
 
 use crate::Server;

@@ -6,15 +6,15 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::oneshot;
 use truckee_format::{VersionByte, encode_to_vec, hash_record};
-use truckee_store::{Disk, StoreError};
+use truckee_store::{Disk, StoreError, is_data_loss};
 
 /// Above the positions of a full roster, which are the largest contents.
 const MAX_FILE_BYTES: u64 = 4 << 20;
 
 type StateVersion = VersionByte<1>;
 
-/// Returns the contents of `path`, or `None` if the file is missing or corrupt. An intact file that
-/// does not decode is an error.
+/// Returns the contents of `path`, or `None` if the file is missing, corrupt or unreadable. An intact
+/// file that does not decode is an error.
 pub(crate) fn read_state_file<T: BorshDeserialize>(
     disk: &dyn Disk,
     path: &str,
@@ -24,7 +24,10 @@ pub(crate) fn read_state_file<T: BorshDeserialize>(
         result => result?,
     };
     let mut bytes = vec![0; file.get_length()?.min(MAX_FILE_BYTES) as usize];
-    file.read_at(0, &mut bytes)?;
+    match file.read_at(0, &mut bytes) {
+        Err(error) if is_data_loss(&error) => bytes.clear(),
+        result => result?,
+    }
     let is_intact =
         |(checksum, content): &(&[u8; 32], &[u8])| hash_record(path, content).0 == **checksum;
     let Some((_, content)) = bytes.split_first_chunk().filter(is_intact) else {
@@ -37,7 +40,8 @@ pub(crate) fn read_state_file<T: BorshDeserialize>(
     }
 }
 
-/// Durably replaces the contents of `path` with `state`. Blocks.
+/// Durably replaces the contents of `path` with `state`. The file's modification time equals its
+/// creation time until another program writes it. Blocks.
 pub(crate) fn write_state_file(
     disk: &dyn Disk,
     path: &str,
@@ -47,6 +51,9 @@ pub(crate) fn write_state_file(
     let file = disk.create_file(&temporary_path)?;
     let content = encode_to_vec(&(StateVersion::default(), state));
     file.write_at(0, &[&hash_record(path, &content).0[..], &content].concat())?;
+    if let Some(time) = file.get_times().and_then(|times| times.creation_time) {
+        file.set_modification_time(time)?;
+    }
     file.sync_data()?;
     disk.rename_file(&temporary_path, path)?;
     disk.sync_directory("")

@@ -112,6 +112,7 @@ struct DiskState {
     epoch: u64,
     capacity_bytes: u64,
     file_limit: usize,
+    refuses_punches: bool,
     max_delay: Duration,
     read_latency: Duration,
     write_interval: Duration,
@@ -182,6 +183,7 @@ impl MemoryDisk {
             epoch: 0,
             capacity_bytes: DEFAULT_CAPACITY_BYTES,
             file_limit: usize::MAX,
+            refuses_punches: false,
             max_delay: Duration::ZERO,
             read_latency: Duration::ZERO,
             write_interval: Duration::ZERO,
@@ -232,6 +234,11 @@ impl MemoryDisk {
     /// Fails with `EMFILE` every open of a file or directory after the next `open_count`.
     pub fn exhaust_descriptors_after(&self, open_count: u64) {
         self.0.lock().remaining_open_count = Some(open_count);
+    }
+
+    /// Sets whether punching a hole fails with `ENOSPC`, as it can on a full XFS.
+    pub fn set_punch_refusal(&self, refuses_punches: bool) {
+        self.0.lock().refuses_punches = refuses_punches;
     }
 
     /// Cancels all scheduled faults.
@@ -544,6 +551,9 @@ impl DiskFile for MemoryFile {
 
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {
         let mut state = self.begin_operation()?;
+        if state.refuses_punches {
+            return Err(ErrorKind::StorageFull.into());
+        }
         state.get_file(self.inode).punch_hole(offset, length);
         state.content.recount_space();
         Ok(())

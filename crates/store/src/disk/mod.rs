@@ -156,6 +156,17 @@ pub trait DiskDirectory: Send + Sync + 'static {
     fn sync_names(&self) -> io::Result<()>;
 }
 
+/// The times of an inode.
+#[derive(Clone, Copy, Debug)]
+pub struct FileTimes {
+    /// When the file was created, if the file system records it.
+    pub creation_time: Option<SystemTime>,
+    /// When it was last written, unless a program has set another time.
+    pub modification_time: SystemTime,
+    /// When its content or its attributes last changed. No program can set it.
+    pub change_time: SystemTime,
+}
+
 /// An open sparse file.
 pub trait DiskFile: Any + Send + Sync {
     /// Fills `buffer` from `offset`. Holes and bytes past the end read as zeros.
@@ -168,9 +179,13 @@ pub trait DiskFile: Any + Send + Sync {
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()>;
     /// Sets the length of the file, and allocates all of it without writing.
     fn resize_allocation(&self, length: u64) -> io::Result<()>;
-    /// Returns when the file was created, if the file system records it.
-    fn get_creation_time(&self) -> Option<SystemTime> {
+    /// Returns the file's times, if the disk records them.
+    fn get_times(&self) -> Option<FileTimes> {
         None
+    }
+    /// Sets the modification time that [`DiskFile::get_times`] returns.
+    fn set_modification_time(&self, _time: SystemTime) -> io::Result<()> {
+        Ok(())
     }
     /// Returns the file's length.
     fn get_length(&self) -> io::Result<u64>;

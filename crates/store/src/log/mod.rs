@@ -22,6 +22,7 @@ use deferred::DeferredEntries;
 pub(crate) use deferred::EntryWrites;
 use file_list::EarlierFiles;
 use parking_lot::Mutex;
+pub use recovery::LOG_PATH;
 pub(crate) use recovery::Replayed;
 use replayed_prefix::ReplayedPrefix;
 use superblock::Superblock;

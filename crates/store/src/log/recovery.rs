@@ -19,7 +19,8 @@ use crate::disk::{Disk, PAGE_BYTES, SECTOR_BYTES};
 use crate::space::create_first_file;
 use crate::{Result, StoreError, StoreOptions};
 
-const LOG_PATH: &str = "log";
+/// The log's path in the data directory.
+pub const LOG_PATH: &str = "log";
 const NEW_LOG_PATH: &str = "log.new";
 const MIN_LOG_BYTES: u64 = 64 << 10;
 const ERASE_STEP_BYTES: u64 = 4 << 20;
@@ -101,7 +102,7 @@ impl Log {
     }
 
     pub fn get_creation_time(&self) -> Option<std::time::SystemTime> {
-        self.file.get_creation_time()
+        self.file.get_times()?.creation_time
     }
 
     /// Passes every surviving entry to `apply_entry` in order, and makes them all durable.

@@ -13,9 +13,6 @@ use crate::error::is_data_loss;
 
 /// The length of each read. On a busy disk, a start takes time in proportion to its number of requests.
 const READ_BYTES: u64 = 4 << 20;
-/// The log ends where no valid header follows within this distance, which exceeds a whole batch and
-/// the most unreadable sectors together.
-const MAX_GAP_BYTES: u64 = 12 << 20;
 /// With more unreadable sectors than this the device is failing, and the store does not open.
 const MAX_UNREADABLE_SECTOR_COUNT: usize = 8192;
 
@@ -106,7 +103,7 @@ impl<'a> Scanner<'a> {
     /// Returns the first batch or end mark with a valid header from the stream offset `start` on.
     pub fn find_batch(&mut self, start: u64) -> Result<Option<ScannedBatch>> {
         let salt = self.ring.salt;
-        for offset in (start..self.end_offset.min(start + MAX_GAP_BYTES)).step_by(SECTOR_BYTES) {
+        for offset in (start..self.end_offset).step_by(SECTOR_BYTES) {
             let sector = self.read_buffered(offset, SECTOR_BYTES)?;
             if let Some(header) = decode_frame::<BatchHeader>(sector, salt, "a log batch")?
                 && header.offset >= start

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-use super::{Allocator, Extent, MAX_FILE_COUNT, SavedAllocator};
+use super::{Allocator, Extent, ExtentSet, MAX_FILE_COUNT, SavedAllocator};
 use crate::cache::Cache;
 use crate::counter::Counter;
 use crate::direct_writer::RecentActivity;
@@ -19,6 +19,8 @@ use crate::{IoPriority, Result, StoreError};
 const PAGE: u64 = PAGE_BYTES as u64;
 /// Punching excludes all reads of the file, for about 0.2 ms for each MiB.
 const MAX_PUNCH_BYTES: u64 = 8 << 20;
+/// Further refused punches wait for the extent's reuse or for the next start.
+const MAX_REFUSED_PUNCH_COUNT: usize = 16384;
 
 fn build_path(name: &str, file_number: usize) -> String {
     format!("{name}.{file_number}")
@@ -52,6 +54,8 @@ pub(crate) struct Volume<V> {
     sync_lock: Mutex<()>,
     pub allocator: Mutex<Allocator>,
     pub punch_deferred: Notify,
+    /// The extents whose punch has failed for lack of space.
+    refused_punches: Mutex<ExtentSet>,
     pub cache: Cache<V>,
     pub written_bytes: Counter,
     pub foreground_reads: RecentActivity,
@@ -79,6 +83,7 @@ impl<V: Clone> Volume<V> {
             sync_lock: Mutex::default(),
             allocator: Mutex::new(Allocator::new(file_bytes)),
             punch_deferred: Notify::new(),
+            refused_punches: Mutex::default(),
             cache,
             written_bytes: Counter::default(),
             foreground_reads: RecentActivity::default(),
@@ -170,8 +175,26 @@ impl<V: Clone> Volume<V> {
         if let Ok((file, offset)) = self.locate_address(pages.address)
             && let Err(error) = file.punch_hole(offset, pages.length)
         {
-            tracing::warn!(volume = self.name, %error, "cannot return free space to the file system");
+            let mut refused = self.refused_punches.lock();
+            if refused.count_extents() == 0 {
+                tracing::warn!(volume = self.name, %error, "cannot return free space to the file system");
+            }
+            if error.kind() == io::ErrorKind::StorageFull
+                && refused.count_extents() < MAX_REFUSED_PUNCH_COUNT
+            {
+                refused.insert_extent(pages);
+            }
         }
+    }
+
+    pub fn has_refused_punches(&self) -> bool {
+        self.refused_punches.lock().count_extents() > 0
+    }
+
+    /// Repeats the refused punches of extents that are still in the pool. Blocks.
+    pub fn repeat_refused_punches(&self) {
+        let refused = std::mem::take(&mut *self.refused_punches.lock());
+        refused.list_extents().for_each(|extent| self.punch_free_pages(extent, PAGE));
     }
 
     /// Punches the free pages that `extent` touches, if they are part of a free extent of at least

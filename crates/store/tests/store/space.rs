@@ -288,3 +288,17 @@ async fn reservations_leave_most_free_space_to_other_servers() {
         assert!(free_bytes > FREE_BYTES / 8 * 7, "only {free_bytes} bytes are free");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn refused_punch_is_repeated() {
+    let (disk, running, share) = start_store();
+    apply_candidate(&share, Content::default().build_write(0, 2000));
+    running.checkpoint_all().await;
+    disk.set_punch_refusal(true);
+    running.store.remove_share(FILE_ID).unwrap();
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    assert_record_space(&disk, 2000);
+    disk.set_punch_refusal(false);
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_record_space(&disk, 0);
+}

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use truckee_store::{MemoryDisk, PowerLoss, StoreOptions};
+use truckee_store::{Disk, MemoryDisk, PowerLoss, StoreOptions};
 
 use crate::fixture::*;
 
 #[tokio::test(start_paused = true)]
-async fn start_neither_writes_nor_reads_the_whole_log() {
+async fn start_does_not_write_the_whole_log_and_reads_it_once() {
     let disk = MemoryDisk::new(1);
     let open_store =
         || RunningStore::open(Arc::new(disk.clone()), StoreOptions::default()).unwrap();
@@ -21,8 +21,26 @@ async fn start_neither_writes_nor_reads_the_whole_log() {
     assert!(before.written_bytes < 32 << 10, "{before:?}");
     let _running = open_store();
     let after = disk.get_counters();
-    assert!(after.read_bytes - before.read_bytes < 17 << 20, "{after:?}");
+    assert!(
+        after.read_bytes - before.read_bytes < StoreOptions::default().log_bytes + (5 << 20),
+        "{after:?}"
+    );
     assert_eq!(after.sync_count - before.sync_count, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn zeroed_gap_of_any_length_before_a_batch_is_a_rollback() {
+    let disk = MemoryDisk::new(1);
+    let options = StoreOptions { log_bytes: 128 << 20, ..StoreOptions::default() };
+    let running = RunningStore::open(Arc::new(disk.clone()), options).unwrap();
+    let share = running.create_share(FILE_ID);
+    for value in 0..128 {
+        share.lock().set_control(vec![value; 200_000].into()).unwrap();
+        running.sync_share(&share).await;
+    }
+    running.kill_process().await;
+    disk.open_file("log").unwrap().write_at(1 << 20, &vec![0; 20 << 20]).unwrap();
+    assert!(RunningStore::open_small(&disk).store.is_rolled_back());
 }
 
 /// Long batches reach the zeros that a slow write has claimed.

@@ -3,11 +3,12 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::STAT_BLOCK_BYTES;
-use crate::disk::{DiskDirectory, DiskFile, PAGE_BYTES};
+use crate::disk::{DiskDirectory, DiskFile, FileTimes, PAGE_BYTES};
 
 impl DiskDirectory for File {
     fn sync_names(&self) -> io::Result<()> {
@@ -49,8 +50,19 @@ impl DiskFile for File {
         Ok(())
     }
 
-    fn get_creation_time(&self) -> Option<std::time::SystemTime> {
-        self.metadata().ok()?.created().ok()
+    fn get_times(&self) -> Option<FileTimes> {
+        let metadata = self.metadata().ok()?;
+        let (seconds, nanoseconds) =
+            (metadata.ctime().try_into().ok()?, metadata.ctime_nsec() as u32);
+        Some(FileTimes {
+            creation_time: metadata.created().ok(),
+            modification_time: metadata.modified().ok()?,
+            change_time: UNIX_EPOCH + Duration::new(seconds, nanoseconds),
+        })
+    }
+
+    fn set_modification_time(&self, time: SystemTime) -> io::Result<()> {
+        self.set_modified(time)
     }
 
     fn resize_allocation(&self, length: u64) -> io::Result<()> {

@@ -6,7 +6,6 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::SystemTime;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -166,8 +165,8 @@ impl DiskFile for SectorFile {
         self.writer.punch_hole(offset, length)
     }
 
-    fn get_creation_time(&self) -> Option<SystemTime> {
-        self.writer.get_creation_time()
+    fn get_times(&self) -> Option<crate::FileTimes> {
+        self.writer.get_times()
     }
 
     fn resize_allocation(&self, length: u64) -> io::Result<()> {
