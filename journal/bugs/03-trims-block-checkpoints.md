@@ -19,7 +19,8 @@
 a prefix of the log, and continues with the space that this frees. Each such checkpoint has one position for all shares.
 
 **What failed.** Two designs were rejected. A checkpoint of only some shares is unsafe, since there is one replay position. Refusing every
-trim that does not fit at once would leave its outcome unknown.
+trim that does not fit at once would leave its outcome unknown. A first version let histories take a quarter of the headroom: checkpoints
+succeeded, but deleting a few files did not make the grid writable again.
 
 **Cost.** Near a full disk, trims advance by about 700 for each checkpoint, and one proposal that needs more than the headroom is refused. A server
 inside its headroom keeps a shorter history. Each edit computes two estimates, and the fill may query the free space.

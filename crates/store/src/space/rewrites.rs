@@ -83,7 +83,7 @@ impl Context {
         let free_bytes =
             self.get_available_bytes()?.saturating_sub(self.reserved_bytes.get_total());
         Ok(match free_bytes {
-            _ if free_bytes >= 3 * quarter_bytes => usize::MAX,
+            _ if self.get_space()?.free_bytes > 0 => usize::MAX,
             _ if free_bytes >= quarter_bytes => 2,
             _ => 0,
         })

@@ -174,6 +174,8 @@ async fn history_does_not_grow_into_the_headroom() {
             content = candidate.content;
         }
         running.checkpoint_all().await;
+        let free_bytes = truckee_store::Disk::get_space(&disk).unwrap().free_bytes;
+        assert!(free_bytes > HEADROOM_BYTES / 3, "{free_bytes}");
         let recent_version = truckee_format::Version(content.get_version().0 - 64);
         assert!(share.lock().get_historic_root(recent_version).unwrap().is_some());
     }
