@@ -75,11 +75,6 @@ impl Recorder {
         tracing::info!("{operation}");
     }
 
-    /// Replaces the call of the unfinished operation `id`.
-    pub(super) fn amend_call(&self, id: Id, call: Call) {
-        self.0.lock().operations[id as usize - ROOTS.len()].call = call;
-    }
-
     /// Leaves the unfinished read `id` out of the check.
     pub(crate) fn discard_read(&self, id: Id) {
         self.0.lock().operations[id as usize - ROOTS.len()].conditions = Conditions::Faulty;

@@ -60,13 +60,8 @@ impl<F: FileSystem> Process<F> {
         self.file_system.write_file(file, offset, encode_blocks(&[block])).await
     }
 
-    /// Makes the calls of the update `id` between `open` and `fsync`.
-    async fn write_change(
-        &mut self,
-        (id, descriptor): (Id, Id),
-        file: &F::File,
-        change: &Change,
-    ) -> Result<()> {
+    /// Makes the calls of an update between `open` and `fsync`.
+    async fn write_change(&mut self, file: &F::File, change: &Change) -> Result<()> {
         match *change {
             Change::Write(index, block) => self.write_block(file, index, block).await,
             Change::Append(block) | Change::Increment(_, block) => {
@@ -78,12 +73,7 @@ impl<F: FileSystem> Process<F> {
             Change::Rewrite(ref blocks) => {
                 for (index, block) in blocks.iter().enumerate() {
                     self.sleep_randomly().await;
-                    if let Err(errno) = self.write_block(file, index, *block).await {
-                        // `close` commits the truncation and the writes that succeeded.
-                        let prefix = Change::Rewrite(blocks[..index].to_vec());
-                        self.client.recorder.amend_call(id, Call::Update(descriptor, prefix));
-                        return Err(errno);
-                    }
+                    self.write_block(file, index, *block).await?;
                 }
                 Ok(())
             }
@@ -92,20 +82,19 @@ impl<F: FileSystem> Process<F> {
     }
 
     /// Writes `change` through `file`, commits it with `fsync` or `close`, and closes `file`.
-    async fn commit_change(&mut self, ids: (Id, Id), file: F::File, change: &Change) -> Outcome {
-        let write_result = self.write_change(ids, &file, change).await;
+    async fn commit_change(&mut self, file: F::File, change: &Change) -> Outcome {
+        let write_result = self.write_change(&file, change).await;
         self.sleep_randomly().await;
         let sync_result = match self.random.generate_bool(50) {
             true => Some(self.file_system.sync_file(&file).await),
             false => None,
         };
         match (write_result, sync_result, self.file_system.close_file(file).await) {
-            (Err(_), _, _) if !matches!(change, Change::Rewrite(_)) => {
-                classify_result(&write_result, |()| Outcome::Done)
-            }
+            // A rewrite with a failed write commits nothing either, so the checker accepts no prefix.
+            (Err(_), _, _) => classify_result(&write_result, |()| Outcome::Done),
             (_, Some(Ok(())), _) => Outcome::Done,
             (_, Some(Err(Errno::STALE)), _) | (_, _, Err(Errno::STALE)) => {
-                Outcome::Refused(write_result.map_or(Refusal::Stale, |()| Refusal::Dropped))
+                Outcome::Refused(Refusal::Dropped)
             }
             (_, _, Ok(())) => Outcome::Done,
             (_, _, Err(_)) => Outcome::Unknown,
@@ -129,7 +118,7 @@ impl<F: FileSystem> Process<F> {
                 self.file_system.set_mode(&target.path, mode).await.map(|()| Outcome::Done)
             }
             _ => match self.file_system.open_file(&target.path, flags).await {
-                Ok(file) => Ok(self.commit_change((id, target.id), file, &change).await),
+                Ok(file) => Ok(self.commit_change(file, &change).await),
                 Err(errno) => Err(errno),
             },
         };
@@ -155,7 +144,7 @@ impl<F: FileSystem> Process<F> {
         let local_file = self.client.get_local_file(inode_number);
         let mut state = local_file.0.lock().await;
         let id = self.begin_update(descriptor, &change);
-        let outcome = self.commit_change((id, descriptor), file, &change).await;
+        let outcome = self.commit_change(file, &change).await;
         self.finish_update(id, &change, outcome, &mut state);
     }
 
