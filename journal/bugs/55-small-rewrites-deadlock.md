@@ -10,6 +10,8 @@ failed commit, and there was none.
 **Fix.** While memory is low, each session's timer spills a rewrite of any size. If that fails while writes wait for memory, the
 rewrite fails with `ENOSPC`.
 
+A model tester reached the same hang by a mapped rewrite on a full local disk, which that rule ends too.
+
 **What failed.** One spill file for all rewrites was not needed, since the program raises its descriptor limit.
 
 **Cost.** Such a write waits up to a second. Each spilled rewrite has a descriptor.

@@ -10,11 +10,12 @@ while it kept its own, and new readers passed it.
 
 **Fix.** The timeout counts from a call's arrival, and one failed acquisition fails all changes without time left. A signal ends a
 write that has waited a second for a lease or in an outage. Upgrades that must not block join the servers' queue as upgrades, so
-all but the first fail at once. A new reader waits up to 0.1 s behind the queue before it passes it.
+all but the first fail at once. That one waits for 20 round trips, and new readers stay behind it for as long.
 
-**What failed.** Ending every wait of a write at any signal was rejected, because many programs do not repeat a write after
-`EINTR`.
+**What failed.** Fixed delays of 0.25 s for the upgrade and 0.1 s for readers gave 62 commits in 40 s and one error on a loaded
+machine. Ending every wait of a write at any signal was rejected, because many programs do not repeat a write after `EINTR`.
 
-**Cost.** A refused read lock takes one more round trip, and the first upgrade waits up to 0.25 s.
+**Cost.** A refused read lock takes one more round trip. An upgrade that must not block, or a read lock behind a waiting writer,
+can take 0.25 to 2 s.
 
 **Test.** `deadlines.rs` in `crates/mount/tests/simulated`.

@@ -31,6 +31,17 @@ pub struct ProcessId {
     pub generation: u64,
 }
 
+/// Why a thread closes a descriptor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CloseCause {
+    /// A system call, whose result the program gets. It also stands for an unknown cause.
+    Call,
+    /// Its process is exiting.
+    Exit,
+    /// A signal has killed its process.
+    Signal,
+}
+
 /// The kernel's caches and process table. A simulation supplies its own.
 pub trait Kernel: Send + Sync {
     /// Drops the cached attributes of inode `number`, and makes the kernel ignore the attributes
@@ -54,7 +65,12 @@ pub trait Kernel: Send + Sync {
     /// completes only after the reads and writes of those pages have been answered.
     fn invalidate_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>>;
 
-    /// Returns the thread group of `thread_id`, which is all that the mount learns about a caller.
+    /// Returns the thread group of `thread_id`.
     /// A thread that is hidden from the mount counts as a process. It never waits for the caller.
     fn get_process_id(&self, thread_id: ThreadId) -> ProcessId;
+
+    /// Returns why `thread_id`, which waits in a `close`, makes it. It never waits for the caller.
+    fn find_close_cause(&self, _thread_id: ThreadId) -> CloseCause {
+        CloseCause::Call
+    }
 }

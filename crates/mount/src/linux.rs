@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tokio::task::spawn_blocking;
 
-use crate::kernel::{Kernel, ProcessId, ThreadId};
+use crate::kernel::{CloseCause, Kernel, ProcessId, ThreadId};
 use crate::size_probe::SizeProbe;
 
 pub(crate) struct LinuxKernel {
@@ -60,5 +60,21 @@ impl Kernel for LinuxKernel {
         let pidfd = Pid::from_raw(pid).and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
         let stat = pidfd.and_then(|pidfd| rustix::fs::fstat(pidfd).ok());
         ProcessId { pid: pid as u32, generation: stat.map_or(0, |stat| stat.st_ino) }
+    }
+
+    fn find_close_cause(&self, ThreadId(thread_id): ThreadId) -> CloseCause {
+        // An exiting thread gives up its memory before its descriptors. Until then, reading `stat`
+        // could wait for an `exec` that waits for this `close`.
+        if read_status_field(thread_id, "VmSize:").is_some() {
+            return CloseCause::Call;
+        }
+        // The last field is the status that `wait` will report.
+        let stat = std::fs::read(format!("/proc/{thread_id}/stat")).unwrap_or_default();
+        let status = String::from_utf8_lossy(&stat).split_whitespace().next_back().map(str::parse);
+        match status {
+            Some(Ok(status)) if libc::WIFSIGNALED(status) => CloseCause::Signal,
+            Some(Ok(_)) => CloseCause::Exit,
+            _ => CloseCause::Call,
+        }
     }
 }

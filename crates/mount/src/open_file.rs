@@ -244,7 +244,7 @@ impl Volume {
         };
         let process =
             (open_file.can_write && may_be_user).then(|| self.kernel.get_process_id(caller));
-        open_file.session.close_descriptor(handle, process, owner).await
+        open_file.session.close_descriptor((handle, caller), process, owner).await
     }
 
     /// Ends `handle`. Writes from a mapping may follow the last `flush_handle`. They are committed in

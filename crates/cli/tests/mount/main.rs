@@ -10,6 +10,7 @@ mod callers;
 mod capacity;
 mod conflicts;
 mod environments;
+mod exits;
 mod faults;
 mod files;
 mod harness;

@@ -65,6 +65,12 @@ impl Change {
         matches!(self, Self::Write(request) if request.is_append)
     }
 
+    /// Returns whether it is an append whose call may have further requests.
+    fn is_maximal_append(&self) -> bool {
+        matches!(self, Self::Write(it) if it.is_append && is_maximal_request(it.data.len() as u64))
+    }
+
+    /// Returns whether it needs the exclusive lease until its descriptor is closed.
     pub(super) fn needs_lease(&self) -> bool {
         !self.is_append() && !matches!(self, Self::Attributes(_))
     }
@@ -128,7 +134,7 @@ impl State {
         if self.exclusive_lease.is_none() {
             if let Some(error) = &waiting.lease_error {
                 return Err(self.report_refusal("write", error.clone()));
-            } else if change.needs_lease() {
+            } else if change.needs_lease() || change.is_maximal_append() {
                 return Ok(self.start_preparation(Job::AcquireLease(waiting.arrival.time)));
             } else if change.is_append() && self.queue.is_empty() {
                 return Ok(if self.commits.is_paused {
@@ -225,6 +231,9 @@ impl State {
             may_continue = is_maximal_request(data.len() as u64);
         }
         let has_lease = self.exclusive_lease.is_some();
+        if change.is_maximal_append() {
+            self.extend_large_append(handle);
+        }
         let descriptor = self.descriptors.get_mut(&handle).ok_or(Errno::EBADF)?;
         // The kernel updates only the size of the inode that is written.
         self.size_versions.retain(|inode, _| *inode == descriptor.inode);
@@ -317,7 +326,9 @@ impl State {
         let is_busy = matches!(error, Error::Leased { .. });
         for waiting in &mut self.waiting_changes {
             let has_time_left = is_busy && waiting.arrival.time.elapsed() < busy_timeout;
-            if waiting.change.needs_lease() && !has_time_left {
+            if (waiting.change.needs_lease() || waiting.change.is_maximal_append())
+                && !has_time_left
+            {
                 waiting.lease_error = Some(error.clone());
             }
         }

@@ -4,7 +4,7 @@
 //! descriptor and write lock remembers the count up to which it has reported them.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use fuser::{Errno, FileHandle, LockOwner, LockType};
 
@@ -14,6 +14,7 @@ use super::event::{Event, FlushScope};
 use super::job::Job;
 use super::state::State;
 use crate::errno::{Failure, Result};
+use crate::kernel::{CloseCause, ThreadId};
 use crate::lock_table::{LockKind, LockRequest, LockTable};
 
 #[derive(Default)]
@@ -85,6 +86,21 @@ impl State {
         Err(failure)
     }
 
+    /// Drops a rewrite that process `pid` has taken part in through `handle`, unless the file was empty.
+    pub(super) fn drop_killed_rewrite(&mut self, handle: FileHandle, pid: u32) {
+        let previous = self.queue.batches.iter().rev().nth(1);
+        if previous.map_or(self.base.size, |batch| batch.changes.get_size()) > 0
+            && self.queue.find_rewrite().is_some_and(|batch| batch.writers.contains_key(&handle))
+            && self.get_descriptor(handle).is_ok_and(|descriptor| descriptor.is_used_by(pid))
+        {
+            let reason =
+                format!("process {pid} was killed before it had finished the new contents");
+            self.drop_rewrite(Errno::EIO.into(), &reason);
+            // The file is whole, so a later rename of it loses nothing.
+            self.write_back.unreported_drops.remove_file(self.get_file_id());
+        }
+    }
+
     /// Fails if writes through `handle` were dropped.
     pub(super) fn report_writer_failure(&self, handle: FileHandle) -> Result<()> {
         self.report_drop(self.get_descriptor(handle)?.failure)
@@ -104,6 +120,32 @@ impl Session {
         let unreported = self.write_back.unreported_drops.remove_file(self.file_id);
         let failure = state.drops.find_failure(reported_count).or(unreported);
         state.report_drop(failure).and(result).and(state.check_writer(handle))
+    }
+
+    /// Commits what a `close` of `handle` by `caller` acknowledges. `pid` is that of a process that may
+    /// have opened or written it.
+    pub(super) async fn acknowledge_close(
+        self: &Arc<Self>,
+        (handle, caller): (FileHandle, ThreadId),
+        pid: Option<u32>,
+    ) -> Result<()> {
+        let cause = LazyLock::new(|| self.write_back.kernel.find_close_cause(caller));
+        if let Some(pid) = pid
+            && self.inspect_state(State::has_rewrite)
+            && *cause == CloseCause::Signal
+        {
+            self.send_event(Event::Killed(handle, pid));
+        }
+        let result = self.flush_changes(FlushScope::Descriptor { handle, pid }).await;
+        self.wait_for_saves().await;
+        let failure =
+            self.inspect_state(|state| state.get_descriptor(handle).map(|it| it.failure))?;
+        // No program gets the result of a `close` at its exit.
+        if failure.is_some() && *cause == CloseCause::Call {
+            self.write_back.unreported_drops.remove_file(self.file_id);
+        }
+        let health = self.inspect_state(|state| state.get_descriptor(handle)?.check_health());
+        failure.map_or(result.and(health), Err)
     }
 
     /// Ends an unlock or a downgrade of `held` through `handle`, whose commit has had `result`.

@@ -111,6 +111,10 @@ pub(super) enum Event {
     Change(WaitingChange),
     /// A change through the descriptor has failed.
     ChangeRefused(FileHandle, Failure),
+    /// A signal has killed the process with this PID, whose descriptor Linux now closes.
+    Killed(FileHandle, u32),
+    /// The descriptor's last append has ended its call, or has failed.
+    EndLargeAppend(FileHandle),
     Flush(FlushScope, Reply<Result<()>>),
     /// A quorum has reported this version.
     Observe(FileStatus, Reply<Result<(), Error>>),

@@ -14,14 +14,13 @@ use super::event::Event;
 use super::state::State;
 use super::{FlushScope, Session};
 use crate::errno::Result;
-use crate::kernel::ProcessId;
+use crate::kernel::{ProcessId, ThreadId};
+use crate::lock_contention::acquire_without_blocking;
 use crate::lock_table::{HeldLock, LockKind, LockRemoval, LockRequest, MAX_LOCK_COUNT};
 
 /// How long a request that must not block waits for a holder that may already have closed its
 /// descriptor. The kernel reports the last close only after `close` has returned.
-pub(super) const RELEASE_DELAY: Duration = Duration::from_millis(100);
-/// How long an upgrade that must not block waits for the other clients' upgrades to fail and unlock.
-const UPGRADE_DELAY: Duration = Duration::from_millis(250);
+pub(crate) const RELEASE_DELAY: Duration = Duration::from_millis(100);
 const OUTAGE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// What keeps a lock from being granted.
@@ -268,20 +267,12 @@ impl Session {
         is_upgrade: bool,
         interrupt: Option<&CancellationToken>,
     ) -> Result<Arc<Lease>, Error> {
-        let (file, delay) =
-            (self.get_file(), if is_upgrade { UPGRADE_DELAY } else { RELEASE_DELAY });
+        let file = self.get_file();
         let lease = match interrupt {
             Some(interrupt) => {
                 file.wait_for_lease_until(mode, is_upgrade, interrupt.cancelled()).await?
             }
-            // Of several clients that upgrade, all but the first fail at once and can unlock. A new
-            // reader lets that one go first, and passes the waiters only after the delay.
-            None => match file.wait_for_lease_until(mode, is_upgrade, sleep(delay)).await {
-                Err(Error::Leased { .. }) if mode == LeaseMode::Shared => {
-                    file.acquire_lease(mode).await?
-                }
-                result => result?,
-            },
+            None => acquire_without_blocking(&file, mode, is_upgrade).await?,
         };
         self.observe_status(lease.get_status()).await?;
         Ok(Arc::new(lease))
@@ -309,7 +300,7 @@ impl Session {
     /// the descriptor can write. `process` is `None` if it has neither opened nor written it.
     pub(crate) async fn close_descriptor(
         self: &Arc<Self>,
-        handle: FileHandle,
+        (handle, caller): (FileHandle, ThreadId),
         process: Option<ProcessId>,
         owner: LockOwner,
     ) -> Result<()> {
@@ -318,12 +309,7 @@ impl Session {
         let mut result = Ok(());
         if can_write {
             let pid = process.map(|process| process.pid);
-            result = self.flush_changes(FlushScope::Descriptor { handle, pid }).await;
-            self.wait_for_saves().await;
-            result = self.inspect_state(|state| {
-                let health = state.get_descriptor(handle)?.check_health();
-                state.report_writer_failure(handle).and(result).and(health)
-            });
+            result = self.acknowledge_close((handle, caller), pid).await;
         }
         let request = LockRequest::for_whole_file(LockKind::Posix, owner, LockType::Unlock, 0);
         result = result.and(self.unlock_range(handle, request).await);

@@ -18,6 +18,7 @@ use super::descriptor::{Descriptor, Revision};
 use super::drops::Drops;
 use super::event::Event;
 use super::job::Job;
+use super::large_append::LargeAppend;
 use super::pages::CachedPages;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
@@ -44,6 +45,7 @@ pub(crate) struct State {
     pub(super) waiting_changes: VecDeque<WaitingChange>,
     /// Whether they wait for a job: an acquisition, a comparison or a spill.
     pub(super) is_preparing: bool,
+    pub(super) large_append: Option<LargeAppend>,
     pub(super) queue: BatchQueue,
     pub(super) commits: CommitState,
     pub(super) drops: Drops,
@@ -82,6 +84,7 @@ impl State {
             descriptors: BTreeMap::new(),
             waiting_changes: VecDeque::new(),
             is_preparing: false,
+            large_append: None,
             queue: BatchQueue::default(),
             commits: CommitState::default(),
             drops: Drops::default(),
@@ -114,7 +117,8 @@ impl State {
         }
         let needs_pin =
             || !self.has_lease() && self.descriptors.values().any(Descriptor::needs_pin);
-        if !self.has_timer && (!self.queue.is_empty() || self.is_preparing || needs_pin()) {
+        let is_writing = !self.queue.is_empty() || self.is_preparing || self.large_append.is_some();
+        if !self.has_timer && (is_writing || needs_pin()) {
             self.has_timer = true;
             self.jobs.push(Job::Sleep);
         }
@@ -199,6 +203,8 @@ impl State {
                     self.drop_rewrite(failure, "a write of the new contents has failed");
                 }
             }
+            Event::Killed(handle, pid) => self.drop_killed_rewrite(handle, pid),
+            Event::EndLargeAppend(handle) => self.end_large_append(handle),
             Event::Flush(scope, reply) => self.begin_flush(scope, reply),
             Event::Observe(status, reply) => {
                 self.observe_status(&status);
@@ -264,6 +270,7 @@ impl State {
             self.fail_waiting_changes(|arrival| arrival.is_interrupted().then_some(Errno::EINTR));
         }
         self.queue.end_expired_partial_write();
+        self.end_idle_append();
         self.queue.request_commit();
         // No commit frees the memory of a rewrite, so many small ones could keep all of it.
         self.start_spill(1);
@@ -281,6 +288,7 @@ impl State {
             self.size_versions.remove(&inode);
         }
         self.drops.remove_descriptor(handle);
+        self.end_large_append(handle);
         self.end_rewrite(|batch| batch.rewriter == Some(handle));
         if self.queue.batches.iter().any(|batch| batch.writers.contains_key(&handle)) {
             self.queue.request_commit();
@@ -309,6 +317,7 @@ impl State {
     pub(super) fn take_unused_leases(&mut self) -> Vec<Arc<Lease>> {
         let is_writing = self.queue.is_positional()
             || !self.waiting_changes.is_empty()
+            || self.large_append.is_some()
             || self.descriptors.values().any(|descriptor| descriptor.holds_lease);
         let needs_exclusive = is_writing || self.locks.needs_lease(LeaseMode::Exclusive);
         let needs_shared = self.locks.needs_lease(LeaseMode::Shared);

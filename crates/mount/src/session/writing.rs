@@ -14,12 +14,12 @@ use super::state::State;
 use crate::attribute_change::AttributeChange;
 use crate::errno::Result;
 use crate::interrupt::Arrival;
-use crate::kernel::ThreadId;
+use crate::kernel::{ThreadId, is_maximal_request};
 
 /// How long the lease that came with a file's creation waits for a write or a lock.
 const CREATION_LEASE_DURATION: Duration = Duration::from_millis(50);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Session {
     /// Returns how long a write waits for another client's lease before it fails with `EBUSY`.
@@ -192,6 +192,20 @@ impl Session {
 
     /// Serves a write, and commits it if its success acknowledges it.
     pub(crate) async fn write_data(
+        self: &Arc<Self>,
+        (handle, caller): (FileHandle, ThreadId),
+        request: WriteRequest,
+    ) -> Result<()> {
+        let (is_append, is_maximal) =
+            (request.is_append, is_maximal_request(request.data.len() as u64));
+        let result = self.apply_write((handle, caller), request).await;
+        if is_append {
+            self.finish_append(handle, is_maximal && result.is_ok()).await;
+        }
+        result
+    }
+
+    async fn apply_write(
         self: &Arc<Self>,
         (handle, caller): (FileHandle, ThreadId),
         request: WriteRequest,
