@@ -6,7 +6,7 @@ use tokio::time::Instant;
 use truckee_quorum::RemoteFile;
 
 use crate::Manager;
-use crate::file::{Availability, FileState};
+use crate::file::{Availability, FileState, ShareCondition};
 use crate::inspect::Inspection;
 
 /// Covers the second for which servers wait for a silent writer, and two attempts at a recovery.
@@ -23,14 +23,20 @@ impl Manager {
         if remote.get_fork().is_some() || self.state.lock().servers.has_reported_fork(file) {
             return Availability::Blocked;
         }
-        if inspection.has_pending_proposal(remote) {
-            // Reports cannot show whether a recovery gets its blocks and its space. A read does.
-            let deadline = Instant::now() + TRIAL_READ_TIMEOUT;
-            if !file.placement.quorums.is_write_quorum(file.select_voters())
-                || Box::pin(remote.read_latest(None, deadline)).await.is_err()
-            {
-                return Availability::Blocked;
-            }
+        let can_read = async || {
+            Box::pin(remote.read_latest(None, Instant::now() + TRIAL_READ_TIMEOUT)).await.is_ok()
+        };
+        let has_write_quorum = file.placement.quorums.is_write_quorum(file.select_voters());
+        // Reports do not show whether a joining member answers reads.
+        if !has_write_quorum
+            && !file.select_shares(&[ShareCondition::Joining]).is_empty()
+            && can_read().await
+        {
+            return Availability::ReadOnlyInHandover;
+        }
+        // Nor do they show whether a recovery gets its blocks and its space.
+        if inspection.has_pending_proposal(remote) && !(has_write_quorum && can_read().await) {
+            return Availability::Blocked;
         }
         match self.check_handover(remote, inspection).await {
             Ok(()) => Availability::Writable,

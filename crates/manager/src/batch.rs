@@ -141,7 +141,7 @@ impl Manager {
                     }
                 }
             };
-            self.scan_grid(collect_file).await;
+            self.scan_grid(false, collect_file).await;
             report.unlisted_server_count = self.get_status().unlisted_server_count;
             let is_last_batch = files.len() < MAX_BATCH_FILES;
             last_file_id = files.keys().next_back().copied();

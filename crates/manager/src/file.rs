@@ -40,6 +40,8 @@ pub(crate) enum Availability {
     Writable,
     /// The voters cannot tell whether an unfinished write is complete.
     ReadOnly,
+    /// Its handover lacks a quorum, and the joining members have answered a read.
+    ReadOnlyInHandover,
     /// The file is forked, or a proposal that may be acknowledged gets no root.
     Blocked,
 }
@@ -59,12 +61,16 @@ pub(crate) struct FileState {
     pub(crate) stale_holders: Vec<ServerId>,
     /// The other servers that were members, and have not freed their data.
     pub(crate) former_holders: Vec<ServerId>,
+    /// The servers that list the authority's tombstone, whether or not they are members.
+    pub(crate) tombstone_holders: Vec<ServerId>,
     /// Whether another server holds the copy for a move, which may have been decided.
     pub(crate) has_target: bool,
     /// The members that list a proposal without a root, or a first version that too few confirm.
     pub(crate) unconfirmed_holders: ShareSet,
     /// Whether any member lists a deletion. A signed root can prove one that too few confirm.
     pub(crate) has_deletion_claim: bool,
+    /// The same for any version.
+    pub(crate) has_version_claim: bool,
     /// Whether a client's first read of the latest root needs W voters instead of R.
     pub(crate) needs_write_back: bool,
     pub(crate) availability: Availability,
@@ -88,6 +94,12 @@ impl FileState {
     /// Returns whether the manager with `key` has signed the placement.
     pub(crate) fn is_signed_by(&self, key: PublicKey) -> bool {
         self.placement.manager.as_ref().is_some_and(|credential| credential.key == key)
+    }
+
+    pub(crate) fn has_tombstone(&self) -> bool {
+        self.kind == FileKind::Deleted
+            && !self.has_final_root()
+            && !self.tombstone_holders.is_empty()
     }
 
     /// Returns whether the file has a deleting root, which may be a transaction's decision.

@@ -132,7 +132,9 @@ impl FileCounts {
             Availability::Writable => {
                 (file.select_responsive(servers), file.select_writable(servers))
             }
-            Availability::ReadOnly => (file.select_responsive(servers), ShareSet::default()),
+            Availability::ReadOnly | Availability::ReadOnlyInHandover => {
+                (file.select_responsive(servers), ShareSet::default())
+            }
             Availability::Blocked => Default::default(),
         };
         let current = file.select_shares(&[ShareCondition::Sound]).intersection(responsive);
@@ -140,9 +142,13 @@ impl FileCounts {
             true => quorums.is_readable_with(encoding, voter_count),
             false => voter_count >= quorums.read.into(),
         };
-        self.unreadable += u64::from(
-            current.count_shares() < needed_count || !is_readable(responsive.count_shares()),
-        );
+        self.unreadable += u64::from(match file.availability {
+            Availability::ReadOnlyInHandover => {
+                let joining = file.select_shares(&[ShareCondition::Joining]);
+                current.union(joining).count_shares() < needed_count
+            }
+            _ => current.count_shares() < needed_count || !is_readable(responsive.count_shares()),
+        });
         self.unwritable += u64::from(!quorums.is_write_quorum(writable));
         self.lost_after_two_racks += u64::from(count_remaining(trusted) < needed_count);
         let reader_count = count_remaining(trusted.intersection(responsive));

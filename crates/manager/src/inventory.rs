@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
+use tokio::time::Instant;
 use truckee_format::{FileId, ShareIndex, Version};
 use truckee_protocol::{
     CredentialError, Epoch, MAX_LISTED_SHARES, MembershipState, PlacementError, RackLayout, Reply,
@@ -20,6 +21,11 @@ use crate::Manager;
 use crate::file::{Availability, FileKind, FileState, ShareCondition};
 
 const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A listing may take `PAGE_TIMEOUT`, and this many times the servers' median for each full page.
+const SLOW_PAGE_FACTOR: u32 = 4;
+const MIN_PAGE_ALLOWANCE: Duration = Duration::from_millis(250);
+/// The pages that a listing gets time for before others confirm their entries.
+const UNCONFIRMED_PAGE_ALLOWANCE: usize = 3;
 const MAX_CONCURRENT_PAGES: usize = 32;
 /// A server is asked for its next page when it has fewer entries than this in the window.
 const REFILL_ENTRY_COUNT: usize = MAX_LISTED_SHARES as usize / 4;
@@ -40,11 +46,22 @@ struct Cursor {
     window_entry_count: usize,
     page_count: usize,
     confirmed_entry_count: usize,
+    /// The time that its pages have taken.
+    total_duration: Duration,
 }
 
 impl Cursor {
     fn is_open(&self) -> bool {
         !self.is_finished && !self.has_failed
+    }
+
+    /// Returns the timeout for the next page. Every file waits for the slowest listing, so one with
+    /// short or slow pages must end.
+    fn compute_timeout(&self, page_allowance: Duration) -> Duration {
+        let page_count =
+            UNCONFIRMED_PAGE_ALLOWANCE + self.confirmed_entry_count / MAX_LISTED_SHARES as usize;
+        let total = PAGE_TIMEOUT + page_allowance.saturating_mul(page_count as u32);
+        total.saturating_sub(self.total_duration).min(PAGE_TIMEOUT)
     }
 }
 
@@ -137,14 +154,19 @@ impl<'a> Inventory<'a> {
             |cursor: &Cursor| cursor.is_open() && cursor.window_entry_count < REFILL_ENTRY_COUNT;
         // The listing at the frontier has no entry in the window, so it is always due.
         let due = self.cursors.iter().filter(|(_, cursor)| is_due(cursor));
-        let due: Vec<_> = due.map(|(server, cursor)| (*server, cursor.last_file_id)).collect();
+        let page_allowance = self.compute_page_allowance();
+        let due: Vec<_> = due
+            .map(|(server, it)| (*server, it.last_file_id, it.compute_timeout(page_allowance)))
+            .collect();
         let manager = self.manager;
-        let fetch_page = |(server, after)| async move {
-            let request = Request::ListShares { after };
-            (server, manager.call_server(server, Lane::Bulk, request, PAGE_TIMEOUT).await)
+        let fetch_page = |(server, after, limit)| async move {
+            let (request, start_time) = (Request::ListShares { after }, Instant::now());
+            let reply = manager.call_server(server, Lane::Bulk, request, limit).await;
+            (server, reply, start_time.elapsed())
         };
         let mut pages = stream::iter(due).map(fetch_page).buffer_unordered(MAX_CONCURRENT_PAGES);
-        while let Some((server, reply)) = pages.next().await {
+        while let Some((server, reply, duration)) = pages.next().await {
+            self.cursors.entry(server).or_default().total_duration += duration;
             self.add_page(&manager.pool.get_roster(), server, reply);
             // Checking a page's signatures takes milliseconds.
             tokio::task::yield_now().await;
@@ -157,6 +179,13 @@ impl<'a> Inventory<'a> {
             files.extend(self.finish_entry(entry));
         }
         Some(files)
+    }
+
+    fn compute_page_allowance(&self) -> Duration {
+        let durations = (self.cursors.values())
+            .map(|cursor| cursor.total_duration / cursor.page_count.max(1) as u32);
+        let median = select_credible(durations, self.cursors.len() / 2);
+        MIN_PAGE_ALLOWANCE.max(SLOW_PAGE_FACTOR * median)
     }
 
     /// Returns the lowest position of the open listings, or `None` if all have ended.
@@ -286,7 +315,12 @@ impl<'a> Inventory<'a> {
             .filter_map(|claim| placement.find_share_index(&claim.server))
             .collect();
         let may_be_invented = !is_confirmed && 2 * denial_count >= conditions.len();
-        let kind = if members.iter().filter(|claim| claim.is_deleted).count() > liar_count {
+        let tombstones =
+            claims.iter().filter(|it| it.is_deleted && it.latest_version == Version(0));
+        let tombstone_holders: Vec<_> = tombstones.map(|claim| claim.server).collect();
+        let kind = if members.iter().filter(|claim| claim.is_deleted).count() > liar_count
+            || tombstone_holders.len() > liar_count.max(MAX_COLLUDING_SERVERS)
+        {
             FileKind::Deleted
         } else if may_be_invented && !unconfirmed_holders.is_empty() {
             FileKind::Unconfirmed
@@ -310,11 +344,13 @@ impl<'a> Inventory<'a> {
             conditions,
             stale_holders: others.iter().filter(is_stale).map(|claim| claim.server).collect(),
             former_holders: others.iter().filter(is_former).map(|claim| claim.server).collect(),
+            tombstone_holders,
             has_revoked_signer: false,
             has_target: others
                 .iter()
                 .any(|claim| claim.membership_state == MembershipState::Target),
             unconfirmed_holders,
+            has_version_claim: members.iter().any(|claim| claim.latest_version > Version(0)),
             has_deletion_claim: members.iter().any(|claim| claim.is_deleted),
             needs_write_back: select_credible(
                 members.iter().map(|it| it.needs_write_back),

@@ -31,7 +31,9 @@ mod scan;
 mod servers;
 mod state;
 mod status;
+mod survey;
 mod targets;
+mod tombstones;
 
 pub use batch::BatchReport;
 pub use error::{MoveError, NotManagerError};

@@ -22,6 +22,8 @@ pub enum ListedKind {
     Deleted,
     /// Like `Deleted`, with a revoked signer or too few shares for any move or recovery.
     UnrepairableDeleted,
+    /// The authority has deleted it.
+    Tombstoned,
 }
 
 /// A file that a client may need.
@@ -43,6 +45,8 @@ pub struct ListedFile {
     pub current_shares: ShareSet,
     /// The other servers that were members, and have not freed their data.
     pub former_holders: Vec<ServerId>,
+    /// The servers that list the authority's tombstone.
+    pub tombstone_holders: Vec<ServerId>,
     /// Whether its latest root may be certified, which one share cannot prove.
     pub needs_write_back: bool,
 }
@@ -64,7 +68,7 @@ impl ListedFile {
 }
 
 impl Manager {
-    /// Like [`Manager::survey_grid`], and also passes each file to `visit_file`.
+    /// Probes and scans the grid once, passes each file to `visit_file`, and returns the status.
     pub async fn visit_files(&self, mut visit_file: impl FnMut(ListedFile)) -> GridStatus {
         self.probe_grid(false).await;
         let visit_state = |file: FileState| {
@@ -75,6 +79,7 @@ impl Manager {
                 FileKind::Live | FileKind::Unconfirmed => ListedKind::Live,
                 _ if file.is_repairable_deletion(&self.pool.get_roster()) => ListedKind::Deleted,
                 _ if file.has_final_root() => ListedKind::UnrepairableDeleted,
+                _ if file.has_tombstone() => ListedKind::Tombstoned,
                 FileKind::Deleted | FileKind::Unfinished => return,
             };
             visit_file(ListedFile {
@@ -83,13 +88,14 @@ impl Manager {
                 joining_shares: file.select_shares(&[ShareCondition::Joining]),
                 current_shares: file.select_shares(&[ShareCondition::Sound]),
                 former_holders: file.former_holders,
+                tombstone_holders: file.tombstone_holders,
                 needs_write_back: file.needs_write_back,
                 version: file.version,
                 stored_bytes: file.stored_bytes,
                 placement: file.placement,
             });
         };
-        self.scan_grid(visit_state).await;
+        self.scan_grid(false, visit_state).await;
         self.get_status()
     }
 }

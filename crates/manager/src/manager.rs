@@ -71,8 +71,8 @@ impl Manager {
 
     /// Probes and scans the grid once, changes nothing, and returns its status.
     pub async fn survey_grid(&self) -> GridStatus {
-        self.probe_grid(false).await;
-        self.scan_grid(|_| {}).await;
+        self.probe_grid_and_disks().await;
+        self.scan_grid(true, |_| {}).await;
         self.get_status()
     }
 

@@ -100,7 +100,7 @@ impl Manager {
         self.state.lock().servers.update_totals(&roster);
     }
 
-    async fn probe_server(&self, server: ServerId) {
+    pub(crate) async fn probe_server(&self, server: ServerId) {
         let call_server =
             |request| self.call_server(server, Lane::Interactive, request, PROBE_TIMEOUT);
         let (status, health, ()) = join3(

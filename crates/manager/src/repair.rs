@@ -16,7 +16,8 @@ use crate::file::{FileState, ShareCondition};
 use crate::inspect::Inspection;
 use crate::plan::{Plan, Planner};
 use crate::queue::Urgency;
-use crate::targets::{Reservation, estimate_copy_time};
+use crate::targets::Reservation;
+use crate::tombstones::choose_tombstone_targets;
 use crate::{Manager, MoveError};
 
 /// The placement changes that one repair attempts. The next scan queues what remains.
@@ -97,7 +98,14 @@ impl Manager {
     async fn run_queued_repair(&self, urgency: Urgency, mut file: FileState) -> bool {
         let (file_id, epoch) = (file.placement.file_id, file.placement.epoch);
         let goal = if urgency == Urgency::Optional { Goal::Rebalance } else { Goal::Repair };
-        let result = Box::pin(self.repair_file(&mut file, goal)).await;
+        let targets =
+            choose_tombstone_targets(&self.pool.get_roster(), &self.state.lock().servers, &file);
+        let result = if targets.is_empty() {
+            Box::pin(self.repair_file(&mut file, goal)).await
+        } else {
+            Box::pin(self.copy_tombstone(&file, targets)).await;
+            Ok(())
+        };
         let mut state = self.state.lock();
         state.queue.finish_file(&file_id);
         if let Err(error) = result {
@@ -198,7 +206,10 @@ impl Manager {
             return Err(MoveError::TooFewCurrentShares { current_count, needed_count });
         }
         self.check_handover(remote, inspection).await?;
-        self.state.lock().queue.record_move_start(self.options.repair_window);
+        // The window limits how many servers rebuild at once. A refill in place adds none.
+        if plan.is_empty() || plan.iter().any(|it| it.target.id != file.get_server(it.index)) {
+            self.state.lock().queue.record_move_start(self.options.repair_window);
+        }
         let reservation = Reservation::new(self, file, plan);
         let candidate = self.prepare_placement(remote, &roster, &reservation).await?;
         if !file.conditions.iter().all(|condition| *condition == ShareCondition::Sound) {
@@ -246,10 +257,11 @@ impl Manager {
             record.is_up().then(|| (server, time.max(record.last_probe_failure.unwrap_or(time))))
         };
         let start_times: BTreeMap<_, _> = lagging.iter().filter_map(find_start_time).collect();
-        let limit =
-            self.options.get_heal_timeout().saturating_add(estimate_copy_time(file.stored_bytes));
         let is_overdue = |index: &ShareIndex| {
-            start_times.get(&file.get_server(*index)).is_some_and(|time| time.elapsed() >= limit)
+            let server = file.get_server(*index);
+            let copy_time = state.servers.estimate_copy_time(&server, file.stored_bytes);
+            let limit = self.options.get_heal_timeout().saturating_add(copy_time);
+            start_times.get(&server).is_some_and(|time| time.elapsed() >= limit)
         };
         let overdue_shares: ShareSet = lagging.iter().filter(is_overdue).collect();
         for index in overdue_shares.iter() {

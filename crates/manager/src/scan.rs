@@ -15,6 +15,7 @@ use crate::inventory::Inventory;
 use crate::plan::Planner;
 use crate::queue::Urgency;
 use crate::state::State;
+use crate::tombstones::choose_tombstone_targets;
 use crate::{DurabilityClass, FileCounts, Manager};
 
 /// The mean rate at which regular scans read entries, which sets their interval on a large grid.
@@ -107,7 +108,7 @@ impl Manager {
             }
         };
         let start_time = Instant::now();
-        self.scan_grid(visit_file).await;
+        self.scan_grid(false, visit_file).await;
 
         let (roster, mut state) = (self.pool.get_roster(), self.state.lock());
         state.lagging_members.retain(|file_id, members| {
@@ -145,13 +146,21 @@ impl Manager {
         self.queue_change.notify_one();
     }
 
-    /// Passes every file to `visit_file`, and then publishes the totals.
-    pub(crate) async fn scan_grid(&self, mut visit_file: impl FnMut(FileState)) {
+    /// Passes every file to `visit_file`, and then publishes the totals. With `tests_servers`, a share
+    /// counts only if its server also answers a request for a file.
+    pub(crate) async fn scan_grid(
+        &self,
+        tests_servers: bool,
+        mut visit_file: impl FnMut(FileState),
+    ) {
         let start_time = Instant::now();
         let mut inventory = Inventory::new(self, self.list_up_servers(&self.pool.get_roster()));
         let (mut counts, mut assignments) = (FileCounts::default(), BTreeMap::new());
-        let silent_servers = Mutex::default();
-        while let Some(files) = inventory.fetch_next_files().await {
+        let (silent_servers, mut tested_servers) = (Mutex::default(), BTreeSet::new());
+        while let Some(mut files) = inventory.fetch_next_files().await {
+            if tests_servers {
+                self.test_servers(&mut files, &mut tested_servers).await;
+            }
             let (doubtful, mut files): (Vec<_>, Vec<_>) =
                 files.into_iter().partition(|file| self.is_doubtful(file));
             let inspections =
@@ -174,7 +183,7 @@ impl Manager {
                     totals.deleted_count += u64::from(is_deleted);
                     totals.lagging_count += u64::from(matches!(
                         condition,
-                        ShareCondition::Behind | ShareCondition::Joining
+                        ShareCondition::Behind | ShareCondition::Joining | ShareCondition::Missing
                     ));
                     totals.byte_count = totals.byte_count.saturating_add(file.stored_bytes);
                 }
@@ -222,7 +231,7 @@ impl Manager {
             _ if file.has_deletion_claim => true,
             FileKind::Live => has_unfinished_write || has_unsound_share,
             FileKind::Unfinished => has_unfinished_write || file.placement.epoch > Epoch(0),
-            FileKind::Unconfirmed => false,
+            FileKind::Unconfirmed => file.has_version_claim,
         }
     }
 
@@ -248,6 +257,10 @@ impl Manager {
             && (unchecked_count > file.placement.encoding.tolerated_liars()
                 || inspection.may_have_version(&remote))
         {
+            file.kind = FileKind::Live;
+        }
+        // A destroyed file and a liar's invention look alike, and a false alarm is the safe error.
+        if file.kind == FileKind::Unconfirmed && remote.get_highest_root().is_some() {
             file.kind = FileKind::Live;
         }
         if file.kind == FileKind::Live {
@@ -280,6 +293,9 @@ fn assess_file(roster: &VerifiedRoster, state: &State, file: &FileState) -> Asse
         !file.select_lagging().is_empty() || !file.stale_holders.is_empty() || file.has_target;
     if matches!(file.kind, FileKind::Unfinished | FileKind::Unconfirmed) {
         return Assessment::Idle;
+    }
+    if !choose_tombstone_targets(roster, &state.servers, file).is_empty() {
+        return Assessment::Queue;
     }
     let is_withheld = file
         .select_shares(&[ShareCondition::Unreachable])

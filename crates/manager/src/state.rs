@@ -26,6 +26,8 @@ pub(crate) struct State {
     pub(crate) deleted_sample: Vec<FileState>,
     /// Since when each member that answers probes has failed to be a current voter.
     pub(crate) lagging_members: BTreeMap<FileId, BTreeMap<ServerId, Instant>>,
+    /// How often the timeout for each file's copies has doubled.
+    pub(crate) timeout_doublings: BTreeMap<FileId, u32>,
     pub(crate) last_scan: Option<ScanSummary>,
     pub(crate) progress: RepairProgress,
 }
@@ -40,6 +42,7 @@ impl State {
             sample: Vec::new(),
             deleted_sample: Vec::new(),
             lagging_members: BTreeMap::new(),
+            timeout_doublings: BTreeMap::new(),
             last_scan: None,
             progress: RepairProgress::default(),
         }

@@ -66,6 +66,8 @@ pub enum ServerHealth {
     Dead,
     /// It did not answer the last probe.
     Down,
+    /// It answered the probe, but not a request for a file that it lists.
+    Unresponsive,
     /// Its checkpoints fail, so its log fills.
     Failing,
     /// Some of its shares cannot catch up.
@@ -99,7 +101,7 @@ pub struct ServerSummary {
     pub assigned_bytes: u64,
     /// The number of those shares, with those of deleted files. A draining server can be removed when it is 0.
     pub assigned_shares: u64,
-    /// Those of them that it holds, and that do not vote or are not current yet.
+    /// Those of them that it says are missing, do not vote or are not current yet.
     pub lagging_shares: u64,
     /// Why it is quarantined.
     pub evidence: Option<String>,
@@ -230,6 +232,7 @@ impl ServerTable {
             _ if record.health.disk_error.is_some() => ServerHealth::Hung,
             _ if self.is_dead(&entry.id) => ServerHealth::Dead,
             _ if !record.is_up() => ServerHealth::Down,
+            _ if record.is_unresponsive => ServerHealth::Unresponsive,
             _ if record.health.checkpoint_error.is_some() => ServerHealth::Failing,
             _ if record.health.stalled_share_count > 0 => ServerHealth::Behind,
             ServerState::Draining => ServerHealth::Draining,

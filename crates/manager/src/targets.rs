@@ -23,18 +23,15 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time that any copy may take, besides that for its bytes.
 const BASE_COPY_TIMEOUT: Duration = Duration::from_secs(30);
-/// A server that copies more slowly than this has failed.
-const MIN_COPY_BYTES_PER_SECOND: u64 = 1 << 20;
+/// A file's timeout doubles each time that a target exceeds it in spite of progress, up to this often.
+const MAX_TIMEOUT_DOUBLINGS: u32 = 10;
+/// The files whose doublings are remembered.
+const MAX_SLOW_FILES: usize = 16384;
 /// After a pass that takes longer, the target copies what was written meanwhile before it joins.
 const MAX_FINAL_PASS_TIME: Duration = Duration::from_secs(2);
 /// A file that is written faster than a target's rate limit never has a short pass. Its target
 /// joins after this many, and then catches up at full speed.
 const MAX_PASS_COUNT: usize = 4;
-
-/// Returns the longest time that an honest server takes to copy `byte_count` bytes.
-pub(crate) fn estimate_copy_time(byte_count: u64) -> Duration {
-    Duration::from_secs(byte_count / MIN_COPY_BYTES_PER_SECOND)
-}
 
 /// A plan's claim on its targets' space, so that concurrent moves do not overfill a disk.
 pub(crate) struct Reservation<'a> {
@@ -64,6 +61,7 @@ impl<'a> Reservation<'a> {
     /// Moves the bytes between the servers' totals, which the next scan replaces.
     pub(crate) fn record_success(self, roster: &VerifiedRoster, decided: &Placement) {
         let (mut state, stored_bytes) = (self.manager.state.lock(), self.file.stored_bytes);
+        state.timeout_doublings.remove(&decided.file_id);
         let assumed_bytes = stored_bytes.saturating_mul(state.servers.manager_count);
         let [old_liar_count, liar_count] = [self.file.placement.quorums, decided.quorums]
             .map(|quorums| quorums.count_survived_liars(&decided.encoding));
@@ -187,6 +185,9 @@ impl Manager {
         let (server, start_time) = (replacement.target.id, Instant::now());
         let (mut interval, mut answer_time, mut backlog_bytes) =
             (FIRST_POLL_INTERVAL, start_time, 0);
+        let (file_id, mut has_progressed) = (file.placement.file_id, false);
+        let doubling_count =
+            self.state.lock().timeout_doublings.get(&file_id).copied().unwrap_or(0);
         loop {
             let result = self.poll_target(remote, file, replacement).await;
             if remote.get_placement().epoch > file.placement.epoch {
@@ -205,12 +206,27 @@ impl Manager {
                 }
                 Err(_) => {}
             }
-            // The target shares its rate among all of its copies.
-            let inbound_bytes = self.state.lock().servers.get_record(&server).inbound_bytes;
-            backlog_bytes = inbound_bytes.max(backlog_bytes);
-            let limit = BASE_COPY_TIMEOUT.saturating_add(estimate_copy_time(backlog_bytes));
+            let limit = {
+                let servers = &self.state.lock().servers;
+                let record = servers.get_record(&server);
+                // The target shares its rate among the copies of all managers.
+                let inbound_bytes = record.inbound_bytes.saturating_mul(servers.manager_count);
+                backlog_bytes = inbound_bytes.max(backlog_bytes);
+                has_progressed |= record.is_rebuilding();
+                let copy_time = servers.estimate_copy_time(&server, backlog_bytes);
+                BASE_COPY_TIMEOUT.saturating_add(copy_time).saturating_mul(1 << doubling_count)
+            };
             if start_time.elapsed() >= limit {
-                self.state.lock().servers.get_record_mut(server).demote_server();
+                let mut state = self.state.lock();
+                state.servers.get_record_mut(server).demote_server();
+                if has_progressed {
+                    if state.timeout_doublings.len() >= MAX_SLOW_FILES {
+                        state.timeout_doublings.pop_first();
+                    }
+                    let doubling_count = MAX_TIMEOUT_DOUBLINGS.min(doubling_count + 1);
+                    state.timeout_doublings.insert(file_id, doubling_count);
+                }
+                drop(state);
                 let cause = format!("did not finish its copy in {limit:?}");
                 return Err(self.reject_target(replacement, cause));
             }

@@ -13,6 +13,10 @@ pub struct HealthReport {
     pub saved_roster_serial: u64,
     /// The rate at which it has recently rebuilt records from peers.
     pub rebuilt_bytes_per_second: u64,
+    /// The administrator's limit on that rate for moves.
+    pub move_bytes_per_second: u64,
+    /// Whether a write is pending whose outcome may set `disk_error`.
+    pub is_disk_test_pending: bool,
     /// Why the disk completes no write. A manager then treats the server as down.
     pub disk_error: Option<String>,
     /// Why the last round of checkpoints failed.

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, WeakShared};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use truckee_format::{Encoding, Entropy, FileId};
@@ -22,6 +24,15 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// How far a search for a newer placement goes. Moves follow the same order, so holders rank high.
 const MAX_REFRESH_SERVERS: usize = 128;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+
+/// One handle's searches for a newer placement.
+#[derive(Default)]
+pub(crate) struct LookupState {
+    /// The running search. It is cancelled with its last caller.
+    search: Option<WeakShared<BoxFuture<'static, ()>>>,
+    /// When the last search began, if it found nothing.
+    failure_time: Option<Instant>,
+}
 
 /// Returns the first valid placement of at least `min_epoch` from the first `server_limit` servers.
 async fn search_servers(
@@ -125,22 +136,32 @@ impl RemoteFile {
 
     /// Looks beyond the known members for a newer placement, in case all of them are gone.
     ///
-    /// It does nothing if this handle has searched recently.
+    /// Concurrent callers share one search. It does nothing if a recent search has found nothing; one
+    /// that has found a placement may have met an outdated redirect.
     pub async fn refresh_placement(self) {
-        let now = Instant::now();
-        {
-            let last_lookup = &mut self.0.state.lock().last_lookup;
-            if last_lookup.is_some_and(|time| now < time + REFRESH_INTERVAL) {
+        let search = {
+            let lookup = &mut self.0.state.lock().lookup;
+            if lookup.failure_time.is_some_and(|time| time.elapsed() < REFRESH_INTERVAL) {
                 return;
             }
-            *last_lookup = Some(now);
-        }
-        let (pool, min_epoch) = (self.get_pool(), self.get_placement().epoch.get_next());
-        let mut deadline = now + REFRESH_INTERVAL;
-        let search =
-            search_servers(pool, self.get_file_id(), min_epoch, MAX_REFRESH_SERVERS, &mut deadline);
-        if let Ok(placement) = search.await {
-            self.follow_move(&placement);
-        }
+            let running = lookup.search.as_ref().and_then(WeakShared::upgrade);
+            let search =
+                running.unwrap_or_else(|| self.clone().search_newer_placement().boxed().shared());
+            lookup.search = search.downgrade();
+            search
+        };
+        search.await
+    }
+
+    async fn search_newer_placement(self) {
+        let (start_time, min_epoch) = (Instant::now(), self.get_placement().epoch.get_next());
+        let (pool, mut deadline) = (self.get_pool(), start_time + REFRESH_INTERVAL);
+        let result =
+            search_servers(pool, self.get_file_id(), min_epoch, MAX_REFRESH_SERVERS, &mut deadline)
+                .await;
+        let has_moved = result.is_ok_and(|placement| self.follow_move(&placement))
+            || self.get_placement().epoch >= min_epoch;
+        let failure_time = (!has_moved).then_some(start_time);
+        self.0.state.lock().lookup = LookupState { search: None, failure_time };
     }
 }

@@ -17,6 +17,7 @@ use truckee_transport::{Lane, Pool};
 use crate::cache_lease::CacheLeaseSlot;
 use crate::congestion::ReadWindow;
 use crate::holder_audit::HolderAudits;
+use crate::lookup::LookupState;
 use crate::own_writes::OwnWrites;
 use crate::ranking::SharePenalties;
 use crate::segment_counts::SegmentCountReport;
@@ -62,7 +63,7 @@ pub(crate) struct State {
     /// When a read last found another client's new version.
     pub(crate) last_foreign_root_time: Option<Instant>,
     pub(crate) segment_counts: Vec<SegmentCountReport>,
-    pub(crate) last_lookup: Option<Instant>,
+    pub(crate) lookup: LookupState,
     /// When a read quorum last returned its roots in full.
     pub(crate) last_root_comparison: Option<Instant>,
     /// When a quorum last confirmed `highest_root`, or the handle was built.
@@ -93,7 +94,7 @@ impl RemoteFile {
                 expects_foreign_proposal: false,
                 last_foreign_root_time: None,
                 segment_counts: Vec::new(),
-                last_lookup: None,
+                lookup: LookupState::default(),
                 last_root_comparison: None,
                 head_check_time,
             }),

@@ -37,12 +37,16 @@ impl DiskWatchdog {
         Self { disk, probe_request: Notify::new(), state: Mutex::default() }
     }
 
-    /// Has an idle disk written to, since it would otherwise hang unnoticed.
-    pub(crate) fn request_probe(&self) {
-        let progress_time = self.state.lock().last_progress_time;
-        if progress_time.is_some_and(|time| time.elapsed() >= MIN_PROBE_INTERVAL) {
+    /// Has an idle disk written to, since it would otherwise hang unnoticed. Returns whether that
+    /// write, or one that has stalled, is pending.
+    pub(crate) fn request_probe(&self) -> bool {
+        let state = self.state.lock();
+        let is_due =
+            state.last_progress_time.is_some_and(|time| time.elapsed() >= MIN_PROBE_INTERVAL);
+        if is_due && !state.is_probing {
             self.probe_request.notify_one();
         }
+        is_due || state.is_probing || state.stalled_sample_count > 0
     }
 
     /// Returns why the disk of `store` completes no write.

@@ -97,7 +97,7 @@ impl Server {
     /// Returns the server's account of the writes, checkpoints and catch-ups that fail.
     pub(crate) fn get_health(&self) -> HealthReport {
         self.prune_catch_up_failures();
-        self.disk_watchdog.request_probe();
+        let is_disk_test_pending = self.disk_watchdog.request_probe();
         let checkpoint_error = self.store.get_checkpoint_error().map(|error| match error {
             // Checkpoints ignore the quota, and ENOSPC has both meanings.
             StoreError::DiskFull => "the file system has no free blocks or no free inodes".into(),
@@ -109,6 +109,8 @@ impl Server {
             software_version: env!("CARGO_PKG_VERSION").into(),
             saved_roster_serial: self.pool.get_roster_cell().get_saved_serial(),
             rebuilt_bytes_per_second: self.repair_metrics.rebuild_rate.add_bytes(0),
+            move_bytes_per_second: self.options.move_bytes_per_second,
+            is_disk_test_pending,
             disk_error: self.disk_watchdog.get_error(&self.store),
             is_log_full: checkpoint_error.is_some() && !self.store.has_log_space(),
             checkpoint_error,

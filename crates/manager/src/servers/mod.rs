@@ -27,6 +27,10 @@ pub(crate) const BALANCE_TOLERANCE: f64 = 0.05;
 /// The fill below which a server sheds no share to even out the load. Space is not scarce there,
 /// and evening out bytes would make the numbers of shares, and so of requests, uneven.
 const MIN_REBALANCED_FILL_FRACTION: f64 = 0.2;
+/// A server that reports no progress has failed when its copy is slower than this.
+const MIN_COPY_BYTES_PER_SECOND: u64 = 1 << 20;
+/// The same for one that does. A busy server fetches 114 scattered records of 1.5 KiB in a second.
+const MIN_PACED_BYTES_PER_SECOND: u64 = 128 << 10;
 
 pub(crate) struct ServerTable {
     records: BTreeMap<ServerId, ServerRecord>,
@@ -44,6 +48,8 @@ pub(crate) struct ServerTable {
     /// The mean disk space of the shares on servers that take shares.
     pub(crate) mean_share_bytes: f64,
     imbalanced_since: Option<Instant>,
+    /// The median `move_rate` of the servers that take shares, which no liar can lower.
+    median_move_rate: u64,
 }
 
 impl ServerTable {
@@ -58,6 +64,7 @@ impl ServerTable {
             min_rebalanced_load: 0.0,
             mean_share_bytes: 0.0,
             imbalanced_since: None,
+            median_move_rate: u64::MAX,
         }
     }
 
@@ -95,6 +102,17 @@ impl ServerTable {
         };
         let inbound_bytes = record.inbound_bytes.saturating_mul(self.manager_count);
         free_bytes >= reserved_bytes.saturating_add(inbound_bytes).saturating_add(stored_bytes)
+    }
+
+    /// Returns the longest time that `server` may take to copy `byte_count` bytes.
+    ///
+    /// Only the server itself can say that it makes progress, so that extends the time to a limit.
+    pub(crate) fn estimate_copy_time(&self, server: &ServerId, byte_count: u64) -> Duration {
+        let bytes_per_second = match self.get_record(server).is_rebuilding() {
+            true => MIN_PACED_BYTES_PER_SECOND.min(self.median_move_rate / 2).max(1),
+            false => MIN_COPY_BYTES_PER_SECOND,
+        };
+        Duration::from_secs(byte_count / bytes_per_second)
     }
 
     /// Returns whether `server` says that it is nearly full, after the moves in progress.
@@ -158,6 +176,12 @@ impl ServerTable {
         let is_imbalanced = targets.iter().any(|entry| {
             (self.compute_load(entry) - mean_load).abs() > mean_load * BALANCE_TOLERANCE
         });
+        let move_rates =
+            targets.iter().map(|it| self.get_record(&it.id).health.move_bytes_per_second);
+        self.median_move_rate = match targets.is_empty() {
+            true => u64::MAX,
+            false => select_credible(move_rates, targets.len() / 2),
+        };
         self.mean_load = mean_load;
         self.min_rebalanced_load = median_capacity as f64 * MIN_REBALANCED_FILL_FRACTION;
         self.mean_share_bytes = total_bytes / share_count.max(1) as f64;

@@ -19,6 +19,8 @@ const MAX_TRACKED_COPIES: usize = 32;
 const MAX_EXCUSED_LOSSES: u32 = 2;
 /// A target with this many moves is a later choice, so a full set of slots keeps every server busy.
 const MAX_INBOUND_MOVES: usize = crate::repair::SLOTS_PER_SERVER;
+/// A lower rate is the decaying average of copies that have ended or stalled.
+const MIN_PROGRESS_BYTES_PER_SECOND: u64 = 256;
 
 #[derive(Default)]
 pub(crate) struct ServerRecord {
@@ -28,6 +30,8 @@ pub(crate) struct ServerRecord {
     pub(crate) health: HealthReport,
     /// Its last account of rollbacks and forks. The position in it outlasts an outage.
     pub(crate) sync_status: SyncStatus,
+    /// Whether it answered probes, but not a survey's request for a file.
+    pub(crate) is_unresponsive: bool,
     down_since: Option<Instant>,
     pub(crate) last_probe_failure: Option<Instant>,
     /// The disk space of the shares that placements assign to it. It does not rest on its own word.
@@ -103,6 +107,11 @@ impl ServerRecord {
 
     pub(crate) fn is_demoted(&self) -> bool {
         is_pending(self.demoted_until)
+    }
+
+    /// Returns whether it says that it has rebuilt records within about the last minute.
+    pub(crate) fn is_rebuilding(&self) -> bool {
+        self.health.rebuilt_bytes_per_second >= MIN_PROGRESS_BYTES_PER_SECOND
     }
 
     pub(crate) fn is_flapping(&self) -> bool {

@@ -1,12 +1,14 @@
 //! A deleted file's last version can decide a rename, so it is repaired and counted like any file.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
 use truckee_client::{Capability, Edit, Encoding, Error};
-use truckee_manager::MoveError;
-use truckee_protocol::ServerState;
+use truckee_manager::{ManagerOptions, MoveError};
+use truckee_protocol::{FileRequest, Request, ServerState, Tombstone};
 use truckee_testkit::{SimulatedGrid, run_simulation};
+use truckee_transport::Lane;
 
 use crate::support::*;
 
@@ -72,7 +74,8 @@ fn deleted_file_without_a_spare_voter_is_repaired_before_live_files_with_one() {
         (0..2).for_each(|server| wipe_server(&grid, server));
         ModeledFile::create_many(&grid, 30, 4 * KIB).await;
         wipe_server(&grid, 2);
-        let _manager = SimulatedManager::start(&grid);
+        let options = ManagerOptions { max_moves_per_second: 2, ..build_manager_options() };
+        let _manager = SimulatedManager::start_with_options(&grid, options);
         sleep(Duration::from_secs(3)).await;
         let files = survey_grid(&grid).await.files;
         assert_eq!(files.by_survivable_failures.get(&6), Some(&files.degraded), "{files:?}");
@@ -131,5 +134,55 @@ fn deleted_file_whose_servers_may_return_blocks_re_signing() {
         let new = SimulatedManager::create(&grid, build_manager_options());
         let report = new.resign_placements(old.client.credential.key).await;
         assert!(matches!(report.failures[..], [(_, MoveError::NoQuorum { .. })]), "{report:?}");
+    });
+}
+
+#[test]
+fn history_of_a_deleted_file_moves_with_it() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        for _ in 0..4 {
+            modeled.file.write(0, "edit").await.unwrap();
+        }
+        modeled.file.delete().await.unwrap();
+        let (old_servers, manager) = (grid.list_servers(), SimulatedManager::start(&grid));
+        (10..20).for_each(|rack_index| _ = grid.add_server(rack_index));
+        set_server_states(&grid, &old_servers, ServerState::Draining).await;
+        wait_until("all shares have moved", async || manager.count_all_moves() == 10).await;
+        wait_until_healthy(&grid).await;
+        set_server_states(&grid, &old_servers, ServerState::Lost).await;
+
+        let file = grid.create_client().open_file(modeled.file.get_capability()).await.unwrap();
+        let lost_write = format!("3-{}", "1".repeat(32)).parse().unwrap();
+        assert!(!file.resolve_write(lost_write).await.unwrap());
+    });
+}
+
+#[test]
+fn tombstone_outlasts_the_replacement_of_all_its_servers() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        let (client, file_id) = (grid.create_client(), modeled.file.get_capability().get_file_id());
+        let tombstone = Arc::new(grid.get_authority().sign_record(Tombstone { file_id }));
+        let old_servers = grid.list_servers();
+        for server in old_servers.iter().map(|server| grid.get_server_id(*server)) {
+            let request = Request::File(file_id, FileRequest::InstallTombstone(tombstone.clone()));
+            client
+                .get_pool()
+                .send(server, Lane::Interactive, request, None)
+                .await
+                .unwrap()
+                .unwrap();
+        }
+        let _manager = SimulatedManager::start(&grid);
+        (10..20).for_each(|rack_index| _ = grid.add_server(rack_index));
+        set_server_states(&grid, &old_servers, ServerState::Draining).await;
+        sleep(Duration::from_secs(60)).await;
+        set_server_states(&grid, &old_servers, ServerState::Lost).await;
+
+        let result = read_final_metadata(&grid, modeled.file.get_capability()).await;
+        assert!(matches!(result, Err(Error::Deleted)), "the tombstone is lost: {result:?}");
     });
 }

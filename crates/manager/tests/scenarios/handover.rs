@@ -131,3 +131,45 @@ fn upload_follows_its_file_to_new_servers() {
         modeled.assert_intact(&grid).await;
     });
 }
+
+#[test]
+fn clients_follow_several_outdated_redirects() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        let (_manager, mut redirecting_servers) = (SimulatedManager::start(&grid), Vec::new());
+        let mut next_rack_index = 10;
+        let mut replace_servers = async |servers: &[usize]| {
+            (0..servers.len()).for_each(|offset| _ = grid.add_server(next_rack_index + offset));
+            next_rack_index += servers.len();
+            set_server_states(&grid, servers, ServerState::Draining).await;
+            let has_no_share = async || {
+                let status = survey_grid(&grid).await;
+                status.files.degraded == 0
+                    && servers.iter().all(|server| status.servers[*server].assigned_shares == 0)
+            };
+            wait_until("the servers are drained", has_no_share).await;
+            sleep(Duration::from_secs(5)).await;
+        };
+        for _ in 0..3 {
+            let server = modeled.list_holders(&grid).await[0];
+            replace_servers(&[server]).await;
+            redirecting_servers.push(server);
+            let holders = modeled.list_holders(&grid).await;
+            replace_servers(&holders).await;
+            set_server_states(&grid, &holders, ServerState::Lost).await;
+        }
+        // The current members answer a lookup last.
+        for server in modeled.list_holders(&grid).await {
+            grid.get_network().set_extra_delay(grid.get_node(server), Duration::from_millis(150));
+        }
+        for (server, delay_ms) in redirecting_servers.into_iter().zip([0, 10, 20]) {
+            grid.get_network()
+                .set_extra_delay(grid.get_node(server), Duration::from_millis(delay_ms));
+        }
+        let reads = (0..8).map(|_| modeled.file.read(0, 512 * KIB));
+        for result in futures::future::join_all(reads).await {
+            assert!(result.unwrap().data == modeled.contents);
+        }
+    });
+}

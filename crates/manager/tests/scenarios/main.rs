@@ -12,6 +12,7 @@ mod reclamation;
 mod revocation;
 mod rollbacks;
 mod scheduling;
+mod slow_copies;
 mod status;
 mod support;
 mod unfinished_writes;

@@ -346,3 +346,77 @@ fn status_shows_the_capacity_and_predicts_the_end_of_a_repair() {
         assert_eq!(survey_grid(&grid).await.describe_repair(), "nothing to rebuild");
     });
 }
+
+#[test]
+fn file_with_one_or_two_remaining_shares_is_not_readable() {
+    for wiped_count in [8, 9] {
+        run_simulation(async {
+            let grid = start_grid(10, 10, 0);
+            ModeledFile::create(&grid, 4 * KIB).await;
+            sleep(Duration::from_secs(1)).await;
+            (0..wiped_count).for_each(|server| wipe_server(&grid, server));
+            let status = survey_grid(&grid).await;
+            assert_eq!(status.describe_answer(), "No: 1 of 1 files are not readable now.");
+            assert!(!status.can_lose_two_racks && !status.data_survives_two_racks);
+        });
+    }
+}
+
+#[test]
+fn first_status_finds_idle_disks_that_have_hung() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        ModeledFile::create(&grid, 4 * KIB).await;
+        sleep(Duration::from_secs(120)).await;
+        (0..4).for_each(|server| grid.get_disk(server).set_max_delay(HUNG_DISK_DELAY));
+        let status = survey_grid(&grid).await;
+        assert_eq!((count_servers(&status, ServerHealth::Hung), status.files.unwritable), (4, 1));
+    });
+}
+
+#[test]
+fn servers_that_answer_no_file_request_do_not_count() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        ModeledFile::create_many(&grid, 5, 4 * KIB).await;
+        let withhold_reply = |handler: &dyn Handler, caller: &Caller, request| match request {
+            Request::File(..) => Outcome::Pending(Box::pin(std::future::pending())),
+            _ => handler.handle_request(caller, request),
+        };
+        (0..2).for_each(|server| grid.set_interceptor(server, Some(Arc::new(withhold_reply))));
+        let status = survey_grid(&grid).await;
+        assert!(status.describe_answer().ends_with("5 of 5 files could refuse writes."));
+        assert_eq!(count_servers(&status, ServerHealth::Up), 8);
+    });
+}
+
+#[test]
+fn file_in_an_interrupted_handover_is_readable_if_a_client_can_read_it() {
+    run_simulation(async {
+        let grid = start_grid(6, 12, 0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        let holders = grid.list_holders(&modeled.file);
+        set_server_states(&grid, &holders[..1], ServerState::Draining).await;
+        // Four members vote for the move, and fail before its handover.
+        let stall_handover = |handler: &dyn Handler, caller: &Caller, request| match request {
+            Request::File(_, FileRequest::InstallPlacement { .. }) => {
+                Outcome::Pending(Box::pin(std::future::pending()))
+            }
+            _ => handler.handle_request(caller, request),
+        };
+        holders[6..]
+            .iter()
+            .for_each(|it| grid.set_interceptor(*it, Some(Arc::new(stall_handover))));
+        let manager = SimulatedManager::start(&grid);
+        while manager.count_all_moves() == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        holders[6..].iter().for_each(|server| grid.kill_server(*server));
+        sleep(Duration::from_secs(10)).await;
+
+        let file = grid.create_client().open_file(modeled.file.get_capability()).await.unwrap();
+        assert!(file.read(0, 4 * KIB).await.unwrap().data == modeled.contents);
+        let files = survey_grid(&grid).await.files;
+        assert_eq!((files.unreadable, files.unwritable), (0, 1));
+    });
+}

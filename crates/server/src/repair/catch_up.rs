@@ -172,7 +172,7 @@ impl Repair<'_> {
     }
 
     /// Copies the roots that the share has missed, newest first.
-    async fn fill_history(&self, mut before: Version) -> RepairResult {
+    pub(super) async fn fill_history(&self, mut before: Version) -> RepairResult {
         loop {
             let prefetch = self.hosted.store_share.lock().prefetch_history(Version(0)..=before);
             prefetch.await;

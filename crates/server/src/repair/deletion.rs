@@ -30,9 +30,21 @@ impl Repair<'_> {
         // Only an alarm keeps the data. Silent peers must not keep a full disk full.
         drop(self.check_branch().await);
         self.adopt_findings()?;
-        let mut share = self.hosted.lock(self.server);
-        share.check_fork().map_err(|_| RepairError::Forked)?;
-        self.server.catch_up_failures.clear_failure(&root.file_id);
-        Ok(share.store.record_root(root)?)
+        {
+            let mut share = self.hosted.lock(self.server);
+            share.check_fork().map_err(|_| RepairError::Forked)?;
+            self.server.catch_up_failures.clear_failure(&root.file_id);
+            share.store.record_root(root)?;
+        }
+        self.fill_deleted_history().await;
+        Ok(())
+    }
+
+    /// Copies the roots before an applied deletion, which needs no catch-up. A gap is no failure.
+    pub(super) async fn fill_deleted_history(&self) {
+        let applied_root = self.hosted.store_share.lock().get_applied_root().cloned();
+        if let Some(root) = applied_root.filter(|root| root.deleted) {
+            let _ = self.fill_history(root.version).await;
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Background work that brings each share to the state that its placement requires.
 
 mod catch_up;
+mod copy_slots;
 mod deletion;
 mod difference;
 mod driver;
@@ -84,6 +85,14 @@ struct Repair<'a> {
     large_passes: Mutex<LargePasses>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RepairOrigin {
+    /// The task repeats failed steps for `GIVE_UP_TIME`.
+    Queue,
+    /// The task ends at a failure, and leaves a copy to the queue, because other shares wait for it.
+    Sweep,
+}
+
 enum Step {
     Sync,
     Join,
@@ -99,14 +108,17 @@ pub(crate) async fn run_repairs(server: &Server, mut receiver: mpsc::Receiver<Ar
     let shares = stream::poll_fn(|context| receiver.poll_recv(context));
     shares
         .for_each_concurrent(MAX_REPAIR_TASKS, |hosted| async move {
-            repair_share(server, &hosted, GIVE_UP_TIME).await
+            repair_share(server, &hosted, RepairOrigin::Queue).await
         })
         .await;
 }
 
-/// Works on a share whose `is_repairing` the caller has set, until nothing is left to do or steps
-/// have failed for `give_up_time`.
-async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, give_up_time: Duration) {
+/// Works on a share whose `is_repairing` the caller has set, until nothing is left to do, steps have
+/// failed for too long, or its copy is deferred.
+async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, origin: RepairOrigin) {
+    let give_up_time = if origin == RepairOrigin::Queue { GIVE_UP_TIME } else { Duration::ZERO };
+    let (copy_slots, mut copy_slot, mut is_deferred) =
+        (&server.repair_limits.copy_slots, None, false);
     let placement = hosted.lock(server).get_control().placement.clone();
     let repair = Repair {
         server,
@@ -120,6 +132,13 @@ async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, give_up_time: 
     while let Some(step) = repair.choose_step() {
         let (is_catch_up, start_version) =
             (matches!(step, Step::CatchUp), repair.get_applied_version());
+        if is_catch_up && copy_slot.is_none() {
+            copy_slot = copy_slots.try_acquire_slot().filter(|_| origin == RepairOrigin::Queue);
+            is_deferred = copy_slot.is_none();
+            if is_deferred {
+                break;
+            }
+        }
         if !(std::mem::replace(&mut was_catch_up, is_catch_up) && is_catch_up) {
             repair.end_large_passes();
         }
@@ -160,10 +179,16 @@ async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, give_up_time: 
     server.repair_metrics.active_repairs.dec();
     let mut share = hosted.lock(server);
     share.state.is_repairing = false;
-    share.state.damaged_nodes.clear();
+    if is_deferred {
+        copy_slots.defer_copy(hosted);
+    } else {
+        share.state.damaged_nodes.clear();
+    }
     if failing_since.is_some() {
         share.state.backlog = Backlog::default();
     }
+    drop((share, copy_slot));
+    copy_slots.resume_copy(server);
 }
 
 impl Repair<'_> {
@@ -226,6 +251,8 @@ impl Repair<'_> {
 
     async fn sync_with_peers(&self) -> RepairResult {
         self.hosted.lock(self.server).state.needs_resync = false;
+        let is_target =
+            self.hosted.lock(self.server).get_membership_state() == MembershipState::Target;
         let attempt = self.run_machine(|share, actions| {
             SyncMachine::start(share, share.get_live_shares(), actions)
         });
@@ -234,6 +261,9 @@ impl Repair<'_> {
                 !self.hosted.store_share.is_removed() && !self.hosted.lock(self.server).is_synced();
             self.server.blocked_files.set_waiting(self.hosted.get_file_id(), is_waiting);
         })?;
+        if is_target {
+            self.fill_deleted_history().await;
+        }
         if outcome == RepairOutcome::Moved {
             self.hosted.lock(self.server).state.needs_resync = true;
         } else {

@@ -17,6 +17,7 @@ use truckee_store::StagingBase;
 use truckee_transport::Lane;
 
 use super::Repair;
+use super::copy_slots::CopySlots;
 use super::pacer::FetchPacer;
 use crate::scheduler::{Permit, WorkClass};
 
@@ -46,6 +47,7 @@ pub(crate) struct RepairLimits {
     small_copies: [Arc<Semaphore>; 3],
     large_copies: [Arc<Semaphore>; 3],
     pub(crate) fetch_pacer: FetchPacer,
+    pub(super) copy_slots: CopySlots,
 }
 
 impl RepairLimits {
@@ -54,6 +56,7 @@ impl RepairLimits {
             small_copies: [MAX_SMALL_COPIES; 3].map(Semaphore::new).map(Arc::new),
             large_copies: [MAX_LARGE_COPIES; 3].map(Semaphore::new).map(Arc::new),
             fetch_pacer: FetchPacer::new(max_move_bytes_per_second),
+            copy_slots: CopySlots::new(),
         }
     }
 }

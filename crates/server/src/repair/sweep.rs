@@ -13,7 +13,7 @@ use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{Epoch, Evidence, MembershipState, ShareSet};
 use truckee_quorum::RemoteFile;
 
-use super::{Repair, RepairError, RepairResult, repair_share};
+use super::{Repair, RepairError, RepairOrigin, RepairResult, repair_share};
 use crate::Server;
 use crate::hosted_share::HostedShare;
 
@@ -103,7 +103,7 @@ impl Sweep<'_> {
             !std::mem::replace(&mut share.state.is_repairing, true)
         };
         if is_claimed {
-            repair_share(server, &hosted, Duration::ZERO).await;
+            repair_share(server, &hosted, RepairOrigin::Sweep).await;
         }
         // A failure leaves the share in place until the next sweep.
         let _ = self.expire_if_abandoned(&hosted).await;

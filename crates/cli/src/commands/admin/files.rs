@@ -107,7 +107,7 @@ impl TombstoneArguments {
         if !self.force {
             let mut found = None;
             let find_file = |file: ListedFile| {
-                if file.placement.file_id == file_id {
+                if file.placement.file_id == file_id && file.kind != ListedKind::Tombstoned {
                     found = Some(file);
                 }
             };

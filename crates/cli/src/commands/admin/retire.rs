@@ -24,6 +24,7 @@ pub struct RetireArguments {
 /// What revoking servers does to one file, from the mildest to the worst.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Risk {
+    TombstoneDegraded,
     UploadFails,
     DeletionDegraded,
     DeletionLost,
@@ -51,6 +52,11 @@ impl Risk {
             (remaining.count_shares() < needed_count.min(held_count)).then_some(Self::DeletionLost)
         } else if file.kind == ListedKind::Deleted {
             (is_handing_over || !revoked.is_empty()).then_some(Self::DeletionDegraded)
+        } else if file.kind == ListedKind::Tombstoned {
+            let holders = &file.tombstone_holders;
+            let kept_count = holders.iter().filter(|server| !servers.contains(server)).count();
+            (kept_count < holders.len() && kept_count < placement.quorums.read.into())
+                .then_some(Self::TombstoneDegraded)
         } else if file.kind == ListedKind::FirstUpload {
             (!revoked.is_empty()).then_some(Self::UploadFails)
         } else if file.kind == ListedKind::Unopenable {
@@ -73,6 +79,9 @@ impl Risk {
 
     fn describe(&self) -> &'static str {
         match self {
+            Self::TombstoneDegraded => {
+                "tombstones would have few copies until a manager makes more"
+            }
             Self::UploadFails => "new files are being uploaded to them, and those uploads may fail",
             Self::Unopenable => {
                 "files have a revoked signer, and no manager moves them; salvage them, or run \
