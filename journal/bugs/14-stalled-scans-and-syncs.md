@@ -12,9 +12,11 @@ one of the sweep's 32, while it waited for its turn to copy.
 384 tasks copy. A share that finds no slot gives up its task and is queued again when one is free, and the sweep hands every copy
 to that queue.
 
+The fetch of a proposal, for which a sync may wait, has its own memory instead of sharing that of urgent catch-ups.
+
 **What failed.** Ending a listing at its first short page would drop an honest server that skips a damaged share.
 
-**Cost.** A liar still adds about 10 s to a scan. The shares of an honest server whose listing is dropped are inspected one by
+**Cost.** Up to 48 MiB more for copies. A liar still adds about 10 s to a scan. The shares of an honest server whose listing is dropped are inspected one by
 one.
 
 **Test.** `slow_listings_of_two_liars_delay_a_scan_by_one_timeout` and `waiting_catch_ups_keep_no_share_from_syncing` in the

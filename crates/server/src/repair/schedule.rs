@@ -34,7 +34,9 @@ const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each kind has its own memory, so that a move of hours delays no copy that a quorum needs.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum CopyKind {
-    /// A proposal's blocks, or a share of a file without a spare voter. It is never paced.
+    /// A proposal's blocks, for which a sync or a handover waits. It is never paced.
+    Proposal,
+    /// A share of a file without a spare voter. It is never paced either.
     Urgent,
     /// A member's missed versions or damage. It is paced once it is large.
     CatchUp,
@@ -44,8 +46,8 @@ enum CopyKind {
 /// The limits that all copies of one server share.
 pub(crate) struct RepairLimits {
     /// One for each [`CopyKind`].
-    small_copies: [Arc<Semaphore>; 3],
-    large_copies: [Arc<Semaphore>; 3],
+    small_copies: [Arc<Semaphore>; 4],
+    large_copies: [Arc<Semaphore>; 4],
     pub(crate) fetch_pacer: FetchPacer,
     pub(super) copy_slots: CopySlots,
 }
@@ -53,8 +55,8 @@ pub(crate) struct RepairLimits {
 impl RepairLimits {
     pub(crate) fn new(max_move_bytes_per_second: u64) -> Self {
         Self {
-            small_copies: [MAX_SMALL_COPIES; 3].map(Semaphore::new).map(Arc::new),
-            large_copies: [MAX_LARGE_COPIES; 3].map(Semaphore::new).map(Arc::new),
+            small_copies: [MAX_SMALL_COPIES; 4].map(Semaphore::new).map(Arc::new),
+            large_copies: [MAX_LARGE_COPIES; 4].map(Semaphore::new).map(Arc::new),
             fetch_pacer: FetchPacer::new(max_move_bytes_per_second),
             copy_slots: CopySlots::new(),
         }
@@ -89,7 +91,7 @@ impl<'a> CopySchedule<'a> {
     pub(super) fn new(repair: &'a Repair<'a>, base: StagingBase) -> Self {
         let share = repair.hosted.lock(repair.server);
         let kind = match (base, share.get_membership_state()) {
-            (StagingBase::Empty, _) => CopyKind::Urgent,
+            (StagingBase::Empty, _) => CopyKind::Proposal,
             (StagingBase::Applied, MembershipState::Target) => CopyKind::Move,
             (StagingBase::Applied, _) => CopyKind::CatchUp,
         };
@@ -102,7 +104,7 @@ impl<'a> CopySchedule<'a> {
     }
 
     fn is_urgent(&self) -> bool {
-        self.get_kind() == CopyKind::Urgent
+        matches!(self.get_kind(), CopyKind::Proposal | CopyKind::Urgent)
     }
 
     pub(super) async fn admit_small_copy(&self) -> Option<OwnedSemaphorePermit> {
@@ -122,7 +124,7 @@ impl<'a> CopySchedule<'a> {
 
     async fn acquire_permit(
         &self,
-        semaphores: &[Arc<Semaphore>; 3],
+        semaphores: &[Arc<Semaphore>; 4],
     ) -> Option<OwnedSemaphorePermit> {
         if !self.is_urgent() {
             let mut permit = pin!(semaphores[self.get_kind() as usize].clone().acquire_owned());
@@ -135,7 +137,7 @@ impl<'a> CopySchedule<'a> {
                 wait_time = URGENCY_CHECK_INTERVAL;
             }
         }
-        semaphores[CopyKind::Urgent as usize].clone().acquire_owned().await.ok()
+        semaphores[self.get_kind() as usize].clone().acquire_owned().await.ok()
     }
 
     /// Waits until the copy may write `byte_count` bytes.

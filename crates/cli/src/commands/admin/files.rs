@@ -5,11 +5,10 @@ use std::sync::Arc;
 use anyhow::{Result, anyhow, bail, ensure};
 use futures::future::join_all;
 use serde_json::json;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use truckee_format::{Capability, FileId};
 use truckee_manager::{GridStatus, ListedFile, ListedKind};
 use truckee_protocol::{FileRequest, Refusal, Reply, Request, ServerEntry, ServerState, Tombstone};
-use truckee_quorum::RemoteFile;
 use truckee_transport::Lane;
 
 use super::session::AdminSession;
@@ -97,7 +96,17 @@ impl TombstoneArguments {
             .or_else(|| Some(self.file.parse::<Capability>().ok()?.get_file_id()))
             .ok_or_else(|| anyhow!("FILE_ID is neither 64 hexadecimal digits nor a capability"))?;
         let roster = session.fetch_roster().await?;
-        if has_final_root(session, file_id).await {
+        let mut found = None;
+        let find_file = |file: ListedFile| {
+            if file.placement.file_id == file_id && file.kind != ListedKind::Tombstoned {
+                found = Some(file);
+            }
+        };
+        let status = session.manager.visit_files(find_file).await;
+        let is_deleted = found.as_ref().is_some_and(|file| {
+            matches!(file.kind, ListedKind::Deleted | ListedKind::UnrepairableDeleted)
+        });
+        if is_deleted && !status.forked_files.iter().any(|it| it.file_id == file_id.to_string()) {
             print_message(format_args!(
                 "File {file_id} is already deleted and holds no data. Nothing was changed, because \
                  its last version may be the decision of a rename."
@@ -105,13 +114,6 @@ impl TombstoneArguments {
             return Ok(());
         }
         if !self.force {
-            let mut found = None;
-            let find_file = |file: ListedFile| {
-                if file.placement.file_id == file_id && file.kind != ListedKind::Tombstoned {
-                    found = Some(file);
-                }
-            };
-            session.manager.visit_files(find_file).await;
             let file = found.ok_or_else(|| build_absent_error(file_id))?;
             bail!(
                 "file {file_id} has version {} and takes {}. A tombstone deletes it for everyone \
@@ -151,24 +153,6 @@ impl TombstoneArguments {
         }
         Ok(())
     }
-}
-
-/// Returns whether the writer of `file_id` has deleted it, and the file is not forked.
-async fn has_final_root(session: &AdminSession, file_id: FileId) -> bool {
-    let deadline = Instant::now() + session.timeout;
-    let Ok(remote) = RemoteFile::locate(&session.pool, &session.entropy, file_id, deadline).await
-    else {
-        return false;
-    };
-    // Either call may learn the root without returning it. Only the read reports a fork.
-    let read_error = remote.read_latest(None, deadline).await.err();
-    if read_error.as_ref().is_some_and(|error| error.get_fork().is_some()) {
-        return false;
-    }
-    if read_error.is_some() {
-        remote.find_deletion_root().await;
-    }
-    remote.get_fork().is_none() && remote.get_highest_root().is_some_and(|root| root.deleted)
 }
 
 fn build_absent_error(file_id: FileId) -> anyhow::Error {
