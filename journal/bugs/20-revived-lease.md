@@ -18,3 +18,4 @@ ballot seen so far is unsafe too, since a refused rival may have left a higher o
 still forgets a rival's shared lease and a break's exclusion of readers, because a reader has no key to sign a durable record.
 
 **Test.** `lease_continuity` in the testkit's scenarios, and the lock model's mutation `RenewalIgnoresRivals`.
+`exclusive_lease_stays_lost_after_a_rivals_shared_lease_and_a_restart` is expected to fail.

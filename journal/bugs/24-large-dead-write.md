@@ -18,4 +18,4 @@ need five holders, which two failed racks may not leave.
 **Cost.** A staged write that dies on four or five of ten servers is now applied instead of dropped. Either was allowed. A needed share that has
 no staging still copies the blocks while reads wait.
 
-**Test.** `large_dead_writes` in the testkit's scenarios.
+**Test.** `large_dead_writes` in the testkit's scenarios. Its case without a staging is expected to fail.

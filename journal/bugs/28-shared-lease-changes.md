@@ -16,4 +16,5 @@ recover the proposal. An exempt ballot waits for the reports that may exclude it
 **Cost.** A shared acquisition waits for all shares, for up to 50 ms, and commits an empty version while a server is down. A holder without the key
 cannot end a proposal on shares that it does not reach.
 
-**Test.** The four tests in `lease_continuity` that name a shared lease or a dead truncation.
+**Test.** The tests in `lease_continuity` that name a shared lease. `proposal_on_three_unreachable_servers_does_not_apply_under_a_readers_lease` is
+expected to fail.

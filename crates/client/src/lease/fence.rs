@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use truckee_format::{Hash, SignedProposal, SignedRoot};
+use truckee_format::SignedRoot;
 use truckee_protocol::machine::lease::LeaseRound;
 use truckee_protocol::{FileRequest, HeadRequest, Quorums, Refusal, ShareSet};
 use truckee_quorum::{Failure, Unavailable};
@@ -35,13 +35,11 @@ impl File {
         );
         let silent_shares = live_shares.difference(answered_shares);
         if self.get_write_key().is_err() {
-            let has_suppliers =
-                holders.union(silent_shares).count_shares() >= placement.encoding.needed_shares();
-            let is_recoverable = |proposal: &SignedProposal| {
-                let has_blocks = proposal.body.changes.iter().any(|it| it.hash != Hash::HOLE);
-                proposal.body.is_fast() && (has_suppliers || !has_blocks)
-            };
-            if !proposals.iter().any(|(_, proposal)| is_recoverable(proposal)) {
+            // Under a lease, shares recover only a fast proposal that over f of them hold.
+            if !proposals.iter().any(|(_, proposal)| proposal.body.is_fast())
+                || holders.union(silent_shares).count_shares()
+                    <= placement.encoding.tolerated_liars()
+            {
                 return Ok(root);
             }
             return self.wait_for_recovery(round, holders, root).await;

@@ -48,6 +48,13 @@ impl Leases {
         self.table.lock().has_exclusive_rival(file_id, client_id, self.get_uptime())
     }
 
+    /// Returns whether a lease excludes the writer of `ballot`. Unlike an admission, it revokes none.
+    pub(super) fn excludes_ballot(&self, file_id: FileId, ballot: &Ballot) -> bool {
+        let client_id = ClientId::from_ballot(ballot);
+        let claims = self.table.lock().list_leases(file_id, self.get_uptime());
+        client_id != ClientId::LEASE_EXEMPT && claims.iter().any(|it| it.client_id != client_id)
+    }
+
     pub(crate) fn start_grace_period(&self, file_id: FileId) {
         self.table.lock().start_grace_period(file_id, self.get_uptime());
     }

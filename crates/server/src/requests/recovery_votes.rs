@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use truckee_format::Payload;
+use truckee_format::{Payload, ProposalBody};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    RecoveryRequest, RecoveryStep, Refusal, Reply, Response, ServerId, VotePhase,
+    FileRequest, RecoveryRequest, RecoveryStep, Refusal, Reply, Response, ServerId, ShareSet,
+    VotePhase,
 };
-use truckee_transport::Caller;
+use truckee_quorum::{Event, RemoteFile, Round};
+use truckee_transport::{Caller, Lane};
 
 use crate::Server;
 use crate::error::convert_store_error;
@@ -56,6 +58,36 @@ impl LockedShare<'_> {
 }
 
 impl Server {
+    /// Fails unless over f members hold `body`.
+    ///
+    /// A new lease holder has ended every proposal that a share reported. Liars may have hidden theirs,
+    /// and a body that is staged or has no blocks needs no further holder to be recovered.
+    async fn check_honest_holder(
+        &self,
+        hosted: &Arc<HostedShare>,
+        body: &ProposalBody,
+    ) -> Result<(), Refusal> {
+        let placement = hosted.lock(self).get_control().placement.clone();
+        let remote = RemoteFile::new(self.pool.clone(), self.entropy.clone(), placement.clone());
+        let deadline = Instant::now() + Timer::PeerStraggler.get_duration(Duration::ZERO, 0);
+        let mut round =
+            Round::new(&remote, Lane::Interactive, deadline).with_single_attempt(&placement);
+        round.send_to_shares(placement.get_all_shares(), &FileRequest::Inspect);
+        let mut holders = ShareSet::default();
+        while holders.count_shares() <= placement.encoding.tolerated_liars() {
+            match round.receive_event(None).await {
+                Event::Reply(index, Reply::PeerShare { report, .. })
+                    if report.acceptor.holds_body(body) =>
+                {
+                    holders.insert(index)
+                }
+                Event::Ended | Event::Moved => return Err(Refusal::Behind),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     /// Casts the vote of an authenticated `request`, after fetching any blocks that it needs.
     pub(super) async fn vote_in_recovery(
         &self,
@@ -68,6 +100,12 @@ impl Server {
         let _vote_guard = vote_lock
             .map_err(|_| Refusal::Overloaded("one recovery vote for a share at a time".into()))?;
         let origin = &request.ballot.origin;
+        if request.build_vote().phase == VotePhase::Accept
+            && self.leases.excludes_ballot(hosted.get_file_id(), &origin.ballot)
+            && !hosted.lock(self).build_acceptor_report().holds_body(&origin.body)
+        {
+            Box::pin(self.check_honest_holder(hosted, &origin.body)).await?;
+        }
         let get_free_bytes = || self.get_status().free_bytes;
         let (needs_blocks, is_full) = {
             let mut share = hosted.lock(self);

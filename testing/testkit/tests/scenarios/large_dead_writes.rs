@@ -6,9 +6,9 @@ use std::time::Duration;
 use tokio::time::sleep;
 use truckee_client::{Edit, StreamPosition};
 use truckee_format::View;
-use truckee_protocol::{FileRequest, Request};
+use truckee_protocol::{FileRequest, Refusal, Request};
 use truckee_testkit::run_simulation;
-use truckee_transport::{Caller, Handler};
+use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::old_disks::kill_servers;
 use crate::support::{
@@ -21,7 +21,13 @@ const OFFSET: usize = 100;
 const LENGTH: usize = 6 * MIB as usize;
 
 /// Fails the servers of `failed_indexes` `delay` after the proposal has reached `holder_count` shares.
-async fn run_case(holder_count: usize, failed_indexes: &[usize], delay: Duration) {
+/// Only the first `staging_count` shares receive the upload.
+async fn run_case(
+    holder_count: usize,
+    failed_indexes: &[usize],
+    delay: Duration,
+    staging_count: usize,
+) {
     let grid = start_grid(10, holder_count as u64);
     let (file, old_contents) = create_filled_file(&grid, 12 * KIB).await;
     wait_until_current(&file).await;
@@ -34,6 +40,9 @@ async fn run_case(holder_count: usize, failed_indexes: &[usize], delay: Duration
                 if index >= holder_count && caller.key == writer_key =>
             {
                 drop_request()
+            }
+            Request::File(_, FileRequest::Stage { .. }) if index >= staging_count => {
+                Outcome::Ready(Err(Refusal::Forbidden))
             }
             // This stands for a link on which no copy of the proposal ends in time.
             Request::File(_, FileRequest::ReadRange { view: View::Accepted(_), range, .. })
@@ -68,7 +77,7 @@ async fn run_case(holder_count: usize, failed_indexes: &[usize], delay: Duration
 fn read_does_not_wait_for_a_copy_of_the_proposal() {
     for holder_count in 1..=7 {
         for failed_indexes in [&[][..], &[8, 9], &[0, 9], &[0, 1]] {
-            run_simulation(run_case(holder_count, failed_indexes, Duration::ZERO));
+            run_simulation(run_case(holder_count, failed_indexes, Duration::ZERO, 10));
         }
     }
 }
@@ -76,6 +85,12 @@ fn read_does_not_wait_for_a_copy_of_the_proposal() {
 #[test]
 fn read_succeeds_if_racks_fail_after_the_stagings_have_expired() {
     for holder_count in 3..=6 {
-        run_simulation(run_case(holder_count, &[8, 9], Duration::from_secs(900)));
+        run_simulation(run_case(holder_count, &[8, 9], Duration::from_secs(900), 10));
     }
+}
+
+#[test]
+#[should_panic(expected = "deciding an unfinished write")]
+fn read_succeeds_if_the_needed_shares_have_missed_the_upload() {
+    run_simulation(run_case(5, &[5, 6], Duration::ZERO, 7));
 }

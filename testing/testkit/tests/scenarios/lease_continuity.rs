@@ -9,15 +9,15 @@ use truckee_client::LeaseMode::{Exclusive, Shared};
 use truckee_client::{Edit, Error, File, LEASE_LIFETIME, Version};
 use truckee_format::ShareIndex;
 use truckee_protocol::{
-    FileRequest, HeadRequest, Member, Placement, PlacementCertificate, Request,
+    FileRequest, HeadRequest, Member, Placement, PlacementCertificate, Reply, Request,
 };
 use truckee_testkit::{SimulatedClient, SimulatedGrid, run_simulation};
-use truckee_transport::Lane;
+use truckee_transport::{Caller, Handler, Lane};
 
 use crate::old_disks::{kill_servers, start_servers};
 use crate::support::{
-    KIB, RawManager, assert_contents, create_filled_file, drop_requests, reopen_file, start_grid,
-    wait_until_current,
+    KIB, RawManager, assert_contents, create_filled_file, drop_requests, map_response, reopen_file,
+    start_grid, wait_until_current,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -315,4 +315,64 @@ fn racing_write_does_not_apply_under_a_shared_lease() {
             assert!(file.read(0, 12 * KIB).await.unwrap().data == contents, "seed {seed}");
         });
     }
+}
+
+#[test]
+fn proposal_that_only_liars_hold_does_not_apply_under_a_lease() {
+    for mode in [Exclusive, Shared] {
+        run_simulation(async {
+            let fixture = Fixture::start(11).await;
+            fixture.run_dying_writer(Edit::new().set_size(0), 2).await;
+            let hide_proposal = |handler: &dyn Handler, caller: &Caller, request| {
+                map_response(handler.handle_request(caller, request), |mut response| {
+                    match &mut response {
+                        Ok(Reply::Promised { report, .. }) => {
+                            (report.accepted, report.fast_votes) = Default::default()
+                        }
+                        Ok(Reply::LeaseUpdated { open_proposal, .. }) => *open_proposal = None,
+                        _ => {}
+                    }
+                    response
+                })
+            };
+            for server in &fixture.servers[..2] {
+                fixture.grid.set_interceptor(*server, Some(Arc::new(hide_proposal)));
+            }
+            let lease = fixture.holder.acquire_lease(mode).await.unwrap();
+            assert_eq!(lease.get_status().version, Version(1));
+            sleep(2 * SECOND).await;
+            fixture.force_recovery().await;
+            assert_contents(&fixture.holder, &fixture.contents).await;
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "first differing offset")]
+fn proposal_on_three_unreachable_servers_does_not_apply_under_a_readers_lease() {
+    run_simulation(async {
+        let fixture = Fixture::start(12).await;
+        fixture.run_dying_writer(Edit::new().write(0, vec![1; 4096]), 3).await;
+        fixture.partition_holder(&fixture.servers[..3]);
+        let capability = fixture.rival.get_capability().to_read().unwrap();
+        let file = fixture.client.open_file(&capability).await.unwrap();
+        let _lease = file.acquire_lease(Shared).await.unwrap();
+        sleep(2 * SECOND).await;
+        fixture.force_recovery().await;
+        assert_contents(&file, &fixture.contents).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the exclusive lease continues")]
+fn exclusive_lease_stays_lost_after_a_rivals_shared_lease_and_a_restart() {
+    run_simulation(async {
+        let fixture = Fixture::start(13).await;
+        let lease = fixture.holder.acquire_lease(Exclusive).await.unwrap();
+        fixture.set_holder_paused(true);
+        fixture.rival.wait_for_lease(Shared, None).await.unwrap().release().await;
+        fixture.lose_tables(TableLoss::Restart).await;
+        fixture.set_holder_paused(false);
+        assert!(!lease.verify_held().await.unwrap(), "the exclusive lease continues");
+    });
 }
