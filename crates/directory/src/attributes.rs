@@ -10,6 +10,8 @@ use crate::file_intent::FileState;
 
 /// Opens the metadata: a tag and the format version.
 const MAGIC: [u8; 4] = *b"tka\x01";
+/// The bit of the stored mode that holds [`Attributes::is_blind_write`].
+const BLIND_WRITE_BIT: u16 = 1 << 15;
 
 /// What a file's bytes mean. It never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
@@ -40,6 +42,8 @@ pub struct Attributes {
     pub modification_time: SystemTime,
     /// `ctime`.
     pub change_time: SystemTime,
+    /// Whether a mount has written all of the contents without reading those that they replaced.
+    pub is_blind_write: bool,
 }
 
 /// Each time is signed nanoseconds since 1970.
@@ -86,6 +90,7 @@ impl Attributes {
             access_time: time,
             modification_time: time,
             change_time: time,
+            is_blind_write: false,
         }
     }
 
@@ -98,7 +103,7 @@ impl Attributes {
         let (magic, kind, mode, user_id, group_id, times) =
             StoredAttributes::deserialize(&mut metadata).ok()?;
         let [access_time, modification_time, change_time] = times.map(decode_time);
-        let mode = mode & 0o7777;
+        let (mode, is_blind_write) = (mode & 0o7777, mode & BLIND_WRITE_BIT != 0);
         (magic == MAGIC).then_some(Self {
             kind,
             mode,
@@ -107,14 +112,16 @@ impl Attributes {
             access_time,
             modification_time,
             change_time,
+            is_blind_write,
         })
     }
 
     /// Encodes the attributes for [`Edit::set_metadata`].
     pub fn to_metadata(&self) -> Vec<u8> {
         let times = [self.access_time, self.modification_time, self.change_time].map(encode_time);
-        let stored: StoredAttributes =
-            (MAGIC, self.kind, self.mode, self.user_id, self.group_id, times);
+        let mode =
+            (self.mode & !BLIND_WRITE_BIT) | (BLIND_WRITE_BIT * u16::from(self.is_blind_write));
+        let stored: StoredAttributes = (MAGIC, self.kind, mode, self.user_id, self.group_id, times);
         encode_to_vec(&stored)
     }
 
@@ -127,8 +134,9 @@ impl Attributes {
         })
     }
 
-    /// Sets the modification and change times to the current time.
+    /// Records a write: sets the modification and change times to the current time.
     pub fn touch_times(&mut self) {
+        self.is_blind_write = false;
         self.modification_time = SystemTime::now();
         self.change_time = self.modification_time;
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use truckee_client::{Capability, File, FileId};
+use truckee_client::{Capability, File, FileId, Version};
 use truckee_format::Entropy;
 
 use crate::entry::{KeySpace, Sealer, StoredEntry};
@@ -110,6 +110,11 @@ impl Directory {
     /// Returns whether the handle has a write capability.
     pub fn is_writable(&self) -> bool {
         self.shared.sealer.is_some()
+    }
+
+    /// Returns the newest version of the directory that this client has seen, with no round trip.
+    pub fn get_newest_version(&self) -> Version {
+        self.get_file().get_newest_view().map_or(Version(0), |view| view.get_status().version)
     }
 
     pub(crate) fn with_shared(&self, shared: Arc<SharedDirectory>) -> Self {

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use truckee_client::{ContentId, File, FileId, FileStatus, Version};
 
 use crate::entry::{Sealer, StoredEntry};
+use crate::extensions::ExtensionDigest;
 use crate::intent::check_plan;
 use crate::page::DirectoryState;
 use crate::transaction::{Attempt, FileStep, Transaction};
@@ -19,6 +20,9 @@ use crate::{Directory, Entry, Error, FileKind, Result, validate_name};
 pub enum Precondition {
     /// Nothing, or the change fails with [`Error::AlreadyExists`].
     Absent,
+    /// Like [`Self::Absent`], and the change fails with [`Error::EntryChanged`] unless the entries
+    /// that extend the name are those that [`Directory::list_extensions`] has returned.
+    AbsentWithExtensions(ExtensionDigest),
     /// Anything or nothing.
     Any,
     /// This file, or the change fails with [`Error::EntryChanged`].
@@ -36,7 +40,9 @@ impl Precondition {
     pub(crate) fn check_entry(self, name: &[u8], stored: Option<&StoredEntry>) -> Result<()> {
         let file_id = stored.map(|stored| stored.file_id);
         match self {
-            Self::Absent if file_id.is_some() => Err(Error::AlreadyExists(name.to_vec())),
+            Self::Absent | Self::AbsentWithExtensions(_) if file_id.is_some() => {
+                Err(Error::AlreadyExists(name.to_vec()))
+            }
             Self::File(expected) | Self::Version(expected, _) | Self::Contents(expected, _)
                 if file_id != Some(expected) =>
             {
@@ -127,7 +133,11 @@ impl Displacement {
     /// Looks up the entry, unless the plan cannot depend on it.
     pub(crate) async fn find_target(&self) -> Result<Option<Entry>> {
         let is_unlink = self.purpose == Purpose::RemoveFile && !self.precondition.needs_status();
-        if is_unlink || self.precondition == Precondition::Absent {
+        let must_be_absent = matches!(
+            self.precondition,
+            Precondition::Absent | Precondition::AbsentWithExtensions(_)
+        );
+        if is_unlink || must_be_absent {
             return Ok(None);
         }
         self.directory.find_entry(&self.name).await
@@ -243,6 +253,9 @@ impl Displacement {
     pub(crate) fn replace_entry(&self, tree: &mut Tree, entry: &StoredEntry) -> TreeResult<()> {
         tree.check_active()?;
         self.remove_entry(tree)?;
+        if let Precondition::AbsentWithExtensions(digest) = self.precondition {
+            digest.check_tree(tree, &self.name, entry.file_id)?;
+        }
         tree.put_entry(&self.name, entry)
     }
 

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use truckee_client::{
-    Capability, Edit, Error, File, FileId, FileStatus, MAX_METADATA_BYTES, Result, WriteReceipt,
+    Capability, Edit, Error, File, FileId, FileStatus, MAX_METADATA_BYTES, Result, Version,
+    WriteReceipt,
 };
 use truckee_format::{WriteKey, encode_to_vec};
 
@@ -42,6 +43,44 @@ pub fn find_rename_id(status: &FileStatus) -> Option<RenameId> {
 /// Identifies the last [`crate::Directory::rename_entry_if`] that has checked a file.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct RenameId(TransactionId);
+
+/// The low bits of a [`RenameId`], which are random. The higher ones are its label.
+const RANDOM_BIT_COUNT: u32 = 64;
+/// The low bits of a label, which are a hash of the source. The higher ones are a version.
+const SOURCE_BIT_COUNT: u32 = 24;
+
+/// Returns the label of a rename of the entry `name` that was planned at `version` of `directory_id`.
+pub(crate) fn build_rename_label(directory_id: FileId, name: &[u8], version: Version) -> u64 {
+    let hash = blake3::keyed_hash(&directory_id.0.0, name);
+    let [first, second, third, ..] = *hash.as_bytes();
+    version.0 << SOURCE_BIT_COUNT | u64::from(u32::from_le_bytes([first, second, third, 0]))
+}
+
+/// Replaces the high bits of the random `id` with `label`.
+pub(crate) fn add_rename_label(id: TransactionId, label: u64) -> TransactionId {
+    u128::from(label) << RANDOM_BIT_COUNT | u128::from(id as u64)
+}
+
+impl RenameId {
+    /// Returns the version of `directory_id` at which the rename was planned, if its source was the
+    /// entry `name` there. That orders the renames of one name.
+    pub fn find_directory_version(self, directory_id: FileId, name: &[u8]) -> Option<Version> {
+        let label = (self.0 >> RANDOM_BIT_COUNT) as u64;
+        let version = Version(label >> SOURCE_BIT_COUNT);
+        (build_rename_label(directory_id, name, version) == label).then_some(version)
+    }
+
+    /// Removes this ID from `file`, whose rename was undone. It keeps any later one.
+    pub async fn remove_from_file(self, file: &File) -> Result<()> {
+        let edit = Edit::new().update_metadata(move |metadata| {
+            Ok(match FileState::split_metadata(metadata) {
+                (body, state) if state.is_rename_source && state.id == self.0 => body.to_vec(),
+                _ => metadata.to_vec(),
+            })
+        });
+        file.commit(edit.retry_on_conflict().ignore_leases()).await.map(drop)
+    }
+}
 
 impl FileState {
     /// Separates the state from the application's metadata.

@@ -114,10 +114,21 @@ impl Tree<'_> {
 
     /// Returns the first `limit` records after the key `after` that share its first byte.
     pub(crate) fn scan_values(&self, after: &[u8], limit: usize) -> TreeResult<Vec<Record>> {
+        self.scan_prefixed_values(&[], after, limit)
+    }
+
+    /// Like [`Self::scan_values`], but it stops at the first key that does not start with `prefix`.
+    pub(crate) fn scan_prefixed_values(
+        &self,
+        prefix: &[u8],
+        after: &[u8],
+        limit: usize,
+    ) -> TreeResult<Vec<Record>> {
         let (mut output, mut after) = (Vec::new(), Bytes::copy_from_slice(after));
         loop {
             let missing_count = limit - output.len();
-            let records = self.scan_records(&after, missing_count)?;
+            let mut records = self.scan_records(&after, missing_count)?;
+            records.retain(|record| record.key.starts_with(prefix));
             let is_exhausted = records.len() < missing_count;
             for record in records {
                 after = record.key.clone();

@@ -5,6 +5,7 @@ use truckee_client::{ContentId, FileId, FileStatus};
 use crate::ancestry::DirectoryMove;
 use crate::backoff::Backoff;
 use crate::displacement::{Displacement, Purpose, fetch_status_for_plan};
+use crate::file_intent::build_rename_label;
 use crate::file_leases::LeaseWait;
 use crate::intent::check_plan;
 use crate::transaction::ContentCheck;
@@ -103,7 +104,8 @@ impl Directory {
             return Err(Error::EntryChanged(name));
         }
         // The file of a link keeps its owner, so no write to it can be lost.
-        let check = ContentCheck { file: file.to_content_exclusive(&status), name };
+        let label = build_rename_label(self.get_file_id(), &name, self.get_newest_version());
+        let check = ContentCheck { file: file.to_content_exclusive(&status), name, label };
         Ok((!source.is_link()).then_some(check))
     }
 

@@ -18,7 +18,7 @@ use truckee_format::WriteKey;
 use crate::ancestry::DirectoryMove;
 use crate::creation::PendingFile;
 use crate::decision::{CommitKey, Decision, Outcome};
-use crate::file_intent::{apply_file_intent, derive_record_key};
+use crate::file_intent::{add_rename_label, apply_file_intent, derive_record_key};
 use crate::tree::{Tree, TreeResult};
 use crate::{Directory, Error, Result};
 
@@ -41,6 +41,8 @@ pub(crate) struct ContentCheck {
     /// A handle from [`File::to_content_exclusive`].
     pub(crate) file: File,
     pub(crate) name: Vec<u8>,
+    /// The high bits of the transaction's ID.
+    pub(crate) label: u64,
 }
 
 /// The result of [`Transaction::commit`].
@@ -151,6 +153,7 @@ impl Transaction {
         let mut ids = BTreeMap::new();
         let generate_key = || {
             let id = entropy.generate_u128();
+            let id = self.content_check.as_ref().map_or(id, |it| add_rename_label(id, it.label));
             let key = file_key
                 .map_or_else(|| WriteKey::generate(entropy), |key| derive_record_key(key, id));
             ids.insert(key.get_file_id(), id);
@@ -184,7 +187,7 @@ impl Transaction {
             return Ok(false);
         }
         let directories = &self.home.directories;
-        if let Some(ContentCheck { file, name }) = &self.content_check {
+        if let Some(ContentCheck { file, name, .. }) = &self.content_check {
             match directories.mark_rename_source(file, decision.id).await {
                 Err(ClientError::Conflict { .. } | ClientError::Deleted) => {
                     return Err(Error::EntryChanged(name.clone()));

@@ -26,6 +26,7 @@ pub(crate) struct AttributeChange {
     pub(crate) access_time: Option<SystemTime>,
     pub(crate) modification_time: Option<TimeChange>,
     pub(crate) change_time: Option<SystemTime>,
+    pub(crate) is_blind_write: Option<bool>,
     /// Whether to clear, after `mode`, the bits that a write by an unprivileged user clears.
     pub(crate) drops_privileges: bool,
 }
@@ -50,6 +51,7 @@ impl AttributeChange {
             access_time: later.access_time.or(self.access_time),
             modification_time: later.modification_time.or(self.modification_time),
             change_time: later.change_time.or(self.change_time),
+            is_blind_write: later.is_blind_write.or(self.is_blind_write),
             drops_privileges: later.drops_privileges
                 || (self.drops_privileges && later.mode.is_none()),
         };
@@ -67,6 +69,7 @@ impl AttributeChange {
                 .filter(|_| committed.modification_time.is_none()),
             change_time: self.change_time.filter(|_| committed.change_time.is_none()),
             drops_privileges: self.drops_privileges && committed.mode.is_none(),
+            ..*self
         };
     }
 
@@ -86,6 +89,7 @@ impl AttributeChange {
             None => {}
         }
         attributes.change_time = self.change_time.unwrap_or(attributes.change_time);
+        attributes.is_blind_write = self.is_blind_write.unwrap_or(attributes.is_blind_write);
         if self.drops_privileges {
             let group_bit = if attributes.mode & GROUP_EXECUTE == 0 { 0 } else { SET_GROUP_ID };
             attributes.mode &= !(SET_USER_ID | group_bit);

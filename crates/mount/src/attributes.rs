@@ -164,6 +164,7 @@ impl Volume {
             access_time: request.atime.map(resolve_time),
             modification_time: request.mtime.map(resolve_time).map(TimeChange::Explicit),
             change_time: Some(now),
+            is_blind_write: None,
             drops_privileges: false,
         }
     }
@@ -183,11 +184,7 @@ impl Volume {
         let session = self.write_back.find_session(node.get_file_id());
         let session = match (request.size.map(check_file_size).transpose()?, handle, session) {
             (Some(size), Some(handle), _) => {
-                let open_file = self.open_files.get_handle(handle)?;
-                if size == 0 {
-                    open_file.apply_change(caller, Change::Claim(Some(0..0))).await?;
-                }
-                Some(open_file.truncate_file(caller, size, change).await?)
+                Some(self.open_files.get_handle(handle)?.truncate_file(caller, size, change).await?)
             }
             (Some(size), None, _) => Some(self.truncate_path(&node, caller, size, change).await?),
             (None, _, Some(session)) => match session.find_writer(caller).await? {
@@ -236,9 +233,9 @@ impl OpenFile {
         size: u64,
         change: AttributeChange,
     ) -> Result<Arc<Session>> {
-        if size == 0 {
-            self.check_save().await?;
-        }
+        let (old_size, has_locks) =
+            (self.session.get_size(), self.session.inspect_state(|state| state.has_locks()));
+        self.begin_save(caller, 0..0, self.base.classify_resize(old_size, size, has_locks)).await?;
         self.apply_change(caller, Change::Truncate(size)).await?;
         self.apply_change(caller, Change::Attributes(change)).await.map(|()| self.session.clone())
     }

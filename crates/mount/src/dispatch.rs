@@ -388,6 +388,9 @@ impl Filesystem for Dispatcher {
         reply: ReplyData,
     ) {
         let caller = get_caller(request);
+        if let (ThreadId::UNMAPPED, Some(owner)) = (caller, owner) {
+            self.volume.record_unmapped_reader(handle, owner);
+        }
         self.run_request(async move |volume| {
             // The kernel names an owner in every read but those that fill its page cache.
             let result = match owner {

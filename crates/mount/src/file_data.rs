@@ -5,6 +5,7 @@ use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, Whence, WriteFlags};
 use rustix::fs::OFlags;
 
 use crate::attributes::check_file_size;
+use crate::base_versions::Contents;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::open_file::{OpenFile, has_flag};
@@ -30,7 +31,8 @@ impl Volume {
         };
         let needs_base = self.options.pins_open_files && open_file.can_write;
         session.inspect_state(|state| state.check_reader(handle, needs_base))?;
-        base.record_read(offset, data.len(), view.get_status().content_id, session.get_size());
+        let contents = Contents::new(open_file.node.get_file_id(), view.get_status());
+        base.record_read(offset, data.len(), contents, session.get_size());
         if open_file.can_write {
             session.record_read(handle, bytes, view);
         }
@@ -54,7 +56,7 @@ impl Volume {
         let min_size = sizes.iter().copied().min().unwrap_or(0);
         let is_first_readahead = !open_file.session.has_pages(open_file.node.number)
             && (offset == 0 || u64::from(length) > procfs::page_size());
-        let (content_id, data) = open_file
+        let (contents, data) = open_file
             .session
             .read_pages((handle, caller), &open_file.reader, bytes, min_size)
             .await?;
@@ -78,7 +80,7 @@ impl Volume {
             }
             open_file.session.wait_for_short_reads().await;
         }
-        open_file.base.record_read(offset, data.len(), content_id, open_file.session.get_size());
+        open_file.base.record_read(offset, data.len(), contents, open_file.session.get_size());
         Ok(data)
     }
 
@@ -112,9 +114,10 @@ impl Volume {
             is_synchronous,
             drops_privileges: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
         };
-        if !request.is_append && base.begin_write(offset) {
-            open_file.apply_change(caller, Change::Claim(Some(0..end))).await?;
-            open_file.check_save().await?;
+        let kind = base.classify_write(offset, end, session.get_size()).filter(|_| !is_append);
+        open_file.begin_save(caller, offset..end, kind).await?;
+        if caller == ThreadId::UNMAPPED {
+            open_file.check_unmapped_caller(None).await?;
         }
         session.write_data((handle, caller), request).await
     }
@@ -137,6 +140,14 @@ impl Volume {
         open_file.node.record_extension(min_size);
         let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
         let zeros = if mode.intersects(zeroing) { offset..end } else { 0..0 };
+        let (base, size) = (&open_file.base, open_file.session.get_size());
+        let kind = match zeros.is_empty() {
+            true => {
+                base.classify_resize(size, size.max(min_size), false).filter(|_| min_size > size)
+            }
+            false => base.classify_write(offset, end, size),
+        };
+        open_file.begin_save(caller, zeros.clone(), kind).await?;
         open_file.apply_change(caller, Change::Allocate { min_size, zeros }).await
     }
 

@@ -8,6 +8,7 @@ mod attribute_change;
 mod attributes;
 mod base_versions;
 mod changes;
+mod create_open;
 mod directory_link;
 mod dispatch;
 mod errno;

@@ -3,77 +3,64 @@
 use std::sync::Arc;
 
 use fuser::Errno;
-use truckee_client::{Edit, Error, File, FileStatus, WriteReceipt};
-use truckee_directory::{Directories, FileKind, RenameId, find_rename_id};
+use futures::future::try_join_all;
+use truckee_client::{Edit, Error, File, FileId, FileStatus, WriteReceipt};
+use truckee_directory::{Directories, Entry, FileKind, Precondition, RenameId, find_rename_id};
 
-use crate::base_versions::SaveBase;
+use crate::base_versions::{Contents, SaveBase};
 use crate::errno::Result;
-use crate::namespace::Creation;
+use crate::kernel::ProcessId;
 use crate::nodes::Node;
 use crate::volume::Volume;
 
-/// The entries after a missing name that are searched for its backup.
-const MAX_BACKUP_CANDIDATE_COUNT: usize = 64;
-
 impl Volume {
-    /// Fails with `ESTALE` if `creation` is a stale save of a file that is missing during a backup save.
-    pub(crate) async fn check_creating_save(&self, creation: &Creation) -> Result<()> {
-        let (parent, name) = (self.get_node(creation.parent)?, &creation.name);
-        let location = parent.locate_child(name);
-        match self.find_save_base(&location, self.kernel.get_process_id(creation.caller)) {
-            Some(base) if self.is_superseded_by_backup(&parent, name, &base).await? => {
-                Err(base.refuse_save(&self.write_back.bases, &location.path, "nothing was written"))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Returns whether the missing entry `name` of `parent` has a backup, so that a save may be between
-    /// its two renames, and `save_base` is stale. A file that was only removed can be saved again.
-    pub(crate) async fn is_superseded_by_backup(
+    /// Returns the precondition under which `saver` may give the missing entry `name` of `parent` to
+    /// `incoming_id`, or to a new file. It is `None` if a save may be between its two renames, and its
+    /// backup is newer than `base`. A file that was only removed can be saved again.
+    pub(crate) async fn plan_missing_save(
         &self,
-        parent: &Node,
-        name: &[u8],
-        save_base: &SaveBase,
-    ) -> Result<bool> {
-        let location = parent.locate_child(name);
-        if self.write_back.bases.lock().is_removed_locally(&location.entry, save_base) {
-            return Ok(false);
+        (parent, name): (&Node, &[u8]),
+        (saver, base): (ProcessId, &SaveBase),
+        incoming_id: Option<FileId>,
+    ) -> Result<Option<Precondition>> {
+        let (directory, key) = (parent.get_directory()?, (parent.get_file_id(), name.to_vec()));
+        // After this mount's own backup rename, others may have saved the name and moved it again.
+        if !self.write_back.bases.lock().find_backup_flag(&key, base).unwrap_or(base.is_read()) {
+            return Ok(Some(Precondition::Absent));
         }
-        let directory = parent.get_directory()?;
-        for entry in directory.list_entries(name, MAX_BACKUP_CANDIDATE_COUNT).await? {
-            if entry.kind != FileKind::File || !entry.name.starts_with(name) {
-                continue;
-            }
+        let (entries, precondition) = directory.list_extensions(name, incoming_id).await?;
+        let inspect_backup = |entry: Entry| async {
             let status: truckee_directory::Result<_> =
                 async { Ok(directory.open_file(&entry).await?.get_status().await?) }.await;
-            match status {
-                Ok(status) if find_rename_id(&status).is_some() => {
-                    return self.is_base_stale(save_base).await;
-                }
-                Err(error) if !error.is_deleted() => return Err(error.into()),
-                _ => {}
-            }
-        }
-        Ok(false)
-    }
-
-    /// Returns whether the file of `save_base` may have been written or replaced.
-    async fn is_base_stale(&self, save_base: &SaveBase) -> Result<bool> {
-        let (file_id, content_id) = save_base.get_contents();
-        let capability = self.write_back.bases.lock().capabilities.peek(&file_id).cloned();
-        let Some(capability) = capability else { return Ok(true) };
-        let comparison = async {
-            let file = self.directories.get_client().open_file(&capability).await?;
-            let status = file.get_status().await?;
-            self.directories.check_writable(&file, &status).await?;
-            Ok(status.content_id != content_id)
+            let status = match status {
+                Err(error) if error.is_deleted() => return Ok::<_, truckee_directory::Error>(None),
+                result => result?,
+            };
+            let version =
+                find_rename_id(&status).and_then(|id| id.find_directory_version(key.0, name));
+            let contents = Contents::new(entry.file_id, &status);
+            Ok(version.map(|version| (version, contents, entry)))
         };
-        match comparison.await {
-            Err(Error::Replaced | Error::Deleted) => Ok(true),
-            result => Ok(result?),
-        }
+        let files = entries.into_iter().filter(|entry| entry.kind == FileKind::File);
+        let backups = try_join_all(files.map(inspect_backup)).await?.into_iter().flatten();
+        let is_superseded = backups.max_by_key(|backup| backup.0).is_some_and(|backup| {
+            let (version, contents, entry) = backup;
+            let backup_base = self.find_save_base(&parent.locate_child(&entry.name), saver);
+            version >= base.get_directory_version(&key)
+                && contents != base.get_contents()
+                && !backup_base
+                    .is_some_and(|read| read.is_read() && read.get_contents() == contents)
+        });
+        Ok((!is_superseded).then_some(precondition))
     }
+}
+
+/// Returns whether `suffix` is a number or a date after a separator, as in `log.1` and `log-20270108`.
+fn is_rotation_suffix(suffix: &[u8]) -> bool {
+    let is_separator = |byte: &u8| b".-_".contains(byte);
+    suffix.first().is_some_and(is_separator)
+        && suffix.last().is_some_and(u8::is_ascii_digit)
+        && suffix.iter().all(|byte| byte.is_ascii_digit() || is_separator(byte))
 }
 
 impl Node {
@@ -95,26 +82,53 @@ impl Node {
             }
             // This mount may have renamed the file during the lookup.
             if self.get_location().entry == location.entry {
-                tracing::warn!("conflict: another client has renamed {} in a save", location.path);
                 return Ok(false);
             }
         }
     }
 
-    /// Like [`Self::has_name`], with one lookup for each backup rename `id`.
-    async fn has_name_after(&self, id: RenameId) -> truckee_directory::Result<bool> {
-        if self.state.lock().checked_rename_id != Some(id) && !self.has_name().await? {
+    /// Returns whether the file has the name of a rotated log, which no program removes after its save.
+    async fn is_rotated(&self) -> truckee_directory::Result<bool> {
+        let location = self.get_location();
+        let (Some(directory), name) = (&location.directory, &location.entry.1) else {
+            return Ok(false);
+        };
+        let (entries, _) = Box::pin(directory.list_extensions(name, None)).await?;
+        Ok(entries.iter().any(|entry| {
+            entry.file_id == self.get_file_id() && is_rotation_suffix(&entry.name[name.len()..])
+        }))
+    }
+
+    /// Returns whether a write may follow the backup rename `id`. It looks up the name once for each.
+    async fn may_write_after(
+        &self,
+        id: RenameId,
+        is_append: bool,
+    ) -> truckee_directory::Result<bool> {
+        let (checked_id, rotation_id) = {
+            let state = self.state.lock();
+            (state.checked_rename_id, state.rotation_id)
+        };
+        if checked_id == Some(id) || (is_append && rotation_id == Some(id)) {
+            return Ok(true);
+        }
+        if self.has_name().await? {
+            self.state.lock().checked_rename_id = Some(id);
+        } else if is_append && self.is_rotated().await? {
+            self.state.lock().rotation_id = Some(id);
+        } else {
+            let path = &self.get_location().path;
+            tracing::warn!("conflict: another client has renamed {path} in a save");
             return Ok(false);
         }
-        self.state.lock().checked_rename_id = Some(id);
         Ok(true)
     }
 
     /// Fails with `ESTALE` if another client's save has moved the file to a backup name by the version
     /// of `status`.
-    pub(crate) async fn check_name(&self, status: &FileStatus) -> Result<()> {
+    pub(crate) async fn check_name(&self, status: &FileStatus, is_append: bool) -> Result<()> {
         match find_rename_id(status) {
-            Some(id) if !self.has_name_after(id).await? => Err(Errno::ESTALE.into()),
+            Some(id) if !self.may_write_after(id, is_append).await? => Err(Errno::ESTALE.into()),
             _ => Ok(()),
         }
     }
@@ -125,14 +139,14 @@ impl Node {
 pub(crate) async fn commit_through_nodes(
     directories: &Directories,
     file: &File,
-    edit: Edit,
+    (edit, is_append): (Edit, bool),
     nodes: &[Arc<Node>],
 ) -> Result<WriteReceipt, Error> {
     let ids = nodes.iter().map(|node| node.state.lock().checked_rename_id);
     let checked_id = ids.reduce(|first, second| first.filter(|_| first == second)).flatten();
     let have_names = |id| async move {
         for node in nodes {
-            if !node.has_name_after(id).await? {
+            if !node.may_write_after(id, is_append).await? {
                 return Ok(false);
             }
         }

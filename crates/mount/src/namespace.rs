@@ -5,8 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fuser::{Errno, FileAttr, INodeNo, Owner};
 use truckee_client::Lease;
-use truckee_directory::{Entry, Error, FileKind, Precondition};
+use truckee_directory::{Attributes, Entry, Error, FileKind, Precondition};
 
+use crate::base_versions::Contents;
 use crate::directory_link::is_directory_link;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
@@ -41,27 +42,30 @@ impl Volume {
     ) -> Result<FileAttr> {
         match kind {
             FileKind::Directory => self.create_directory(creation).await,
-            _ => Ok(self.create_file(creation, kind, data, false).await?.1),
+            _ => Ok(self.create_file(creation, kind, data, (Precondition::Absent, false)).await?.1),
         }
     }
 
-    /// With `needs_lease`, it also returns the exclusive lease, which costs no round trip.
+    /// With `is_save`, the file becomes the caller's base, and this also returns the exclusive lease,
+    /// which costs no round trip.
     pub(crate) async fn create_file(
         &self,
         creation: &Creation,
         kind: FileKind,
         data: Bytes,
-        needs_lease: bool,
+        (precondition, is_save): (Precondition, bool),
     ) -> Result<(Arc<Node>, FileAttr, Option<Lease>)> {
         let (parent, name) = (self.get_node(creation.parent)?, &creation.name);
-        let attributes = self.build_new_attributes(&parent, kind, creation.mode, creation.owner);
-        let pending =
-            parent.get_directory()?.begin_creation(name, kind, Precondition::Absent).await?;
-        let lease = needs_lease.then(|| pending.get_file().lease_new_file()).transpose()?;
+        let saver = self.kernel.get_process_id(creation.caller);
+        let attributes = Attributes {
+            is_blind_write: is_save && self.is_blind_save(&parent.locate_child(name), saver, None),
+            ..self.build_new_attributes(&parent, kind, creation.mode, creation.owner)
+        };
+        let pending = parent.get_directory()?.begin_creation(name, kind, precondition).await?;
+        let lease = is_save.then(|| pending.get_file().lease_new_file()).transpose()?;
         let (entry, file, status) = pending.write_and_link(attributes, data).await?;
-        let (location, contents) = (parent.locate_child(name), (entry.file_id, status.content_id));
-        let save_base = self.find_save_base(&location, self.kernel.get_process_id(creation.caller));
-        self.write_back.bases.lock().record_insertion(&location.entry, contents, save_base);
+        let contents = Contents::new(entry.file_id, &status);
+        self.record_insertion(&parent.locate_child(name), saver, contents, is_save);
         let created = (entry, Content { kind, file, directory: None }, (&status).into());
         let (node, file_attr) = self.register_node((&parent, name), created);
         Ok((node, file_attr, lease))

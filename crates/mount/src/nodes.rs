@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
-use truckee_client::{File, FileId, PinnedReader};
+use truckee_client::{File, FileId, PinnedReader, Version};
 use truckee_directory::{Attributes, Directory, Entry, FileKind, RenameId, escape_name};
 
 use crate::base_versions::Contents;
@@ -61,6 +61,8 @@ pub(crate) struct Location {
     pub(crate) parent: INodeNo,
     /// The directory of `parent`, which the kernel may forget first. The root has none.
     pub(crate) directory: Option<Directory>,
+    /// The newest version of that directory that this mount had seen at the time.
+    pub(crate) directory_version: Version,
     /// The escaped path, for messages.
     pub(crate) path: String,
 }
@@ -83,6 +85,8 @@ pub(crate) struct NodeState {
     pub(crate) is_unlinked: bool,
     /// The last backup rename after which the file was still found at `location`.
     pub(crate) checked_rename_id: Option<RenameId>,
+    /// The last backup rename that has only rotated the file, so that appends follow it.
+    pub(crate) rotation_id: Option<RenameId>,
     /// The version that the node's attributes and page cache show while pinned descriptors are open.
     pub(crate) pin: Weak<PinnedReader>,
 }
@@ -135,7 +139,7 @@ impl Node {
     /// Returns the newest contents of a regular file that this mount has seen, with no round trip.
     pub(crate) fn get_newest_contents(&self) -> Option<Contents> {
         let view = self.file.get_newest_view().filter(|_| self.kind == FileKind::File)?;
-        Some((self.get_file_id(), view.get_status().content_id))
+        Some(Contents::new(self.get_file_id(), view.get_status()))
     }
 
     pub(crate) fn get_location(&self) -> Arc<Location> {
@@ -171,7 +175,10 @@ impl Node {
     pub(crate) fn locate_child(&self, name: &[u8]) -> Arc<Location> {
         let path = format!("{}/{}", self.get_location().path, escape_name(name));
         let entry = (self.get_file_id(), name.to_vec());
-        Arc::new(Location { entry, parent: self.number, directory: self.directory.clone(), path })
+        let (parent, directory) = (self.number, self.directory.clone());
+        let directory_version =
+            directory.as_ref().map_or(Version(0), Directory::get_newest_version);
+        Arc::new(Location { entry, parent, directory, directory_version, path })
     }
 }
 

@@ -1,22 +1,21 @@
 //! Opens, locks, syncs and closes regular files.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use fuser::{Errno, FileAttr, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
+use fuser::{Errno, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use tokio_util::sync::CancellationToken;
 use truckee_client::{ExtentFinder, PinnedReader, Prefetcher, ReadSource};
-use truckee_directory::{FileHold, FileKind};
+use truckee_directory::FileHold;
 
 use crate::attribute_change::AttributeChange;
-use crate::base_versions::BaseTracker;
+use crate::base_versions::{BaseTracker, Contents, SaveKind};
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::lock_table::LockRequest;
-use crate::namespace::Creation;
 use crate::nodes::Node;
 use crate::read_run::RunTracker;
 use crate::session::{Change, Descriptor, FlushScope, Session};
@@ -41,10 +40,34 @@ impl OpenFile {
         self.session.apply_change((self.handle, caller), change).await.map(drop)
     }
 
-    /// Fails with `ESTALE` unless the opening process may begin a save in place.
-    pub(crate) async fn check_save(&self) -> Result<()> {
-        self.node.check_name(&self.session.get_base()).await?;
-        self.base.check_contents(self.session.get_base().content_id)
+    /// Fails with `ESTALE` unless the opening process may begin a save of `kind` in place.
+    pub(crate) async fn check_save(&self, kind: SaveKind) -> Result<()> {
+        self.node.check_name(&self.session.get_base(), false).await?;
+        if self.base.check_save(kind, &self.session.get_base())? {
+            self.session.mark_blind_writer(self.handle);
+        }
+        Ok(())
+    }
+
+    /// Takes the lease for a change of `target`, and checks the save that it begins, if any.
+    pub(crate) async fn begin_save(
+        &self,
+        caller: ThreadId,
+        target: Range<u64>,
+        kind: Option<SaveKind>,
+    ) -> Result<()> {
+        let Some(kind) = kind else { return Ok(()) };
+        self.apply_change(caller, Change::Claim(Some(target))).await?;
+        self.check_save(kind).await
+    }
+
+    /// Drops the descriptor's rewrite if the unmapped process that writes or closes it has a stale base.
+    pub(crate) async fn check_unmapped_caller(&self, closer: Option<LockOwner>) -> Result<()> {
+        let result = self.base.check_unmapped_caller(closer);
+        if let Err(failure) = result {
+            self.session.abandon_rewrite(self.handle, failure).await;
+        }
+        result
     }
 
     /// Serves `O_TRUNC`.
@@ -58,7 +81,7 @@ impl OpenFile {
             self.apply_change(caller, Change::Claim(None)).await?;
             Change::Rewrite
         };
-        self.check_save().await?;
+        self.check_save(SaveKind::Replacement).await?;
         self.apply_change(caller, change).await
     }
 }
@@ -90,13 +113,13 @@ impl Volume {
             None => node.file.fetch_latest_view().await?,
         };
         let (status, process) = (view.get_status().clone(), self.kernel.get_process_id(caller));
-        let base = self.track_base(&node, caller, process);
+        let base = self.track_base(&node, (caller, process), &status);
         if can_write {
             // Otherwise the first commit would attribute a later plain rename to an old backup rename.
-            node.check_name(&status).await?;
+            node.check_name(&status, true).await?;
         } else if status.size == 0 {
             // A program that finds a size of 0 may make no `read` call.
-            base.record_contents(status.content_id, true);
+            base.record_contents(process, Contents::new(node.get_file_id(), &status), true);
         }
         let descriptor = Descriptor::new(node.clone(), (caller, process), access, view);
         let handle = self.open_files.allocate_handle();
@@ -170,31 +193,6 @@ impl Volume {
         result
     }
 
-    /// Creates a regular file and opens it.
-    pub async fn create_open_file(
-        &self,
-        creation: &Creation,
-        flags: OpenFlags,
-    ) -> Result<(FileAttr, FileHandle)> {
-        let needs_lease =
-            flags.acc_mode() != OpenAccMode::O_RDONLY && !has_flag(flags, OFlags::APPEND);
-        if needs_lease && !has_flag(flags, OFlags::EXCL) {
-            Box::pin(self.check_creating_save(creation)).await?;
-        }
-        let (node, file_attr, lease) =
-            match self.create_file(creation, FileKind::File, Bytes::new(), needs_lease).await {
-                // Another client has just created it. On ESTALE the kernel repeats the lookup, and
-                // opens that file with the usual permission check.
-                Err(failure) if failure.0 == Errno::EEXIST && !has_flag(flags, OFlags::EXCL) => {
-                    return Err(Errno::ESTALE.into());
-                }
-                result => result?,
-            };
-        let open_file = self.register_open_file(node, flags.acc_mode(), creation.caller).await?;
-        open_file.session.record_creation(lease);
-        Ok((file_attr, open_file.handle))
-    }
-
     /// Sets or removes a lock. With `waits`, it waits for other holders, and fails with `EINTR` once
     /// `interrupt` is cancelled.
     pub async fn set_lock(
@@ -208,6 +206,7 @@ impl Volume {
         open_file.session.set_lock(handle, request, waits, &interrupt).await?;
         // The holder must see what the previous one has written.
         open_file.runs.end_runs();
+        open_file.base.record_script();
         Ok(())
     }
 
@@ -225,6 +224,14 @@ impl Volume {
     pub(crate) fn record_unmapped_writer(&self, handle: FileHandle, owner: LockOwner) {
         if let Ok(open_file) = self.open_files.get_handle(handle) {
             open_file.unmapped_writers.lock().insert(owner);
+            open_file.base.record_unmapped_caller(owner);
+        }
+    }
+
+    /// Precedes a read by a thread outside the mount's PID namespace.
+    pub(crate) fn record_unmapped_reader(&self, handle: FileHandle, owner: LockOwner) {
+        if let Ok(open_file) = self.open_files.get_handle(handle) {
+            open_file.base.record_unmapped_caller(owner);
         }
     }
 
@@ -244,7 +251,12 @@ impl Volume {
         };
         let process =
             (open_file.can_write && may_be_user).then(|| self.kernel.get_process_id(caller));
-        open_file.session.close_descriptor((handle, caller), process, owner).await
+        process.inspect(|process| open_file.base.record_close(*process));
+        let result = match caller {
+            ThreadId::UNMAPPED => open_file.check_unmapped_caller(Some(owner)).await,
+            _ => Ok(()),
+        };
+        result.and(open_file.session.close_descriptor((handle, caller), process, owner).await)
     }
 
     /// Ends `handle`. Writes from a mapping may follow the last `flush_handle`. They are committed in

@@ -2,29 +2,22 @@
 //!
 //! A save replaces its file by a rename, or first moves the file to a backup name.
 
-use std::num::NonZeroUsize;
-
 use fuser::{Errno, INodeNo, RenameFlags};
 use truckee_client::FileId;
-use truckee_directory::{Directory, Entry, Error, FileKind, Precondition};
+use truckee_directory::{Directory, Entry, Error, FileKind, Precondition, find_rename_id};
 
-use crate::base_versions::{Contents, SaveBase};
+use crate::attribute_change::AttributeChange;
+use crate::base_versions::{Contents, SaveBase, SaveKind};
 use crate::errno::Result;
 use crate::kernel::{ProcessId, ThreadId};
-use crate::nodes::Node;
+use crate::nodes::{Location, Node};
 use crate::volume::Volume;
 
-/// How often a rename starts again after a change to its target that is no conflict.
-const MAX_ATTEMPT_COUNT: usize = 16;
-pub(crate) const MAX_BACKUP_RENAME_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+/// How often a rename or a creation starts again after a change to its target that is no conflict.
+pub(crate) const MAX_ATTEMPT_COUNT: usize = 16;
 
-/// Returns whether `entry` of `parent` has `contents`.
-async fn has_contents(parent: &Node, entry: &Entry, contents: Contents) -> Result<bool> {
-    if entry.file_id != contents.0 {
-        return Ok(false);
-    }
-    let file = parent.get_directory()?.open_file(entry).await?;
-    Ok(file.to_cached().get_status().await?.content_id == contents.1)
+fn require_contents(contents: Contents) -> Precondition {
+    Precondition::Contents(contents.file_id, contents.content_id)
 }
 
 impl Volume {
@@ -49,12 +42,21 @@ impl Volume {
             caller: self.kernel.get_process_id(caller),
         };
         let key = (rename.caller, (rename.parent.get_file_id(), name.to_vec()));
+        let mut source_base = None;
         if rename.is_backup() {
             self.backup_renames.lock().put(key.clone(), ());
+            source_base = self.find_save_base(&rename.parent.locate_child(name), rename.caller);
         }
+        let record_outcome = |has_failed| {
+            let Some(source) = source_base.clone() else { return };
+            let destination = (rename.new_parent.get_file_id(), new_name.to_vec());
+            self.write_back.bases.lock().record_backup_outcome(source, destination, has_failed);
+        };
+        record_outcome(true);
         for _ in 0..MAX_ATTEMPT_COUNT {
             if rename.try_rename().await? {
                 self.backup_renames.lock().pop(&key);
+                record_outcome(false);
                 return Ok(());
             }
         }
@@ -80,7 +82,7 @@ impl Volume {
         let _pause = self.pause_commits(Some(entry.file_id)).await?;
         let contents = self.check_base(parent, &entry, caller).await?;
         self.backup_renames.lock().pop(&key);
-        Ok(contents.map_or(Precondition::Any, |(file_id, id)| Precondition::Contents(file_id, id)))
+        Ok(contents.map_or(Precondition::Any, require_contents))
     }
 
     /// Commits nothing to `file_id` until the result is dropped. Meanwhile, each change that is in the
@@ -92,8 +94,22 @@ impl Volume {
         }
     }
 
-    /// Returns the contents that `caller` has read under the name of `entry`, if any. It fails with
-    /// `ESTALE` if another client has changed them.
+    /// Returns the contents of `entry` of `parent`, unless a save with `base` must not replace them.
+    async fn fetch_replaceable_contents(
+        &self,
+        (parent, entry): (&Node, &Entry),
+        base: &SaveBase,
+    ) -> Result<Option<Contents>> {
+        let file = parent.get_directory()?.open_file(entry).await?;
+        let (status, location) =
+            (file.to_cached().get_status().await?, parent.locate_child(&entry.name));
+        let (save, current) = ((base, &*location.path), (entry.file_id, &status));
+        let is_stale = self.write_back.is_save_stale(save, SaveKind::Replacement, current);
+        Ok((!is_stale).then(|| Contents::new(entry.file_id, &status)))
+    }
+
+    /// Returns the contents of `entry`, if `caller` has a base under its name. It fails with `ESTALE`
+    /// if that is stale.
     async fn check_base(
         &self,
         parent: &Node,
@@ -101,12 +117,15 @@ impl Volume {
         caller: ProcessId,
     ) -> Result<Option<Contents>> {
         let location = parent.locate_child(&entry.name);
-        let Some(save_base) = self.find_save_base(&location, caller) else { return Ok(None) };
-        if !has_contents(parent, entry, save_base.get_contents()).await? {
-            let outcome = "the file keeps its name";
-            return Err(save_base.refuse_save(&self.write_back.bases, &location.path, outcome));
-        }
-        Ok(Some(save_base.get_contents()))
+        let Some(base) = self.find_save_base(&location, caller) else { return Ok(None) };
+        let contents = Box::pin(self.fetch_replaceable_contents((parent, entry), &base)).await?;
+        contents.map(Some).ok_or_else(|| {
+            self.write_back.bases.lock().refuse_save(
+                &base,
+                &location.path,
+                "the file keeps its name",
+            )
+        })
     }
 }
 
@@ -169,10 +188,12 @@ impl Rename<'_> {
         let precondition = match &save_base {
             _ if !self.may_replace => Precondition::Absent,
             None => Precondition::Any,
-            Some(base) => Box::pin(self.check_target(target.as_ref(), base)).await?,
+            Some(base) => Box::pin(self.check_target(&source, target.as_ref(), base)).await?,
         };
+        Box::pin(self.prepare_source(&source, target.as_ref(), &new_location)).await?;
+        let source_ids = source_contents.map(Contents::to_ids);
         let rename =
-            directory.rename_entry_if((name, source_contents), destination, new_name, precondition);
+            directory.rename_entry_if((name, source_ids), destination, new_name, precondition);
         match Box::pin(rename).await {
             Err(Error::EntryChanged(_)) => return Ok(false),
             Err(Error::AlreadyExists(_)) if self.may_replace => return Ok(false),
@@ -184,32 +205,93 @@ impl Rename<'_> {
         }
         if let Some(node) = volume.find_entry_node(parent, &source) {
             if let Some(contents) = node.get_newest_contents() {
+                let path = volume.build_base_path(&location);
                 let mut table = volume.write_back.bases.lock();
+                let is_own = !self.is_backup() && table.has_saved(self.caller, &path);
+                if source_contents.is_some() {
+                    // The check may have accepted a blind write that is newer than the base.
+                    table.record_save(self.caller, &path, contents, true);
+                }
                 table.record_removal(&location.entry, contents, source_contents.is_some());
-                table.record_insertion(&new_location.entry, contents, save_base);
+                drop(table);
+                volume.record_insertion(
+                    &new_parent.locate_child(new_name),
+                    self.caller,
+                    contents,
+                    is_own,
+                );
             }
             node.record_location(new_location, source.is_owner);
+            Box::pin(self.end_undone_backup(&node)).await;
         }
         Ok(true)
     }
 
-    /// Returns the precondition under which replacing `target` loses no change that another client has
-    /// made after `base`. It fails with `ESTALE` if there is such a change.
-    async fn check_target(&self, target: Option<&Entry>, base: &SaveBase) -> Result<Precondition> {
-        let (Self { volume, new_parent, new_name, .. }, contents) = (self, base.get_contents());
-        match target {
-            Some(target) if has_contents(new_parent, target, contents).await? => {
-                Ok(Precondition::Contents(contents.0, contents.1))
-            }
-            None if !volume.is_superseded_by_backup(new_parent, new_name, base).await? => {
-                Ok(Precondition::Absent)
-            }
-            _ => {
-                let source_path = &self.parent.locate_child(self.name).path;
-                let outcome = format!("unsaved data is in {source_path}");
-                let path = &new_parent.locate_child(new_name).path;
-                Err(base.refuse_save(&volume.write_back.bases, path, &outcome))
-            }
+    /// Checks the process that has written `source` if the caller is unmapped, and records in the file
+    /// if this save of it derives from another client's contents.
+    async fn prepare_source(
+        &self,
+        source: &Entry,
+        target: Option<&Entry>,
+        new_location: &Location,
+    ) -> Result<()> {
+        let Self { volume, parent, new_parent, caller, .. } = *self;
+        let writer = volume.write_back.bases.lock().unmapped_writers.peek(&source.file_id).copied();
+        if let Some(writer) = writer.filter(|_| caller.pid == 0) {
+            let path = (&volume.build_base_path(new_location), &*new_location.path);
+            volume.write_back.check_unmapped_saver(writer, path, target.is_none())?;
         }
+        let target = target.and_then(|target| volume.find_entry_node(new_parent, target));
+        let replaced = target.and_then(|node| node.get_newest_contents());
+        if let Some(node) = volume.find_entry_node(parent, source)
+            && node.is_writable()
+            && node.state.lock().attributes.is_blind_write
+            && !volume.is_blind_save(new_location, caller, replaced)
+        {
+            let change = AttributeChange { is_blind_write: Some(false), ..Default::default() };
+            change.commit_alone(&node.file).await?;
+        }
+        Ok(())
+    }
+
+    /// If `node` is back under the name of its last backup rename, writers may follow its next rename.
+    async fn end_undone_backup(&self, node: &Node) {
+        let id = node.file.get_newest_view().and_then(|view| find_rename_id(view.get_status()));
+        if let Some(id) = id
+            && id.find_directory_version(self.new_parent.get_file_id(), self.new_name).is_some()
+            && let Err(error) = id.remove_from_file(&node.file).await
+        {
+            // The rename itself has succeeded.
+            tracing::warn!("{} still counts as a backup: {error}", node.get_location().path);
+        }
+    }
+
+    /// Returns the precondition under which `source` replaces `target` and loses no change that another
+    /// client has made after `base`. It fails with `ESTALE` if there is such a change.
+    async fn check_target(
+        &self,
+        source: &Entry,
+        target: Option<&Entry>,
+        base: &SaveBase,
+    ) -> Result<Precondition> {
+        let Self { volume, new_parent, new_name, caller, .. } = *self;
+        let precondition = match target {
+            Some(target) => volume
+                .fetch_replaceable_contents((new_parent, target), base)
+                .await?
+                .map(require_contents),
+            None => {
+                let incoming_id = Some(source.file_id);
+                volume
+                    .plan_missing_save((new_parent, new_name), (caller, base), incoming_id)
+                    .await?
+            }
+        };
+        precondition.ok_or_else(|| {
+            let outcome =
+                format!("unsaved data is in {}", self.parent.locate_child(self.name).path);
+            let path = &new_parent.locate_child(new_name).path;
+            volume.write_back.bases.lock().refuse_save(base, path, &outcome)
+        })
     }
 }

@@ -11,13 +11,13 @@ use parking_lot::Mutex;
 use truckee_directory::{Directories, Directory, escape_name};
 
 use crate::MountOptions;
+use crate::base_versions::MAX_PENDING_SAVE_COUNT;
 use crate::errno::Result;
 use crate::kernel::{Kernel, ProcessId};
 use crate::lease_renewal::{MAX_THREAD_COUNT, RecentPaths};
 use crate::listing::Listing;
 use crate::nodes::{EntryKey, Location, Node, NodeKey, NodeTable};
 use crate::open_file::OpenFile;
-use crate::rename::MAX_BACKUP_RENAME_COUNT;
 use crate::write_back::WriteBack;
 
 /// The open descriptors of one type.
@@ -90,6 +90,7 @@ impl Volume {
         let (directories, mut nodes) = (root.get_directories().clone(), NodeTable::default());
         let location = Location {
             directory: None,
+            directory_version: root.get_newest_version(),
             entry: (root.get_file_id(), Vec::new()),
             parent: INodeNo::ROOT,
             path: escape_name(mount_point.as_os_str().as_encoded_bytes()),
@@ -102,7 +103,7 @@ impl Volume {
             nodes: Mutex::new(nodes),
             open_files: HandleTable::new(),
             listings: HandleTable::new(),
-            backup_renames: Mutex::new(LruCache::new(MAX_BACKUP_RENAME_COUNT)),
+            backup_renames: Mutex::new(LruCache::new(MAX_PENDING_SAVE_COUNT)),
             write_back: Arc::new(write_back),
             recent_paths: Mutex::new(RecentPaths::new()),
             file_lookups: Mutex::new(LruCache::new(MAX_THREAD_COUNT)),

@@ -7,8 +7,14 @@ use crate::common::Outcome;
 use crate::harness::{PID_NAMESPACE_VARIABLE, is_long_run};
 
 /// The tests whose results depend most on what the mount knows of its callers.
-const SHORT_RUN_FILTERS: &[&str] =
-    &["atomicity::", "renames::", "saves::second_save", "sharing::writer_whose", "versions::"];
+const SHORT_RUN_FILTERS: &[&str] = &[
+    "atomicity::",
+    "renames::",
+    "saves::second_save",
+    "shared_bases::",
+    "sharing::writer_whose",
+    "versions::",
+];
 
 /// These tests need a mount that tells two processes apart in an `open`, a `stat` or a rename, whose
 /// requests name no lock owner.

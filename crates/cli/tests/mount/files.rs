@@ -175,6 +175,7 @@ fn pinned_descriptors_and_mappings_keep_their_versions() {
     editor.sync_all().unwrap();
     assert_eq!(read_range(&editor, 0, 3).unwrap(), b"own");
     grid.run(&["lock", "break", &format!("{root}/file")]).expect_text();
+    assert!(fs::read(writer.get_path("file")).unwrap().starts_with(b"own"));
     fs::write(writer.get_path("file"), "last").unwrap();
     assert_errno(read_range(&editor, 0, 3), Errno::STALE);
     for (mut reader, expected) in readers.into_iter().zip(versions) {

@@ -25,6 +25,7 @@ mod recovery;
 mod releases;
 mod renames;
 mod saves;
+mod shared_bases;
 mod sharing;
 mod shell;
 mod sizes;

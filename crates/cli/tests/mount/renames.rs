@@ -162,7 +162,8 @@ fn open_descriptors_follow_a_log_rotation_but_not_a_backup_save() {
         }
         move_to_backup(&second_path).unwrap();
         fs::write(&second_path, "new").unwrap();
-        if is_save {
+        // The backup has a numbered name, which appends follow.
+        if is_save && !is_append {
             assert_errno(write_suffix(file), Errno::STALE);
             assert_eq!(fs::read(second_path.with_extension("1")).unwrap(), b"base");
             write_suffix(open_file(&first_path.with_extension("1"))).unwrap();

@@ -1,85 +1,79 @@
 //! Refuses a save that would replace changes of another client that the saver has not read.
 //!
-//! A save is a truncation to 0 bytes, an overwrite from the first byte, or a rename over a file. Its
-//! base is what the saving process last read at that path. A process that has read nothing there has
-//! no base, and no conflict.
+//! A save is a truncation, a descriptor's first overwrite, or a rename over a file. Its base is what
+//! the saving process last read or saved at that path. A process without a base has no conflict.
 
 mod path;
+mod record;
 mod table;
 #[cfg(test)]
 mod tests;
+mod tracker;
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::collections::BTreeSet;
 
-use parking_lot::Mutex;
-use truckee_client::{ContentId, FileId};
+use truckee_client::{FileId, FileStatus};
 
 use self::path::BasePath;
-pub(crate) use self::table::{BaseTable, Contents, SaveBase};
+pub(crate) use self::record::{Contents, SaveBase, SaveKind};
+pub(crate) use self::table::{BaseTable, MAX_PENDING_SAVE_COUNT};
+pub(crate) use self::tracker::BaseTracker;
 use crate::errno::Result;
 use crate::kernel::{ProcessId, ThreadId};
-use crate::nodes::{Location, Node};
+use crate::locked_files::ChangeScope;
+use crate::nodes::Location;
 use crate::volume::Volume;
+use crate::write_back::WriteBack;
 
-/// The reads of a descriptor since its last one at offset 0.
-struct ReadPass {
-    content_id: ContentId,
-    /// The bytes that remain until it has read as many as those contents have.
-    missing_bytes: u64,
-}
+/// SQLite overwrites these files beside a database without reading them, under the database's lock.
+const DATABASE_SUFFIXES: [&str; 3] = ["-journal", "-wal", "-shm"];
 
-/// Records and checks the base for one open file, on behalf of the process that opened it.
-pub(crate) struct BaseTracker {
-    table: Arc<Mutex<BaseTable>>,
-    process: ProcessId,
-    file_id: FileId,
-    path: BasePath,
-    display_path: String,
-    read_pass: Mutex<Option<ReadPass>>,
-    has_written: AtomicBool,
-}
+impl WriteBack {
+    /// Returns whether `saver` holds a lock that orders its save of `kind` at `path` with the changes
+    /// of other clients. A lock that is taken just for a save does not make a stale document current.
+    fn is_ordered_by_lock(&self, saver: ProcessId, path: &str, kind: SaveKind) -> bool {
+        let pids = &BTreeSet::from([saver.pid]);
+        let files =
+            self.locked_files.select_files(ChangeScope { pids, files: &[], own_file_id: None });
+        files.iter().filter(|file| file.pids.contains(&saver.pid)).any(|file| {
+            let suffix = path.strip_prefix(&file.path);
+            suffix.is_some_and(|suffix| DATABASE_SUFFIXES.contains(&suffix))
+                || (file.has_write_lock && matches!(kind, SaveKind::Edit(_)))
+        })
+    }
 
-impl BaseTracker {
-    /// Records a read of `length` bytes at `offset`, in a file of `size` bytes. Only a read from the
-    /// start renews the descriptor's base: a program that loads one more part of a document still
-    /// holds the older parts.
-    pub(crate) fn record_read(&self, offset: u64, length: usize, content_id: ContentId, size: u64) {
-        let mut slot = self.read_pass.lock();
-        slot.take_if(|_| offset == 0);
-        let is_first = slot.is_none();
-        let pass = slot.get_or_insert(ReadPass { content_id, missing_bytes: size });
-        let is_whole =
-            pass.content_id == content_id && (1..=length as u64).contains(&pass.missing_bytes);
-        pass.missing_bytes = pass.missing_bytes.saturating_sub(length as u64);
-        if is_first || is_whole {
-            self.record_contents(content_id, is_whole || size == 0);
+    /// Returns whether a save of `kind` at `path`, over the version `status` of `file_id`, would lose
+    /// a change that another client has made after `base`.
+    pub(crate) fn is_save_stale(
+        &self,
+        (base, path): (&SaveBase, &str),
+        kind: SaveKind,
+        (file_id, status): (FileId, &FileStatus),
+    ) -> bool {
+        base.is_stale(kind, file_id, status) && !self.is_ordered_by_lock(base.saver, path, kind)
+    }
+
+    /// Fails with `ESTALE` if a save by the unmapped process `saver` has passed its check only because
+    /// another one has renewed the base that all of them share. With `was_missing`, it replaces no file.
+    pub(crate) fn check_unmapped_saver(
+        &self,
+        saver: ProcessId,
+        (path, display_path): (&BasePath, &str),
+        was_missing: bool,
+    ) -> Result<()> {
+        let table = &mut self.bases.lock();
+        let Some(base) = table.find_base(saver, path) else { return Ok(()) };
+        let shared_base = table.find_base(self.kernel.get_process_id(ThreadId::UNMAPPED), path);
+        if shared_base.is_none_or(|shared| shared.get_contents() == base.get_contents()) {
+            return Ok(());
         }
-    }
-
-    /// Records that the process has seen `content_id`, or a part of it unless `is_whole`.
-    pub(crate) fn record_contents(&self, content_id: ContentId, is_whole: bool) {
-        let contents = (self.file_id, content_id);
-        self.table.lock().record_read(self.process, &self.path, contents, is_whole);
-    }
-
-    /// Records a write at `offset`, and returns whether it begins a save: it is the descriptor's
-    /// first access, and overwrites the start of the file.
-    pub(crate) fn begin_write(&self, offset: u64) -> bool {
-        let has_written = self.has_written.fetch_or(offset > 0, Ordering::Relaxed);
-        offset == 0 && !has_written && self.read_pass.lock().is_none()
-    }
-
-    /// Fails with `ESTALE` unless the process may save over the file, which has `content_id`.
-    pub(crate) fn check_contents(&self, content_id: ContentId) -> Result<()> {
-        let save_base = self.table.lock().find_base(self.process, &self.path);
-        if let Some(base) = save_base
-            && base.get_contents() != (self.file_id, content_id)
+        if (was_missing && table.find_backup_flag(&path.entry, &base) != Some(true))
+            || self.is_ordered_by_lock(saver, display_path, SaveKind::Replacement)
         {
-            return Err(base.refuse_save(&self.table, &self.display_path, "nothing was written"));
+            table.remove_record(saver, path, None);
+            return Ok(());
         }
-        self.has_written.store(true, Ordering::Relaxed);
-        Ok(())
+        Err(table.refuse_save(&base, display_path, "the save is not applied"))
     }
 }
 
@@ -90,29 +84,40 @@ impl Volume {
         self.write_back.bases.lock().find_base(saver, &path)
     }
 
-    /// Returns the tracker for a descriptor of `node` that `thread` of `process` opens.
-    pub(crate) fn track_base(
+    /// Returns whether a save by `saver` at `location` over `replaced` derives from no other client's
+    /// contents.
+    pub(crate) fn is_blind_save(
         &self,
-        node: &Node,
-        thread: ThreadId,
-        process: ProcessId,
-    ) -> BaseTracker {
-        // Since the lookup of this call, a rename or another lookup may have changed the node's location.
-        let location = match self.file_lookups.lock().pop(&thread.0) {
-            Some((number, location)) if number == node.number => location,
-            _ => node.get_location(),
-        };
-        let (table, file_id) = (self.write_back.bases.clone(), node.get_file_id());
-        let (read_pass, has_written) = Default::default();
-        let (path, display_path) = (self.build_base_path(&location), location.path.clone());
-        table.lock().capabilities.put(file_id, node.file.get_capability().clone());
-        if let Some(mut exited) = table.lock().begin_eviction() {
-            let (table, kernel) = (table.clone(), self.kernel.clone());
-            tokio::spawn(async move {
-                exited.retain(|id| kernel.get_process_id(ThreadId(id.pid)) != *id);
-                table.lock().evict_records(&exited);
-            });
-        }
-        BaseTracker { table, process, file_id, path, display_path, read_pass, has_written }
+        location: &Location,
+        saver: ProcessId,
+        replaced: Option<Contents>,
+    ) -> bool {
+        let path = self.build_base_path(location);
+        self.write_back.bases.lock().is_blind_save(saver, &path, replaced)
+    }
+
+    /// Records that `saver` has created or renamed a file with `contents` at `location`. With
+    /// `is_own`, they become its base even if it has read nothing there.
+    pub(crate) fn record_insertion(
+        &self,
+        location: &Location,
+        saver: ProcessId,
+        contents: Contents,
+        is_own: bool,
+    ) {
+        let path = self.build_base_path(location);
+        let table = &mut self.write_back.bases.lock();
+        table.record_insertion(&path, contents);
+        table.record_save(saver, &path, contents, is_own);
+    }
+
+    /// Starts to cut the table, if it has passed its limit.
+    fn evict_bases(&self) {
+        let (table, kernel) = (self.write_back.bases.clone(), self.kernel.clone());
+        let Some(mut exited) = table.lock().begin_eviction() else { return };
+        tokio::spawn(async move {
+            exited.retain(|id| kernel.get_process_id(ThreadId(id.pid)) != *id);
+            table.lock().evict_records(&exited);
+        });
     }
 }

@@ -2,7 +2,7 @@
 //! has replaced a directory on the path.
 
 use fuser::INodeNo;
-use truckee_client::FileId;
+use truckee_client::{FileId, Version};
 
 use crate::nodes::{EntryKey, Location};
 use crate::volume::Volume;
@@ -20,6 +20,7 @@ pub(super) struct AncestorPath {
 /// The keys under which a base of one name may be recorded.
 pub(crate) struct BasePath {
     pub(super) entry: EntryKey,
+    pub(super) directory_version: Version,
     /// The shortest path first.
     pub(super) ancestors: Vec<AncestorPath>,
 }
@@ -46,6 +47,7 @@ impl Volume {
             });
             number = *parent;
         }
-        BasePath { entry: location.entry.clone(), ancestors }
+        let directory_version = location.directory_version;
+        BasePath { entry: location.entry.clone(), directory_version, ancestors }
     }
 }

@@ -1,4 +1,4 @@
-//! What each reader last read under each name.
+//! What each process last read or saved under each name.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -6,10 +6,10 @@ use std::sync::{Arc, Weak};
 
 use fuser::Errno;
 use lru::LruCache;
-use parking_lot::Mutex;
-use truckee_client::{Capability, ContentId, FileId};
+use truckee_client::{ContentId, FileId, Version};
 
 use super::path::BasePath;
+use super::record::{Base, BaseState, Contents, Origin, Record, SaveBase};
 use crate::errno::Failure;
 use crate::kernel::ProcessId;
 use crate::nodes::EntryKey;
@@ -18,60 +18,12 @@ use crate::nodes::EntryKey;
 const MAX_RECORD_COUNT: usize = 1 << 18;
 /// The most recently removed names whose bases are remembered.
 const MAX_REMOVAL_COUNT: NonZeroUsize = NonZeroUsize::new(1 << 14).unwrap();
-/// The most recently opened files, and created or renamed directories, that are remembered.
-const MAX_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(MAX_RECORD_COUNT).unwrap();
+/// The most recently created or renamed directories that are remembered.
+const MAX_PLACEMENT_COUNT: NonZeroUsize = NonZeroUsize::new(MAX_RECORD_COUNT).unwrap();
+/// The most recent failed backup renames, and files with an unmapped writer, that are remembered.
+pub(crate) const MAX_PENDING_SAVE_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 /// The most recently read bases of one file that follow this mount's changes.
 const MAX_BASES_PER_FILE: usize = 16;
-
-/// Identifies the bytes of one file. Versions that differ only in their attributes are equal.
-pub(crate) type Contents = (FileId, ContentId);
-
-/// What must be under a name for a save to lose no change of another client. All readers of the
-/// same contents share one, and it follows this mount's own changes.
-struct Base {
-    entry: EntryKey,
-    contents: Mutex<Contents>,
-}
-
-struct Record {
-    base: Arc<Base>,
-    /// Whether the reader has loaded the whole file and has not been refused since. A read of only a
-    /// part of other contents then does not replace the record.
-    is_whole: bool,
-    /// The table's count at the time of the read.
-    placement_count: u64,
-}
-
-/// The record that applies to one save.
-pub(crate) struct SaveBase {
-    saver: ProcessId,
-    key: EntryKey,
-    base: Arc<Base>,
-}
-
-impl SaveBase {
-    pub(crate) fn get_contents(&self) -> Contents {
-        *self.base.contents.lock()
-    }
-
-    /// Logs the conflict of the save of `path` with its `outcome`, and returns the saver's error.
-    pub(crate) fn refuse_save(
-        &self,
-        table: &Mutex<BaseTable>,
-        path: &str,
-        outcome: &str,
-    ) -> Failure {
-        if let Some(record) = table.lock().find_record(self) {
-            // Otherwise a program that reloads only the parts that it needs could never save again.
-            record.is_whole = false;
-        }
-        tracing::error!(
-            "conflict: another client has changed or replaced {path} since it was read for process {}; {outcome}",
-            self.saver.pid
-        );
-        Errno::ESTALE.into()
-    }
-}
 
 /// This mount's last removal of a name.
 struct Removal {
@@ -81,6 +33,8 @@ struct Removal {
     bases: Vec<Arc<Base>>,
     /// Whether it was the backup rename of a save.
     is_backup: bool,
+    /// The file to which this mount has given the name since.
+    successor_id: Option<FileId>,
 }
 
 pub(crate) struct BaseTable {
@@ -90,10 +44,12 @@ pub(crate) struct BaseTable {
     is_evicting: bool,
     by_file: BTreeMap<FileId, Vec<Weak<Base>>>,
     removals: LruCache<EntryKey, Removal>,
-    /// The most recently opened files, so that a base can be checked after it has lost its name.
-    pub(crate) capabilities: LruCache<FileId, Capability>,
+    /// The base of each failed backup rename, by its process and destination.
+    failed_backups: LruCache<(ProcessId, EntryKey), SaveBase>,
+    /// The process outside the mount's PID namespace that has last written each file.
+    pub(crate) unmapped_writers: LruCache<FileId, ProcessId>,
     /// How often this mount has created or renamed a directory, or removed a name.
-    placement_count: u64,
+    pub(super) placement_count: u64,
     /// That count after the last such change to each directory.
     placements: LruCache<FileId, u64>,
 }
@@ -106,26 +62,27 @@ impl BaseTable {
             is_evicting: false,
             by_file: BTreeMap::new(),
             removals: LruCache::sparse(MAX_REMOVAL_COUNT),
-            capabilities: LruCache::sparse(MAX_FILE_COUNT),
+            failed_backups: LruCache::sparse(MAX_PENDING_SAVE_COUNT),
+            unmapped_writers: LruCache::sparse(MAX_PENDING_SAVE_COUNT),
             placement_count: 0,
-            placements: LruCache::sparse(MAX_FILE_COUNT),
+            placements: LruCache::sparse(MAX_PLACEMENT_COUNT),
         }
     }
 
-    /// Returns the bases that have `contents`.
-    fn list_bases(&self, contents: Contents) -> impl Iterator<Item = Arc<Base>> {
-        let bases = self.by_file.get(&contents.0).into_iter().flatten().filter_map(Weak::upgrade);
-        bases.filter(move |base| *base.contents.lock() == contents)
+    /// Returns the bases that have `content_id` in `file_id`.
+    fn list_bases(&self, ids: (FileId, ContentId)) -> impl Iterator<Item = Arc<Base>> {
+        let bases = self.by_file.get(&ids.0).into_iter().flatten().filter_map(Weak::upgrade);
+        bases.filter(move |base| base.get_contents().to_ids() == ids)
     }
 
     fn index_base(&mut self, file_id: FileId, base: Weak<Base>) {
-        // Each live base has a record, so this removes about half of the keys.
+        // Each live base has a record or a descriptor, so this removes about half of the keys.
         if self.by_file.len() > 2 * MAX_RECORD_COUNT {
             self.by_file.retain(|file_id, bases| {
                 bases
                     .iter()
                     .filter_map(Weak::upgrade)
-                    .any(|base| base.contents.lock().0 == *file_id)
+                    .any(|base| base.get_contents().file_id == *file_id)
             });
         }
         let bases = self.by_file.entry(file_id).or_default();
@@ -134,79 +91,201 @@ impl BaseTable {
         bases.insert(0, base);
     }
 
+    /// Returns the shared base of `contents` at `path`, and creates it if there is none.
+    pub(super) fn share_base(&mut self, path: &BasePath, contents: Contents) -> Arc<Base> {
+        let base = self.list_bases(contents.to_ids()).find(|base| base.entry == path.entry);
+        let base = base.unwrap_or_else(|| {
+            let state = BaseState {
+                contents,
+                origin: None,
+                directory_version: Version(0),
+                is_removed: false,
+            };
+            Arc::new(Base { entry: path.entry.clone(), state: state.into() })
+        });
+        self.index_base(contents.file_id, Arc::downgrade(&base));
+        let mut state = base.state.lock();
+        state.directory_version = state.directory_version.max(path.directory_version);
+        drop(state);
+        base
+    }
+
+    fn insert_record(&mut self, process: ProcessId, path: &BasePath, record: Record) {
+        record.base.state.lock().origin.get_or_insert(record.origin);
+        let records = self.records.entry(process).or_insert_with(LruCache::unbounded);
+        for key in path.list_read_keys() {
+            self.record_count += usize::from(records.put(key.clone(), record.clone()).is_none());
+        }
+    }
+
+    /// Removes the record of `process` for `path`, if it has `origin` or that is `None`.
+    pub(super) fn remove_record(
+        &mut self,
+        process: ProcessId,
+        path: &BasePath,
+        origin: Option<Origin>,
+    ) {
+        let Some(records) = self.records.get_mut(&process) else { return };
+        for key in path.list_read_keys() {
+            if records.peek(key).is_some_and(|old| origin.is_none_or(|it| it == old.origin)) {
+                records.pop(key);
+                self.record_count -= 1;
+            }
+        }
+    }
+
+    /// Records that `reader` has seen `base`, or a part of it unless `is_whole`, through a descriptor
+    /// that it opened at `placement_count`.
     pub(super) fn record_read(
         &mut self,
         reader: ProcessId,
-        path: &BasePath,
-        contents: Contents,
+        (path, placement_count): (&BasePath, u64),
+        base: Arc<Base>,
         is_whole: bool,
     ) {
-        let entry = &path.entry;
-        let base = self.list_bases(contents).find(|base| base.entry == *entry);
-        let base = base
-            .unwrap_or_else(|| Arc::new(Base { entry: entry.clone(), contents: contents.into() }));
-        let loaded_contents = (self.find_path_record(reader, path))
-            .filter(|(_, record)| record.is_whole)
-            .map(|(_, record)| *record.base.contents.lock());
-        if !is_whole && loaded_contents.is_some_and(|loaded| loaded != contents) {
-            return;
-        }
-        for key in path.list_read_keys() {
-            let record = Record {
-                base: base.clone(),
-                is_whole: (is_whole || loaded_contents.is_some()) && contents.1 != ContentId::EMPTY,
-                placement_count: self.placement_count,
-            };
-            let records = self.records.entry(reader).or_insert_with(LruCache::unbounded);
-            self.record_count += usize::from(records.put(key.clone(), record).is_none());
-        }
-        self.index_base(contents.0, Arc::downgrade(&base));
+        let (contents, origin) = (base.get_contents(), Origin::Read);
+        let old = self.find_base(reader, path).map(|old| old.record);
+        let is_loaded = |old: &Record| old.is_whole && old.base.get_contents().size > 0;
+        let record = match old.filter(|old| is_loaded(old) || old.is_frozen) {
+            Some(old) if old.is_frozen => return,
+            Some(old) if !is_whole && old.base.get_contents() != contents => {
+                Record { origin, partial_base: Some(base), ..old }
+            }
+            old => {
+                let is_whole = is_whole || old.is_some();
+                Record {
+                    base,
+                    origin,
+                    is_whole,
+                    partial_base: None,
+                    is_frozen: false,
+                    placement_count,
+                }
+            }
+        };
+        self.insert_record(reader, path, record);
     }
 
-    /// Records that this mount has changed `file_id` from `parent` to `content_id`.
-    pub(crate) fn record_commit(&self, file_id: FileId, parent: ContentId, content_id: ContentId) {
-        self.list_bases((file_id, parent)).for_each(|base| base.contents.lock().1 = content_id);
+    /// Renews the base of `saver` with `contents`, which it has put at `path` or is about to rewrite.
+    /// With `is_own`, they become its base even if it has read nothing there.
+    pub(crate) fn record_save(
+        &mut self,
+        saver: ProcessId,
+        path: &BasePath,
+        contents: Contents,
+        is_own: bool,
+    ) {
+        // vim and Python's `shutil.move` copy a file that they cannot rename. That is no reload.
+        if let Some(source) = self.failed_backups.pop(&(saver, path.entry.clone()))
+            && let Some(record) = self.find_record(&source)
+        {
+            *record = Record { is_frozen: true, ..source.record };
+        }
+        let origin = self.find_base(saver, path).map_or(Origin::Save, |old| old.record.origin);
+        // The base of one unmapped process must not refuse the saves of all others.
+        if origin == Origin::Save && !(is_own && saver.pid != 0) {
+            self.remove_record(saver, path, None);
+        } else {
+            let (base, placement_count) = (self.share_base(path, contents), self.placement_count);
+            let (is_whole, partial_base, is_frozen) = (true, None, false);
+            let record =
+                Record { base, origin, is_whole, partial_base, is_frozen, placement_count };
+            self.insert_record(saver, path, record);
+        }
+    }
+
+    /// Returns whether a save by `saver` at `path` over `replaced` derives from no other client's
+    /// contents. Another process on this mount may have read them for it.
+    pub(crate) fn is_blind_save(
+        &self,
+        saver: ProcessId,
+        path: &BasePath,
+        replaced: Option<Contents>,
+    ) -> bool {
+        let current = replaced.into_iter().flat_map(|replaced| self.list_bases(replaced.to_ids()));
+        let removed = self.removals.peek(&path.entry).into_iter().flat_map(|it| it.bases.clone());
+        !self.find_base(saver, path).is_some_and(|base| base.is_read())
+            && !current.chain(removed).any(|base| base.state.lock().origin == Some(Origin::Read))
+    }
+
+    /// Returns whether `process` knows the file at `path` because this mount has saved it.
+    pub(crate) fn has_saved(&self, process: ProcessId, path: &BasePath) -> bool {
+        let base = self.find_base(process, path);
+        base.is_some_and(|base| base.record.base.state.lock().origin == Some(Origin::Save))
+    }
+
+    /// Records whether the backup rename to `destination` by the saver of `source` has failed.
+    pub(crate) fn record_backup_outcome(
+        &mut self,
+        source: SaveBase,
+        destination: EntryKey,
+        has_failed: bool,
+    ) {
+        match has_failed {
+            true => _ = self.failed_backups.put((source.saver, destination), source),
+            false => _ = self.failed_backups.pop(&(source.saver, destination)),
+        }
+    }
+
+    /// Logs the conflict of the save of `path` with its `outcome`, and returns the saver's error.
+    pub(crate) fn refuse_save(&mut self, base: &SaveBase, path: &str, outcome: &str) -> Failure {
+        if let Some(record) = self.find_record(base) {
+            // Otherwise a program that reloads only the parts that it needs could never save again.
+            (record.is_whole, record.is_frozen) = (false, false);
+        }
+        tracing::error!(
+            "conflict: another client has changed or replaced {path} since process {} read or saved it; {outcome}",
+            base.saver.pid
+        );
+        Errno::ESTALE.into()
+    }
+
+    /// Records that this mount has changed a file from `parent` to `contents`.
+    pub(crate) fn record_commit(&self, parent: ContentId, contents: Contents) {
+        let bases = self.list_bases((contents.file_id, parent));
+        bases.for_each(|base| base.state.lock().contents = contents);
     }
 
     /// Records that this mount has removed or replaced `contents` under `entry`.
     pub(crate) fn record_removal(&mut self, entry: &EntryKey, contents: Contents, is_backup: bool) {
         self.placement_count += 1;
-        let removal = Removal {
-            placement_count: self.placement_count,
-            bases: self.list_bases(contents).filter(|base| base.entry == *entry).collect(),
-            is_backup,
-        };
-        self.removals.put(entry.clone(), removal);
-    }
-
-    /// Returns whether this mount has removed `entry` since the read of `save_base`, except by a
-    /// backup rename. After that, other clients may have saved the name and moved it to a backup again.
-    pub(crate) fn is_removed_locally(&mut self, entry: &EntryKey, save_base: &SaveBase) -> bool {
-        let read_count = self.find_record(save_base).map_or(0, |record| record.placement_count);
+        let bases: Vec<_> =
+            self.list_bases(contents.to_ids()).filter(|base| base.entry == *entry).collect();
+        bases.iter().for_each(|base| base.state.lock().is_removed = !is_backup);
+        let (placement_count, successor_id) = (self.placement_count, None);
         self.removals
-            .peek(entry)
-            .is_some_and(|removal| removal.placement_count > read_count && !removal.is_backup)
+            .put(entry.clone(), Removal { placement_count, bases, is_backup, successor_id });
     }
 
-    /// Records that this mount has put `contents` under `entry`, in a save that `save_base` applied to.
-    pub(crate) fn record_insertion(
-        &mut self,
+    /// Returns whether this mount's last removal of `entry` was a backup rename, or `None` if
+    /// there was no removal since the record of `base`.
+    pub(crate) fn find_backup_flag(&self, entry: &EntryKey, base: &SaveBase) -> Option<bool> {
+        let removal = self.removals.peek(entry)?;
+        (removal.placement_count > base.record.placement_count).then_some(removal.is_backup)
+    }
+
+    /// Returns whether this mount has taken `entry` from `file_id` after `placement_count`.
+    pub(super) fn is_reassigned(
+        &self,
         entry: &EntryKey,
-        contents: Contents,
-        save_base: Option<SaveBase>,
-    ) {
-        let removal = self.removals.peek_mut(entry);
-        let mut bases = removal.map_or(Vec::new(), |removal| std::mem::take(&mut removal.bases));
-        // The saver's base is stale if another client had removed the name. Other readers may share it.
-        if let Some(record) = save_base.and_then(|save_base| self.find_record(&save_base)) {
-            if bases.is_empty() {
-                bases.push(Arc::new(Base { entry: entry.clone(), contents: contents.into() }));
-            }
-            record.base = bases[0].clone();
-        }
-        for base in bases {
-            *base.contents.lock() = contents;
-            self.index_base(contents.0, Arc::downgrade(&base));
+        file_id: FileId,
+        placement_count: u64,
+    ) -> bool {
+        self.removals.peek(entry).is_some_and(|removal| {
+            removal.placement_count > placement_count && removal.successor_id != Some(file_id)
+        })
+    }
+
+    /// Records that this mount has put `contents` at `path`.
+    pub(crate) fn record_insertion(&mut self, path: &BasePath, contents: Contents) {
+        let Some(removal) = self.removals.peek_mut(&path.entry) else { return };
+        removal.successor_id = Some(contents.file_id);
+        for base in std::mem::take(&mut removal.bases) {
+            let mut state = base.state.lock();
+            (state.contents, state.is_removed) = (contents, false);
+            state.directory_version = path.directory_version;
+            drop(state);
+            self.index_base(contents.file_id, Arc::downgrade(&base));
         }
     }
 
@@ -242,7 +321,9 @@ impl BaseTable {
     /// Returns the base of a save by `saver` at `path`.
     pub(crate) fn find_base(&self, saver: ProcessId, path: &BasePath) -> Option<SaveBase> {
         let (key, record) = self.find_path_record(saver, path)?;
-        Some(SaveBase { saver, key: key.clone(), base: record.base.clone() })
+        // Several clients may use one temporary name.
+        let is_obsolete = record.origin == Origin::Save && record.base.state.lock().is_removed;
+        (!is_obsolete).then(|| SaveBase { saver, key: key.clone(), record: record.clone() })
     }
 
     /// Returns the processes that have records, if [`Self::evict_records`] must now be called.

@@ -1,15 +1,20 @@
 //! The cases that real processes cannot produce on demand: reused PIDs and a full table.
 
+use truckee_client::{ContentId, Version};
+
 use super::*;
 
 const FILE_ID: FileId = FileId(truckee_format::PublicKey([1; 32]));
 
 fn build_path(index: usize) -> BasePath {
-    BasePath { entry: (FILE_ID, index.to_string().into()), ancestors: Vec::new() }
+    let entry = (FILE_ID, index.to_string().into());
+    BasePath { entry, directory_version: Version(0), ancestors: Vec::new() }
 }
 
 fn read_entry(table: &mut BaseTable, reader: ProcessId, index: usize) {
-    table.record_read(reader, &build_path(index), (FILE_ID, ContentId::EMPTY), true);
+    let contents = Contents { file_id: FILE_ID, content_id: ContentId::EMPTY, size: 0 };
+    let base = table.share_base(&build_path(index), contents);
+    table.record_read(reader, (&build_path(index), 0), base, true);
 }
 
 fn has_base(table: &BaseTable, saver: ProcessId, index: usize) -> bool {

@@ -260,6 +260,7 @@ impl State {
         batch.add_memory(waiting.memory.take());
         let (mut kind, mut attributes) =
             (BatchKind::Positional, AttributeChange::from_write(false));
+        attributes.is_blind_write = Some(descriptor.is_blind_writer);
         match change {
             Change::Write(request) => {
                 let offset = if request.is_append { size } else { request.offset };

@@ -185,7 +185,10 @@ impl Attempt {
         }
         let result = match self.kind {
             BatchKind::Attributes => file.commit(edit).await,
-            _ => commit_through_nodes(directories, &file, edit, &self.nodes).await,
+            kind => {
+                let edit = (edit, kind == BatchKind::Append);
+                commit_through_nodes(directories, &file, edit, &self.nodes).await
+            }
         };
         if let Err(Error::Indeterminate { pending, .. }) = &result {
             self.pending = Some((*pending, self.is_conditional));

@@ -15,6 +15,7 @@ use super::job::{Job, Save};
 use super::protection::RetainedLocks;
 use super::state::State;
 use crate::attribute_change::TimeChange;
+use crate::base_versions::Contents;
 use crate::errno::{Failure, Result};
 use crate::locked_files::LockError;
 use crate::recovery::RecoveryOrigin;
@@ -184,7 +185,7 @@ impl State {
         let mut batch = self.queue.batches.pop_front().expect("an attempt keeps its batch");
         let file_id = self.get_file_id();
         if let Some(parent) = parent {
-            self.write_back.bases.lock().record_commit(file_id, parent, status.content_id);
+            self.write_back.bases.lock().record_commit(parent, Contents::new(file_id, &status));
         }
         if let Some(TimeChange::Written(time) | TimeChange::Explicit(time)) =
             batch.attributes.modification_time

@@ -68,6 +68,8 @@ pub(crate) struct Descriptor {
     /// Whether its `O_TRUNC` found the file empty and is not acknowledged yet. Its first change then
     /// starts the rewrite.
     pub(super) has_deferred_rewrite: bool,
+    /// Whether it has created or replaced the contents, and this mount had not read the old ones.
+    pub(super) is_blind_writer: bool,
     pub(super) is_closed_by_opener: bool,
     /// When a process last closed it. The kernel reports the last close only some time afterwards.
     pub(super) close_time: Option<Instant>,
@@ -103,6 +105,7 @@ impl Descriptor {
             holds_lease: false,
             has_locked: false,
             has_deferred_rewrite: false,
+            is_blind_writer: false,
             is_closed_by_opener: false,
             close_time: None,
             mapped_base: None,

@@ -178,7 +178,7 @@ impl Session {
     }
 
     /// Follows a change through `handle` that has failed. A rewrite would lack it, and is dropped.
-    pub(super) async fn abandon_rewrite(self: &Arc<Self>, handle: FileHandle, failure: Failure) {
+    pub(crate) async fn abandon_rewrite(self: &Arc<Self>, handle: FileHandle, failure: Failure) {
         // A program repeats a call after `EINTR`, and the descriptor's failure is final.
         let failure = if failure.0 == Errno::EINTR { Errno::EIO.into() } else { failure };
         self.send_event(Event::ChangeRefused(handle, failure));

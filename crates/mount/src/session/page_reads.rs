@@ -11,11 +11,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::{FileHandle, INodeNo};
 use tokio::time::{Instant, sleep, timeout};
-use truckee_client::{ContentId, Prefetcher, VersionView};
+use truckee_client::{Prefetcher, VersionView};
 
 use super::Session;
 use super::event::Event;
 use super::pages::{PageVerdict, SizeRequest};
+use crate::base_versions::Contents;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 
@@ -36,21 +37,21 @@ impl Session {
         reader: &Prefetcher,
         bytes: Range<u64>,
         min_size: u64,
-    ) -> Result<(ContentId, Bytes)> {
+    ) -> Result<(Contents, Bytes)> {
         let read = self.update_pages(|state| state.begin_page_read(handle, caller, bytes.start))?;
         let cached_size = self.inspect_state(|state| state.get_page_cache_size(read.inode));
         let _short_read = (cached_size < Some(bytes.end)).then(|| self.short_reads.clone());
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            if let Some((content_id, reader)) = self.update_pages(|state| {
+            if let Some((contents, reader)) = self.update_pages(|state| {
                 state.record_mappings(read);
                 state.find_pinned_source(read)
             }) {
                 match reader.read_range(bytes.clone()).await {
                     // Servers may have lost the pin, while a later version has the same contents.
                     Err(_) if attempt_count == 1 => {}
-                    result => return Ok((content_id, result?.1)),
+                    result => return Ok((contents, result?.1)),
                 }
             }
             let (view, data, _) = self.read_range(reader, bytes.clone()).await?;
@@ -69,7 +70,7 @@ impl Session {
                 let view = view.clone();
                 self.send_event(Event::Read { handle, bytes, view, is_explicit: false });
             }
-            return Ok((status.content_id, data));
+            return Ok((Contents::new(self.file_id, status), data));
         }
     }
 

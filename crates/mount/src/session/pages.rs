@@ -17,6 +17,7 @@ use super::descriptor::{Descriptor, Revision};
 use super::job::Job;
 use super::locking::RELEASE_DELAY;
 use super::state::State;
+use crate::base_versions::Contents;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 
@@ -42,7 +43,7 @@ pub(super) struct PageRead {
 }
 
 /// Pinned contents, and their reader.
-pub(super) type PageSource = (ContentId, Arc<Prefetcher>);
+pub(super) type PageSource = (Contents, Arc<Prefetcher>);
 
 /// What becomes of pages that were read from the latest version.
 pub(super) enum PageVerdict {
@@ -150,8 +151,9 @@ impl State {
         };
         let reader = pages.pinned_reader.clone().filter(|_| !needs_latest)?;
         let is_fixed = !self.is_changing() && self.can_keep_pages(read.inode);
-        (is_fixed || self.has_stale_pages(read.inode))
-            .then_some((pages.revision.content_id, reader))
+        let Revision { content_id, size, .. } = pages.revision;
+        let contents = Contents { file_id: self.get_file_id(), content_id, size };
+        (is_fixed || self.has_stale_pages(read.inode)).then_some((contents, reader))
     }
 
     pub(super) fn finish_page_read(

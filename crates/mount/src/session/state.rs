@@ -369,6 +369,10 @@ impl State {
         self.exclusive_lease.is_some() || self.shared_lease.is_some()
     }
 
+    pub(crate) fn has_locks(&self) -> bool {
+        self.locks.count_locks() > 0
+    }
+
     pub(crate) fn has_rewrite(&self) -> bool {
         self.queue.find_rewrite().is_some()
     }

@@ -190,6 +190,11 @@ impl Session {
         self.send_event(Event::DeferRewrite(handle));
     }
 
+    /// Makes the changes through `handle` mark the file as a blind write.
+    pub(crate) fn mark_blind_writer(&self, handle: FileHandle) {
+        self.state.lock().descriptors.entry(handle).and_modify(|it| it.is_blind_writer = true);
+    }
+
     /// Serves a write, and commits it if its success acknowledges it.
     pub(crate) async fn write_data(
         self: &Arc<Self>,

@@ -49,6 +49,9 @@ pub(super) struct Entry {
 pub(super) struct Descriptor {
     pub(super) object: Id,
     client: ClientId,
+    /// The blocks that [`Call::ReadBase`] has returned. It is `None` once the file has shrunk, or one
+    /// of its names has changed.
+    base_block_count: Option<usize>,
     /// Whether another client has changed the contents since the lookup or [`Call::ReadBase`].
     is_outdated: bool,
     /// Like `is_outdated`, but it also counts an update that left the same contents.
@@ -100,6 +103,7 @@ impl Model {
         let descriptor = Descriptor {
             object,
             client,
+            base_block_count: Some(0),
             is_outdated: false,
             may_conflict: false,
             is_displaced: false,
@@ -195,7 +199,10 @@ impl Model {
                 self.bind_descriptor(id, self.find_entry(location)?.object, client);
             }
             Call::ReadBase(file) => {
-                self.bind_descriptor(file, self.resolve_descriptor(file), client);
+                let Descriptor { object, base_block_count, .. } = self.descriptors[&file];
+                self.bind_descriptor(file, object, client);
+                self.descriptors.get_mut(&file)?.base_block_count =
+                    base_block_count.map(|_| self.objects[&object].blocks.len());
             }
             Call::CheckBase(location, base) => self.check_base(self.find_entry(location)?, base)?,
             Call::Create(location, kind) => {
@@ -218,6 +225,10 @@ impl Model {
                 // A rewrite of the backup would be a second successful save of one version.
                 let is_save = matches!(change, Change::Rewrite(blocks) if !blocks.is_empty());
                 require_condition(!(is_save && self.descriptors[&file].is_displaced))?;
+                let Descriptor { base_block_count, is_outdated, .. } = self.descriptors[&file];
+                let overwrites_base =
+                    matches!(*change, Change::Write(index, _) if Some(index) < base_block_count);
+                require_condition(!(overwrites_base && is_outdated))?;
                 self.update_file(client, self.resolve_descriptor(file), change)?;
             }
             Call::Restore(object, location) => {
@@ -240,7 +251,14 @@ impl Model {
         Some(())
     }
 
+    fn forget_bases(&mut self, object: Id) {
+        for descriptor in self.descriptors.values_mut().filter(|it| it.object == object) {
+            descriptor.base_block_count = None;
+        }
+    }
+
     fn insert_entry(&mut self, location: Location, entry: Entry) -> Option<()> {
+        self.forget_bases(entry.object);
         let (directory, name) = self.resolve_location(location);
         require_condition(!self.objects[&directory].is_closed)?;
         if !entry.is_link {
@@ -256,6 +274,7 @@ impl Model {
     fn remove_entry(&mut self, location: Location, removal: Removal) -> Option<()> {
         let (directory, name) = self.resolve_location(location);
         let entry = self.entries.remove(&(directory, name))?;
+        self.forget_bases(entry.object);
         let kind = self.objects[&entry.object].kind;
         require_condition(match removal {
             Removal::File => kind == Kind::File,
@@ -360,6 +379,9 @@ impl Model {
         }
         let has_changed = file.blocks != old_blocks;
         require_condition(!has_changed || file.replacer.is_none_or(|id| id == client))?;
+        if file.blocks.len() < old_blocks.len() {
+            self.forget_bases(id);
+        }
         for descriptor in self.descriptors.values_mut() {
             if descriptor.object == id && descriptor.client != client {
                 descriptor.is_outdated |= has_changed;

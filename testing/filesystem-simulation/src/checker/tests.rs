@@ -170,6 +170,16 @@ fn removing_a_link_leaves_the_original() {
 }
 
 #[test]
+fn overwrite_of_a_stale_base_is_refused() {
+    let (mut history, file) = History::create_with_file(Conditions::Concurrent);
+    history.add_call(1, Update(file, Change::Append(1)), Done);
+    history.add_call(1, ReadBase(file), Blocks(vec![1]));
+    let other_file = history.add_call(2, LookUp(FILE), Found(Kind::File, None));
+    history.add_call(2, Update(other_file, Change::Append(2)), Done);
+    history.assert_outcomes(1, Update(file, Change::Write(0, 3)), Refused(Refusal::Stale), Done);
+}
+
+#[test]
 fn save_and_append_exclude_each_other() {
     let (mut history, file) = History::create_with_file(Conditions::Concurrent);
     history.add_call(1, ReadBase(file), Blocks(vec![]));

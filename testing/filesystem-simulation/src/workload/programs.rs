@@ -29,6 +29,8 @@ enum Program {
     Increment,
     /// Reads a file, writes a temporary file and renames that over it.
     Save,
+    /// Reads a file, and overwrites one block through a new descriptor.
+    SaveInPlace,
     /// Like `Save`, without the read.
     Replace,
     /// Reads a file, renames it to a backup name and creates a new one.
@@ -52,7 +54,7 @@ pub enum Mix {
     Appends,
     /// Increments a counter under a lock.
     Locks,
-    /// Saves by rename, and appends.
+    /// Saves by rename or in place, and appends.
     Saves,
     /// All of the others.
     Everything,
@@ -82,7 +84,7 @@ impl Mix {
             Self::Contents => &[Write, Append, Truncate, Rewrite, SetMode, Read, Read, Stat],
             Self::Appends => &[Append, Append, Append, SetMode, Read, Stat],
             Self::Locks => &[Increment],
-            Self::Saves => &[Save, Save, Replace, Append, Append, SetMode, Read, Read],
+            Self::Saves => &[Save, Save, SaveInPlace, Replace, Append, Append, SetMode, Read, Read],
             Self::Backups => &[
                 SaveWithBackup,
                 SaveWithBackup,
@@ -231,6 +233,17 @@ impl<F: FileSystem> Process<F> {
                 }
                 self.move_to_backup(&parent, [name, backup_name], base.id).await?;
                 return self.create_file(&parent, name).await.map(drop);
+            }
+            // In a shared process, another thread's read or lock may let the write pass.
+            Program::SaveInPlace if F::IS_SHARED_PROCESS => return Ok(()),
+            Program::SaveInPlace => {
+                let base = self.look_up_entry(&parent, name).await?;
+                if self.observe_file(&base, Call::ReadBase(base.id)).await? {
+                    self.file_system.sleep_for(self.random.generate_delay(100)).await;
+                    let change = Change::Write(self.random.generate_index(3), recorder.allocate_number());
+                    self.update_file(&base, change).await;
+                }
+                return Ok(());
             }
             Program::Replace => {
                 return self.replace_file(&parent, name, Replacement::Anything).await;

@@ -1,0 +1,220 @@
+//! Records and checks the base for one open file, on behalf of the process that opened it.
+
+use std::sync::Arc;
+
+use fuser::LockOwner;
+use parking_lot::Mutex;
+use truckee_client::{ContentId, FileId, FileStatus};
+
+use super::path::BasePath;
+use super::record::{Base, Contents, Origin, SaveKind};
+use crate::errno::Result;
+use crate::kernel::{ProcessId, ThreadId};
+use crate::nodes::Node;
+use crate::volume::Volume;
+use crate::write_back::WriteBack;
+
+/// The reads of a descriptor since its last one at offset 0.
+struct ReadPass {
+    content_id: ContentId,
+    /// The bytes that remain until it has read as many as those contents have.
+    missing_bytes: u64,
+}
+
+#[derive(Default)]
+struct TrackerState {
+    read_pass: Option<ReadPass>,
+    /// Whether it has created the file, or has passed the check of a save.
+    is_saving: bool,
+    has_written: bool,
+    /// Whether it is a shell's redirection or has locked the file, so that its save is no base.
+    is_scripted: bool,
+    /// The process of the last read or write from outside the mount's PID namespace.
+    unmapped_caller: Option<ProcessId>,
+    /// Whether the next such process must have a current base too, since `open` names none.
+    needs_caller_check: bool,
+    has_created: bool,
+}
+
+pub(crate) struct BaseTracker {
+    write_back: Arc<WriteBack>,
+    process: ProcessId,
+    file_id: FileId,
+    path: BasePath,
+    display_path: String,
+    /// The table's count at the `open`.
+    placement_count: u64,
+    /// The contents at the `open`, with all later changes by this mount to the file and to its name.
+    opened_base: Arc<Base>,
+    state: Mutex<TrackerState>,
+}
+
+impl BaseTracker {
+    /// Records a read of `length` bytes at `offset` from `contents`, of which this mount shows `size`
+    /// bytes. Only a read from the start renews the descriptor's base: a program that loads one more
+    /// part of a document still holds the older parts.
+    pub(crate) fn record_read(&self, offset: u64, length: usize, contents: Contents, size: u64) {
+        let (state, content_id) = (&mut *self.state.lock(), contents.content_id);
+        state.read_pass.take_if(|_| offset == 0);
+        let is_first = state.read_pass.is_none();
+        let pass = state.read_pass.get_or_insert(ReadPass { content_id, missing_bytes: size });
+        let is_whole =
+            pass.content_id == content_id && (1..=length as u64).contains(&pass.missing_bytes);
+        pass.missing_bytes = pass.missing_bytes.saturating_sub(length as u64);
+        if is_first || is_whole {
+            for reader in [Some(self.process), state.unmapped_caller].into_iter().flatten() {
+                self.record_contents(reader, contents, is_whole || size == 0);
+            }
+        }
+    }
+
+    /// Records that `reader` has seen `contents`, or a part of them unless `is_whole`.
+    pub(crate) fn record_contents(&self, reader: ProcessId, contents: Contents, is_whole: bool) {
+        let table = &mut self.write_back.bases.lock();
+        let base = match table.is_reassigned(&self.path.entry, self.file_id, self.placement_count) {
+            false => table.share_base(&self.path, contents),
+            true if table.find_base(reader, &self.path).is_some() => return,
+            true => self.opened_base.clone(),
+        };
+        table.record_read(reader, (&self.path, self.placement_count), base, is_whole);
+    }
+
+    /// Returns the kind of save that a write of `start..end` begins in a file of `size` bytes, if it is
+    /// the descriptor's first access that overwrites anything.
+    pub(crate) fn classify_write(&self, start: u64, end: u64, size: u64) -> Option<SaveKind> {
+        let state = &mut *self.state.lock();
+        state.has_written = true;
+        match start {
+            _ if state.is_saving || state.read_pass.is_some() => None,
+            0 if end >= size => Some(SaveKind::Replacement),
+            0 => Some(SaveKind::Overwrite),
+            _ => (start < size).then_some(SaveKind::Edit(start)),
+        }
+    }
+
+    /// Returns the kind of save that a change of the size from `size` to `new_size` begins.
+    pub(crate) fn classify_resize(
+        &self,
+        size: u64,
+        new_size: u64,
+        has_locks: bool,
+    ) -> Option<SaveKind> {
+        let state = self.state.lock();
+        let has_read = state.read_pass.is_some();
+        match new_size {
+            0 => Some(SaveKind::Replacement),
+            _ if state.is_saving => None,
+            _ if new_size < size => (!(has_read && has_locks)).then_some(SaveKind::Overwrite),
+            _ => (new_size > size && !has_read).then_some(SaveKind::Edit(0)),
+        }
+    }
+
+    /// Fails with `ESTALE` unless the process may begin a save of `kind` over the version `status`.
+    /// Returns whether it replaces contents that this mount has not read.
+    pub(crate) fn check_save(&self, kind: SaveKind, status: &FileStatus) -> Result<bool> {
+        let (state, table) = (&mut *self.state.lock(), &mut self.write_back.bases.lock());
+        // The base of the name says nothing about a file that this mount has moved away from it.
+        if table.is_reassigned(&self.path.entry, self.file_id, self.placement_count) {
+            state.is_saving = true;
+            return Ok(false);
+        }
+        let path = &self.display_path;
+        if let Some(base) = table.find_base(self.process, &self.path)
+            && self.write_back.is_save_stale((&base, path), kind, (self.file_id, status))
+        {
+            return Err(table.refuse_save(&base, path, "nothing was written"));
+        }
+        state.needs_caller_check |= !state.is_saving && !matches!(kind, SaveKind::Edit(_));
+        state.is_saving = true;
+        if kind != SaveKind::Replacement {
+            return Ok(false);
+        }
+        let contents = Contents::new(self.file_id, status);
+        let is_blind = table.is_blind_save(self.process, &self.path, Some(contents));
+        table.record_save(self.process, &self.path, contents, !state.is_scripted);
+        Ok(is_blind)
+    }
+
+    /// Records that the descriptor has created its file.
+    pub(crate) fn record_creation(&self) {
+        let state = &mut *self.state.lock();
+        (state.is_saving, state.needs_caller_check, state.has_created) = (true, true, true);
+    }
+
+    /// Records a `close` by `process`. A shell closes a duplicate before it writes.
+    pub(crate) fn record_close(&self, process: ProcessId) {
+        let state = self.state.lock();
+        if process == self.process && state.is_saving && !state.has_written {
+            drop(state);
+            self.record_script();
+        }
+    }
+
+    /// Keeps a save through the descriptor from becoming a base. A shell loads files through other
+    /// processes, and each holder of a PID file overwrites it.
+    pub(crate) fn record_script(&self) {
+        let state = &mut *self.state.lock();
+        if !std::mem::replace(&mut state.is_scripted, true) && state.is_saving {
+            self.write_back.bases.lock().remove_record(
+                self.process,
+                &self.path,
+                Some(Origin::Save),
+            );
+        }
+    }
+
+    /// Precedes a read or write from outside the mount's PID namespace.
+    pub(crate) fn record_unmapped_caller(&self, owner: LockOwner) {
+        self.state.lock().unmapped_caller = Some(identify_unmapped_process(owner));
+    }
+
+    /// Checks the unmapped process of the current write, or else that of a `close` by `closer`.
+    pub(crate) fn check_unmapped_caller(&self, closer: Option<LockOwner>) -> Result<()> {
+        let state = &mut *self.state.lock();
+        let caller = closer.map(identify_unmapped_process).or(state.unmapped_caller);
+        let Some(caller) = caller else { return Ok(()) };
+        if state.needs_caller_check {
+            let path = (&self.path, &*self.display_path);
+            self.write_back.check_unmapped_saver(caller, path, state.has_created)?;
+        }
+        if closer.is_none() {
+            state.needs_caller_check = false;
+            self.write_back.bases.lock().unmapped_writers.put(self.file_id, caller);
+        }
+        Ok(())
+    }
+}
+
+/// `owner` is derived from the address of the caller's table of descriptors.
+fn identify_unmapped_process(owner: LockOwner) -> ProcessId {
+    ProcessId { pid: 0, generation: owner.0 }
+}
+
+impl Volume {
+    /// Returns the tracker for a descriptor of `node` that `thread` of `process` opens at `status`.
+    pub(crate) fn track_base(
+        &self,
+        node: &Node,
+        (thread, process): (ThreadId, ProcessId),
+        status: &FileStatus,
+    ) -> BaseTracker {
+        // Since the lookup of this call, a rename or another lookup may have changed the node's location.
+        let location = match self.file_lookups.lock().pop(&thread.0) {
+            Some((number, location)) if number == node.number => location,
+            _ => node.get_location(),
+        };
+        self.evict_bases();
+        let (path, file_id) = (self.build_base_path(&location), node.get_file_id());
+        let table = &mut self.write_back.bases.lock();
+        BaseTracker {
+            write_back: self.write_back.clone(),
+            process,
+            file_id,
+            placement_count: table.placement_count,
+            opened_base: table.share_base(&path, Contents::new(file_id, status)),
+            path,
+            display_path: location.path.clone(),
+            state: Mutex::default(),
+        }
+    }
+}

@@ -1,0 +1,29 @@
+# Stale saves replaced a colleague's version
+
+**Found by:** the model testers `studio`, `known` and `mount`.
+
+**Symptom:** Six kinds of save succeeded over a newer version: USD's update of a binary layer, the second save of a file's creator, a save after two
+nested backups, a save whose refused backup rename the program replaced with a copy, a resize before the first write, and any save from outside the
+mount's PID namespace after another process had read the file.
+
+**Cause:** Only a read set a base, and only a truncation to 0 or a write at offset 0 checked it. A missing name was judged by the base's own file,
+before an unconditional creation. A copy counted as a reload. Unmapped callers shared one base.
+
+**Fix:** A process's own replacement of a file is its base. A descriptor's first overwrite or resize is a save.
+- Each backup rename carries the directory's version and a hash of the old name in its transaction ID. A missing name is judged by its last backup,
+  and the creation is conditional on the entries that extend the name.
+- A process that creates the backup name of its refused rename gets the refused base back.
+- An unmapped caller also has a base under its lock owner, which its first write checks.
+
+**What failed:** Taken literally, "an own save is a base" refuses programs that worked: exporters on two machines that take turns, shell loops, PID
+files, and the creator of a file of records. A refusal that a retry clears would let any retry loop overwrite. So a mount marks contents that it wrote
+without reading the old ones, in a spare bit of the stored mode, and those refuse no process that has not read either. Redirections and locked
+descriptors leave no base. The price is that a "Save As" over a creator's file is not protected from that creator's next save.
+A program that copies the file to a backup without trying a rename cannot be told from one that reloads it.
+
+**Cost:** A save by rename from a process that has read the target takes one more commit, which clears the mark. A creation after a backup rename
+reads the status of every extension of the name, in one round. A program that has read a file and then patches it through a new descriptor, without a
+lock, must read again after another client's change.
+
+**Test:** `stale_saves` in `crates/mount/tests/simulated`, and `shared_bases` in `crates/cli/tests/mount`, which `environments` repeats in another PID
+namespace.
