@@ -29,12 +29,14 @@ pub(crate) struct Snapshot {
     pub(crate) version: Option<Version>,
     pub(crate) size: u64,
     pub(crate) attributes: Attributes,
+    /// Whether it stands in for a deleted file, whose link must stay visible so that it can be removed.
+    pub(crate) is_deleted: bool,
 }
 
 impl From<&FileStatus> for Snapshot {
     fn from(status: &FileStatus) -> Self {
         let attributes = Attributes::from_metadata(&status.metadata);
-        Self { version: Some(status.version), size: status.size, attributes }
+        Self { version: Some(status.version), size: status.size, attributes, is_deleted: false }
     }
 }
 
@@ -63,8 +65,9 @@ impl Volume {
             None => file.get_status().await.map(|status| Snapshot::from(&status)),
         };
         match result {
-            // A link to a deleted file must stay visible, so that it can be removed.
-            Err(truckee_client::Error::Deleted) => Ok(Snapshot::default()),
+            Err(truckee_client::Error::Deleted) => {
+                Ok(Snapshot { is_deleted: true, ..Snapshot::default() })
+            }
             result => result,
         }
     }
@@ -139,13 +142,19 @@ impl Volume {
                 snapshot?
             }
         };
+        // The kernel would adopt the size 0, and `sendfile` would report the end of the file.
+        if snapshot.is_deleted && !self.list_access_modes(&node).is_empty() {
+            return Err(Errno::ESTALE.into());
+        }
         let file_attr = self.build_file_attr(&node, snapshot);
         if let Some(session) = self.write_back.find_session(node.get_file_id()) {
             if handle.is_some() && node.get_pin().is_none() && !session.has_pages(number) {
                 Box::pin(node.report_growth(&session, file_attr.size)).await?;
             }
             let (size, is_seek) = (file_attr.size, handle.is_some());
-            let request = SizeRequest { inode: number, size, caller, is_seek };
+            let follows_lookup =
+                self.file_lookups.lock().peek(&caller.0).is_some_and(|lookup| lookup.0 == number);
+            let request = SizeRequest { inode: number, size, caller, is_seek, follows_lookup };
             Box::pin(session.prepare_size_reply(request)).await?;
         }
         Ok(file_attr)
@@ -202,7 +211,8 @@ impl Volume {
             Some(session) => session.build_snapshot(attributes),
             None => self.fetch_snapshot(&node.file).await?,
         };
-        Ok(self.build_file_attr(&node, snapshot))
+        let size = node.get_pin().map_or(snapshot.size, |pin| pin.get_status().size);
+        Ok(self.build_file_attr(&node, Snapshot { size, ..snapshot }))
     }
 
     /// Serves a `truncate` by path, which is durable when it returns.
@@ -216,6 +226,7 @@ impl Volume {
         let open_file =
             self.register_open_file(node.clone(), OpenAccMode::O_WRONLY, caller).await?;
         let truncate = async {
+            self.check_unpinned(node)?;
             open_file.apply_change(caller, Change::Claim(None)).await?;
             let session = open_file.truncate_file(caller, size, change).await?;
             session.flush_changes(FlushScope::All).await.map(|()| session)

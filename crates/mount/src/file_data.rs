@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, Whence, WriteFlags};
 use rustix::fs::OFlags;
+use truckee_client::ReadSource;
 
 use crate::attributes::check_file_size;
 use crate::base_versions::Contents;
@@ -48,7 +49,12 @@ impl Volume {
         caller: ThreadId,
     ) -> Result<Bytes> {
         let open_file = self.open_files.get_handle(handle)?;
-        if self.options.pins_open_files && !open_file.can_write {
+        let reader = open_file.page_reader.as_ref().unwrap_or(&open_file.reader);
+        if let ReadSource::Pinned(pin) = reader.get_source() {
+            self.share_page_base(
+                &open_file,
+                Contents::new(open_file.node.get_file_id(), pin.get_status()),
+            );
             return self.read_file(handle, offset, length, caller).await;
         }
         let bytes = offset..offset.saturating_add(length.into());
@@ -56,17 +62,14 @@ impl Volume {
         let min_size = sizes.iter().copied().min().unwrap_or(0);
         let is_first_readahead = !open_file.session.has_pages(open_file.node.number)
             && (offset == 0 || u64::from(length) > procfs::page_size());
-        let (contents, data) = open_file
-            .session
-            .read_pages((handle, caller), &open_file.reader, bytes, min_size)
-            .await?;
+        let (contents, data) =
+            open_file.session.read_pages((handle, caller), reader, bytes, min_size).await?;
         // The kernel may have a larger size, and ignore this short read because of a reply to another
         // thread. It repeats a failed readahead silently, and such replies then wait.
         if is_first_readahead
             && data.len() < length as usize
             && sizes.iter().any(|size| *size > offset + data.len() as u64)
         {
-            open_file.session.forget_page_read(handle);
             return Err(Errno::EAGAIN.into());
         }
         if data.is_empty() {
@@ -81,7 +84,21 @@ impl Volume {
             open_file.session.wait_for_short_reads().await;
         }
         open_file.base.record_read(offset, data.len(), contents, open_file.session.get_size());
+        self.share_page_base(&open_file, contents);
         Ok(data)
+    }
+
+    /// Records that each other reader of the inode may see the pages of `contents` that `reader` has
+    /// fetched, with no request of its own.
+    fn share_page_base(&self, reader: &OpenFile, contents: Contents) {
+        for (handle, can_read, _) in self.list_access_modes(&reader.node) {
+            if can_read
+                && handle != reader.handle
+                && let Ok(other) = self.open_files.get_handle(handle)
+            {
+                other.base.record_cached_pages(contents);
+            }
+        }
     }
 
     /// Writes `data` at `offset`.
@@ -119,7 +136,9 @@ impl Volume {
         if caller == ThreadId::UNMAPPED {
             open_file.check_unmapped_caller(None).await?;
         }
-        session.write_data((handle, caller), request).await
+        let result = session.write_data((handle, caller), request).await;
+        session.invalidate_overwrites().await;
+        result
     }
 
     /// Extends the file or zeroes a range. The grid reserves no space.
@@ -148,7 +167,9 @@ impl Volume {
             false => base.classify_write(offset, end, size),
         };
         open_file.begin_save(caller, zeros.clone(), kind).await?;
-        open_file.apply_change(caller, Change::Allocate { min_size, zeros }).await
+        let result = open_file.apply_change(caller, Change::Allocate { min_size, zeros }).await;
+        open_file.session.invalidate_overwrites().await;
+        result
     }
 
     /// Returns the first offset from `offset` on that is data, or that is in a hole.

@@ -1,6 +1,7 @@
 //! What a [`Volume`](crate::Volume) needs from the operating system.
 
 use std::io;
+use std::ops::Range;
 
 use fuser::INodeNo;
 use futures::future::BoxFuture;
@@ -64,6 +65,20 @@ pub trait Kernel: Send + Sync {
     /// Writes back and drops the cached pages of inode `number`, and drops its attributes. It
     /// completes only after the reads and writes of those pages have been answered.
     fn invalidate_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>>;
+
+    /// Like [`Self::invalidate_pages`], for at least the pages in `bytes`.
+    fn invalidate_range(
+        &self,
+        number: INodeNo,
+        _bytes: Range<u64>,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        self.invalidate_pages(number)
+    }
+
+    /// Returns the parent of the process `pid`, if the mount can see it. It never waits for either.
+    fn get_parent_pid(&self, _pid: u32) -> Option<u32> {
+        None
+    }
 
     /// Returns the thread group of `thread_id`.
     /// A thread that is hidden from the mount counts as a process. It never waits for the caller.

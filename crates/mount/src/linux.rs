@@ -1,6 +1,7 @@
 //! The [`Kernel`] of a real mount.
 
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use fuser::{INodeNo, Notifier};
@@ -49,8 +50,23 @@ impl Kernel for LinuxKernel {
     }
 
     fn invalidate_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>> {
-        let notifier = self.notifier.wait().clone();
-        async move { spawn_blocking(move || notifier.inval_inode(number, 0, 0)).await? }.boxed()
+        // A length of 0 reaches the end of the file.
+        self.invalidate_range(number, 0..0)
+    }
+
+    fn invalidate_range(
+        &self,
+        number: INodeNo,
+        bytes: Range<u64>,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        let (notifier, offset) = (self.notifier.wait().clone(), bytes.start as i64);
+        let length = bytes.end.min(i64::MAX as u64) as i64 - offset;
+        async move { spawn_blocking(move || notifier.inval_inode(number, offset, length)).await? }
+            .boxed()
+    }
+
+    fn get_parent_pid(&self, pid: u32) -> Option<u32> {
+        read_status_field(pid, "PPid:")?.parse().ok().filter(|parent_pid| *parent_pid != 0)
     }
 
     fn get_process_id(&self, ThreadId(thread_id): ThreadId) -> ProcessId {

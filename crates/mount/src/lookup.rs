@@ -30,8 +30,7 @@ impl Volume {
         let key = if name == entry.name { key } else { key.to_link_target() };
         let mut nodes = self.nodes.lock();
         if let Some(node) = nodes.find_node(&key)
-            && (node.is_renamed_to(&location, entry.is_owner)
-                || self.has_old_pages(&node, snapshot))
+            && self.needs_new_node(&node, (&location, entry.is_owner), snapshot)
         {
             nodes.detach_node(&node);
         }
@@ -39,6 +38,25 @@ impl Volume {
         node.record_location(location, entry.is_owner);
         let file_attr = FileAttr { ino: node.number, ..self.build_file_attr(&node, snapshot) };
         (node, file_attr)
+    }
+
+    /// Returns whether a lookup that has found `snapshot` at `location` must not return `node`.
+    fn needs_new_node(
+        &self,
+        node: &Node,
+        (location, is_owner): (&Location, bool),
+        snapshot: Snapshot,
+    ) -> bool {
+        let modes = self.list_access_modes(node);
+        // Writable mappings must share their pages, and another link is rarely a renamed one.
+        let may_be_mapped = modes.iter().any(|(_, can_read, can_write)| *can_read && *can_write);
+        // These readers were opened beside a writer, and keep the inode from having a pin.
+        let has_unpinned_readers = self.options.pins_open_files
+            && node.get_pin().is_none()
+            && modes.iter().all(|(.., can_write)| !can_write);
+        (node.is_renamed_to(location, is_owner) && (is_owner || !may_be_mapped))
+            || (!modes.is_empty() && (has_unpinned_readers || snapshot.is_deleted))
+            || self.has_old_pages(node, snapshot)
     }
 
     /// The kernel keeps one size and one page cache for an inode, so each version in use needs its own.

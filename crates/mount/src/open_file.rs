@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use truckee_client::{ExtentFinder, PinnedReader, Prefetcher, ReadSource};
 use truckee_directory::FileHold;
@@ -21,11 +23,17 @@ use crate::read_run::RunTracker;
 use crate::session::{Change, Descriptor, FlushScope, Session};
 use crate::volume::Volume;
 
+/// How long a pinning `open` waits for the release of a writer that was just closed.
+const MAX_RELEASE_WAIT: Duration = Duration::from_millis(100);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
 pub(crate) struct OpenFile {
     pub(crate) handle: FileHandle,
     pub(crate) node: Arc<Node>,
     pub(crate) session: Arc<Session>,
     pub(crate) reader: Prefetcher,
+    /// It fills the page cache instead of `reader`, if that has a pin which the inode lacks.
+    pub(crate) page_reader: Option<Prefetcher>,
     pub(crate) extents: ExtentFinder,
     pub(crate) runs: RunTracker,
     pub(crate) base: BaseTracker,
@@ -124,7 +132,15 @@ impl Volume {
         let descriptor = Descriptor::new(node.clone(), (caller, process), access, view);
         let handle = self.open_files.allocate_handle();
         let session = Session::join_file(&self.write_back, handle, descriptor, status);
+        let has_own_pin = matches!(source, ReadSource::Pinned(_)) && node.get_pin().is_none();
+        let page_reader = has_own_pin.then(|| {
+            Prefetcher::new(
+                ReadSource::Latest(node.file.clone()),
+                self.write_back.prefetch_budget.clone(),
+            )
+        });
         let open_file = Arc::new(OpenFile {
+            page_reader,
             handle,
             _hold: self.directories.hold_file(node.get_file_id()),
             node,
@@ -140,7 +156,25 @@ impl Volume {
         Ok(open_file)
     }
 
-    /// Returns the pin of `node`, whose lookup has just found it current, or else a new one.
+    /// Returns the descriptors of `node`, each with whether it can read and whether it can write.
+    pub(crate) fn list_access_modes(&self, node: &Node) -> Vec<(FileHandle, bool, bool)> {
+        let session = self.write_back.find_session(node.get_file_id());
+        session
+            .map_or(Vec::new(), |it| it.inspect_state(|state| state.list_access_modes(node.number)))
+    }
+
+    /// Fails with `ESTALE` if `node` is pinned. The kernel then repeats the lookup, which gives a writer
+    /// its own inode.
+    pub(crate) fn check_unpinned(&self, node: &Node) -> Result<()> {
+        if node.get_pin().is_some() {
+            self.nodes.lock().detach_node(node);
+            return Err(Errno::ESTALE.into());
+        }
+        Ok(())
+    }
+
+    /// Returns the pin of `node`, whose lookup has just found it current, or else a new one. That
+    /// becomes the node's pin unless other descriptors share its pages.
     async fn join_pin(&self, node: &Node) -> Result<Arc<PinnedReader>> {
         if let Some(pin) = node.get_pin() {
             return Ok(pin);
@@ -148,13 +182,20 @@ impl Volume {
         let find_session = || self.write_back.find_session(node.get_file_id());
         if let Some(session) = find_session() {
             session.flush_changes(FlushScope::Ready).await?;
+            let deadline = Instant::now() + MAX_RELEASE_WAIT;
+            while session.inspect_state(|state| state.has_closing_writer())
+                && Instant::now() < deadline
+            {
+                sleep(RELEASE_POLL_INTERVAL).await;
+            }
         }
         let pin = Arc::new(node.file.pin_latest().await?);
-        let has_writers = find_session()
-            .is_some_and(|session| session.inspect_state(|state| state.has_writers()));
+        let is_shared = !self.list_access_modes(node).is_empty()
+            || find_session()
+                .is_some_and(|session| session.inspect_state(|state| state.has_writers()));
         let slot = &mut node.state.lock().pin;
         // A concurrent open may have pinned the node first.
-        if slot.strong_count() == 0 && !has_writers {
+        if slot.strong_count() == 0 && !is_shared {
             *slot = Arc::downgrade(&pin);
         }
         Ok(slot.upgrade().unwrap_or(pin))
@@ -175,10 +216,8 @@ impl Volume {
         };
         let open_file = self.register_open_file(node.clone(), access, caller).await?;
         let finish_open = async {
-            if open_file.can_write && node.get_pin().is_some() {
-                // On ESTALE the kernel repeats the lookup, which gives the writer its own inode.
-                self.nodes.lock().detach_node(&node);
-                return Err(Errno::ESTALE.into());
+            if open_file.can_write {
+                self.check_unpinned(&node)?;
             }
             open_file.session.refresh_pages(number).await;
             if has_flag(flags, OFlags::TRUNC) {

@@ -76,7 +76,7 @@ impl Volume {
         };
         let snapshot = match self.write_back.find_session(node.get_file_id()) {
             Some(session) => session.build_snapshot(attributes),
-            None => Snapshot { version: None, size, attributes },
+            None => Snapshot { size, attributes, ..Snapshot::default() },
         };
         Ok(self.build_file_attr(&node, snapshot))
     }

@@ -123,6 +123,11 @@ impl Mount {
         Self::start_process(grid, target, &[], false)
     }
 
+    /// Starts a mount that sees no caller's ID.
+    pub fn start_in_own_namespace(grid: &Grid, target: &str) -> Self {
+        Self::start_process(grid, target, &[], true)
+    }
+
     fn start_process(grid: &Grid, target: &str, options: &[&str], has_pid_namespace: bool) -> Self {
         let directory = TempDir::with_prefix("mount-").unwrap();
         fs::set_permissions(&directory, Permissions::from_mode(0o755)).unwrap();

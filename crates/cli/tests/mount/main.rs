@@ -19,6 +19,7 @@ mod identities;
 mod linearizability;
 mod lock_sizes;
 mod locks;
+mod mappings;
 mod paths;
 mod programs;
 mod recovery;

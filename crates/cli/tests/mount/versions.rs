@@ -4,6 +4,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use memmap2::{Advice, Mmap, MmapMut};
 use rustix::io::Errno;
 use rustix::process::Signal;
 
-use crate::common::wait_until;
+use crate::common::{Grid, wait_until};
 use crate::harness::{
     Mount, assert_errno, measure_duration, open_read_write, read_range, retry_on_errno, start_grid,
 };
@@ -137,27 +138,49 @@ fn read_only_mapping_keeps_its_version_until_its_own_thread_asks_again() {
     assert!(mapping.iter().all(|byte| *byte == 4));
 }
 
-#[test]
-fn mapping_past_the_size_of_retained_pages_needs_a_new_open() {
+/// Maps a file, lets another client enlarge it, and runs `test` on a second thread with an earlier
+/// descriptor. The first mapping must keep its version.
+fn run_beside_retained_pages(
+    start_reader: fn(&Grid, &str) -> Mount,
+    test: fn(&Grid, &File, &Path),
+) {
     let (grid, root) = start_grid();
-    let [writer, reader] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
-    let open_file = || File::open(reader.get_path("file")).unwrap();
-    // SAFETY: the test does not hold a reference into a mapping while the file changes.
-    let map_file = |file: &File| unsafe { Mmap::map(file) }.unwrap();
+    let (writer, reader) = (Mount::start(&grid, &root, &[]), start_reader(&grid, &root));
+    let path = reader.get_path("file");
     fs::write(writer.get_path("file"), build_version(3)).unwrap();
-    let (old_descriptor, old_mapping) = (open_file(), map_file(&open_file()));
+    let (old_descriptor, old_mapping) =
+        (File::open(&path).unwrap(), map_file(&File::open(&path).unwrap()));
     assert_eq!(old_mapping[0], 3);
     fs::write(writer.get_path("file"), build_version(4)).unwrap();
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            let mapping = map_file(&old_descriptor);
-            assert_eq!(mapping.len(), build_version(4).len());
-            // A system call fails with `EFAULT` where a load would raise `SIGBUS`.
-            assert_errno(fs::write(grid.get_path("tail"), &mapping[2 * MIB..]), Errno::FAULT);
-            assert!(map_file(&open_file())[..] == build_version(4));
-        });
-    });
+    let result =
+        std::thread::scope(|scope| scope.spawn(|| test(&grid, &old_descriptor, &path)).join());
     assert!(old_mapping[..] == build_version(3));
+    result.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+}
+
+fn map_file(file: &File) -> Mmap {
+    // SAFETY: no test holds a reference into a mapping while the file changes.
+    unsafe { Mmap::map(file) }.unwrap()
+}
+
+#[test]
+fn fstat_fails_while_its_process_retains_pages_of_another_size() {
+    run_beside_retained_pages(Mount::start_in_shared_namespace, |_, old_descriptor, path| {
+        assert_errno(old_descriptor.metadata(), Errno::STALE);
+        assert!(map_file(&File::open(path).unwrap())[..] == build_version(4));
+    });
+}
+
+/// A known bug: Linux keeps one size for an inode. To the mount, this thread is another process.
+#[test]
+#[should_panic(expected = "the mapping is shorter than the size from fstat")]
+fn new_mapping_has_the_size_from_fstat_while_another_process_retains_pages() {
+    run_beside_retained_pages(Mount::start_in_own_namespace, |grid, old_descriptor, _| {
+        let mapping = map_file(old_descriptor);
+        // A system call fails with `EFAULT` where a load would raise `SIGBUS`.
+        let result = fs::write(grid.get_path("tail"), &mapping[2 * MIB..]);
+        assert!(result.is_ok(), "the mapping is shorter than the size from fstat");
+    });
 }
 
 #[test]

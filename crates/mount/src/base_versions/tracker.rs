@@ -68,6 +68,14 @@ impl BaseTracker {
         }
     }
 
+    /// Records that the process may have seen a part of `contents` in the page cache. It may not have,
+    /// so that renews no base.
+    pub(crate) fn record_cached_pages(&self, contents: Contents) {
+        if self.write_back.bases.lock().find_base(self.process, &self.path).is_none() {
+            self.record_contents(self.process, contents, false);
+        }
+    }
+
     /// Records that `reader` has seen `contents`, or a part of them unless `is_whole`.
     pub(crate) fn record_contents(&self, reader: ProcessId, contents: Contents, is_whole: bool) {
         let table = &mut self.write_back.bases.lock();

@@ -201,7 +201,13 @@ impl State {
         offset: u64,
         data: &Bytes,
     ) -> Result<Admission> {
-        if let Err((failure, reason)) = self.check_mappings(waiting.lease_error.as_ref()) {
+        let mut result = self.check_mappings(waiting.lease_error.as_ref());
+        let inode = self.get_descriptor(waiting.handle)?.inode;
+        if self.overwrites.has_conflict(inode, offset..offset + data.len() as u64) {
+            let reason = "the same pages were changed under another name of the file";
+            result = result.and(Err((Errno::ESTALE.into(), reason.into())));
+        }
+        if let Err((failure, reason)) = result {
             for (handle, descriptor) in &mut self.descriptors {
                 if *handle == waiting.handle || descriptor.has_writable_mapping() {
                     descriptor.failure.get_or_insert(failure);
@@ -230,7 +236,9 @@ impl State {
             check_file_size(start.saturating_add(data.len() as u64))?;
             may_continue = is_maximal_request(data.len() as u64);
         }
-        let has_lease = self.exclusive_lease.is_some();
+        let (has_lease, inode) =
+            (self.exclusive_lease.is_some(), self.get_descriptor(handle)?.inode);
+        self.record_overwrite(inode, change, size);
         if change.is_maximal_append() {
             self.extend_large_append(handle);
         }
@@ -269,7 +277,11 @@ impl State {
                 kind = if has_lease { kind } else { BatchKind::Append };
             }
             Change::Pages { offset, data } => {
-                batch.edit_changes().write_bytes(*offset, data.clone());
+                let bytes = *offset..offset + data.len() as u64;
+                for Range { start, end } in self.overwrites.list_current_ranges(inode, bytes) {
+                    let part = data.slice((start - offset) as usize..(end - offset) as usize);
+                    batch.edit_changes().write_bytes(start, part);
+                }
                 let mapped =
                     self.descriptors.iter().filter(|(_, other)| other.has_writable_mapping());
                 batch.pids.extend(mapped.clone().map(|(_, other)| other.process.pid));

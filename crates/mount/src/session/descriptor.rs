@@ -75,10 +75,8 @@ pub(crate) struct Descriptor {
     pub(super) close_time: Option<Instant>,
     /// The oldest contents that a mapping of it may have shown.
     pub(super) mapped_base: Option<Revision>,
-    /// The thread and the offset of its first read into the page cache.
-    pub(super) first_page_read: Option<(ThreadId, u64)>,
-    /// Whether its inode has had another descriptor since `first_page_read`.
-    pub(super) has_shared_pages: bool,
+    /// The thread of its first read into the page cache.
+    pub(super) page_reader: Option<ThreadId>,
 }
 
 impl Descriptor {
@@ -109,8 +107,7 @@ impl Descriptor {
             is_closed_by_opener: false,
             close_time: None,
             mapped_base: None,
-            first_page_read: None,
-            has_shared_pages: false,
+            page_reader: None,
         }
     }
 

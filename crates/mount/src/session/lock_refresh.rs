@@ -29,8 +29,8 @@ impl State {
         }
     }
 
-    /// Returns the inodes of `handle` and of process `pid` whose size may be out of date. One that stays
-    /// at an older version keeps its size.
+    /// Returns the inodes of `handle`, of process `pid` and of earlier locks whose size may be out of
+    /// date. One that stays at an older version keeps its size.
     fn list_stale_sizes(&self, handle: FileHandle, pid: u32) -> BTreeSet<INodeNo> {
         let is_stale = |descriptor: &Descriptor| {
             self.size_versions.get(&descriptor.inode) != Some(&self.last_foreign_change.version)
@@ -38,7 +38,8 @@ impl State {
                 && !self.keeps_other_version(descriptor.inode, self.get_size())
         };
         let descriptors = self.descriptors.iter().filter(|(other_handle, descriptor)| {
-            (**other_handle == handle || descriptor.process.pid == pid) && is_stale(descriptor)
+            (**other_handle == handle || descriptor.process.pid == pid || descriptor.has_locked)
+                && is_stale(descriptor)
         });
         descriptors.map(|(_, descriptor)| descriptor.inode).collect()
     }

@@ -129,6 +129,7 @@ impl Session {
         result?;
         // The new lock may have replaced a stronger one.
         self.locks_changed.notify_waiters();
+        self.extend_lock_to_mappings(handle, request.pid);
         self.refresh_mappings().await;
         if (held.is_none() || request.kind == LockKind::Flock && downgraded.is_none())
             && let Err(failure) = self.refresh_sizes(handle, request.pid).await

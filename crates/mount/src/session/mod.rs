@@ -18,6 +18,7 @@ mod job;
 mod large_append;
 mod lock_refresh;
 mod locking;
+mod overwrites;
 mod page_reads;
 mod pages;
 mod protection;

@@ -4,12 +4,13 @@
 //! kernel lowers it at a reply with attributes or at a short read, but only if no notification came
 //! while that request was in flight.
 
+use std::iter::successors;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fuser::{FileHandle, INodeNo};
+use fuser::{Errno, FileHandle, INodeNo};
 use tokio::time::{Instant, sleep, timeout};
 use truckee_client::{Prefetcher, VersionView};
 
@@ -22,6 +23,8 @@ use crate::kernel::ThreadId;
 
 /// How often the first page is read while its version is replaced before the read returns.
 const MAX_FIRST_READ_COUNT: usize = 4;
+/// The ancestors of a locking process whose mappings it may have inherited.
+const MAX_ANCESTOR_COUNT: usize = 64;
 /// How long an invalidation of the attributes waits for short reads.
 const MAX_SHORT_READ_WAIT: Duration = Duration::from_secs(5);
 const SHORT_READ_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -38,7 +41,8 @@ impl Session {
         bytes: Range<u64>,
         min_size: u64,
     ) -> Result<(Contents, Bytes)> {
-        let read = self.update_pages(|state| state.begin_page_read(handle, caller, bytes.start))?;
+        let read =
+            self.update_pages(|state| state.begin_page_read(handle, caller, bytes.clone()))?;
         let cached_size = self.inspect_state(|state| state.get_page_cache_size(read.inode));
         let _short_read = (cached_size < Some(bytes.end)).then(|| self.short_reads.clone());
         let mut attempt_count = 0;
@@ -58,6 +62,7 @@ impl Session {
             let (status, may_retry) = (view.get_status(), attempt_count < MAX_FIRST_READ_COUNT);
             match self.update_pages(|state| state.finish_page_read(read, &view, may_retry)) {
                 PageVerdict::Retry => continue,
+                PageVerdict::Refuse => return Err(Errno::ESTALE.into()),
                 PageVerdict::ServeAndFixSize if min_size < status.size => {
                     let last_byte = view.read(status.size - 1, 1).await?[0];
                     let extension =
@@ -81,9 +86,7 @@ impl Session {
     /// Makes the kernel write back and drop the pages of `inodes`.
     pub(crate) async fn invalidate_inodes(&self, inodes: impl IntoIterator<Item = INodeNo>) {
         for inode in inodes {
-            if let Err(error) = self.write_back.kernel.invalidate_pages(inode).await {
-                tracing::debug!("cannot invalidate inode {inode}: {error}");
-            }
+            self.invalidate_range(inode, None).await;
         }
     }
 
@@ -104,7 +107,8 @@ impl Session {
     }
 
     /// Prepares the reply to `request`. If other threads still read pages of another version, the
-    /// kernel passes the reply on without adopting it.
+    /// kernel passes the reply on without adopting it. A mapping of that size would then have the wrong
+    /// length, so an `fstat` by a process that uses the pages fails with `ESTALE`.
     pub(crate) async fn prepare_size_reply(self: &Arc<Self>, request: SizeRequest) -> Result<()> {
         let (SizeRequest { inode, size, is_seek, .. }, kernel) = (request, &self.write_back.kernel);
         for (stale_inode, old_size) in self.update_pages(|state| state.take_caller_pages(request)) {
@@ -114,6 +118,20 @@ impl Session {
             self.invalidate_inodes([stale_inode]).await;
         }
         if !is_seek && self.inspect_state(|state| state.keeps_other_version(inode, size)) {
+            let process = kernel.get_process_id(request.caller);
+            if !(request.follows_lookup || request.caller == ThreadId::UNMAPPED)
+                && self.inspect_state(|state| {
+                    state.has_stale_pages(inode)
+                        && state.has_pages_of_other_size(inode, size, process)
+                })
+            {
+                let path = self.inspect_state(|state| state.path.clone());
+                tracing::warn!(
+                    "{path} is mapped at an older size; process {} must open it again",
+                    process.pid
+                );
+                return Err(Errno::ESTALE.into());
+            }
             self.wait_for_short_reads().await;
             kernel.invalidate_attributes(inode)?;
         }
@@ -141,15 +159,22 @@ impl Session {
         }
     }
 
-    /// Keeps the repetition of a failed first read from counting as a new mapping.
-    pub(crate) fn forget_page_read(self: &Arc<Self>, handle: FileHandle) {
-        self.state.lock().descriptors.entry(handle).and_modify(|it| it.first_page_read = None);
-    }
-
     /// Drops the stale pages of `inode`, which has just been opened, unless it has only readers.
     pub(crate) async fn refresh_pages(self: &Arc<Self>, inode: INodeNo) {
         let inodes = self.update_pages(|state| state.take_stale_pages(Some(inode)));
         self.invalidate_inodes(inodes).await;
+    }
+
+    /// Follows a lock by process `pid` through `handle`, whose mappings may belong to other descriptors.
+    pub(super) fn extend_lock_to_mappings(self: &Arc<Self>, handle: FileHandle, pid: u32) {
+        self.update_pages(|state| {
+            let opener_pid = state.get_descriptor(handle).map_or(pid, |locker| locker.process.pid);
+            let kernel = &self.write_back.kernel;
+            let list_ancestors = |pid| successors(Some(pid), |pid| kernel.get_parent_pid(*pid));
+            let list_pids =
+                || list_ancestors(pid).take(MAX_ANCESTOR_COUNT).chain([opener_pid]).collect();
+            state.extend_lock_to_mappings(list_pids);
+        });
     }
 
     /// Makes the mappings of writers and lock holders show the newest version, and lets them write.

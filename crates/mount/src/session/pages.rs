@@ -4,7 +4,9 @@
 //! The first page fixes the version. After another client's change, an inode that has only readers
 //! keeps that version, and later lookups get a new inode. Any other inode drops its pages.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +21,7 @@ use super::locking::RELEASE_DELAY;
 use super::state::State;
 use crate::base_versions::Contents;
 use crate::errno::Result;
-use crate::kernel::ThreadId;
+use crate::kernel::{ProcessId, ThreadId};
 
 /// How long a reply may stay in flight to its thread, and then displace a newer one.
 const MAX_REPLY_DELAY: Duration = Duration::from_secs(1);
@@ -37,9 +39,6 @@ pub(super) struct PageRead {
     handle: FileHandle,
     pub(super) inode: INodeNo,
     pub(super) can_write: bool,
-    /// Whether it repeats the descriptor's first. The kernel has then dropped the pages, as it does
-    /// for each new mapping.
-    is_remapped: bool,
 }
 
 /// Pinned contents, and their reader.
@@ -48,6 +47,8 @@ pub(super) type PageSource = (Contents, Arc<Prefetcher>);
 /// What becomes of pages that were read from the latest version.
 pub(super) enum PageVerdict {
     Retry,
+    /// The inode's other pages have a version that is no longer readable.
+    Refuse,
     Serve,
     /// They are the first of an inode that has only readers, so the kernel's size may be older.
     ServeAndFixSize,
@@ -60,6 +61,8 @@ pub(crate) struct SizeRequest {
     pub(crate) size: u64,
     pub(crate) caller: ThreadId,
     pub(crate) is_seek: bool,
+    /// Whether it may belong to a call by path.
+    pub(crate) follows_lookup: bool,
 }
 
 impl State {
@@ -72,13 +75,13 @@ impl State {
         self.exclusive_lease.is_some() || !self.queue.is_empty()
     }
 
-    fn has_stale_pages(&self, inode: INodeNo) -> bool {
+    pub(super) fn has_stale_pages(&self, inode: INodeNo) -> bool {
         self.pages.get(&inode).is_some_and(|pages| pages.revision.is_superseded(&self.base))
     }
 
     /// Returns whether the pages of `inode` may stay at an old version. Writers and holders of locks
     /// need the latest one, and must share one page cache.
-    fn can_keep_pages(&self, inode: INodeNo) -> bool {
+    pub(super) fn can_keep_pages(&self, inode: INodeNo) -> bool {
         self.list_descriptors(inode)
             .all(|descriptor| !descriptor.can_write && !descriptor.has_locked)
     }
@@ -112,19 +115,15 @@ impl State {
         &mut self,
         handle: FileHandle,
         caller: ThreadId,
-        offset: u64,
+        bytes: Range<u64>,
     ) -> Result<PageRead> {
-        let is_shared = self.list_descriptors(self.get_descriptor(handle)?.inode).count() > 1;
-        let Descriptor {
-            inode, can_write, ref mut first_page_read, ref mut has_shared_pages, ..
-        } = *self.edit_descriptor(handle)?;
-        if first_page_read.is_none() {
-            *has_shared_pages = is_shared;
+        let Descriptor { inode, can_write, ref mut page_reader, .. } =
+            *self.edit_descriptor(handle)?;
+        page_reader.get_or_insert(caller);
+        if !self.commits.has_unqueued_append() {
+            self.overwrites.record_page_read(inode, bytes);
         }
-        let is_repeated = first_page_read.is_some_and(|(_, first_offset)| first_offset == offset);
-        first_page_read.get_or_insert((caller, offset));
-        let is_remapped = is_repeated && !is_shared;
-        Ok(PageRead { handle, inode, can_write, is_remapped })
+        Ok(PageRead { handle, inode, can_write })
     }
 
     /// The kernel does not say which descriptors are mapped, so each that can be counts.
@@ -139,16 +138,12 @@ impl State {
     }
 
     /// Returns the pinned version that `read` must come from, if any. An inode that can keep its pages
-    /// gets theirs whichever is the latest, so it needs no freshness round.
+    /// gets theirs whichever is the latest, so it needs no freshness round. That holds for a page that
+    /// the kernel reads again too, since an eviction looks like a new mapping.
     pub(super) fn find_pinned_source(&self, read: PageRead) -> Option<PageSource> {
         let pages = self.pages.get(&read.inode)?;
-        let needs_latest = if self.can_keep_pages(read.inode) {
-            // Another descriptor's `open` or `mmap` also drops the pages, in the middle of a copy.
-            read.is_remapped && !self.descriptors.get(&read.handle)?.has_shared_pages
-        } else {
-            // A process must see what its own mount has written through the same inode.
-            read.is_remapped || self.is_changing()
-        };
+        // A process must see what its own mount has written through the same inode.
+        let needs_latest = self.is_changing() && !self.can_keep_pages(read.inode);
         let reader = pages.pinned_reader.clone().filter(|_| !needs_latest)?;
         let is_fixed = !self.is_changing() && self.can_keep_pages(read.inode);
         let Revision { content_id, size, .. } = pages.revision;
@@ -172,6 +167,9 @@ impl State {
             Some(_) if is_current && !self.has_stale_pages(inode) => return PageVerdict::Serve,
             Some(cached) if cached.version > status.version => return PageVerdict::Retry,
             Some(_) if self.find_pinned_source(read).is_some() => return PageVerdict::Retry,
+            Some(cached) if !self.is_current(cached) && self.can_keep_pages(inode) => {
+                return PageVerdict::Refuse;
+            }
             Some(_) => self.drop_pages_in_background(inode),
         }
         // This mount may have committed since the read.
@@ -187,6 +185,24 @@ impl State {
     fn pin_view(&self, view: &VersionView) -> Arc<Prefetcher> {
         let source = ReadSource::Pinned(Arc::new(view.request_pin()));
         Arc::new(Prefetcher::new(source, self.write_back.prefetch_budget.clone()))
+    }
+
+    /// Pins the version of the pages that were read or advanced during this mount's changes, before
+    /// the lease is released. Descriptors that lock get a new version with each lock.
+    pub(super) fn pin_pages(&mut self) {
+        let needs_pin = |(inode, pages): &(&INodeNo, &CachedPages)| {
+            pages.pinned_reader.is_none() && self.list_descriptors(**inode).any(|it| !it.has_locked)
+        };
+        if self.is_changing() {
+            return;
+        }
+        for inode in Vec::from_iter(self.pages.iter().filter(needs_pin).map(|(inode, _)| *inode)) {
+            let content_id = self.pages[&inode].revision.content_id;
+            let view = self.file.get_newest_view();
+            let view = view.filter(|view| view.get_status().content_id == content_id);
+            let pinned_reader = view.map(|view| self.pin_view(&view));
+            self.pages.entry(inode).and_modify(|pages| pages.pinned_reader = pinned_reader);
+        }
     }
 
     /// Follows the commit of `batch` onto `parent`. The kernel has dropped the pages that it changed,
@@ -243,9 +259,9 @@ impl State {
     }
 
     /// Forgets the stale pages that the caller has been reading, through any inode of the file. It has
-    /// asked for the attributes, so it is not in the middle of a copy.
+    /// asked for the attributes, so it is not in the middle of a copy. Another process may be.
     pub(super) fn take_caller_pages(&mut self, request: SizeRequest) -> Vec<(INodeNo, u64)> {
-        let SizeRequest { inode: target, size, caller, is_seek } = request;
+        let SizeRequest { inode: target, size, caller, is_seek, .. } = request;
         self.size_replies
             .retain(|(thread, time)| *thread != caller && time.elapsed() < MAX_REPLY_DELAY);
         self.size_replies.truncate(1);
@@ -255,7 +271,7 @@ impl State {
         // All threads outside the mount's PID namespace share one ID, so another may be copying.
         let is_caller = |thread| thread == caller && caller != ThreadId::UNMAPPED;
         let inodes = self.remove_pages(|state, descriptor| {
-            let Descriptor { inode, close_time, first_page_read, .. } = *descriptor;
+            let Descriptor { inode, close_time, page_reader, process, .. } = *descriptor;
             if !state.has_stale_pages(inode) {
                 return false;
             }
@@ -264,8 +280,10 @@ impl State {
             // Readahead in flight delays that release without a bound.
             let belongs_to_other_thread = close_time.is_some()
                 && state.list_descriptors(inode).any(|other| other.thread != descriptor.thread);
-            let is_reader = first_page_read.is_some_and(|(thread, _)| is_caller(thread))
-                && !belongs_to_other_thread
+            let has_other_reader = (state.list_descriptors(inode))
+                .any(|other| other.page_reader.is_some() && other.process != process);
+            let is_reader = page_reader.is_some_and(is_caller)
+                && !(belongs_to_other_thread || has_other_reader)
                 && !(is_closing && state.list_descriptors(inode).count() > 1);
             let needs_latest = is_seek
                 || !state.can_keep_pages(inode)
@@ -278,6 +296,32 @@ impl State {
         old_sizes
             .retain(|(inode, old_size)| inodes.contains(inode) && !is_adopted(*inode, *old_size));
         old_sizes
+    }
+
+    /// Returns whether `process` has read pages of `inode`, which keeps a size other than `size`.
+    pub(super) fn has_pages_of_other_size(
+        &self,
+        inode: INodeNo,
+        size: u64,
+        process: ProcessId,
+    ) -> bool {
+        self.get_page_cache_size(inode) != Some(size)
+            && self
+                .list_descriptors(inode)
+                .any(|it| it.page_reader.is_some() && it.process == process)
+    }
+
+    /// Makes the stale pages of each descriptor that one of `pids` has opened follow a lock, which was
+    /// set through another. So do those of an exited process, whose children may have its mappings.
+    pub(super) fn extend_lock_to_mappings(&mut self, pids: impl Fn() -> Vec<u32>) {
+        let is_kept = |inode: &INodeNo| self.has_stale_pages(*inode) && self.can_keep_pages(*inode);
+        let inodes: BTreeSet<_> = self.pages.keys().copied().filter(is_kept).collect();
+        let (pids, kernel) = (LazyCell::new(pids), &self.write_back.kernel);
+        for descriptor in self.descriptors.values_mut().filter(|it| inodes.contains(&it.inode)) {
+            let opener = descriptor.process;
+            descriptor.has_locked =
+                pids.contains(&opener.pid) || kernel.get_process_id(ThreadId(opener.pid)) != opener;
+        }
     }
 
     pub(super) fn take_stale_pages(&mut self, target: Option<INodeNo>) -> BTreeSet<INodeNo> {

@@ -19,6 +19,8 @@ use super::drops::Drops;
 use super::event::Event;
 use super::job::Job;
 use super::large_append::LargeAppend;
+use super::locking::RELEASE_DELAY;
+use super::overwrites::Overwrites;
 use super::pages::CachedPages;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
@@ -61,6 +63,7 @@ pub(crate) struct State {
     pub(super) pages: BTreeMap<INodeNo, CachedPages>,
     /// For each inode whose size in the kernel has been current, `last_foreign_change` at that time.
     pub(super) size_versions: BTreeMap<INodeNo, Version>,
+    pub(super) overwrites: Overwrites,
     /// The last replies with attributes to two different threads, the newest first.
     pub(super) size_replies: Vec<(ThreadId, Instant)>,
     /// The events for which [`Self::must_defer`] held.
@@ -96,6 +99,7 @@ impl State {
             are_locks_lost: false,
             pages: BTreeMap::new(),
             size_versions: BTreeMap::new(),
+            overwrites: Overwrites::default(),
             size_replies: Vec::new(),
             deferred_events: Vec::new(),
             jobs: Vec::new(),
@@ -111,6 +115,7 @@ impl State {
         self.admit_changes();
         self.start_commit(self.commits.is_in_doubt() && !self.deferred_events.is_empty());
         self.upload_next_batch();
+        self.pin_pages();
         self.invalidate_dropped_pages();
         if self.queue.batches.iter().all(Batch::is_incomplete) {
             self.commits.retained_locks.clear();
@@ -166,9 +171,6 @@ impl State {
                     self.file = descriptor.node.file.clone();
                 }
                 self.path.clone_from(&descriptor.node.get_location().path);
-                for other in self.descriptors.values_mut() {
-                    other.has_shared_pages |= other.inode == descriptor.inode;
-                }
                 self.record_opened_size(&descriptor);
                 self.descriptors.insert(handle, *descriptor);
                 self.drops.add_descriptor(handle);
@@ -285,6 +287,7 @@ impl State {
         // The kernel drops the pages at the next open.
         if self.list_descriptors(inode).next().is_none() {
             self.pages.remove(&inode);
+            self.overwrites.remove_ranges(inode, u64::MAX);
             self.size_versions.remove(&inode);
         }
         self.drops.remove_descriptor(handle);
@@ -359,6 +362,18 @@ impl State {
 
     pub(crate) fn has_writers(&self) -> bool {
         self.descriptors.values().any(|descriptor| descriptor.can_write)
+    }
+
+    /// Returns whether the last close of a writing descriptor may not have been reported yet.
+    pub(crate) fn has_closing_writer(&self) -> bool {
+        let mut writers = self.descriptors.values().filter(|descriptor| descriptor.can_write);
+        writers.any(|writer| writer.close_time.is_some_and(|time| time.elapsed() < RELEASE_DELAY))
+    }
+
+    /// Returns the descriptors of `inode`, each with whether it can read and whether it can write.
+    pub(crate) fn list_access_modes(&self, inode: INodeNo) -> Vec<(FileHandle, bool, bool)> {
+        let descriptors = self.descriptors.iter().filter(|(_, other)| other.inode == inode);
+        descriptors.map(|(handle, other)| (*handle, other.can_read, other.can_write)).collect()
     }
 
     pub(super) fn get_lease(&self) -> Option<Arc<Lease>> {

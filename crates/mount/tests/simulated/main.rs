@@ -8,6 +8,7 @@ mod large_writes;
 mod lock_ends;
 mod locks;
 mod lost_locks;
+mod mapped_pages;
 mod page_cache;
 mod paths;
 mod process;

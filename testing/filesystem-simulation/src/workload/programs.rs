@@ -240,7 +240,8 @@ impl<F: FileSystem> Process<F> {
                 let base = self.look_up_entry(&parent, name).await?;
                 if self.observe_file(&base, Call::ReadBase(base.id)).await? {
                     self.file_system.sleep_for(self.random.generate_delay(100)).await;
-                    let change = Change::Write(self.random.generate_index(3), recorder.allocate_number());
+                    let change =
+                        Change::Write(self.random.generate_index(3), recorder.allocate_number());
                     self.update_file(&base, change).await;
                 }
                 return Ok(());

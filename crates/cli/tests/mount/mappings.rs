@@ -1,0 +1,148 @@
+//! The page cache: each mapping shows one version, and its write-back reverts nothing.
+
+#![expect(unsafe_code, reason = "the tests map files")]
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use memmap2::{Mmap, MmapMut, UncheckedAdvice};
+use rustix::fs::{Advice, fadvise};
+use rustix::io::Errno;
+
+use crate::common::Grid;
+use crate::harness::{
+    Mount, assert_errno, close_file, open_read_write, start_grid, wait_for_release,
+};
+use crate::shell::run_script;
+
+const SIZE: usize = 4 << 20;
+
+fn map_file(file: &File) -> Mmap {
+    // SAFETY: no test holds a reference into a mapping while the file changes.
+    unsafe { Mmap::map(file) }.unwrap()
+}
+
+fn map_for_writing(file: &File) -> MmapMut {
+    // SAFETY: as in `map_file`.
+    unsafe { MmapMut::map_mut(file) }.unwrap()
+}
+
+/// Replaces the contents of `f` with `SIZE` bytes of `value`, as another client.
+fn put_version(grid: &Grid, root: &str, value: u8) {
+    grid.run_with_input(&["put", "-", &format!("{root}/f")], &vec![value; SIZE]).expect_text();
+}
+
+fn start_mount(options: &[&str]) -> (Grid, String, Mount) {
+    let (grid, root) = start_grid();
+    put_version(&grid, &root, 1);
+    let mount = Mount::start(&grid, &root, options);
+    (grid, root, mount)
+}
+
+fn copy_pages(file: &File) -> Vec<u8> {
+    let (output, mut offset) = (tempfile::NamedTempFile::new().unwrap(), 0);
+    while rustix::fs::sendfile(&output, file, Some(&mut offset), SIZE).unwrap() > 0 {}
+    fs::read(output).unwrap()
+}
+
+#[test]
+fn mapping_keeps_its_version_after_an_eviction() {
+    let (grid, root, mount) = start_mount(&[]);
+    let file = File::open(mount.get_path("f")).unwrap();
+    let mapping = map_file(&file);
+    assert_eq!(mapping[0], 1);
+    put_version(&grid, &root, 2);
+    // SAFETY: the mapping is read-only, so no change is discarded.
+    unsafe { mapping.unchecked_advise(UncheckedAdvice::DontNeed) }.unwrap();
+    fadvise(&file, 0, None, Advice::DontNeed).unwrap();
+    assert!(mapping.iter().all(|byte| *byte == 1));
+}
+
+#[test]
+fn mapping_that_began_under_a_local_lease_keeps_its_version() {
+    let (grid, root, mount) = start_mount(&[]);
+    let writer = open_read_write(&mount.get_path("f"));
+    writer.write_all_at(&[1], 0).and_then(|()| writer.sync_all()).unwrap();
+    let mapping = map_file(&File::open(mount.get_path("f")).unwrap());
+    assert_eq!(mapping[0], 1);
+    close_file(writer).unwrap();
+    wait_for_release(&grid, &format!("{root}/f"));
+    put_version(&grid, &root, 2);
+    assert!(mapping.iter().all(|byte| *byte == 1));
+}
+
+#[test]
+fn pinned_mapping_shows_no_page_of_an_earlier_reader() {
+    let (grid, root, mount) = start_mount(&["--pin"]);
+    let writer = open_read_write(&mount.get_path("f"));
+    writer.write_all_at(&[1], 0).and_then(|()| writer.sync_all()).unwrap();
+    let first_mapping = map_file(&File::open(mount.get_path("f")).unwrap());
+    close_file(writer).unwrap();
+    wait_for_release(&grid, &format!("{root}/f"));
+    put_version(&grid, &root, 2);
+    let second_mapping = map_file(&File::open(mount.get_path("f")).unwrap());
+    put_version(&grid, &root, 3);
+    let first_value = first_mapping[0];
+    assert!(second_mapping.iter().all(|byte| *byte == 2));
+    assert!(first_mapping.iter().all(|byte| *byte == first_value));
+}
+
+#[test]
+fn truncation_by_path_leaves_pinned_pages_whole() {
+    let (_grid, _, mount) = start_mount(&["--pin"]);
+    let reader = File::open(mount.get_path("f")).unwrap();
+    nix::unistd::truncate(&mount.get_path("f"), 10).unwrap();
+    assert_eq!(copy_pages(&reader).len(), SIZE);
+    reader.set_permissions(reader.metadata().unwrap().permissions()).unwrap();
+    assert_eq!(copy_pages(&reader).len(), SIZE);
+}
+
+#[test]
+fn pinned_reader_puts_no_old_page_into_a_writable_mapping() {
+    let (grid, root, mount) = start_mount(&["--pin"]);
+    let writer = open_read_write(&mount.get_path("f"));
+    let (mut mapping, reader) =
+        (map_for_writing(&writer), File::open(mount.get_path("f")).unwrap());
+    writer.write_all_at(&[2], 1).and_then(|()| writer.sync_all()).unwrap();
+    copy_pages(&reader);
+    mapping[0] = 3;
+    mapping.flush().unwrap();
+    assert_eq!(grid.run(&["get", &format!("{root}/f"), "-"]).expect_bytes()[..3], [3, 2, 1]);
+}
+
+#[test]
+fn mappings_of_a_file_with_two_links_share_their_pages() {
+    let (grid, root, mount) = start_mount(&[]);
+    for name in ["a", "b"] {
+        grid.run(&["ln", &format!("{root}/f"), &format!("{root}/{name}")]).expect_text();
+    }
+    let mut mappings =
+        ["a", "b"].map(|name| map_for_writing(&open_read_write(&mount.get_path(name))));
+    (mappings[0][0], mappings[1][1]) = (2, 3);
+    mappings.iter().for_each(|mapping| mapping.flush().unwrap());
+    assert_eq!(grid.run(&["get", &format!("{root}/f"), "-"]).expect_bytes()[..3], [2, 3, 1]);
+}
+
+#[test]
+fn lock_by_a_child_refreshes_the_mapping_of_its_parent() {
+    let (grid, root) = start_grid();
+    put_version(&grid, &root, 1);
+    let mount = Mount::start_in_shared_namespace(&grid, &root);
+    let mapping = map_file(&File::open(mount.get_path("f")).unwrap());
+    assert_eq!(mapping[0], 1);
+    put_version(&grid, &root, 2);
+    run_script(&mount.get_path(""), "flock --shared f true");
+    assert!(mapping.iter().all(|byte| *byte == 2));
+}
+
+#[test]
+fn deleted_open_file_does_not_appear_empty() {
+    let (grid, root, mount) = start_mount(&[]);
+    grid.run(&["ln", &format!("{root}/f"), &format!("{root}/link")]).expect_text();
+    let file = File::open(mount.get_path("f")).unwrap();
+    grid.run(&["delete", &format!("{root}/f")]).expect_text();
+    fs::remove_file(mount.get_path("link")).unwrap();
+    assert_errno(file.metadata(), Errno::STALE);
+    let result = rustix::fs::sendfile(tempfile::tempfile().unwrap(), &file, None, SIZE);
+    assert!(result.is_err(), "{result:?}");
+}

@@ -1,0 +1,84 @@
+//! Cached pages beside writes, locks and saves of other descriptors.
+
+use bytes::Bytes;
+use fuser::{Errno, OpenFlags, WriteFlags};
+use libc::{O_APPEND, O_RDONLY, O_RDWR, O_WRONLY};
+
+use crate::page_cache::run_with_page_cache;
+use crate::process::{File, Process};
+
+async fn read_page(reader: Process<'_>, file: &File<'_>) -> Bytes {
+    reader.volume.read_pages(file.handle, 0, 4096, reader.caller).await.unwrap()
+}
+
+#[test]
+fn page_that_was_read_before_a_write_does_not_revert_it() {
+    for (flags, page, expected) in
+        [(O_WRONLY, "olX", "NlX"), (O_WRONLY | O_APPEND, "olX\0", "olXN")]
+    {
+        run_with_page_cache(async |mounts| {
+            let mapped = mounts.open_file("file", O_RDWR).await;
+            let writer = mounts.open_file("file", flags).await;
+            // The fault falls between the kernel's invalidation and the arrival of the write.
+            mounts.pages.store_bytes(&mapped, 0, page).await;
+            writer.write_bytes(0, "N").await.and(writer.sync_file().await).unwrap();
+            mounts.pages.write_back().await;
+            mapped.sync_file().await.unwrap();
+            assert_eq!(mounts.read_remotely("file").await, expected);
+
+            mounts.pages.store_bytes(&mapped, 0, "oldo").await;
+            mounts.pages.write_back().await;
+            mapped.sync_file().await.unwrap();
+            assert_eq!(mounts.read_remotely("file").await, "oldo");
+        });
+    }
+}
+
+#[test]
+fn page_of_an_older_inode_does_not_revert_a_store_through_the_newer_one() {
+    run_with_page_cache(async |mounts| {
+        let local = Process::new(&mounts.local, 1);
+        let older = local.open_file("file", O_RDWR).await.unwrap();
+        Process::new(&mounts.remote, 2).rename_file("file", "moved").await.unwrap();
+        let newer = local.open_file("moved", O_RDWR).await.unwrap();
+        let write_back = async |file: &File<'_>, page: &'static str| {
+            let flags = (OpenFlags(0), WriteFlags::FUSE_WRITE_CACHE);
+            let result = local.volume.write_file(file.handle, 0, page.into(), flags, local.caller);
+            result.await.map_err(|failure| failure.0)
+        };
+        for file in [&older, &newer] {
+            read_page(local, file).await;
+        }
+        write_back(&newer, "Nld").await.unwrap();
+        assert_eq!(write_back(&older, "olX").await, Err(Errno::ESTALE));
+        _ = newer.flush_file().await;
+        assert_eq!(mounts.read_remotely("moved").await, "Nld");
+    });
+}
+
+#[test]
+fn lock_through_a_new_descriptor_refreshes_only_the_pages_of_its_process() {
+    run_with_page_cache(async |mounts| {
+        let [locker, copier] = [1, 2].map(|pid| Process::new(&mounts.local, pid));
+        let own_file = locker.open_file("file", O_RDONLY).await.unwrap();
+        read_page(locker, &own_file).await;
+        mounts.write_remotely("file", 0, "2nd").await;
+        let other_file = copier.open_file("file", O_RDONLY).await.unwrap();
+        read_page(copier, &other_file).await;
+        mounts.write_remotely("file", 0, "3rd").await;
+        locker.open_file("file", O_RDONLY).await.unwrap().lock_file().await;
+        assert_eq!(read_page(locker, &own_file).await, "3rd");
+        assert_eq!(read_page(copier, &other_file).await, "2nd");
+    });
+}
+
+#[test]
+fn pages_that_another_process_has_cached_are_the_base_of_a_save() {
+    run_with_page_cache(async |mounts| {
+        let [editor, viewer] = [1, 2].map(|pid| Process::new(&mounts.local, pid));
+        let _mapped_file = editor.open_file("file", O_RDONLY).await.unwrap();
+        read_page(viewer, &viewer.open_file("file", O_RDONLY).await.unwrap()).await;
+        mounts.write_remotely("file", 0, "new").await;
+        assert_eq!(editor.write_file("file", "stale").await, Err(Errno::ESTALE));
+    });
+}
