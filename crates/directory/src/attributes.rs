@@ -44,6 +44,8 @@ pub struct Attributes {
     pub change_time: SystemTime,
     /// Whether a mount has written all of the contents without reading those that they replaced.
     pub is_blind_write: bool,
+    /// When all of the contents were last replaced, if ever. Readers only compare it for equality.
+    pub rewrite_time: Option<SystemTime>,
 }
 
 /// Each time is signed nanoseconds since 1970.
@@ -91,6 +93,7 @@ impl Attributes {
             modification_time: time,
             change_time: time,
             is_blind_write: false,
+            rewrite_time: None,
         }
     }
 
@@ -99,7 +102,8 @@ impl Attributes {
         Self::parse_metadata(metadata).unwrap_or_default()
     }
 
-    fn parse_metadata(mut metadata: &[u8]) -> Option<Self> {
+    fn parse_metadata(metadata: &[u8]) -> Option<Self> {
+        let mut metadata = FileState::split_metadata(metadata).0;
         let (magic, kind, mode, user_id, group_id, times) =
             StoredAttributes::deserialize(&mut metadata).ok()?;
         let [access_time, modification_time, change_time] = times.map(decode_time);
@@ -113,6 +117,7 @@ impl Attributes {
             modification_time,
             change_time,
             is_blind_write,
+            rewrite_time: i128::deserialize(&mut metadata).ok().map(decode_time),
         })
     }
 
@@ -122,7 +127,10 @@ impl Attributes {
         let mode =
             (self.mode & !BLIND_WRITE_BIT) | (BLIND_WRITE_BIT * u16::from(self.is_blind_write));
         let stored: StoredAttributes = (MAGIC, self.kind, mode, self.user_id, self.group_id, times);
-        encode_to_vec(&stored)
+        let mut metadata = encode_to_vec(&stored);
+        metadata
+            .extend(self.rewrite_time.into_iter().flat_map(|time| encode_time(time).to_le_bytes()));
+        metadata
     }
 
     /// Makes `edit` apply `update` to the attributes that precede it, with no extra round trip.
@@ -177,4 +185,16 @@ pub fn touch_metadata(metadata: &[u8]) -> Vec<u8> {
 /// Makes `edit` apply [`check_modifiable`] and [`touch_metadata`]. It costs no round trip.
 pub fn mark_modified(edit: Edit) -> Edit {
     edit.update_metadata(|metadata| check_modifiable(metadata).map(|()| touch_metadata(metadata)))
+}
+
+/// Makes `edit`, which replaces all contents, set [`Attributes::rewrite_time`] after its other changes
+/// of the metadata. A mount's sequential readers then finish in the old version.
+pub fn mark_rewritten(edit: Edit) -> Edit {
+    let earlier = edit.clone();
+    edit.update_metadata(move |metadata| {
+        let metadata = earlier.compute_metadata(metadata)?;
+        let Some(attributes) = Attributes::parse_metadata(&metadata) else { return Ok(metadata) };
+        let attributes = Attributes { rewrite_time: Some(SystemTime::now()), ..attributes };
+        Ok(FileState::split_metadata(&metadata).1.append_to(attributes.to_metadata()))
+    })
 }

@@ -56,7 +56,7 @@ mod tree_purge;
 
 pub use attributes::{
     Attributes, FileKind, READ_ONLY_REASON, check_modifiable, is_read_only_mode, mark_modified,
-    touch_metadata,
+    mark_rewritten, touch_metadata,
 };
 pub use creation::Creation;
 pub use directories::{Directories, DirectoryOptions, FileHold};

@@ -9,7 +9,9 @@ use serde_json::json;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
 use truckee_client::{Edit, Error, File, StreamPosition};
-use truckee_directory::{Entry, FileKind, Precondition, check_modifiable, mark_modified};
+use truckee_directory::{
+    Entry, FileKind, Precondition, check_modifiable, mark_modified, mark_rewritten,
+};
 
 use crate::body::{MAX_SMALL_BODY_BYTES, Upload, check_content_headers, require_length};
 use crate::conditions::{Conditions, Resource};
@@ -170,7 +172,7 @@ impl Gateway {
         let checks_early = is_worth_checking(request, &upload) || upload.body.is_end_stream();
         let settings = prepare_edit(&write, retry, checks_early).await?;
         require_length(request)?;
-        self.write_upload(write, StreamPosition::Replace, upload, settings).await
+        self.write_upload(write, StreamPosition::Replace, upload, mark_rewritten(settings)).await
     }
 
     async fn create_child(

@@ -27,6 +27,7 @@ pub(crate) struct AttributeChange {
     pub(crate) modification_time: Option<TimeChange>,
     pub(crate) change_time: Option<SystemTime>,
     pub(crate) is_blind_write: Option<bool>,
+    pub(crate) rewrite_time: Option<SystemTime>,
     /// Whether to clear, after `mode`, the bits that a write by an unprivileged user clears.
     pub(crate) drops_privileges: bool,
 }
@@ -52,6 +53,7 @@ impl AttributeChange {
             modification_time: later.modification_time.or(self.modification_time),
             change_time: later.change_time.or(self.change_time),
             is_blind_write: later.is_blind_write.or(self.is_blind_write),
+            rewrite_time: later.rewrite_time.or(self.rewrite_time),
             drops_privileges: later.drops_privileges
                 || (self.drops_privileges && later.mode.is_none()),
         };
@@ -90,6 +92,7 @@ impl AttributeChange {
         }
         attributes.change_time = self.change_time.unwrap_or(attributes.change_time);
         attributes.is_blind_write = self.is_blind_write.unwrap_or(attributes.is_blind_write);
+        attributes.rewrite_time = self.rewrite_time.or(attributes.rewrite_time);
         if self.drops_privileges {
             let group_bit = if attributes.mode & GROUP_EXECUTE == 0 { 0 } else { SET_GROUP_ID };
             attributes.mode &= !(SET_USER_ID | group_bit);

@@ -173,8 +173,7 @@ impl Volume {
             access_time: request.atime.map(resolve_time),
             modification_time: request.mtime.map(resolve_time).map(TimeChange::Explicit),
             change_time: Some(now),
-            is_blind_write: None,
-            drops_privileges: false,
+            ..AttributeChange::default()
         }
     }
 

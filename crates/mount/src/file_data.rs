@@ -23,12 +23,12 @@ impl Volume {
         caller: ThreadId,
     ) -> Result<Bytes> {
         let open_file = self.open_files.get_handle(handle)?;
-        let OpenFile { session, reader, runs, base, .. } = &*open_file;
+        let OpenFile { session, reader, base, .. } = &*open_file;
         let bytes = offset..offset.saturating_add(length.into());
         session.inspect_state(|state| state.check_reader(handle, false))?;
         let (view, data) = match reader.is_pinned() {
             true => reader.read_range(bytes.clone()).await?,
-            false => runs.read_range(session, reader, caller, bytes.clone()).await?,
+            false => open_file.read_in_pass(caller, bytes.clone()).await?,
         };
         let needs_base = self.options.pins_open_files && open_file.can_write;
         session.inspect_state(|state| state.check_reader(handle, needs_base))?;
@@ -111,7 +111,7 @@ impl Volume {
         caller: ThreadId,
     ) -> Result<()> {
         let open_file = self.open_files.get_handle(handle)?;
-        let OpenFile { node, session, runs, base, .. } = &*open_file;
+        let OpenFile { node, session, base, .. } = &*open_file;
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             let result = open_file.apply_change(caller, Change::Pages { offset, data }).await;
             if result.is_err() {
@@ -119,7 +119,7 @@ impl Volume {
             }
             return result;
         }
-        runs.end_runs();
+        open_file.end_reads();
         let (is_append, is_synchronous) =
             (has_flag(flags, OFlags::APPEND), has_flag(flags, OFlags::SYNC));
         let end = offset.saturating_add(data.len() as u64);

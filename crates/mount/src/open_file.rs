@@ -19,6 +19,7 @@ use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::lock_table::LockRequest;
 use crate::nodes::Node;
+use crate::read_pass::PassTracker;
 use crate::read_run::RunTracker;
 use crate::session::{Change, Descriptor, FlushScope, Session};
 use crate::volume::Volume;
@@ -36,6 +37,7 @@ pub(crate) struct OpenFile {
     pub(crate) page_reader: Option<Prefetcher>,
     pub(crate) extents: ExtentFinder,
     pub(crate) runs: RunTracker,
+    pub(crate) passes: PassTracker,
     pub(crate) base: BaseTracker,
     pub(crate) can_write: bool,
     /// The lock owners of the unmapped processes that have written it since their last `close`.
@@ -76,6 +78,12 @@ impl OpenFile {
             self.session.abandon_rewrite(self.handle, failure).await;
         }
         result
+    }
+
+    /// Makes the next read get the latest version, whatever precedes it.
+    pub(crate) fn end_reads(&self) {
+        self.runs.end_runs();
+        self.passes.end_pass();
     }
 
     /// Serves `O_TRUNC`.
@@ -148,6 +156,7 @@ impl Volume {
             extents: ExtentFinder::new(source.clone()),
             reader: Prefetcher::new(source, self.write_back.prefetch_budget.clone()),
             runs: RunTracker::default(),
+            passes: PassTracker::default(),
             base,
             can_write,
             unmapped_writers: Mutex::default(),
@@ -244,7 +253,7 @@ impl Volume {
         let open_file = self.open_files.get_handle(handle)?;
         open_file.session.set_lock(handle, request, waits, &interrupt).await?;
         // The holder must see what the previous one has written.
-        open_file.runs.end_runs();
+        open_file.end_reads();
         open_file.base.record_script();
         Ok(())
     }

@@ -75,6 +75,18 @@ impl RunTracker {
         self.0.lock().clear();
     }
 
+    /// Returns the reader of a run that has pinned `view`.
+    pub(crate) fn find_pin(&self, view: &VersionView) -> Option<Arc<Prefetcher>> {
+        self.0.lock().iter().rev().find_map(|run| match &run.evidence {
+            Evidence::Pinned(reader)
+                if run.view.get_status().version == view.get_status().version =>
+            {
+                Some(reader.clone())
+            }
+            _ => None,
+        })
+    }
+
     /// Returns the runs that a request of `thread` at `offset` may continue, and removes the first.
     /// Only unmapped threads can have several. The newest version comes first, so that an older one
     /// remains for whichever thread has read it.

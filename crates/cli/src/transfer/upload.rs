@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use tokio_util::io::InspectReader;
 use truckee_client::{Edit, Error, File, StreamPosition};
-use truckee_directory::{Attributes, FileKind, check_modifiable};
+use truckee_directory::{Attributes, FileKind, check_modifiable, mark_rewritten};
 
 use super::STANDARD_STREAM_PATH;
 use super::mode::{OWNER_READ_WRITE, PERMISSION_BITS};
@@ -60,7 +60,13 @@ impl Source {
         if self.metadata.as_ref().is_some_and(|metadata| metadata.len() > MIN_PRECHECK_BYTES) {
             check_modifiable(&file.get_status().await?.metadata)?;
         }
-        self.stage_stream(file, position, settings).await
+        let is_rewrite = position == StreamPosition::Replace;
+        self.stage_stream(
+            file,
+            position,
+            if is_rewrite { mark_rewritten(settings) } else { settings },
+        )
+        .await
     }
 
     /// Like [`Source::stage_edit`], for a `file` without a version. It gets the permissions of a

@@ -269,6 +269,7 @@ impl State {
         let (mut kind, mut attributes) =
             (BatchKind::Positional, AttributeChange::from_write(false));
         attributes.is_blind_write = Some(descriptor.is_blind_writer);
+        attributes.rewrite_time = attributes.change_time.filter(|_| starts_rewrite && size > 0);
         match change {
             Change::Write(request) => {
                 let offset = if request.is_append { size } else { request.offset };

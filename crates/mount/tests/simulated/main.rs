@@ -15,6 +15,7 @@ mod process;
 mod recovery;
 mod round_trips;
 mod scans;
+mod sequential_reads;
 mod split_calls;
 mod stale_descriptors;
 mod stale_saves;
