@@ -19,6 +19,11 @@ lookup.
 **What failed:** Never refusing a save over an empty file would restore what a colleague has deliberately cleared. Exempting every lock holder would
 switch the check off for editors that keep any file locked. Letting all appends follow would put them into backups that vim then deletes.
 
+One case stays open. A read in a working directory that another client has renamed is recorded under the old path too, so a save to that path is refused until the
+process reads it. No request says whether a path was relative. Checking the ancestors at `open` would drop the record whenever the directory is replaced between the walk
+and that check, which trades this error for a lost save, so that was not built.
+
 **Cost:** Undoing a backup rename takes one more commit. The first append after a rotation lists the name's extensions.
 
 **Test:** `stale_saves` in `crates/mount/tests/simulated`.
+`saves::read_in_a_renamed_directory_is_no_base_for_its_old_path` in `crates/cli/tests/mount` is expected to fail.
