@@ -25,7 +25,8 @@ pub enum Precondition {
     AbsentWithExtensions(ExtensionDigest),
     /// Anything or nothing.
     Any,
-    /// This file, or the change fails with [`Error::EntryChanged`].
+    /// This file, or the change fails with [`Error::EntryChanged`]. If the entry is a link to a
+    /// directory, one of any type may replace it.
     File(FileId),
     /// This file at this version, or the change fails with [`Error::EntryChanged`].
     ///
@@ -146,9 +147,12 @@ impl Displacement {
     fn check_entry(&self, stored: Option<&StoredEntry>) -> Result<()> {
         self.precondition.check_entry(&self.name, stored)?;
         let is_directory = stored.map(|stored| stored.kind == FileKind::Directory);
+        let is_named_link = matches!(self.precondition, Precondition::File(_))
+            && stored.is_some_and(|stored| !stored.is_owner);
         match (self.purpose, is_directory) {
             (Purpose::Replace(_), None) | (Purpose::RemoveTree, Some(_)) => Ok(()),
             (_, None) => Err(Error::NotFound(self.name.clone())),
+            (Purpose::Replace(_), Some(true)) if is_named_link => Ok(()),
             (
                 Purpose::Replace(FileKind::Directory) | Purpose::RemoveEmptyDirectory,
                 Some(value),

@@ -8,6 +8,7 @@ use truckee_directory::{Directory, Entry, Error, FileKind, Precondition, find_re
 
 use crate::attribute_change::AttributeChange;
 use crate::base_versions::{Contents, SaveBase, SaveKind};
+use crate::directory_link::is_directory_link;
 use crate::errno::Result;
 use crate::kernel::{ProcessId, ThreadId};
 use crate::nodes::{Location, Node};
@@ -52,14 +53,14 @@ impl Volume {
             let destination = (rename.new_parent.get_file_id(), new_name.to_vec());
             self.write_back.bases.lock().record_backup_outcome(source, destination, has_failed);
         };
-        record_outcome(true);
+        record_outcome(false);
         for _ in 0..MAX_ATTEMPT_COUNT {
-            if rename.try_rename().await? {
+            if rename.try_rename().await.inspect_err(|_| record_outcome(true))? {
                 self.backup_renames.lock().pop(&key);
-                record_outcome(false);
                 return Ok(());
             }
         }
+        record_outcome(true);
         Err(Errno::EBUSY.into())
     }
 
@@ -187,7 +188,9 @@ impl Rename<'_> {
         let save_base = volume.find_save_base(&new_location, self.caller);
         let precondition = match &save_base {
             _ if !self.may_replace => Precondition::Absent,
-            None => Precondition::Any,
+            // To Linux, a link to a directory is a symbolic link, which any file can replace.
+            None => (target.as_ref().filter(|target| is_directory_link(target)))
+                .map_or(Precondition::Any, |link| Precondition::File(link.file_id)),
             Some(base) => Box::pin(self.check_target(&source, target.as_ref(), base)).await?,
         };
         Box::pin(self.prepare_source(&source, target.as_ref(), &new_location)).await?;

@@ -45,3 +45,15 @@ fn pinned_reader_and_writer_have_one_inode_number() {
     let writer = open_read_write(&mount.get_path("f"));
     assert_eq!(reader.metadata().unwrap().ino(), writer.metadata().unwrap().ino());
 }
+
+#[test]
+fn symbolic_link_replaces_a_directory_link() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &[]);
+    run_script(&mount.get_path(""), "mkdir old new; : > old/f");
+    grid.run(&["ln", &format!("{root}/old"), &format!("{root}/link")]).expect_text();
+    assert_eq!(
+        run_script(&mount.get_path(""), "ln -sfn new link; readlink link; ls old"),
+        "new\nf"
+    );
+}

@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use rustix::fs::{Mode, OFlags, openat};
 use rustix::io::Errno;
 
 use crate::common::Outcome;
@@ -297,4 +298,18 @@ fn script_is_refused_only_if_the_saving_process_itself_has_read_the_file() {
         outcome.expect_text();
         assert_eq!(contents, expected, "{load}; {save}");
     }
+}
+
+/// A known bug: no request says whether a path was relative.
+#[test]
+#[should_panic(expected = "a file that was never read is refused")]
+fn read_in_a_renamed_directory_is_no_base_for_its_old_path() {
+    let (grid, root) = start_grid();
+    let [local, remote] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    run_script(&remote.get_path(""), "mkdir shot; printf old > shot/f");
+    let directory = File::open(local.get_path("shot")).unwrap();
+    run_script(&remote.get_path(""), "mv shot old; mkdir shot; printf template > shot/f");
+    let file = File::from(openat(&directory, "f", OFlags::RDONLY, Mode::empty()).unwrap());
+    let result = fs::write(local.get_path("shot/f"), read_range(&file, 0, 100).unwrap());
+    result.expect("a file that was never read is refused");
 }

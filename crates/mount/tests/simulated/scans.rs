@@ -81,10 +81,10 @@ fn each_seek_of_a_scan_takes_one_round_trip_and_sees_new_data() {
     });
 }
 
-/// Linux drops an inode's pages at each `open` and `mmap`, so a copy in progress repeats its reads.
+/// Linux drops an inode's pages at each `open`, `mmap` and eviction, so a copy repeats its reads.
 #[test]
-fn repeated_first_page_read_keeps_its_version_after_another_descriptor_was_opened() {
-    for (has_other_descriptor, expected) in [(false, "new"), (true, "old")] {
+fn repeated_first_page_read_keeps_its_version() {
+    for has_other_descriptor in [false, true] {
         run_simulation(async {
             let fixture = Fixture::start().await;
             let (remote, local) = (fixture.start_volume().await, fixture.start_volume().await);
@@ -96,7 +96,7 @@ fn repeated_first_page_read_keeps_its_version_after_another_descriptor_was_opene
                 Descriptor::open_file(&local, "file", O_RDONLY).await.release_file().await;
             }
             writer.write_bytes(0, "new").await.unwrap();
-            assert_eq!(local.read_pages(reader.handle, 0, 4096, CALLER).await.unwrap(), expected);
+            assert_eq!(local.read_pages(reader.handle, 0, 4096, CALLER).await.unwrap(), "old");
         });
     }
 }
