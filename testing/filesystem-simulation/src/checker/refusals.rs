@@ -74,7 +74,9 @@ impl Model {
                 })
             }
             (Refusal::Cycle, Call::Rename(_, (directory, _), _)) => source.is_some_and(|entry| {
+                let is_onto_owner = |old: Entry| old.object == entry.object && !old.is_link;
                 self.is_reachable(self.resolve_descriptor(*directory), entry.object)
+                    || (entry.is_link && target.is_some_and(is_onto_owner))
             }),
             _ => false,
         }
