@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use truckee_format::{FileId, PublicKey};
-use truckee_protocol::{FileRequest, PlacementCertificate, Reply, Request};
+use truckee_protocol::{FileRequest, PlacementCertificate, Reply, Request, SignedPlacement};
 use truckee_transport::Lane;
 
 use crate::file::{FileKind, FileState};
@@ -66,15 +66,21 @@ impl Manager {
     /// It is for the moves that this manager made after [`Manager::resign_placements`], and for the
     /// files that had no quorum then. The servers must have the roster that revokes `key`.
     pub async fn restore_placements(&self, key: PublicKey) -> BatchReport {
-        let is_selected = |file: &FileState| file.has_revoked_signer && file.is_signed_by(key);
+        let is_selected = |file: &FileState| {
+            file.has_revoked_signer && file.is_signed_by(key) && !file.has_tombstone()
+        };
         self.run_batch(Goal::Restore, is_selected).await
     }
 
+    /// Signs the placement of `file` with this manager's key and the same epoch.
+    pub(crate) fn sign_same_placement(&self, file: &FileState) -> Arc<SignedPlacement> {
+        let (placement, manager) =
+            (file.placement.placement.clone(), Some(self.credential.clone()));
+        Arc::new(self.key.sign_record(PlacementCertificate { placement, manager }))
+    }
+
     async fn restore_placement(&self, file: &mut FileState) -> Result<(), MoveError> {
-        let placement = file.placement.placement.clone();
-        let certificate =
-            PlacementCertificate { placement, manager: Some(self.credential.clone()) };
-        file.placement = Arc::new(self.key.sign_record(certificate));
+        file.placement = self.sign_same_placement(file);
         let (placement, roster) = (file.placement.clone(), self.pool.get_roster());
         let request =
             FileRequest::InstallPlacement { placement: placement.clone(), previous: None };

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use truckee_format::{PublicKey, ShareIndex, Version};
-use truckee_protocol::{ServerId, ShareSet, SignedPlacement, VerifiedRoster};
+use truckee_protocol::{
+    RackLayout, ServerId, ServerState, ShareSet, SignedPlacement, VerifiedRoster,
+};
 
 use crate::servers::ServerTable;
 
@@ -107,14 +109,41 @@ impl FileState {
         self.kind == FileKind::Deleted && self.version > Version(0)
     }
 
-    /// Returns whether the file has a deleting root, and can move once its live servers answer. No
-    /// command can restore the shares of any other deleted file, so it raises no alarm.
-    pub(crate) fn is_repairable_deletion(&self, roster: &VerifiedRoster) -> bool {
+    /// Returns whether the file has a deleting root, and a quorum for a move once its live servers answer.
+    pub(crate) fn is_deletion_with_quorum(&self, roster: &VerifiedRoster) -> bool {
         let (placement, live) = (&self.placement, self.placement.get_live_shares(roster));
         let intact = live.difference(self.select_shares(&[ShareCondition::Missing]));
         self.has_final_root()
-            && !self.has_revoked_signer
             && placement.quorums.is_recovery_quorum(&placement.encoding, intact, live)
+    }
+
+    /// Returns whether the roster's active servers cannot hold all N shares, and no share can be
+    /// repaired in place.
+    pub(crate) fn is_oversized(&self, roster: &VerifiedRoster) -> bool {
+        let is_active = |index: &ShareIndex| {
+            let entry = roster.get_server(&self.get_server(*index));
+            entry.is_some_and(|entry| entry.state == ServerState::Active)
+        };
+        let active: ShareSet = self.placement.get_all_shares().iter().filter(is_active).collect();
+        let refillable =
+            self.select_shares(&[ShareCondition::Missing]).union(self.select_lagging());
+        active != self.placement.get_all_shares()
+            && active.intersection(refillable).is_empty()
+            && RackLayout::from_roster(roster).compute_quorums(&self.placement.encoding).is_err()
+    }
+
+    /// Returns whether the file has a deleting root, and a manager or a recovery can restore its shares.
+    /// Nobody can copy or delete any other deleted file, so it raises no alarm.
+    pub(crate) fn is_repairable_deletion(&self, roster: &VerifiedRoster) -> bool {
+        self.is_deletion_with_quorum(roster)
+            && !self.has_revoked_signer
+            && !self.is_oversized(roster)
+    }
+
+    /// Returns whether only a revoked signer keeps clients from a live file or a deletion with a quorum.
+    pub(crate) fn is_unopenable(&self, roster: &VerifiedRoster) -> bool {
+        self.has_revoked_signer
+            && (self.kind == FileKind::Live || self.is_deletion_with_quorum(roster))
     }
 
     /// Returns the sound shares on servers that are not quarantined.

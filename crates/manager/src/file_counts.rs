@@ -51,7 +51,8 @@ pub struct FileCounts {
     pub unfinished: u64,
     /// The files that at most two servers list and half of their members deny.
     pub unconfirmed: u64,
-    /// The files that no client can open, because a revoked manager signed their placement.
+    /// The files that no client can open, because a revoked manager signed their placement. It
+    /// includes the deleted files that still have a quorum.
     pub unopenable: u64,
 }
 
@@ -99,7 +100,7 @@ impl FileCounts {
         file: &FileState,
     ) {
         *match file.kind {
-            FileKind::Live if file.has_revoked_signer => &mut self.unopenable,
+            _ if file.is_unopenable(roster) => &mut self.unopenable,
             FileKind::Live => &mut self.total,
             FileKind::Deleted => &mut self.deleted,
             FileKind::Unfinished => &mut self.unfinished,

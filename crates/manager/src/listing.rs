@@ -14,13 +14,15 @@ use crate::{GridStatus, Manager};
 pub enum ListedKind {
     /// It has a version and is not deleted.
     Live,
-    /// Like `Live`, but a revoked manager signed its placement, so it can only be salvaged.
+    /// Like `Live` or `Deleted`, but a revoked manager signed its placement.
     Unopenable,
     /// It has no version, and a connected client is uploading the first.
     FirstUpload,
     /// Its writer has deleted it. Its last version may be the decision of a rename.
     Deleted,
-    /// Like `Deleted`, with a revoked signer or too few shares for any move or recovery.
+    /// Like `Deleted`, with more shares than the roster's active servers can hold.
+    OversizedDeleted,
+    /// Like `Deleted`, with too few shares for any move or recovery.
     UnrepairableDeleted,
     /// The authority has deleted it.
     Tombstoned,
@@ -72,12 +74,14 @@ impl Manager {
     pub async fn visit_files(&self, mut visit_file: impl FnMut(ListedFile)) -> GridStatus {
         self.probe_grid(false).await;
         let visit_state = |file: FileState| {
+            let roster = self.pool.get_roster();
             let kind = match file.kind {
-                FileKind::Live if file.has_revoked_signer => ListedKind::Unopenable,
+                _ if file.is_unopenable(&roster) => ListedKind::Unopenable,
                 FileKind::Unfinished if file.stored_bytes > 0 => ListedKind::FirstUpload,
                 // An unconfirmed file may be real, with all but two of its shares destroyed.
                 FileKind::Live | FileKind::Unconfirmed => ListedKind::Live,
-                _ if file.is_repairable_deletion(&self.pool.get_roster()) => ListedKind::Deleted,
+                _ if file.is_repairable_deletion(&roster) => ListedKind::Deleted,
+                _ if file.is_deletion_with_quorum(&roster) => ListedKind::OversizedDeleted,
                 _ if file.has_final_root() => ListedKind::UnrepairableDeleted,
                 _ if file.has_tombstone() => ListedKind::Tombstoned,
                 FileKind::Deleted | FileKind::Unfinished => return,

@@ -16,7 +16,7 @@ use crate::plan::Planner;
 use crate::queue::Urgency;
 use crate::state::State;
 use crate::tombstones::choose_tombstone_targets;
-use crate::{DurabilityClass, FileCounts, Manager};
+use crate::{FileCounts, Manager};
 
 /// The mean rate at which regular scans read entries, which sets their interval on a large grid.
 const ENTRIES_PER_SECOND: u64 = 10_000;
@@ -86,7 +86,9 @@ impl Manager {
         let visit_file = |file: FileState| {
             let (roster, mut state) = (self.pool.get_roster(), self.state.lock());
             let file_id = file.placement.file_id;
-            if file.has_revoked_signer || !state.is_owner(&self.credential.key, &file_id) {
+            if (file.has_revoked_signer && !file.has_tombstone())
+                || !state.is_owner(&self.credential.key, &file_id)
+            {
                 return;
             }
             if state.lagging_members.contains_key(&file_id) {
@@ -203,11 +205,7 @@ impl Manager {
         let duration = start_time.elapsed();
         tracing::debug!(counts.total, counts.degraded, ?duration, "scanned the inventory");
         state.last_scan = Some(ScanSummary {
-            may_have_unlisted_files: can_hold_file(
-                &inventory.describe_unlisted(&roster),
-                &roster,
-                &counts,
-            ),
+            may_have_unlisted_files: can_hold_file(&inventory.describe_unlisted(&roster), &counts),
             files: counts,
             listed_server_count: inventory.count_finished_servers(),
             entry_count: inventory.entry_count,
@@ -270,15 +268,15 @@ impl Manager {
     }
 }
 
-/// Returns whether `servers` fit a file with the roster's default encoding, or with one in `counts`.
-fn can_hold_file(servers: &RackLayout, roster: &VerifiedRoster, counts: &FileCounts) -> bool {
-    let default = RackLayout::from_roster(roster).resolve_encoding(Encoding::default());
-    default.is_ok_and(|encoding| servers.is_fully_durable(&encoding))
-        || counts.by_durability.iter().any(|DurabilityClass { example, survived_liars, .. }| {
-            let quorums = servers.compute_quorums(example);
-            quorums
-                .is_ok_and(|quorums| Some(quorums.count_survived_liars(example)) >= *survived_liars)
-        })
+/// Returns whether `servers` could hold a file that no other server lists.
+///
+/// Its encoding may be an earlier default or an explicit one, and it may lack shares. So only the
+/// smallest write quorum is a bound, which is lower for a file in `counts` that tolerates fewer liars.
+fn can_hold_file(servers: &RackLayout, counts: &FileCounts) -> bool {
+    let liar_counts = counts.by_durability.iter().map(|class| class.example.tolerated_liars());
+    let liar_count = liar_counts.fold(Encoding::default().tolerated_liars(), usize::min);
+    // W exceeds the shares of two racks, which are at least two, by over f.
+    servers.count_racks() > 2 && servers.count_servers() > 2 + liar_count
 }
 
 enum Assessment {
@@ -296,6 +294,9 @@ fn assess_file(roster: &VerifiedRoster, state: &State, file: &FileState) -> Asse
     }
     if !choose_tombstone_targets(roster, &state.servers, file).is_empty() {
         return Assessment::Queue;
+    }
+    if file.has_revoked_signer {
+        return Assessment::Idle;
     }
     let is_withheld = file
         .select_shares(&[ShareCondition::Unreachable])

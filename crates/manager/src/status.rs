@@ -25,7 +25,7 @@ pub struct GridStatus {
     pub is_inventory_complete: bool,
     /// The servers that are not marked lost and did not list their shares.
     pub unlisted_server_count: usize,
-    /// Whether those servers could hold every share of a file, which would then be unreadable and
+    /// Whether those servers could hold a write quorum of a file, which would then be unreadable and
     /// uncounted. Both answers then cover only the listed files, and are no if there are none.
     pub may_have_unlisted_files: bool,
     /// The roster's serial.

@@ -50,9 +50,13 @@ impl Manager {
         let Ok(Ok((tombstone, _))) = timeout(PROBE_TIMEOUT, select_ok(fetches)).await else {
             return;
         };
+        let placement = match file.has_revoked_signer {
+            true => self.sign_same_placement(file),
+            false => file.placement.clone(),
+        };
         let install_tombstone = async |server| {
             // A server stores a tombstone only in a share.
-            let (placement, share_index) = (file.placement.clone(), ShareIndex(0));
+            let (placement, share_index) = (placement.clone(), ShareIndex(0));
             for request in [
                 FileRequest::PrepareTarget { placement, share_index },
                 FileRequest::InstallTombstone(tombstone.clone()),

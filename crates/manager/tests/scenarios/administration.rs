@@ -318,3 +318,15 @@ fn former_members_are_needed_until_w_members_have_the_latest_version() {
         wait_until("the new members have caught up", async || !is_needed().await).await;
     });
 }
+
+#[test]
+fn stopped_servers_may_hold_a_file_of_an_earlier_default_encoding() {
+    run_simulation(async {
+        let grid = start_grid(4, 12, 0);
+        grid.create_client().create_file(Default::default(), 0).await.unwrap();
+        (4..20).for_each(|rack_index| _ = grid.add_server(rack_index));
+        (0..12).for_each(|server| grid.kill_server(server));
+        let status = survey_grid(&grid).await;
+        assert!(status.is_inventory_complete && status.may_have_unlisted_files);
+    });
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use truckee_client::{Capability, Edit, Encoding, Error};
-use truckee_manager::{ManagerOptions, MoveError};
+use truckee_manager::{ListedKind, ManagerOptions, MoveError};
 use truckee_protocol::{FileRequest, Request, ServerState, Tombstone};
 use truckee_testkit::{SimulatedGrid, run_simulation};
 use truckee_transport::Lane;
@@ -159,30 +159,45 @@ fn history_of_a_deleted_file_moves_with_it() {
     });
 }
 
+pub async fn install_tombstone(grid: &SimulatedGrid, modeled: &ModeledFile) {
+    let (client, file_id) = (grid.create_client(), modeled.file.get_capability().get_file_id());
+    let tombstone = Arc::new(grid.get_authority().sign_record(Tombstone { file_id }));
+    for server in grid.list_servers().into_iter().map(|server| grid.get_server_id(server)) {
+        let request = Request::File(file_id, FileRequest::InstallTombstone(tombstone.clone()));
+        client.get_pool().send(server, Lane::Interactive, request, None).await.unwrap().unwrap();
+    }
+}
+
+pub async fn assert_tombstone_outlasts_servers(grid: &SimulatedGrid, modeled: &ModeledFile) {
+    let (old_servers, _manager) = (grid.list_servers(), SimulatedManager::start(grid));
+    (20..30).for_each(|rack_index| _ = grid.add_server(rack_index));
+    set_server_states(grid, &old_servers, ServerState::Draining).await;
+    sleep(Duration::from_secs(60)).await;
+    set_server_states(grid, &old_servers, ServerState::Lost).await;
+    let result = read_final_metadata(grid, modeled.file.get_capability()).await;
+    assert!(matches!(result, Err(Error::Deleted)), "the tombstone is lost: {result:?}");
+}
+
 #[test]
 fn tombstone_outlasts_the_replacement_of_all_its_servers() {
     run_simulation(async {
         let grid = start_grid(10, 10, 0);
         let modeled = ModeledFile::create(&grid, 4 * KIB).await;
-        let (client, file_id) = (grid.create_client(), modeled.file.get_capability().get_file_id());
-        let tombstone = Arc::new(grid.get_authority().sign_record(Tombstone { file_id }));
-        let old_servers = grid.list_servers();
-        for server in old_servers.iter().map(|server| grid.get_server_id(*server)) {
-            let request = Request::File(file_id, FileRequest::InstallTombstone(tombstone.clone()));
-            client
-                .get_pool()
-                .send(server, Lane::Interactive, request, None)
-                .await
-                .unwrap()
-                .unwrap();
-        }
-        let _manager = SimulatedManager::start(&grid);
-        (10..20).for_each(|rack_index| _ = grid.add_server(rack_index));
-        set_server_states(&grid, &old_servers, ServerState::Draining).await;
-        sleep(Duration::from_secs(60)).await;
-        set_server_states(&grid, &old_servers, ServerState::Lost).await;
+        install_tombstone(&grid, &modeled).await;
+        assert_tombstone_outlasts_servers(&grid, &modeled).await;
+    });
+}
 
-        let result = read_final_metadata(&grid, modeled.file.get_capability()).await;
-        assert!(matches!(result, Err(Error::Deleted)), "the tombstone is lost: {result:?}");
+#[test]
+fn deleted_file_that_does_not_fit_the_roster_raises_no_alarm() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        create_deleted_file(&grid).await;
+        set_server_states(&grid, &[0, 1], ServerState::Lost).await;
+        let (operator, mut kinds) = (SimulatedManager::create(&grid, Default::default()), vec![]);
+        assert!(operator.visit_files(|file| kinds.push(file.kind)).await.can_lose_two_racks);
+        assert_eq!(kinds, [ListedKind::OversizedDeleted]);
+        (0..2).for_each(|rack_index| _ = grid.add_server(rack_index));
+        assert!(!survey_grid(&grid).await.can_lose_two_racks);
     });
 }

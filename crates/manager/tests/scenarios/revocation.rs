@@ -7,6 +7,7 @@ use truckee_manager::{ListedKind, MoveError};
 use truckee_protocol::ServerState;
 use truckee_testkit::{SimulatedGrid, run_simulation};
 
+use crate::deletions::{assert_tombstone_outlasts_servers, install_tombstone};
 use crate::support::*;
 
 /// Has a new manager move the first share of `modeled`, and stops that manager.
@@ -105,4 +106,37 @@ fn files_of_a_manager_that_is_revoked_during_its_moves_are_restored() {
             file.write(0, "next").await.unwrap();
         });
     }
+}
+
+#[test]
+fn deleted_file_with_a_revoked_signer_is_unopenable_until_it_is_restored() {
+    run_simulation(async {
+        let grid = start_grid(11, 11, 0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        let old = move_first_share(&grid, &modeled).await;
+        modeled.file.delete().await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        revoke_manager(&grid, &old).await;
+        let status = survey_grid(&grid).await;
+        assert!(status.files.unopenable == 1 && !status.can_lose_two_racks);
+
+        let operator = SimulatedManager::create(&grid, Default::default());
+        assert_eq!(operator.restore_placements(old.client.credential.key).await.changed_count, 1);
+        assert!(survey_grid(&grid).await.can_lose_two_racks);
+    });
+}
+
+#[test]
+fn tombstone_with_a_revoked_signer_needs_no_restoration_and_is_copied() {
+    run_simulation(async {
+        let grid = start_grid(11, 11, 0);
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        let old = move_first_share(&grid, &modeled).await;
+        install_tombstone(&grid, &modeled).await;
+        revoke_manager(&grid, &old).await;
+        let operator = SimulatedManager::create(&grid, Default::default());
+        let report = operator.restore_placements(old.client.credential.key).await;
+        assert!(report.failures.is_empty(), "{report:?}");
+        assert_tombstone_outlasts_servers(&grid, &modeled).await;
+    });
 }

@@ -104,7 +104,12 @@ impl TombstoneArguments {
         };
         let status = session.manager.visit_files(find_file).await;
         let is_deleted = found.as_ref().is_some_and(|file| {
-            matches!(file.kind, ListedKind::Deleted | ListedKind::UnrepairableDeleted)
+            matches!(
+                file.kind,
+                ListedKind::Deleted
+                    | ListedKind::OversizedDeleted
+                    | ListedKind::UnrepairableDeleted
+            )
         });
         if is_deleted && !status.forked_files.iter().any(|it| it.file_id == file_id.to_string()) {
             print_message(format_args!(

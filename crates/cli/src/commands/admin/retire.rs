@@ -52,6 +52,9 @@ impl Risk {
             (remaining.count_shares() < needed_count.min(held_count)).then_some(Self::DeletionLost)
         } else if file.kind == ListedKind::Deleted {
             (is_handing_over || !revoked.is_empty()).then_some(Self::DeletionDegraded)
+        } else if file.kind == ListedKind::OversizedDeleted {
+            let is_endangered = !revoked.is_empty() && !placement.quorums.is_read_quorum(remaining);
+            (is_handing_over || is_endangered).then_some(Self::DeletionDegraded)
         } else if file.kind == ListedKind::Tombstoned {
             let holders = &file.tombstone_holders;
             let kept_count = holders.iter().filter(|server| !servers.contains(server)).count();
