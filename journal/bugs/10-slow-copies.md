@@ -8,13 +8,14 @@ finished a copy that was never used.
 **Cause.** The timeout assumed 1 MiB/s. A busy target paces scattered fetches to a sixth of that, and `move_rate` and other
 managers' copies slow it further. The timeout for a lagging member made the same assumption.
 
-**Fix.** Both timeouts extend while the server reports that it rebuilds records: to 128 KiB/s, or half the servers' median
+**Fix.** Both timeouts extend while the server reports that it rebuilds records: to 32 KiB/s, or half the servers' median
 `move_rate`, for the copies of all managers. If a copy with progress still times out, the file's next timeout is twice as long, so
 every copy ends.
 
 **What failed.** A timeout for lack of progress alone lets a lying target claim progress for ever. Proving progress would not
 help, since a liar can also copy slowly. So the extension has a limit.
+A first limit of 128 KiB/s still rejected a healthy target on an overloaded machine.
 
-**Cost.** A lying target can hold a repair eight times as long as before. One more field in the health report.
+**Cost.** A lying target can hold a repair 32 times as long as before. One more field in the health report.
 
-**Test.** The three tests of slow targets in `slow_copies.rs`, in the manager's scenarios.
+**Test.** The four tests of slow targets in `slow_copies.rs`, in the manager's scenarios.

@@ -29,8 +29,9 @@ pub(crate) const BALANCE_TOLERANCE: f64 = 0.05;
 const MIN_REBALANCED_FILL_FRACTION: f64 = 0.2;
 /// A server that reports no progress has failed when its copy is slower than this.
 const MIN_COPY_BYTES_PER_SECOND: u64 = 1 << 20;
-/// The same for one that does. A busy server fetches 114 scattered records of 1.5 KiB in a second.
-const MIN_PACED_BYTES_PER_SECOND: u64 = 128 << 10;
+/// The same for one that does. A busy server fetches 114 scattered records of 1.5 KiB in a second,
+/// and fewer when it is overloaded.
+const MIN_PACED_BYTES_PER_SECOND: u64 = 32 << 10;
 
 pub(crate) struct ServerTable {
     records: BTreeMap<ServerId, ServerRecord>,

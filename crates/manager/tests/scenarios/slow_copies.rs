@@ -50,9 +50,9 @@ fn hide_move_rate(handler: &dyn Handler, caller: &Caller, request: Request) -> O
 
 #[test]
 fn target_that_copies_at_a_low_move_rate_is_kept() {
-    let (duration, target_count) = measure_slow_drain(32 << 10, true);
+    let (duration, target_count) = measure_slow_drain(16 << 10, true);
     assert!(
-        duration < Duration::from_secs(300) && target_count == 1,
+        duration < Duration::from_secs(600) && target_count == 1,
         "{duration:?}, {target_count}"
     );
 }
@@ -67,8 +67,13 @@ fn target_that_copies_at_the_pace_of_scattered_extents_is_kept() {
 }
 
 #[test]
+fn target_that_overload_slows_to_a_third_of_that_pace_is_kept() {
+    assert_eq!(measure_slow_drain(50 << 10, false).1, 1);
+}
+
+#[test]
 fn copy_that_is_slower_than_any_estimate_gets_a_longer_timeout() {
-    let (duration, target_count) = measure_slow_drain(32 << 10, false);
+    let (duration, target_count) = measure_slow_drain(20 << 10, false);
     assert!(
         duration < Duration::from_secs(800) && target_count <= 3,
         "{duration:?}, {target_count}"
