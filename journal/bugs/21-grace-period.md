@@ -9,7 +9,8 @@
 **Fix.** One grace period of 3 s starts when a server restarts or a share joins. It stops acquisitions, and the promises and proposals of all but a
 recorded exclusive holder.
 
-**What failed.** A grace period as long as the lease exceeds the default timeout, so every write after a restart would fail.
+**What failed.** A grace period as long as the lease exceeds the default timeout, so every write after a restart would fail. Even 3 s timed out a write that
+met two moves in a row (managed seed 74000138). A move now leaves a write at least 5 s.
 
 **Cost.** After most of a file's shares restart or move, writes wait 3 s instead of 2 s.
 

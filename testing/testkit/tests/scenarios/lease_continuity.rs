@@ -9,10 +9,10 @@ use truckee_client::LeaseMode::{Exclusive, Shared};
 use truckee_client::{Edit, Error, File, LEASE_LIFETIME, Version};
 use truckee_format::ShareIndex;
 use truckee_protocol::{
-    FileRequest, HeadRequest, Member, Placement, PlacementCertificate, Reply, Request,
+    FileRequest, HeadRequest, Member, Placement, PlacementCertificate, Refusal, Reply, Request,
 };
 use truckee_testkit::{SimulatedClient, SimulatedGrid, run_simulation};
-use truckee_transport::{Caller, Handler, Lane};
+use truckee_transport::{Caller, Handler, Lane, Outcome};
 
 use crate::old_disks::{kill_servers, start_servers};
 use crate::support::{
@@ -207,6 +207,29 @@ fn joining_shares_grant_no_lease_before_the_holder_renews() {
         let result = fixture.rival.wait_for_lease(Exclusive, Some(deadline)).await.map(drop);
         assert!(matches!(result, Err(Error::Leased { .. })), "{result:?}");
         assert!(lease.verify_held().await.unwrap());
+    });
+}
+
+#[test]
+fn write_outlasts_the_grace_period_of_a_move_late_in_its_timeout() {
+    run_simulation(async {
+        let fixture = Fixture::start(14).await;
+        let (grid, installation) = (&fixture.grid, fixture.prepare_full_move().await);
+        let delay_proposals = |handler: &dyn Handler, caller: &Caller, request| match request {
+            Request::File(_, FileRequest::Propose { .. }) => Outcome::Ready(Err(Refusal::Syncing)),
+            request => handler.handle_request(caller, request),
+        };
+        for server in &fixture.servers {
+            grid.set_interceptor(*server, Some(Arc::new(delay_proposals)));
+        }
+        let move_file = async {
+            sleep(5 * SECOND).await;
+            installation.await;
+            fixture.servers.iter().for_each(|server| grid.set_interceptor(*server, None));
+        };
+        let start_time = Instant::now();
+        tokio::join!(fixture.rival.write(0, "next"), move_file).0.unwrap();
+        assert!(start_time.elapsed() > truckee_client::ClientOptions::default().timeout);
     });
 }
 

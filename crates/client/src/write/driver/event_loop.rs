@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep_until};
 use truckee_format::SignedRoot;
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::writer::{Action, Event, Job, RecordSource};
-use truckee_protocol::{LEASE_LIFETIME, TreeProof};
+use truckee_protocol::{LEASE_GRACE_PERIOD, LEASE_LIFETIME, TreeProof};
 use truckee_quorum::{Event as RoundEvent, Failure, TreeSource, Unavailable};
 use truckee_transport::Lane;
 
@@ -17,6 +17,9 @@ use super::{Driver, OperationState};
 use crate::write::exchange::{Exchange, SentProposal};
 use crate::write::takeover::{JobError, fetch_records, find_root};
 use crate::write::upload::Records;
+
+/// The least time that an operation has after a move: for the handover, the grace period and a round.
+const MOVE_TIMEOUT: Duration = LEASE_GRACE_PERIOD.saturating_add(Duration::from_secs(2));
 
 pub(super) enum JobOutput {
     BackoffEnded,
@@ -109,6 +112,10 @@ impl Driver {
             link_wait.saturating_sub(std::mem::replace(&mut exchange.link_wait, link_wait));
         (*deadline, *max_busy_deadline) = (*deadline + new_wait, *max_busy_deadline + new_wait);
         *deadline = exchange.round.get_deadline().min(*max_busy_deadline).max(*deadline);
+        if matches!(event, RoundEvent::Moved) {
+            let move_deadline = Instant::now() + MOVE_TIMEOUT.min(self.host.context.timeout);
+            *deadline = move_deadline.min(*max_busy_deadline).max(*deadline);
+        }
         let deadline = *deadline;
         let event = match event {
             RoundEvent::Reply(index, reply) => {
