@@ -25,6 +25,8 @@ pub(crate) struct StagedBlocks {
     pub(super) placement: Arc<SignedPlacement>,
     pub(super) key: Arc<SigningKey>,
     pub(super) staging_id: StagingId,
+    /// The shares that have answered every step, the seal included.
+    pub(super) sealed_shares: ShareSet,
 }
 
 impl fmt::Debug for StagedBlocks {
@@ -35,13 +37,16 @@ impl fmt::Debug for StagedBlocks {
 
 impl Drop for StagedBlocks {
     fn drop(&mut self) {
-        // The lane of proposals, so that a slow share sees the proposal first.
         for index in self.placement.get_all_shares().iter() {
-            drop(self.send_request(
-                index,
-                Lane::Interactive,
-                self.build_request(StagingStep::Discard),
-            ));
+            let send_discard = |lane| {
+                drop(self.send_request(index, lane, self.build_request(StagingStep::Discard)))
+            };
+            // The lane of proposals, so that a slow share sees the proposal first.
+            send_discard(Lane::Interactive);
+            // That may overtake a `Begin`, which would then leave a staging behind.
+            if !self.sealed_shares.contains(index) {
+                send_discard(Lane::Bulk);
+            }
         }
     }
 }

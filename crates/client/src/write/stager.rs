@@ -98,6 +98,7 @@ impl Stager {
                 placement: remote.get_placement(),
                 key: key.get_signing_key().clone(),
                 staging_id: StagingId(remote.get_entropy().generate_u128()),
+                sealed_shares: ShareSet::default(),
             };
             let start_time = Instant::now();
             // The vote may have waited for the link.
@@ -176,6 +177,7 @@ impl Stager {
         self.send_step(0, WindowPermit::default(), |_| StagingStep::Seal);
         self.window.wait_for_all_steps().await;
         self.check_quorum().await?;
+        self.window.staged.sealed_shares = self.window.get_live_shares();
         Ok(self.window.staged)
     }
 

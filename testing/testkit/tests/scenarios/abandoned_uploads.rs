@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, duplex};
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use truckee_client::{Edit, Encoding, Error, File, StreamPosition, WriteReceipt};
 use truckee_testkit::{GridOptions, SimulatedClient, SimulatedGrid, run_simulation};
 
@@ -84,5 +84,29 @@ fn live_uploads_meet_named_limits_and_leave_a_reserve_for_repair() {
         assert_refused(&second, None, "3 uploads for one server").await;
         grid.get_network().heal_partitions();
         assert_shares_sound(&file).await;
+    });
+}
+
+#[test]
+fn cancelled_uploads_leave_no_staging_behind_a_full_link() {
+    run_simulation(async {
+        let grid = start_grid(1024);
+        let (file, _) = create_filled_file(&grid, 1).await;
+        let client = grid.create_client();
+        let cancelled_file = client.open_file(file.get_capability()).await.unwrap();
+        let other_file = client.create_file(Encoding::default(), 0).await.unwrap();
+        grid.get_network().set_link_rate(client.process.get_node(), Some(20_000_000));
+        let data = vec![1; 4 * STAGED_BYTES as usize];
+        let cancel_uploads = async {
+            sleep(Duration::from_secs(1)).await;
+            for _ in 0..20 {
+                let upload =
+                    cancelled_file.write_stream(StreamPosition::Replace, &data[..], Edit::new());
+                assert!(timeout(Duration::from_millis(300), upload).await.is_err());
+            }
+        };
+        let upload = other_file.write_stream(StreamPosition::Replace, &data[..], Edit::new());
+        tokio::join!(upload, cancel_uploads).0.unwrap();
+        assert_upload_succeeds(&file).await;
     });
 }
