@@ -36,6 +36,7 @@ mod old_disks;
 mod old_outcomes;
 mod one_round;
 mod open_bugs;
+mod outage_reports;
 mod overload;
 mod overridden_decisions;
 mod pending_versions;

@@ -1,0 +1,71 @@
+//! When a write reports an outage that liars hide until its last step.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use truckee_client::{Edit, Error, StreamPosition};
+use truckee_protocol::{FileRequest, Request};
+use truckee_testkit::run_simulation;
+use truckee_transport::{Caller, Handler, Outcome};
+
+use crate::support::{MIB, create_filled_file, drop_request, reopen_file, start_grid};
+
+const REPORT_LIMIT: Duration = Duration::from_secs(10);
+const REPLY_DELAY: Duration = Duration::from_secs(3);
+
+/// Uploads with two servers paused, and two others that answer each staging step late and no promise.
+/// Returns the time to the error from the upload's start, and from the last step that a quorum took.
+async fn measure_outage_report() -> (Duration, Duration) {
+    let grid = start_grid(10, 1);
+    let file = reopen_file(&grid, &create_filled_file(&grid, 1).await.0).await;
+    let (start_time, holders) = (Instant::now(), grid.list_holders(&file));
+    let progress_time = Arc::new(Mutex::new(start_time));
+    let reply_time = progress_time.clone();
+    let delay_reply = move |handler: &dyn Handler, caller: &Caller, request: Request| {
+        if !matches!(
+            request,
+            Request::File(_, FileRequest::Stage { .. } | FileRequest::GetNodes { .. })
+        ) {
+            return drop_request();
+        }
+        let (outcome, reply_time) = (handler.handle_request(caller, request), reply_time.clone());
+        Outcome::Pending(Box::pin(async move {
+            let response = match outcome {
+                Outcome::Ready(response) => response,
+                Outcome::Pending(response) => response.await,
+            };
+            sleep(REPLY_DELAY).await;
+            *reply_time.lock() = Instant::now();
+            response
+        }))
+    };
+    for (paused, liar) in holders[..2].iter().zip(&holders[2..]) {
+        grid.get_network().set_paused(grid.get_node(*paused), true);
+        grid.set_interceptor(*liar, Some(Arc::new(delay_reply.clone())));
+    }
+    let data = vec![1; 5 * MIB as usize];
+    let result = file.write_stream(StreamPosition::Replace, &data[..], Edit::new()).await;
+    let Err(Error::Unavailable(cause)) = result else { panic!("expected an outage: {result:?}") };
+    assert_eq!(cause.operation, "preparing the write");
+    (start_time.elapsed(), progress_time.lock().elapsed())
+}
+
+#[test]
+fn outage_is_reported_within_ten_seconds_of_the_last_progress() {
+    run_simulation(async {
+        let (_, duration) = measure_outage_report().await;
+        assert!(duration < REPORT_LIMIT, "{duration:?}");
+    });
+}
+
+/// Until the promise, these liars are indistinguishable from slow servers, with which the write succeeds.
+#[test]
+#[should_panic(expected = "the outage was reported after")]
+fn outage_is_reported_within_ten_seconds_of_the_start() {
+    run_simulation(async {
+        let (duration, _) = measure_outage_report().await;
+        assert!(duration < REPORT_LIMIT, "the outage was reported after {duration:?}");
+    });
+}
