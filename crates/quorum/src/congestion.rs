@@ -34,7 +34,8 @@ struct WindowState {
     size: usize,
     waiting_count: usize,
     success_count: u64,
-    last_success_time: Option<Instant>,
+    /// When a read last succeeded, or a round of the file advanced on a slow link.
+    progress_time: Option<Instant>,
     min_duration: Duration,
     smoothed_duration: Duration,
     last_queueing_time: Option<Instant>,
@@ -67,7 +68,7 @@ impl Default for ReadWindow {
             size: MAX_WINDOW_READS,
             waiting_count: 0,
             success_count: 0,
-            last_success_time: None,
+            progress_time: None,
             min_duration: MAX_UNQUEUED_DURATION,
             smoothed_duration: Duration::ZERO,
             last_queueing_time: None,
@@ -81,9 +82,14 @@ impl Default for ReadWindow {
 }
 
 impl ReadWindow {
+    pub(crate) fn record_progress(&self, time: Option<Instant>) {
+        let mut state = self.state.lock();
+        state.progress_time = state.progress_time.max(time);
+    }
+
     fn record_success(&self, permit: ReadPermit<'_>, start_time: Instant) {
         let (now, mut state) = (Instant::now(), self.state.lock());
-        state.last_success_time = Some(now);
+        state.progress_time = Some(now);
         let ReadPermit::Window(permit) = permit else { return };
         let duration = now - start_time;
         state.success_count += 1;
@@ -173,12 +179,11 @@ impl RemoteFile {
             let wake_time = deadline.min(Instant::now() + PAUSE_CHECK_INTERVAL);
             let result = timeout_at(wake_time, &mut acquisition).await;
             deadline += pauses.measure_pause(Instant::now());
-            let (placement, success_time) =
-                (self.get_placement(), window.state.lock().last_success_time);
+            let (placement, progress_time) =
+                (self.get_placement(), window.state.lock().progress_time);
             let shares = self.get_reachable_shares(&placement);
             let busy_deadline = (self.get_last_busy_deadline(&placement, shares, STALL_TIMEOUT))
                 .filter(|_| placement.quorums.is_read_quorum(shares));
-            let progress_time = success_time.max(self.0.pool.get_progress_time());
             let extensions = [progress_time.map(|time| time + read_timeout), busy_deadline];
             deadline = extensions.into_iter().flatten().fold(deadline, Ord::max).min(max_deadline);
             match result {

@@ -9,7 +9,9 @@ use truckee_format::{
     Change, Hash, NodeId, ProposalBody, SegmentRange, ShareIndex, SignedRoot, Version, View,
     list_siblings,
 };
-use truckee_protocol::{FileRequest, Refusal, Reply, ShareSet, TreeProof, get_root_version};
+use truckee_protocol::{
+    FileRequest, Refusal, Reply, ShareSet, SignedPlacement, TreeProof, get_root_version,
+};
 use truckee_transport::{Direction, Lane, WindowPermit};
 
 use crate::ranking::{INVALID_REPLY_PENALTY, LATE_REPLY_PENALTY};
@@ -146,20 +148,27 @@ impl RemoteFile {
         fetch: &mut impl HedgedFetch,
     ) -> Result<(), FetchError> {
         let mut deadline = Instant::now() + source.timeout;
+        // The placement to ask in place of the present one, which has lost a pinned version.
+        let mut former_placement: Option<Arc<SignedPlacement>> = None;
+        let mut usable = ShareSet::default();
         'placement: loop {
             let mut round = Round::new(self, lane, deadline);
+            if let Some(placement) = &former_placement {
+                round = round.with_fixed_placement(placement);
+            }
             // A false holder of a proposal must not delay the takeover that follows a failed fetch.
             if matches!(source.view, View::Version(_)) {
                 round.wait_for_busy_servers(fetch.count_missing_replies());
             }
             let placement = round.get_placement();
-            let ranking = self
-                .rank_shares(&placement, placement.get_all_shares().difference(source.excluded));
+            let ranking = self.rank_shares(
+                &placement,
+                placement.get_all_shares().difference(source.excluded.union(usable)),
+            );
             let hedge_delay = ranking.get_hedge_delay()
                 + if lane == Lane::Bulk { BULK_HEDGE_DELAY } else { Duration::ZERO };
             let mut unasked = VecDeque::from(ranking.shares);
-            let [mut late, mut usable, mut denying_shares, mut invalid_shares] =
-                [ShareSet::default(); 4];
+            let [mut late, mut denying_shares, mut invalid_shares] = [ShareSet::default(); 3];
             let mut hedge_time = Instant::now() + hedge_delay;
             while let missing_count @ 1.. = fetch.count_missing_replies() {
                 let awaited_count = round.get_awaited_shares().difference(late).count_shares();
@@ -195,6 +204,19 @@ impl RemoteFile {
                         continue 'placement;
                     }
                     Event::Ended => {
+                        deadline += round.get_transfer().get_link_wait();
+                        if let View::Version(version) = source.view
+                            && Instant::now() < deadline
+                        {
+                            let tried_epoch = former_placement.map(|placement| placement.epoch);
+                            let placements =
+                                self.0.state.lock().pins.list_former_placements(version);
+                            former_placement =
+                                placements.into_iter().find(|it| Some(it.epoch) > tried_epoch);
+                            if former_placement.is_some() {
+                                continue 'placement;
+                            }
+                        }
                         let needed_count = usable.count_shares() + missing_count;
                         let cause =
                             round.build_error("fetching verified data", needed_count, usable);

@@ -1,17 +1,98 @@
 //! Keeps one version readable while writers replace it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep};
-use truckee_format::SignedRoot;
-use truckee_protocol::{FileRequest, PIN_LIFETIME, Quorums, Refusal, ShareSet};
+use tokio::time::{Instant, sleep, timeout};
+use truckee_format::{SignedRoot, Version};
+use truckee_protocol::{
+    Epoch, FileRequest, PIN_LIFETIME, Quorums, Refusal, Reply, Request, ShareSet, SignedPlacement,
+};
 use truckee_transport::Lane;
 
 use crate::{Event, Failure, RemoteFile, Round, Unavailable};
 
 /// Once a read quorum has answered, the pin of a superseded version gets this fraction of its timeout.
 const SUPERSEDED_TIMEOUT_DIVISOR: u32 = 8;
+const RENEWAL_INTERVAL: Duration = PIN_LIFETIME.checked_div(6).expect("the divisor is not zero");
+/// A handle's pins follow this many moves. After more, they keep the oldest placement and the newest ones.
+const MAX_FORMER_PLACEMENTS: usize = 32;
+
+/// A handle's pins, and the placements that the file has left during their lives. A move copies only
+/// the latest version, so former members keep and serve the pinned ones.
+#[derive(Default)]
+pub(crate) struct PinnedPlacements {
+    /// The version and the first epoch of each pin.
+    pins: BTreeMap<u128, (Version, Epoch)>,
+    /// In ascending order of their epochs.
+    former_placements: Vec<Arc<SignedPlacement>>,
+}
+
+impl PinnedPlacements {
+    pub(crate) fn record_move(&mut self, former: Arc<SignedPlacement>) {
+        if self.former_placements.len() == MAX_FORMER_PLACEMENTS {
+            self.former_placements.remove(1);
+        }
+        self.former_placements.extend((!self.pins.is_empty()).then_some(former));
+    }
+
+    fn remove_pin(&mut self, pin_id: u128) {
+        self.pins.remove(&pin_id);
+        if !self.former_placements.is_empty() {
+            self.former_placements = self.select_placements(self.pins.values());
+        }
+    }
+
+    fn select_placements<'a>(
+        &self,
+        pins: impl Iterator<Item = &'a (Version, Epoch)>,
+    ) -> Vec<Arc<SignedPlacement>> {
+        let Some(first_epoch) = pins.map(|(_, epoch)| *epoch).min() else { return Vec::new() };
+        self.former_placements.iter().filter(|it| it.epoch >= first_epoch).cloned().collect()
+    }
+
+    /// Returns the former placements whose members were asked to pin `version`, the oldest first.
+    pub(crate) fn list_former_placements(&self, version: Version) -> Vec<Arc<SignedPlacement>> {
+        self.select_placements(self.pins.values().filter(|(pinned, _)| *pinned == version))
+    }
+}
+
+impl RemoteFile {
+    /// Sends `request` to the present members, and to the former ones that may hold the pin `pin_id`.
+    fn notify_pin_holders(&self, pin_id: u128, request: &FileRequest) {
+        let mut placements = {
+            let pins = &self.0.state.lock().pins;
+            pins.select_placements(pins.pins.get(&pin_id).into_iter())
+        };
+        placements.push(self.get_placement());
+        let mut notified_servers = BTreeSet::new();
+        for placement in placements {
+            let shares = placement.get_all_shares().iter();
+            let shares =
+                shares.filter(|it| notified_servers.insert(placement.get_member(*it).server));
+            self.notify_shares(&placement, shares.collect(), request);
+        }
+    }
+
+    /// Asks one member for the placement, so that the pin of an idle reader reaches new members too.
+    async fn poll_placement(&self, attempt: usize) {
+        let placement = self.get_placement();
+        let shares: Vec<_> = self.get_reachable_shares(&placement).iter().collect();
+        let Some(index) = attempt.checked_rem(shares.len()).map(|it| shares[it]) else { return };
+        let (server, request) = (
+            placement.get_member(index).server,
+            Request::File(placement.file_id, FileRequest::Locate),
+        );
+        let response = self.get_pool().send(server, Lane::Interactive, request, None);
+        if let Ok(Ok(Ok(Reply::Placement(placement)))) =
+            timeout(RENEWAL_INTERVAL / 10, response).await
+        {
+            self.follow_move(&placement);
+        }
+    }
+}
 
 /// A pin on every reachable share. It is renewed in the background and released on drop.
 pub struct VersionPin {
@@ -97,13 +178,17 @@ impl VersionPin {
 
     fn start_renewal(file: &RemoteFile, root: &Arc<SignedRoot>) -> Self {
         let pin_id = file.get_entropy().generate_u128();
+        {
+            let state = &mut *file.0.state.lock();
+            state.pins.pins.insert(pin_id, (root.version, state.placement.epoch));
+        }
         let (renewed_file, request) =
             (file.clone(), FileRequest::Pin { pin_id, root: root.clone() });
         let renewal = tokio::spawn(async move {
-            loop {
-                sleep(PIN_LIFETIME / 6).await;
-                let placement = renewed_file.get_placement();
-                renewed_file.notify_shares(&placement, placement.get_all_shares(), &request);
+            for attempt in 0.. {
+                sleep(RENEWAL_INTERVAL).await;
+                renewed_file.poll_placement(attempt).await;
+                renewed_file.notify_pin_holders(pin_id, &request);
             }
         });
         Self { file: file.clone(), pin_id, root: root.clone(), renewal: renewal.abort_handle() }
@@ -122,8 +207,7 @@ impl VersionPin {
 impl Drop for VersionPin {
     fn drop(&mut self) {
         self.renewal.abort();
-        let placement = self.file.get_placement();
-        let request = FileRequest::Unpin { pin_id: self.pin_id };
-        self.file.notify_shares(&placement, placement.get_all_shares(), &request);
+        self.file.notify_pin_holders(self.pin_id, &FileRequest::Unpin { pin_id: self.pin_id });
+        self.file.0.state.lock().pins.remove_pin(self.pin_id);
     }
 }

@@ -19,6 +19,7 @@ use crate::congestion::ReadWindow;
 use crate::holder_audit::HolderAudits;
 use crate::lookup::LookupState;
 use crate::own_writes::OwnWrites;
+use crate::pin::PinnedPlacements;
 use crate::ranking::SharePenalties;
 use crate::segment_counts::SegmentCountReport;
 use crate::shared_round::SharedRounds;
@@ -46,6 +47,7 @@ pub(crate) struct Shared {
 
 pub(crate) struct State {
     pub(crate) placement: Arc<SignedPlacement>,
+    pub(crate) pins: PinnedPlacements,
     pub(crate) highest_root: Option<Arc<SignedRoot>>,
     /// The highest root that a read may return without writing it back.
     pub(crate) readable_root: Option<Arc<SignedRoot>>,
@@ -83,6 +85,7 @@ impl RemoteFile {
             entropy,
             state: Mutex::new(State {
                 placement,
+                pins: PinnedPlacements::default(),
                 highest_root: None,
                 readable_root: None,
                 confirmed_version: Version(0),
@@ -156,7 +159,8 @@ impl RemoteFile {
         }
         let mut state = self.0.state.lock();
         if placement.epoch > state.placement.epoch {
-            state.placement = placement.clone();
+            let former = std::mem::replace(&mut state.placement, placement.clone());
+            state.pins.record_move(former);
             state.penalties = SharePenalties::new(placement.members.len());
         }
         true

@@ -73,6 +73,7 @@ pub struct Round {
     lane: Lane,
     writer_key: Option<Arc<SigningKey>>,
     retries_enabled: bool,
+    follows_moves: bool,
     deadline: Instant,
     /// The shares that the round needs, and the time until which busy servers may extend its deadline.
     busy_wait: Option<(usize, Instant)>,
@@ -107,6 +108,7 @@ impl Round {
             lane,
             writer_key: None,
             retries_enabled: true,
+            follows_moves: true,
             deadline,
             busy_wait: None,
             stall_timeout: STALL_TIMEOUT,
@@ -139,10 +141,13 @@ impl Round {
     }
 
     /// Sends each request once, to the members of `placement`, and never reports [`Event::Moved`].
-    pub fn with_single_attempt(mut self, placement: &Arc<SignedPlacement>) -> Self {
-        self.placement = placement.clone();
-        self.retries_enabled = false;
-        self
+    pub fn with_single_attempt(self, placement: &Arc<SignedPlacement>) -> Self {
+        Self { retries_enabled: false, ..self.with_fixed_placement(placement) }
+    }
+
+    /// Addresses the members of `placement`, and never reports [`Event::Moved`].
+    pub(crate) fn with_fixed_placement(self, placement: &Arc<SignedPlacement>) -> Self {
+        Self { placement: placement.clone(), follows_moves: false, ..self }
     }
 
     /// Replaces [`STALL_TIMEOUT`] in [`Self::wait_for_busy_servers`].
@@ -211,14 +216,17 @@ impl Round {
             grace_deadline.into_iter().chain(busy_deadline).fold(self.deadline, Ord::max);
     }
 
-    fn discount_pause(&mut self, now: Instant) {
+    /// Subtracts any pause of the process, and tells the reads that wait behind the round of its progress.
+    fn track_time(&mut self, now: Instant) {
         let pause = self.pauses.measure_pause(now);
-        if let Some(base_deadline) = &mut self.base_deadline {
+        if let Some(base_deadline) = self.base_deadline.as_mut().filter(|_| !pause.is_zero()) {
             *base_deadline += pause;
             self.deadline += pause;
+            self.file.get_pool().record_resumption();
         }
         if now >= self.pause_check_time {
             self.pause_check_time = now + PAUSE_CHECK_INTERVAL;
+            self.file.0.read_window.record_progress(self.transfer.get_progress_time());
         }
     }
 
@@ -329,7 +337,7 @@ impl Round {
         }
         loop {
             let now = Instant::now();
-            self.discount_pause(now);
+            self.track_time(now);
             if now >= self.deadline {
                 self.extend_deadline(now);
             }
@@ -348,7 +356,7 @@ impl Round {
                     return Poll::Ready(self.handle_result(position, result));
                 }
             }
-            if self.retries_enabled {
+            if self.follows_moves {
                 if now >= self.relocation_time {
                     self.relocation_time = now + RELOCATION_DELAY / 4;
                     if self.relocation.is_none() && self.may_miss_redirect() {
@@ -416,7 +424,7 @@ impl Round {
         let pool = self.file.get_pool().clone();
         // A round that follows moves shares its handle with the rounds of the newest placement.
         let placement =
-            if self.retries_enabled { self.file.get_placement() } else { self.get_placement() };
+            if self.follows_moves { self.file.get_placement() } else { self.get_placement() };
         if self.file.get_readable_root().is_some_and(|known| known.content == root.content)
             || !pool.get_roster().needs_corroboration(&placement, root)
         {
@@ -466,7 +474,7 @@ impl Round {
         }
         if let Failure::Refused(Refusal::Moved(placement)) = &failure
             && self.file.follow_move(placement)
-            && self.retries_enabled
+            && self.follows_moves
         {
             return Event::Moved;
         }

@@ -7,6 +7,7 @@ mod failures;
 mod handover;
 mod liars;
 mod load;
+mod pinned_readers;
 mod rebalancing;
 mod reclamation;
 mod revocation;

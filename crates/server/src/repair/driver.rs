@@ -79,6 +79,10 @@ impl Repair<'_> {
                 Some(RepairAction::AdoptProposal { source, proposal, votes, holders }) => {
                     Box::pin(self.adopt_proposal(&source, &proposal, &votes, holders)).await
                 }
+                // A move copies no pinned version. The last unpin, or a sweep, repeats the attempt.
+                Some(RepairAction::Release(_)) if hosted.lock(server).has_client_pin() => {
+                    return Err(RepairError::Pinned);
+                }
                 Some(RepairAction::Release(control)) => {
                     let index = hosted.store_share.get_share_index();
                     server.replace_share(Some(hosted), index, &control)?;

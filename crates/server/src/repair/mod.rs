@@ -65,6 +65,8 @@ enum RepairError {
     Outdated,
     #[error("the file has two histories")]
     Forked,
+    #[error("a client has pinned a version of the share")]
+    Pinned,
 }
 
 type RepairResult<T = ()> = Result<T, RepairError>;

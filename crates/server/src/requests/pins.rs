@@ -6,7 +6,8 @@
 use std::ops::RangeInclusive;
 
 use truckee_format::{Version, hash_record};
-use truckee_protocol::{PIN_LIFETIME, Refusal, Reply, Role};
+use truckee_protocol::machine::share::ShareHost;
+use truckee_protocol::{MembershipState, PIN_LIFETIME, Refusal, Reply, Role};
 use truckee_store::MAX_PIN_COUNT;
 use truckee_transport::Caller;
 
@@ -37,6 +38,10 @@ fn derive_stored_id(caller: &Caller, pin_id: u128) -> u128 {
 }
 
 impl LockedShare<'_> {
+    pub(crate) fn has_client_pin(&self) -> bool {
+        self.store.count_pins(0..=SERVER_BIT - 1) > 0
+    }
+
     fn check_pin_quota(&self, caller: &Caller) -> Result<(), Refusal> {
         let check_count = |ids, limit, scope| match self.store.count_pins(ids) < limit {
             true => Ok(()),
@@ -67,6 +72,9 @@ impl LockedShare<'_> {
 
     pub(super) fn release_pin(&mut self, caller: &Caller, pin_id: u128) -> Answered {
         self.store.unpin(derive_stored_id(caller, pin_id));
+        if self.get_membership_state() == MembershipState::Retired && !self.has_client_pin() {
+            self.start_repair();
+        }
         Ok(Reply::Done.into())
     }
 }

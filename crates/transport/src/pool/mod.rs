@@ -232,6 +232,11 @@ impl Pool {
         self.0.shared.windows[direction as usize].acquire_permit(byte_count).await
     }
 
+    /// Records that this process has resumed after a pause, which counts as a wait for the link.
+    pub fn record_resumption(&self) {
+        *self.0.shared.progress_time.lock() = Some(Instant::now());
+    }
+
     /// Returns when any transfer last made progress while it waited for the link.
     pub fn get_progress_time(&self) -> Option<Instant> {
         *self.0.shared.progress_time.lock()

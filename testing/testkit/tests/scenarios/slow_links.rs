@@ -6,9 +6,10 @@ use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 use truckee_client::{Edit, Encoding, Error, File, LeaseMode, StreamPosition};
+use truckee_protocol::FileRequest;
 use truckee_testkit::{SimulatedClient, SimulatedGrid, run_simulation};
 
-use crate::support::{KIB, MIB, assert_contents, create_filled_file, start_grid};
+use crate::support::{KIB, MIB, assert_contents, create_filled_file, drop_requests, start_grid};
 
 const MBIT: u32 = 1_000_000;
 /// The bytes that a client uploads for each byte of a file.
@@ -216,5 +217,30 @@ fn lease_outlasts_the_writes_that_fill_its_holders_uplink() {
             () = contend_for_lease => unreachable!(),
         }
         assert!(lease.verify_held().await.unwrap());
+    });
+}
+
+#[test]
+fn takeover_copies_a_dead_writers_proposal_through_a_slow_link() {
+    run_simulation(async {
+        let grid = start_grid(10, 10);
+        let (file, _) = create_filled_file(&grid, 1).await;
+        let (servers, dead_writer) = (grid.list_holders(&file), grid.create_client());
+        let is_recovery = |request: &FileRequest| matches!(request, FileRequest::Recover(_));
+        drop_requests(&grid, &servers[..6], is_recovery);
+        drop_requests(&grid, &servers[6..], |it| matches!(it, FileRequest::Propose { .. }));
+        let mut contents = vec![1; 3 * MIB as usize];
+        let handle = dead_writer.open_file(file.get_capability()).await.unwrap();
+        let data = contents.clone();
+        dead_writer.process.spawn_task(async move { handle.write(0, data).await });
+        sleep(Duration::from_millis(100)).await;
+        dead_writer.process.kill_process();
+        drop_requests(&grid, &servers, is_recovery);
+        let client = create_limited_client(&grid, MBIT);
+        client.open_file(file.get_capability()).await.unwrap().append("next").await.unwrap();
+        let traffic = grid.get_network().get_traffic(client.process.get_node());
+        assert!(traffic.received_bytes >= 3 * MIB, "{traffic:?}");
+        contents.extend(b"next");
+        assert_contents(&file, &contents).await;
     });
 }

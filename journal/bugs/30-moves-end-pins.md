@@ -1,0 +1,20 @@
+# A drain freed a pinned version under its reader
+
+**Found by** the model tester `history`.
+
+**Symptom.** After one edit and the drain of eight of a file's servers, a running `get` exited with 4 and a `--pin` descriptor gave `EIO`.
+
+**Cause.** A move copies only the latest version. The former member freed its share whatever its pins, and the reader renewed with, and read
+from, only the newest placement that it knew.
+
+**Fix.** A former member keeps its share while a client has a pin on it. A pin remembers the placements of its lifetime and renews with all
+their members, and a fetch that the present members cannot serve asks those. Each renewal also asks one member for the placement, so an idle
+reader's pin reaches the new members while they still have its version.
+
+**What failed.** Copying pinned versions in a move was not tried: it multiplies the repair traffic by a number that any reader chooses.
+So a replaced version is lost to its reader once fewer than k of its holders run and keep their old shares. A former member also gives
+its share up when the file moves back to it, since repair must not wait for a reader.
+
+**Cost.** A drained server frees that share only after the last pin. A renewal sends one more request.
+
+**Test.** The manager's scenarios in `pinned_readers`.
