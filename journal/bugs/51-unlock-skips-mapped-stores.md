@@ -16,5 +16,6 @@ page cache had.
 
 **Cost.** An unlock of a file with a writable mapping drops its cached pages, and commits if any was dirty. SQLite in WAL mode
 pays that for its `-shm` file in each transaction.
+A tester measured 330 inserts in 6 s instead of 5,500 (`synchronous=NORMAL`, a loaded machine), and readers were 13 to 24 times slower.
 
 **Test.** `lock_ends::overlapping_unlocks_publish_mapped_stores` and the two `downgrade_` tests in `crates/mount/tests/simulated`.

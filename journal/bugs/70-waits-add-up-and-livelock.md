@@ -17,5 +17,6 @@ machine. Ending every wait of a write at any signal was rejected, because many p
 
 **Cost.** A refused read lock takes one more round trip. An upgrade that must not block, or a read lock behind a waiting writer,
 can take 0.25 to 2 s.
+The livelock is gone, but upgrades are served in no order: under a load average of 90, eight writers made 99 commits without an error, and the slowest took 11 s.
 
 **Test.** `deadlines.rs` in `crates/mount/tests/simulated`.

@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use truckee_directory::{FileKind, MAX_NAME_BYTES};
 
 use crate::errno::{Failure, Result};
-use crate::interrupt::run_with_interrupt;
+use crate::interrupt::run_until_killed;
 use crate::kernel::{MAX_REQUEST_BYTES, ThreadId};
 use crate::listing::ListedEntry;
 use crate::lock_table::{LockKind, LockRequest};
@@ -143,7 +143,7 @@ impl Dispatcher {
         let (id, interrupts) = (request.request_id(), self.interrupts.clone());
         let interrupt = interrupts.lock().entry(id).or_default().clone();
         self.run_request(|volume| {
-            run_with_interrupt(interrupt.clone(), serve(volume, interrupt))
+            run_until_killed(get_caller(request), interrupt.clone(), serve(volume, interrupt))
                 .map(move |()| _ = interrupts.lock().remove(&id))
         });
     }
@@ -199,8 +199,9 @@ impl Filesystem for Dispatcher {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let caller = get_caller(request);
         if let Some(number) = self.size_probe.find_target(caller) {
-            return self
-                .run_request(async move |volume| send_entry(reply, volume.look_up_node(number)));
+            return self.run_request(async move |volume| {
+                send_entry(reply, volume.look_up_node(parent, number))
+            });
         }
         let name = name.as_bytes().to_vec();
         self.run_request(async move |volume| {
@@ -221,7 +222,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyAttr,
     ) {
         let caller = get_caller(request);
-        if self.size_probe.find_target(caller).is_some() {
+        if self.size_probe.find_target(caller).is_some() && self.volume.can_describe_node(number) {
             return self.run_request(async move |volume| {
                 send_attributes(reply, volume.describe_node(number))
             });

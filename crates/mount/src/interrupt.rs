@@ -1,11 +1,17 @@
-//! Tells the waits of a request that its caller has received a signal.
+//! Tells the waits of a request that its caller is being killed.
+//!
+//! Linux passes `EINTR` on without a restart, and few programs repeat a write. So no other signal counts.
 
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-/// Many programs do not repeat a write after `EINTR`, so a signal ends only a wait that has lasted this long.
+use crate::kernel::ThreadId;
+use crate::linux::has_fatal_signal;
+
+const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A shorter wait is taken for a normal round trip.
 const MIN_WAIT_DURATION: Duration = Duration::from_secs(1);
 
 tokio::task_local! {
@@ -19,6 +25,29 @@ pub fn run_with_interrupt<F: Future>(
     request: F,
 ) -> impl Future<Output = F::Output> {
     INTERRUPT.scope(interrupt, request)
+}
+
+/// Runs `request` of `caller`, and interrupts it if `signal` is or is followed by a fatal one. Linux
+/// reports only the first.
+pub(crate) async fn run_until_killed(
+    caller: ThreadId,
+    signal: CancellationToken,
+    request: impl Future<Output = ()>,
+) {
+    let interrupt = CancellationToken::new();
+    let watch_caller = async {
+        signal.cancelled().await;
+        while !has_fatal_signal(caller) {
+            sleep(SIGNAL_POLL_INTERVAL).await;
+        }
+        interrupt.cancel();
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        () = run_with_interrupt(interrupt.clone(), request) => {}
+        () = watch_caller => {}
+    }
 }
 
 /// When the current request has arrived, and whether it was interrupted.

@@ -160,11 +160,12 @@ impl Mount {
         let kernel =
             Arc::new(LinuxKernel { notifier: OnceLock::new(), size_probe: size_probe.clone() });
         let volume = Arc::new(Volume::new(root, mount_point.clone(), options, kernel.clone()));
-        let dispatcher = Dispatcher::new(volume.clone(), size_probe);
+        let dispatcher = Dispatcher::new(volume.clone(), size_probe.clone());
         let mut session = Session::new(dispatcher, &mount_point, &config).map_err(to_error)?;
         let unmounter = session.unmount_callable();
         kernel.notifier.get_or_init(|| session.notifier());
         let request_loop = spawn_blocking(|| session.run());
+        size_probe.cache_directory().await;
         Ok(Self { volume, mount_point, unmounter, request_loop })
     }
 

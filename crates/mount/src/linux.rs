@@ -28,6 +28,13 @@ fn read_status_field(thread_id: u32, key: &str) -> Option<String> {
     Some(status.lines().find_map(|line| line.strip_prefix(key))?.trim().into())
 }
 
+/// Linux turns a signal that ends a process into a pending `SIGKILL` of each of its threads.
+pub(crate) fn has_fatal_signal(ThreadId(thread_id): ThreadId) -> bool {
+    let mask =
+        read_status_field(thread_id, "SigPnd:").and_then(|it| u64::from_str_radix(&it, 16).ok());
+    mask.is_some_and(|mask| mask & (1 << (libc::SIGKILL - 1)) != 0)
+}
+
 impl Kernel for LinuxKernel {
     fn invalidate_attributes(&self, number: INodeNo) -> io::Result<()> {
         // A negative offset leaves the page cache alone.

@@ -1,4 +1,4 @@
-//! Acquires the lease of a lock that must not block, so that competing upgrades do not livelock.
+//! Acquires the lease of a lock, so that competing upgrades do not livelock.
 //!
 //! SQLite takes a read lock and then upgrades it, and starts again if either fails. Between mounts an
 //! upgrade conflicts with every other read lock. So all upgrades but the first fail at once, and new
@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 use truckee_client::{Error, File, Lease, LeaseMode, Result};
 
 use crate::session::RELEASE_DELAY;
@@ -15,6 +16,29 @@ use crate::session::RELEASE_DELAY;
 const UPGRADE_ROUND_TRIP_COUNT: u32 = 20;
 const MIN_UPGRADE_DELAY: Duration = Duration::from_millis(250);
 const MAX_UPGRADE_DELAY: Duration = Duration::from_secs(2);
+const DEADLOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// Waits for the lease until `interrupt`. An upgrade also fails behind another client's, once that has
+/// lasted too long to be one that must not block.
+pub(crate) async fn acquire_with_blocking(
+    file: &File,
+    mode: LeaseMode,
+    is_upgrade: bool,
+    interrupt: &CancellationToken,
+) -> Result<Lease> {
+    let mut deadline = None;
+    loop {
+        let result = file.wait_for_lease_until(mode, is_upgrade, interrupt.cancelled()).await;
+        let deadline =
+            *deadline.get_or_insert(Instant::now() + MAX_UPGRADE_DELAY + MIN_UPGRADE_DELAY);
+        let is_deadlocked =
+            matches!(result, Err(Error::Leased { .. })) && !interrupt.is_cancelled();
+        if !is_deadlocked || Instant::now() > deadline {
+            return result;
+        }
+        sleep(DEADLOCK_RETRY_DELAY).await;
+    }
+}
 
 /// Waits for the lease for as long as an upgrade does.
 async fn wait_for_upgrade(file: &File, mode: LeaseMode, is_upgrade: bool) -> Result<Lease> {

@@ -2,6 +2,9 @@
 //!
 //! No notification lowers a size, and the one that raises it overwrites a cached byte. The reply to a
 //! lookup does both. A thread of the mount therefore looks up a name that only it can resolve.
+//!
+//! A first lookup waits for its directory's lock, which a rename can hold for seconds. So the names are
+//! in a directory of their own, which the kernel caches from the start of the mount.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,6 +20,10 @@ use crate::attributes::Snapshot;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::volume::Volume;
+
+const DIRECTORY_NAME: &str = ".truckee-inodes";
+/// It is above the number of every node.
+const DIRECTORY_NUMBER: INodeNo = INodeNo(i64::MAX as u64);
 
 pub(crate) struct SizeProbe {
     mount_point: PathBuf,
@@ -50,12 +57,18 @@ impl SizeProbe {
 
     fn look_up_size(&self, number: INodeNo) -> io::Result<u64> {
         let thread_id = detach_thread()?;
-        let path = self.mount_point.join(format!(".truckee-inode.{}", number.0));
+        let mut path = self.mount_point.join(DIRECTORY_NAME);
+        path.extend((number != DIRECTORY_NUMBER).then(|| number.0.to_string()));
         self.targets.lock().insert(thread_id, number);
         let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
         let status = statx(CWD, path, flags, StatxFlags::SIZE);
         self.targets.lock().remove(&thread_id);
         Ok(status?.stx_size)
+    }
+
+    /// Makes the kernel cache the directory. If that fails, the first probe does.
+    pub(crate) async fn cache_directory(self: Arc<Self>) {
+        _ = self.refresh_size(DIRECTORY_NUMBER).await;
     }
 
     /// Looks up inode `number`, and returns the size that the kernel has afterwards.
@@ -67,8 +80,18 @@ impl SizeProbe {
 }
 
 impl Volume {
+    /// Returns whether the attributes of inode `number` are known without a server.
+    pub(crate) fn can_describe_node(&self, number: INodeNo) -> bool {
+        number == DIRECTORY_NUMBER
+            || self.get_node(number).is_ok_and(|node| !node.state.lock().recent_sizes.is_empty())
+    }
+
     /// Answers a probing thread's request for the attributes of inode `number`. It asks no server.
     pub(crate) fn describe_node(&self, number: INodeNo) -> Result<FileAttr> {
+        if number == DIRECTORY_NUMBER {
+            let root = self.describe_node(INodeNo::ROOT)?;
+            return Ok(FileAttr { ino: number, uid: self.user_id, perm: 0o100, ..root });
+        }
         let node = self.get_node(number)?;
         let (attributes, size) = {
             let state = node.state.lock();
@@ -81,8 +104,11 @@ impl Volume {
         Ok(self.build_file_attr(&node, snapshot))
     }
 
-    /// Answers a probing thread's lookup. The kernel then holds one more reference to inode `number`.
-    pub(crate) fn look_up_node(&self, number: INodeNo) -> Result<FileAttr> {
+    /// Answers a probing thread's lookup in `parent`, on its way to inode `number`.
+    pub(crate) fn look_up_node(&self, parent: INodeNo, number: INodeNo) -> Result<FileAttr> {
+        if parent == INodeNo::ROOT {
+            return self.describe_node(DIRECTORY_NUMBER);
+        }
         let file_attr = self.describe_node(number)?;
         self.nodes.lock().count_lookup(number)?;
         Ok(FileAttr { ino: number, ..file_attr })

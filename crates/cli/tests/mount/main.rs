@@ -33,3 +33,4 @@ mod sizes;
 mod sparse;
 mod system_calls;
 mod versions;
+mod waits;

@@ -8,16 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use super::Session;
 use super::descriptor::Descriptor;
 use super::state::State;
 use crate::errno::Result;
+use crate::write_back::STALL_TIMEOUT;
 
-/// How often the size is sent while other threads' requests make the kernel ignore it.
-const MAX_ATTEMPT_COUNT: usize = 1000;
-const RETRY_DELAY: Duration = Duration::from_millis(1);
+/// The pauses while other requests make the kernel ignore the size.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 impl State {
     /// Follows the open of `descriptor`. A kernel that has been told only the current size has it.
@@ -47,22 +49,37 @@ impl State {
 
 impl Session {
     /// Returns once the kernel has the current size of `inode`. Adopting a reply makes it ignore those
-    /// to all earlier requests, and later ones are current.
-    async fn refresh_size(&self, inode: INodeNo) -> std::io::Result<()> {
+    /// to all earlier requests, and later ones are current. It ignores all during a truncation, which may
+    /// wait for another client. Without `interrupt`, this then fails with `EAGAIN`.
+    async fn refresh_size(
+        &self,
+        inode: INodeNo,
+        interrupt: Option<&CancellationToken>,
+    ) -> std::io::Result<Result<()>> {
         let kernel = &self.write_back.kernel;
         // The size may be right already, while an older reply is in flight.
         kernel.invalidate_attributes(inode)?;
-        for _ in 0..MAX_ATTEMPT_COUNT {
+        let deadline = Instant::now() + self.get_busy_timeout() + STALL_TIMEOUT;
+        let mut retry_delay = MIN_RETRY_DELAY;
+        while Instant::now() < deadline {
             let old_size = self.get_size();
-            let Some(kernel_size) = kernel.refresh_size(inode).await? else { return Ok(()) };
+            let Some(kernel_size) = kernel.refresh_size(inode).await? else { return Ok(Ok(())) };
             // Another process of this mount may be writing.
             let new_size = self.get_size();
             if (old_size.min(new_size)..=old_size.max(new_size)).contains(&kernel_size) {
-                return Ok(());
+                return Ok(Ok(()));
             }
-            sleep(RETRY_DELAY).await;
+            let is_blocked = |state: &State| state.is_preparing && state.exclusive_lease.is_none();
+            match interrupt {
+                _ if retry_delay < MAX_RETRY_DELAY => {}
+                Some(interrupt) if interrupt.is_cancelled() => return Ok(Err(Errno::EINTR.into())),
+                None if self.inspect_state(is_blocked) => return Ok(Err(Errno::EAGAIN.into())),
+                _ => {}
+            }
+            sleep(retry_delay).await;
+            retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }
-        Err(std::io::Error::other(format!("the kernel has ignored {MAX_ATTEMPT_COUNT} replies")))
+        Err(std::io::Error::other("the kernel has ignored every reply"))
     }
 
     /// Follows the grant of a first lock to process `pid` through `handle`.
@@ -70,18 +87,20 @@ impl Session {
         self: &Arc<Self>,
         handle: FileHandle,
         pid: u32,
+        interrupt: Option<&CancellationToken>,
     ) -> Result<()> {
         let (inodes, version) = self.inspect_state(|state| {
             (state.list_stale_sizes(handle, pid), state.last_foreign_change.version)
         });
         for inode in inodes {
-            let result = self.refresh_size(inode).await;
+            let result = self.refresh_size(inode, interrupt).await;
             // Another thread's invalidation of older pages may not have finished.
             self.invalidate_inodes([inode]).await;
             let state = &mut *self.state.lock();
             match result {
                 _ if state.list_descriptors(inode).next().is_none() => {}
-                Ok(()) => _ = state.size_versions.insert(inode, version),
+                Ok(Err(failure)) => return Err(failure),
+                Ok(Ok(())) => _ = state.size_versions.insert(inode, version),
                 // The kernel may have forgotten the inode of a descriptor that is being released.
                 Err(_) if state.get_descriptor(handle)?.inode != inode => {}
                 Err(error) => {

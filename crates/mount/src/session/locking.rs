@@ -15,7 +15,7 @@ use super::state::State;
 use super::{FlushScope, Session};
 use crate::errno::Result;
 use crate::kernel::{ProcessId, ThreadId};
-use crate::lock_contention::acquire_without_blocking;
+use crate::lock_contention::{acquire_with_blocking, acquire_without_blocking};
 use crate::lock_table::{HeldLock, LockKind, LockRemoval, LockRequest, MAX_LOCK_COUNT};
 
 /// How long a request that must not block waits for a holder that may already have closed its
@@ -132,7 +132,8 @@ impl Session {
         self.extend_lock_to_mappings(handle, request.pid);
         self.refresh_mappings().await;
         if (held.is_none() || request.kind == LockKind::Flock && downgraded.is_none())
-            && let Err(failure) = self.refresh_sizes(handle, request.pid).await
+            && let Err(failure) =
+                self.refresh_sizes(handle, request.pid, waits.then_some(interrupt)).await
         {
             _ = self.remove_locks(LockRemoval::Range(request)).await;
             return Err(failure);
@@ -270,9 +271,7 @@ impl Session {
     ) -> Result<Arc<Lease>, Error> {
         let file = self.get_file();
         let lease = match interrupt {
-            Some(interrupt) => {
-                file.wait_for_lease_until(mode, is_upgrade, interrupt.cancelled()).await?
-            }
+            Some(interrupt) => acquire_with_blocking(&file, mode, is_upgrade, interrupt).await?,
             None => acquire_without_blocking(&file, mode, is_upgrade).await?,
         };
         self.observe_status(lease.get_status()).await?;

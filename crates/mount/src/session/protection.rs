@@ -82,7 +82,10 @@ impl State {
 
     /// Returns the protection of a change by the processes `pids`, unless it needs none.
     pub(super) fn find_protection(&self, pids: &BTreeSet<u32>) -> Option<Protection> {
-        (!self.is_new_file()).then(|| self.build_protection(pids.clone()))
+        // A change without the lease would not notice that the next holder has used the file.
+        let is_exempt =
+            self.is_new_file() && (self.exclusive_lease.is_some() || self.is_created_after_loss);
+        (!is_exempt).then(|| self.build_protection(pids.clone()))
     }
 
     /// Like [`Self::find_protection`], for a change through `handle`.
@@ -93,6 +96,14 @@ impl State {
     /// Describes a lost lock that forbids a change through `handle`.
     pub(super) fn find_lost_lock(&self, handle: FileHandle) -> Option<String> {
         self.find_writer_protection(handle)?.inspect_table(LockedFiles::find_loss)
+    }
+
+    /// Follows this session's creation of the file.
+    pub(super) fn begin_new_file(&mut self) {
+        let pids = self.descriptors.values().map(|descriptor| descriptor.process.pid).collect();
+        self.is_created_after_loss =
+            self.build_protection(pids).inspect_table(LockedFiles::find_loss).is_some();
+        self.creation_version = Some(self.last_foreign_change.version);
     }
 
     /// Follows a commit of data by the processes `pids`.

@@ -42,6 +42,8 @@ pub(crate) struct State {
     pub(super) last_foreign_change: Revision,
     /// The version with which this session has created the file, while [`Self::is_new_file`] may hold.
     pub(super) creation_version: Option<Version>,
+    /// Whether a lock that may protect the file was known to be lost at that creation.
+    pub(super) is_created_after_loss: bool,
     pub(super) descriptors: BTreeMap<FileHandle, Descriptor>,
     /// The changes that are not in `queue` yet, in order of arrival.
     pub(super) waiting_changes: VecDeque<WaitingChange>,
@@ -84,6 +86,7 @@ impl State {
             last_foreign_change: (&base).into(),
             base,
             creation_version: None,
+            is_created_after_loss: false,
             descriptors: BTreeMap::new(),
             waiting_changes: VecDeque::new(),
             is_preparing: false,
@@ -233,7 +236,7 @@ impl State {
             }
 
             Event::Created(lease) => {
-                self.creation_version = Some(self.last_foreign_change.version);
+                self.begin_new_file();
                 self.exclusive_lease = self.exclusive_lease.take().or(lease);
             }
             Event::LeaseLost(lease, reply) => {

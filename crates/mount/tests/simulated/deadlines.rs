@@ -92,3 +92,23 @@ fn signal_ends_the_wait_for_a_lease_but_no_other_write() {
         });
     }
 }
+
+#[test]
+fn blocking_upgrade_outlasts_one_that_must_not_block() {
+    run_with_page_cache(async |mounts| {
+        let poller = mounts.open_file("file", O_RDWR).await;
+        let waiter = Descriptor::open_file(&mounts.remote, "file", O_RDWR).await;
+        poller.set_lock(1, Read).await.and(waiter.set_lock(1, Read).await).unwrap();
+        let poll_once = async {
+            let request = LockRequest::for_whole_file(Posix, LockOwner(1), Write, 1);
+            let result = mounts.local.set_lock(poller.handle, request, false, Default::default());
+            assert!(result.await.is_err());
+            poller.set_lock(1, Unlock).await.unwrap();
+        };
+        let upgrade_later = async {
+            sleep(SECOND / 10).await;
+            waiter.set_lock(1, Write).await
+        };
+        assert_eq!(join!(poll_once, upgrade_later).1, Ok(()));
+    });
+}

@@ -105,3 +105,15 @@ fn broken_lock_stops_mapped_stores_appends_and_writes_to_empty_files() {
         }
     });
 }
+
+#[test]
+fn append_to_a_file_that_was_created_before_the_loss_is_refused() {
+    run_with_page_cache(async |mounts| {
+        let _lock_file = lock_locally(mounts).await;
+        let journal = Descriptor::create_file(&mounts.local, "journal", O_RDWR | O_APPEND).await;
+        mounts.fixture.grid.get_network().suspend_machines(60 * SECOND);
+        lock_remotely(mounts).await;
+        mounts.write_remotely("journal", 0, "B").await;
+        assert_eq!(journal.write_bytes(0, "A").await, Err(Errno::ESTALE));
+    });
+}

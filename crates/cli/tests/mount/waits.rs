@@ -1,0 +1,92 @@
+//! Calls that wait for another mount, and the calls beside them.
+
+use std::fs::{self, File, TryLockError};
+use std::io::Write;
+use std::process::{Child, Command};
+use std::time::Duration;
+
+use rustix::io::Errno;
+use rustix::process::Signal;
+
+use crate::common::{send_signal, wait_until};
+use crate::harness::{Mount, assert_errno, measure_duration, open_read_write, start_grid};
+
+/// A call that has not returned after this long is taken to be waiting. If it has not even begun, a test
+/// merely checks less.
+const WAIT_DURATION: Duration = Duration::from_secs(3);
+
+/// Runs `script` in the root of `mount`, and returns while it waits.
+fn start_script(mount: &Mount, script: &str) -> Child {
+    let child = Command::new("sh").args(["-c", script]).current_dir(mount.get_path("")).spawn();
+    std::thread::sleep(WAIT_DURATION);
+    child.unwrap()
+}
+
+fn create_locked_file(mount: &Mount, name: &str) -> File {
+    fs::write(mount.get_path(name), "").unwrap();
+    let file = open_read_write(&mount.get_path(name));
+    file.lock().unwrap();
+    file
+}
+
+#[test]
+fn only_a_fatal_signal_ends_a_waiting_write() {
+    let (grid, root) = start_grid();
+    let [first, second] = [(); 2].map(|()| Mount::start_in_shared_namespace(&grid, &root));
+    let holder = create_locked_file(&first, "log");
+    let mut killed = start_script(&second, "echo killed >> log");
+    send_signal(killed.id(), Signal::TERM);
+    let (_, duration) = measure_duration(|| killed.wait().unwrap());
+    assert!(duration < Duration::from_secs(200), "the write has waited for its timeout");
+    let mut stopped = start_script(&second, "echo stopped >> log");
+    send_signal(stopped.id(), Signal::STOP);
+    std::thread::sleep(WAIT_DURATION);
+    send_signal(stopped.id(), Signal::CONT);
+    holder.unlock().unwrap();
+    assert!(stopped.wait().unwrap().success());
+    grid.assert_contents(&format!("{root}/log"), b"stopped\n");
+}
+
+#[test]
+fn lock_waits_neither_for_a_rename_in_the_root_nor_for_a_truncation() {
+    let (grid, root) = start_grid();
+    let [first, second] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    fs::write(first.get_path("table"), "").unwrap();
+    let table = File::open(second.get_path("table")).unwrap();
+    fs::write(first.get_path("table"), "grown").unwrap();
+    let holder = create_locked_file(&first, "busy");
+    let mut rename = start_script(&second, "mv busy moved");
+    wait_until("the lock is granted", || table.try_lock().is_ok());
+    table.unlock().and(holder.unlock()).unwrap();
+    assert!(rename.wait().unwrap().success());
+
+    let writer = open_read_write(&second.get_path("table"));
+    fs::write(first.get_path("table"), "grown again").unwrap();
+    let reader = File::open(first.get_path("table")).unwrap();
+    reader.lock_shared().unwrap();
+    let truncation = std::thread::spawn(move || writer.set_len(100));
+    std::thread::sleep(WAIT_DURATION);
+    assert!(!matches!(table.try_lock_shared(), Err(TryLockError::Error(_))));
+    table.unlock().and(reader.unlock()).unwrap();
+    truncation.join().unwrap().unwrap();
+}
+
+/// Linux sends an append only once the previous one to the same inode has returned.
+#[test]
+#[should_panic(expected = "the timeouts add up")]
+fn concurrent_appends_wait_for_one_busy_timeout() {
+    let (grid, root) = start_grid();
+    let first = Mount::start(&grid, &root, &[]);
+    let second = Mount::start(&grid, &root, &["--busy-timeout", "2s"]);
+    let _holder = create_locked_file(&first, "log");
+    let files =
+        [(); 2].map(|()| File::options().append(true).open(second.get_path("log")).unwrap());
+    let ((), duration) = measure_duration(|| {
+        std::thread::scope(|scope| {
+            for mut file in files {
+                scope.spawn(move || assert_errno(file.write(b"x"), Errno::BUSY));
+            }
+        });
+    });
+    assert!(duration < Duration::from_secs(4), "the timeouts add up");
+}
