@@ -13,7 +13,7 @@ recover the proposal. An exempt ballot waits for the reports that may exclude it
 
 **What failed.** Shares cannot simply refuse a recovery under a lease: readers that cannot exclude the proposal would wait until the lease ends.
 
-**Cost.** A shared acquisition waits for all shares, for up to 50 ms, and commits an empty version while a server is down. A holder without the key
+**Cost.** A shared acquisition waits for all shares, for up to 50 ms. A holder without the key
 cannot end a proposal on shares that it does not reach.
 
 **Test.** The tests in `lease_continuity` that name a shared lease. `proposal_on_three_unreachable_servers_does_not_apply_under_a_readers_lease` is

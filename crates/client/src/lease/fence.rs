@@ -13,6 +13,8 @@ use truckee_quorum::{Failure, Unavailable};
 
 use crate::{Edit, Error, File, Result};
 
+/// How long a live writer may take to commit or close a classic proposal.
+const CLASSIC_ROOT_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -34,39 +36,46 @@ impl File {
             round.get_answered_shares(),
         );
         let silent_shares = live_shares.difference(answered_shares);
+        // A reader needs only R shares. Without W, no version can be closed.
+        if !placement.quorums.is_write_quorum(answered_shares) {
+            return Ok(root);
+        }
+        // Under a lease, shares recover only a proposal that over f of them hold.
+        let liar_count = placement.encoding.tolerated_liars();
+        let has_honest_holder = holders.count_shares() > liar_count;
         if self.get_write_key().is_err() {
-            // Under a lease, shares recover only a fast proposal that over f of them hold.
-            if !proposals.iter().any(|(_, proposal)| proposal.body.is_fast())
-                || holders.union(silent_shares).count_shares()
-                    <= placement.encoding.tolerated_liars()
-            {
+            if !has_honest_holder {
                 return Ok(root);
             }
-            return self.wait_for_recovery(round, holders, root).await;
+            let is_fast = proposals.iter().any(|(_, proposal)| proposal.body.is_fast());
+            return self.wait_for_root(round, holders, root, is_fast).await;
         }
-        // A reader needs only R shares, so a proposal that no share has reported must not fail it.
-        let can_write = placement.quorums.is_write_quorum(answered_shares);
-        if holders.is_empty() && (silent_shares.is_empty() || !can_write) {
+        if holders.is_empty() && silent_shares.count_shares() <= liar_count {
             return Ok(root);
         }
         let fence = Edit::new().if_version(root.version).ignore_leases();
         match self.get_writer()?.commit_edit(fence, self.precondition.clone()).await {
             Ok(_) | Err(Error::Conflict { .. }) => {}
-            Err(_) if holders.is_empty() => {}
+            Err(_) if !has_honest_holder => {}
             Err(error) => return Err(error.into_definite()),
         }
         self.fetch_latest_root().await
     }
 
     /// Makes `holders` recover their proposal for the version after `parent`, and returns a later root.
-    /// Returns `parent` after the timeout if liars among them may lack its blocks.
-    async fn wait_for_recovery(
+    /// Returns `parent` after the timeout if liars among them may lack its blocks. Only a live writer can
+    /// finish a proposal unless it `is_fast`.
+    async fn wait_for_root(
         &self,
         round: &LeaseRound,
         holders: ShareSet,
         parent: Arc<SignedRoot>,
+        is_fast: bool,
     ) -> Result<Arc<SignedRoot>> {
-        let (placement, deadline) = (round.get_placement(), self.get_deadline());
+        let (placement, deadline) = (
+            round.get_placement(),
+            if is_fast { self.get_deadline() } else { Instant::now() + CLASSIC_ROOT_TIMEOUT },
+        );
         let request = FileRequest::ReadHead(HeadRequest {
             epoch: placement.epoch,
             known_version: parent.version,
@@ -83,7 +92,7 @@ impl File {
             }
             poll_interval = MAX_POLL_INTERVAL.min(2 * poll_interval);
         }
-        if holders.count_shares() < Quorums::get_block_quorum(&placement.encoding) {
+        if !is_fast || holders.count_shares() < Quorums::get_block_quorum(&placement.encoding) {
             return Ok(parent);
         }
         let failure = ("a member".into(), Failure::Refused(Refusal::Behind));

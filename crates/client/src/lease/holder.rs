@@ -12,7 +12,7 @@ use truckee_protocol::{
 };
 use truckee_transport::Pool;
 
-use crate::{Error, Result};
+use crate::{ContentId, Error, Result};
 
 /// A client that holds a lease.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,6 +47,8 @@ pub(crate) struct ClientIdentity {
     entropy: Entropy,
     host_name: Arc<str>,
     next_generation: AtomicU64,
+    /// The contents under a shared lease, until a ballot of this client has preempted all earlier ones.
+    pub(super) leased_content: Mutex<Option<ContentId>>,
 }
 
 fn truncate_host_name(host: &str) -> String {
@@ -66,7 +68,13 @@ impl ClientIdentity {
             entropy: entropy.clone(),
             host_name,
             next_generation: AtomicU64::new(1),
+            leased_content: Mutex::default(),
         }
+    }
+
+    /// Records that this client proposes a write on top of `parent` under its own ballot.
+    pub(crate) fn record_own_write(&self, parent: ContentId) {
+        self.leased_content.lock().take_if(|content_id| *content_id == parent);
     }
 
     pub(crate) fn get_client_id(&self) -> ClientId {

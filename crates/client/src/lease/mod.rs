@@ -185,6 +185,8 @@ impl File {
             let error = match self.request_lease(claim, guard.driver.get_key(), &mut refusals).await
             {
                 Ok((root, rivals)) => {
+                    *self.shared.identity.leased_content.lock() =
+                        (mode == LeaseMode::Shared).then(|| crate::ContentId::from_root(&root));
                     guard.driver.apply_event(LeaseEvent::Granted(terms, rivals));
                     return Ok(Lease { guard, status: self.build_status(&root)? });
                 }

@@ -43,7 +43,7 @@ pub(super) async fn run_round(
     run_checked_round(shared, request, key, |_| Ok(())).await
 }
 
-/// Like [`run_round`], and counts a reply that `check_reply` rejects as that refusal.
+/// Like [`run_round`], and counts a reply that `check_reply` rejects as suspect.
 pub(super) async fn run_checked_round(
     shared: &SharedFile,
     request: LeaseRequest,
@@ -87,7 +87,7 @@ pub(super) async fn run_checked_round(
                 Event::Reply(index, reply) => match check_reply(&reply) {
                     Ok(()) => tally.record_reply(index, reply),
                     Err(refusal) => {
-                        tally.record_refusal(index, &refusal);
+                        tally.record_suspect_reply(index, reply);
                         round.record_failure(index, Failure::Refused(refusal));
                     }
                 },

@@ -51,8 +51,6 @@ struct State {
     /// The file's key, once a user has it. Every later request proves it.
     key: Option<Arc<SigningKey>>,
     renewal_task: Option<AbortHandle>,
-    /// The file's contents at the last grant or downgrade.
-    content_id: Option<ContentId>,
 }
 
 impl SessionDriver {
@@ -99,12 +97,7 @@ impl SessionDriver {
     /// Applies `event`, and returns the responses to any release or downgrade that it causes.
     pub(super) fn apply_event(self: &Arc<Self>, event: LeaseEvent) -> Vec<PendingResponse> {
         let (state, mut actions) = (&mut *self.state.lock(), Vec::new());
-        let is_grant = matches!(event, LeaseEvent::Granted(..));
         state.machine.handle_event(event, &mut actions);
-        if is_grant || actions.contains(&LeaseAction::Downgrade) {
-            let root = self.shared.remote.get_highest_root();
-            state.content_id = root.map(|root| ContentId::from_root(&root));
-        }
         let mut request = None;
         for action in actions {
             match action {
@@ -162,12 +155,16 @@ impl SessionDriver {
     /// Returns whether the contents have changed since a renewal that is no longer continuous. A shared
     /// lease preempts no ballot, so an earlier writer may have needed no new one.
     async fn has_missed_write(&self) -> Result<bool> {
-        if self.state.lock().machine.is_continuous(self.get_time()) {
+        let leased_content = &self.shared.identity.leased_content;
+        if self.state.lock().machine.is_continuous(self.get_time())
+            || leased_content.lock().is_none()
+        {
             return Ok(false);
         }
         let deadline = Instant::now() + self.shared.timeout;
         let root = Box::pin(self.shared.remote.read_latest(None, deadline)).await?.root;
-        Ok(root.map(|root| ContentId::from_root(&root)) != self.state.lock().content_id)
+        let content_id = root.map(|root| ContentId::from_root(&root));
+        Ok(leased_content.lock().is_some_and(|leased| Some(leased) != content_id))
     }
 
     /// Returns whether the lease is held, after renewing it if its grant is old or lacks a range.

@@ -221,6 +221,9 @@ impl<'a> Batch<'a> {
         }
         let pending = PendingWrite::new(body.file_id, body.version, body.write_id);
         let to_indeterminate = |cause| Error::Indeterminate { pending, cause };
+        if let Some(head) = highest_root.filter(|_| !write.ignores_leases) {
+            self.context.identity.record_own_write(ContentId::from_root(&head));
+        }
         let decision = self.driver.decide_version(write.clone(), records, precondition).await;
         if decision.is_err() && self.is_hidden_by_deletion(pending.version) {
             return Err(Error::Deleted);

@@ -275,11 +275,12 @@ impl Run {
                 let Client { session, now, .. } = &self.clients[*client];
                 let is_checked =
                     !*is_acquisition && self.mutation != Some(LockMutation::RenewalIgnoresRivals);
-                let check_reply = |reply| match is_checked {
-                    true => session.check_renewal_reply(&reply, *now).map(|()| reply),
-                    false => Ok(reply),
-                };
-                match response.and_then(check_reply) {
+                match *response {
+                    Ok(reply)
+                        if is_checked && session.check_renewal_reply(&reply, *now).is_err() =>
+                    {
+                        tally.record_suspect_reply(index, reply)
+                    }
                     Ok(reply) => tally.record_reply(index, reply),
                     Err(refusal) => _ = tally.record_refusal(index, &refusal),
                 }

@@ -44,7 +44,17 @@ const TABLE_LOSSES: [TableLoss; 3] = [TableLoss::Restart, TableLoss::Move, Table
 
 impl Fixture {
     async fn start(seed: u64) -> Self {
-        let grid = start_grid(20, seed);
+        Self::start_with_racks(20, seed).await
+    }
+
+    async fn open_file(&self, has_key: bool) -> File {
+        let capability = self.rival.get_capability();
+        let capability = if has_key { capability.clone() } else { capability.to_read().unwrap() };
+        self.grid.create_client().open_file(&capability).await.unwrap()
+    }
+
+    async fn start_with_racks(rack_count: usize, seed: u64) -> Self {
+        let grid = start_grid(rack_count, seed);
         let (rival, contents) = create_filled_file(&grid, 12 * KIB).await;
         wait_until_current(&rival).await;
         let (client, servers) = (grid.create_client(), grid.list_holders(&rival));
@@ -397,5 +407,79 @@ fn exclusive_lease_stays_lost_after_a_rivals_shared_lease_and_a_restart() {
         fixture.lose_tables(TableLoss::Restart).await;
         fixture.set_holder_paused(false);
         assert!(!lease.verify_held().await.unwrap(), "the exclusive lease continues");
+    });
+}
+
+#[test]
+fn own_append_and_a_late_renewal_keep_a_shared_lease() {
+    run_simulation(async {
+        let fixture = Fixture::start(15).await;
+        let lease = fixture.holder.acquire_lease(Shared).await.unwrap();
+        fixture.holder.append("own").await.unwrap();
+        fixture.set_holder_paused(true);
+        sleep(7 * SECOND).await;
+        fixture.set_holder_paused(false);
+        assert!(lease.verify_held().await.unwrap());
+    });
+}
+
+#[test]
+fn ballot_that_four_restarted_servers_promised_does_not_end_a_lease() {
+    run_simulation(async {
+        let fixture = Fixture::start(16).await;
+        let lease = fixture.holder.acquire_lease(Exclusive).await.unwrap();
+        fixture.set_holder_paused(true);
+        start_servers(&fixture.grid, &fixture.servers[..4]);
+        sleep(7 * SECOND).await;
+        assert!(matches!(fixture.rival.write(0, "lost").await, Err(Error::Leased { .. })));
+        fixture.set_holder_paused(false);
+        assert!(lease.verify_held().await.unwrap());
+    });
+}
+
+#[test]
+fn shared_lease_is_granted_at_once_with_two_racks_down() {
+    for (rack_count, has_key, holder_count) in [(20, true, 0), (20, false, 1), (5, true, 1)] {
+        run_simulation(async {
+            let fixture = Fixture::start_with_racks(rack_count, 17).await;
+            fixture.run_dying_writer(Edit::new().write(0, vec![1; 4096]), holder_count).await;
+            kill_servers(&fixture.grid, &fixture.servers[if rack_count == 5 { 6 } else { 8 }..]);
+            let (file, start_time) = (fixture.open_file(has_key).await, Instant::now());
+            assert_eq!(file.acquire_lease(Shared).await.unwrap().get_status().version, Version(1));
+            assert!(start_time.elapsed() < SECOND);
+        });
+    }
+}
+
+#[test]
+fn racing_classic_write_does_not_apply_under_a_readers_lease() {
+    for seed in 0..30 {
+        run_simulation(async {
+            let fixture = Fixture::start_with_racks(5, seed).await;
+            let file = fixture.open_file(false).await;
+            file.check().await.unwrap();
+            let acquire_lease = async {
+                sleep(Duration::from_millis(seed % 3)).await;
+                file.acquire_lease(Shared).await.unwrap()
+            };
+            let (lease, _) = tokio::join!(acquire_lease, fixture.rival.write(0, vec![1; 4096]));
+            sleep(5 * SECOND).await;
+            let content_id = file.get_status().await.unwrap().content_id;
+            assert_eq!(content_id, lease.get_status().content_id, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn past_leases_do_not_delay_an_idle_writer() {
+    run_simulation(async {
+        let fixture = Fixture::start(18).await;
+        for _ in 0..50 {
+            fixture.holder.acquire_lease(Exclusive).await.unwrap().release().await;
+        }
+        sleep(SECOND).await;
+        let start_time = Instant::now();
+        fixture.rival.write(0, vec![1; 4096]).await.unwrap();
+        assert!(start_time.elapsed() < SECOND / 2);
     });
 }

@@ -266,7 +266,12 @@ impl Driver {
                 }
                 _ => {
                     let counter = self.machine.get_highest_counter();
-                    let preemption = self.operation.proposal.take().map(|it| (it, counter));
+                    let preemption = self
+                        .operation
+                        .proposal
+                        .take()
+                        .filter(|_| self.is_busy)
+                        .map(|it| (it, counter));
                     let backoff =
                         self.host.contention.start_backoff(&context, deadline, preemption);
                     backoff.map(|()| Ok(JobOutput::BackoffEnded)).boxed()

@@ -32,6 +32,8 @@ pub struct LeaseRound {
     /// Whether the result is more complete with the stragglers' replies.
     awaits_all: bool,
     replies: BTreeMap<ShareIndex, Reply>,
+    /// The granting shares that report an unknown rival, which may have got no quorum.
+    suspect_shares: ShareSet,
     refusals: LeaseRefusals,
 }
 
@@ -48,6 +50,7 @@ impl LeaseRound {
                 LeaseRequest::List | LeaseRequest::Break(_) | LeaseRequest::Acquire(_)
             ),
             replies: BTreeMap::new(),
+            suspect_shares: ShareSet::default(),
             refusals: LeaseRefusals::default(),
         }
     }
@@ -61,7 +64,31 @@ impl LeaseRound {
     /// Records `refusal` if a lease caused it, and returns whether one did. The driver then asks that
     /// share again, because a rival without a quorum withdraws.
     pub fn record_refusal(&mut self, index: ShareIndex, refusal: &Refusal) -> bool {
-        self.refusals.record_refusal(index, refusal)
+        let is_recorded = self.refusals.record_refusal(index, refusal);
+        self.judge_suspects();
+        is_recorded
+    }
+
+    /// Records a grant that names an unknown rival. R other grants show that it had no write quorum.
+    pub fn record_suspect_reply(&mut self, index: ShareIndex, reply: Reply) {
+        self.record_reply(index, reply);
+        self.suspect_shares.insert(index);
+        self.judge_suspects();
+    }
+
+    /// Counts the suspect grants as revocations once fewer than R other shares can grant the lease.
+    fn judge_suspects(&mut self) {
+        let objectors = self.suspect_shares.union(self.refusals.get_refusing_shares());
+        if !self
+            .placement
+            .quorums
+            .is_read_quorum(self.placement.get_all_shares().difference(objectors))
+        {
+            for index in std::mem::take(&mut self.suspect_shares).iter() {
+                self.replies.remove(&index);
+                self.refusals.record_refusal(index, &Refusal::LeaseRevoked);
+            }
+        }
     }
 
     /// Returns the next step, given the shares that have neither answered nor failed.
@@ -89,7 +116,10 @@ impl LeaseRound {
 
     /// Returns whether the request has succeeded.
     pub fn has_quorum(&self) -> bool {
+        let other_shares = self.get_answered_shares().difference(self.suspect_shares);
         self.replies.len() >= self.needed_count
+            && (self.suspect_shares.is_empty()
+                || self.placement.quorums.is_read_quorum(other_shares))
     }
 
     /// Returns the lease refusals.
