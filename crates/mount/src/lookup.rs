@@ -54,7 +54,11 @@ impl Volume {
         let has_unpinned_readers = self.options.pins_open_files
             && node.get_pin().is_none()
             && modes.iter().all(|(.., can_write)| !can_write);
+        // Linux would skip a rename between a file's owning entry and its link.
+        let is_other_entry =
+            node.kind != FileKind::Directory && node.get_location().entry != location.entry;
         (node.is_renamed_to(location, is_owner) && (is_owner || !may_be_mapped))
+            || (is_other_entry && modes.is_empty())
             || (!modes.is_empty() && (has_unpinned_readers || snapshot.is_deleted))
             || self.has_old_pages(node, snapshot)
     }
@@ -93,6 +97,22 @@ impl Volume {
         Ok(self.fetch_entry(directory, name).await?)
     }
 
+    /// Like [`Self::fetch_child`], but repeats a lookup that this mount's own rename has overtaken. Its
+    /// node would have the old name, and take that rename for another client's.
+    async fn fetch_current_child(
+        &self,
+        directory: &Directory,
+        name: &[u8],
+    ) -> Result<FetchedEntry> {
+        let (bases, key) = (&self.write_back.bases, (directory.get_file_id(), name.to_vec()));
+        let placement_count = bases.lock().placement_count;
+        let fetched_entry = self.fetch_child(directory, name).await?;
+        if bases.lock().is_reassigned(&key, fetched_entry.0.file_id, placement_count) {
+            return Box::pin(self.fetch_child(directory, name)).await;
+        }
+        Ok(fetched_entry)
+    }
+
     /// Resolves `name` in `parent`. The kernel then holds one more reference to the inode.
     pub async fn look_up_entry(
         &self,
@@ -110,7 +130,7 @@ impl Volume {
         let directory = if needs_lease { &directory.to_cached() } else { directory };
         let (result, (), ()) = tokio::join!(
             biased;
-            self.fetch_child(directory, name),
+            self.fetch_current_child(directory, name),
             self.renew_path(caller, &parent, unleased_entry.as_ref().map(|entry| entry.file_id)),
             self.lease_scanned_entries(&parent, unleased_entry),
         );

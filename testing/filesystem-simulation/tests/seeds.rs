@@ -22,3 +22,8 @@ fn seed_replays_exactly() {
         assert!(run_seed(seed).unwrap() == run_seed(seed).unwrap(), "seed {seed} diverges");
     }
 }
+
+#[test]
+fn lookup_that_a_local_backup_rename_overtakes_causes_no_conflict() {
+    run_seed(142).unwrap();
+}

@@ -49,7 +49,7 @@ pub(crate) struct BaseTable {
     /// The process outside the mount's PID namespace that has last written each file.
     pub(crate) unmapped_writers: LruCache<FileId, ProcessId>,
     /// How often this mount has created or renamed a directory, or removed a name.
-    pub(super) placement_count: u64,
+    pub(crate) placement_count: u64,
     /// That count after the last such change to each directory.
     placements: LruCache<FileId, u64>,
 }
@@ -265,7 +265,7 @@ impl BaseTable {
     }
 
     /// Returns whether this mount has taken `entry` from `file_id` after `placement_count`.
-    pub(super) fn is_reassigned(
+    pub(crate) fn is_reassigned(
         &self,
         entry: &EntryKey,
         file_id: FileId,

@@ -5,6 +5,7 @@ mod buffered_state;
 mod deadlines;
 mod drops;
 mod large_writes;
+mod links;
 mod lock_ends;
 mod locks;
 mod lost_locks;

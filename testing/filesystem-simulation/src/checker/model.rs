@@ -332,10 +332,7 @@ impl Model {
         if let Some(replaced) = self.find_entry(target) {
             require_condition(replacement != Replacement::Nothing)?;
             if replaced.object == moved.object {
-                // A file's owning entry and a link to it have one inode, so Linux sends no request.
-                let is_skipped = self.objects[&moved.object].kind == Kind::File
-                    && moved.is_link != replaced.is_link;
-                if is_skipped || self.resolve_location(source) == self.resolve_location(target) {
+                if self.resolve_location(source) == self.resolve_location(target) {
                     return Some(());
                 }
                 require_condition(replaced.is_link)?;
