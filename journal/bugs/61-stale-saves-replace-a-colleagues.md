@@ -27,3 +27,6 @@ lock, must read again after another client's change.
 
 **Test:** `stale_saves` in `crates/mount/tests/simulated`, and `shared_bases` in `crates/cli/tests/mount`, which `environments` repeats in another PID
 namespace.
+
+A tester found four regressions in the first version of this fix, which `stale_saves` now covers. An extension that passed as an edit hid the overwrite after it. A shrinking
+truncation was refused after its descriptor's writes had been applied. One `cat` made all later exports of that mount count as edits. A creator could not update its first record under a lock.

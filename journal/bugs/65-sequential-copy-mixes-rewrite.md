@@ -17,3 +17,6 @@ A descriptor that continues a pass much later gets the old version. Programs tha
 use `mark_rewritten`.
 
 **Test:** `sequential_reads` in `crates/mount/tests/simulated`.
+
+A tester found two faults in the first version of this fix, which `sequential_reads` now covers. A buffered reader reads the end twice, and got the tail of a longer rewrite.
+Only a lock or write through the reading descriptor itself ended a pass, so another descriptor's lock or write was followed by old bytes.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
@@ -47,6 +48,9 @@ pub(crate) struct OpenFile {
 
 impl OpenFile {
     pub(crate) async fn apply_change(&self, caller: ThreadId, change: Change) -> Result<()> {
+        if matches!(change, Change::Truncate(_) | Change::Rewrite | Change::Allocate { .. }) {
+            self.end_reads();
+        }
         self.session.apply_change((self.handle, caller), change).await.map(drop)
     }
 
@@ -80,10 +84,10 @@ impl OpenFile {
         result
     }
 
-    /// Makes the next read get the latest version, whatever precedes it.
+    /// Precedes a change of the contents, which the next read through any descriptor must get.
     pub(crate) fn end_reads(&self) {
         self.runs.end_runs();
-        self.passes.end_pass();
+        self.session.write_count.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Serves `O_TRUNC`.
@@ -253,7 +257,14 @@ impl Volume {
         let open_file = self.open_files.get_handle(handle)?;
         open_file.session.set_lock(handle, request, waits, &interrupt).await?;
         // The holder must see what the previous one has written.
-        open_file.end_reads();
+        open_file.runs.end_runs();
+        // The lock may protect any file that its process is reading.
+        for other in self.open_files.list_handles() {
+            if other.base.process == open_file.base.process || other.base.process.pid == request.pid
+            {
+                other.passes.end_pass();
+            }
+        }
         open_file.base.record_script();
         Ok(())
     }

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -20,6 +21,9 @@ use crate::open_file::OpenFile;
 /// A pass of up to this many bytes also continues in a rewrite that has kept them.
 const MAX_HASHED_BYTES: u64 = 256 << 10;
 
+/// A buffered reader consumes the first empty read with its last bytes, and reads once more.
+const MAX_EMPTY_READ_COUNT: usize = 2;
+
 #[derive(Clone)]
 struct Pass {
     view: VersionView,
@@ -30,6 +34,10 @@ struct Pass {
     /// It has all of those bytes, if they are at most [`MAX_HASHED_BYTES`].
     hasher: Box<blake3::Hasher>,
     is_superseded: bool,
+    /// The reads at `end` that have returned nothing.
+    empty_read_count: usize,
+    /// The session's count at its start. Any write on this mount ends it.
+    write_count: u64,
 }
 
 /// The unfinished pass of one descriptor.
@@ -73,7 +81,8 @@ impl OpenFile {
         let Self { session, reader, runs, .. } = self;
         let mut pass = {
             let slot = &mut *self.passes.0.lock();
-            slot.take_if(|pass| pass.end != bytes.start);
+            let write_count = session.write_count.load(Ordering::Relaxed);
+            slot.take_if(|pass| (pass.end, pass.write_count) != (bytes.start, write_count));
             slot.clone()
         };
         let mut latest = None;
@@ -91,8 +100,9 @@ impl OpenFile {
             }
             (_, latest) => latest.expect("only a superseded pass skips the read"),
         };
-        let continues = !data.is_empty() && (pass.is_some() || bytes.start == 0);
-        *self.passes.0.lock() = continues.then(|| self.advance_pass(pass, &view, &data));
+        let continues = pass.is_some() || (bytes.start == 0 && !data.is_empty());
+        let pass = continues.then(|| self.advance_pass(pass, &view, &data));
+        *self.passes.0.lock() = pass.filter(|pass| pass.empty_read_count < MAX_EMPTY_READ_COUNT);
         Ok((view, data))
     }
 
@@ -104,8 +114,11 @@ impl OpenFile {
             end: 0,
             hasher: Box::default(),
             is_superseded: false,
+            empty_read_count: 0,
+            write_count: self.session.write_count.load(Ordering::Relaxed),
         });
         pass.end += data.len() as u64;
+        pass.empty_read_count = if data.is_empty() { pass.empty_read_count + 1 } else { 0 };
         if pass.end <= MAX_HASHED_BYTES {
             pass.hasher.update(data);
         }

@@ -50,7 +50,11 @@ impl WriteBack {
         kind: SaveKind,
         (file_id, status): (FileId, &FileStatus),
     ) -> bool {
-        base.is_stale(kind, file_id, status) && !self.is_ordered_by_lock(base.saver, path, kind)
+        // A creator that holds a lock may edit its first record like any other.
+        let is_record = kind == SaveKind::Overwrite && !base.is_read();
+        let locked_kind = if is_record { SaveKind::Edit(0) } else { kind };
+        base.is_stale(kind, file_id, status)
+            && !self.is_ordered_by_lock(base.saver, path, locked_kind)
     }
 
     /// Fails with `ESTALE` if a save by the unmapped process `saver` has passed its check only because

@@ -40,6 +40,8 @@ pub(super) struct BaseState {
     pub(super) contents: Contents,
     /// The origin of the first record. With `Read`, the contents derive from another client's.
     pub(super) origin: Option<Origin>,
+    /// Whether a process has read the contents since this mount's last save.
+    pub(super) has_new_reader: bool,
     /// A version of the directory in which the file still had the name.
     pub(super) directory_version: Version,
     /// Whether this mount has removed the name, other than by a backup rename, and not reused it.
@@ -54,6 +56,12 @@ pub(super) struct Base {
 }
 
 impl Base {
+    /// Returns whether the next save may derive from another client's contents.
+    pub(super) fn has_foreign_reader(&self) -> bool {
+        let state = self.state.lock();
+        state.origin == Some(Origin::Read) && state.has_new_reader
+    }
+
     pub(super) fn get_contents(&self) -> Contents {
         self.state.lock().contents
     }

@@ -98,6 +98,7 @@ impl BaseTable {
             let state = BaseState {
                 contents,
                 origin: None,
+                has_new_reader: false,
                 directory_version: Version(0),
                 is_removed: false,
             };
@@ -143,6 +144,7 @@ impl BaseTable {
         base: Arc<Base>,
         is_whole: bool,
     ) {
+        base.state.lock().has_new_reader = true;
         let (contents, origin) = (base.get_contents(), Origin::Read);
         let old = self.find_base(reader, path).map(|old| old.record);
         let is_loaded = |old: &Record| old.is_whole && old.base.get_contents().size > 0;
@@ -175,6 +177,7 @@ impl BaseTable {
         contents: Contents,
         is_own: bool,
     ) {
+        self.list_bases(contents.to_ids()).for_each(|it| it.state.lock().has_new_reader = false);
         // vim and Python's `shutil.move` copy a file that they cannot rename. That is no reload.
         if let Some(source) = self.failed_backups.pop(&(saver, path.entry.clone()))
             && let Some(record) = self.find_record(&source)
@@ -205,7 +208,7 @@ impl BaseTable {
         let current = replaced.into_iter().flat_map(|replaced| self.list_bases(replaced.to_ids()));
         let removed = self.removals.peek(&path.entry).into_iter().flat_map(|it| it.bases.clone());
         !self.find_base(saver, path).is_some_and(|base| base.is_read())
-            && !current.chain(removed).any(|base| base.state.lock().origin == Some(Origin::Read))
+            && !current.chain(removed).any(|base| base.has_foreign_reader())
     }
 
     /// Returns whether `process` knows the file at `path` because this mount has saved it.

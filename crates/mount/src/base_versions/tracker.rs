@@ -14,6 +14,9 @@ use crate::nodes::Node;
 use crate::volume::Volume;
 use crate::write_back::WriteBack;
 
+/// An extension depends on the size, so it is checked like an edit of the first byte.
+const EXTENSION: SaveKind = SaveKind::Edit(0);
+
 /// The reads of a descriptor since its last one at offset 0.
 struct ReadPass {
     content_id: ContentId,
@@ -26,7 +29,11 @@ struct TrackerState {
     read_pass: Option<ReadPass>,
     /// Whether it has created the file, or has passed the check of a save.
     is_saving: bool,
+    /// Whether it has passed the check of an extension, which covers no overwrite from offset 0.
+    has_extended: bool,
     has_written: bool,
+    /// Whether a write has needed no check. Refusing a later resize would leave half of a save.
+    has_unchecked_write: bool,
     /// Whether it is a shell's redirection or has locked the file, so that its save is no base.
     is_scripted: bool,
     /// The process of the last read or write from outside the mount's PID namespace.
@@ -38,7 +45,7 @@ struct TrackerState {
 
 pub(crate) struct BaseTracker {
     write_back: Arc<WriteBack>,
-    process: ProcessId,
+    pub(crate) process: ProcessId,
     file_id: FileId,
     path: BasePath,
     display_path: String,
@@ -92,12 +99,15 @@ impl BaseTracker {
     pub(crate) fn classify_write(&self, start: u64, end: u64, size: u64) -> Option<SaveKind> {
         let state = &mut *self.state.lock();
         state.has_written = true;
-        match start {
+        state.is_saving |= state.has_extended && (1..size).contains(&start);
+        let kind = match start {
             _ if state.is_saving || state.read_pass.is_some() => None,
             0 if end >= size => Some(SaveKind::Replacement),
             0 => Some(SaveKind::Overwrite),
             _ => (start < size).then_some(SaveKind::Edit(start)),
-        }
+        };
+        state.has_unchecked_write |= kind.is_none();
+        kind
     }
 
     /// Returns the kind of save that a change of the size from `size` to `new_size` begins.
@@ -111,9 +121,9 @@ impl BaseTracker {
         let has_read = state.read_pass.is_some();
         match new_size {
             0 => Some(SaveKind::Replacement),
-            _ if state.is_saving => None,
+            _ if state.is_saving || state.has_unchecked_write => None,
             _ if new_size < size => (!(has_read && has_locks)).then_some(SaveKind::Overwrite),
-            _ => (new_size > size && !has_read).then_some(SaveKind::Edit(0)),
+            _ => (new_size > size && !has_read && !state.has_extended).then_some(EXTENSION),
         }
     }
 
@@ -131,6 +141,10 @@ impl BaseTracker {
             && self.write_back.is_save_stale((&base, path), kind, (self.file_id, status))
         {
             return Err(table.refuse_save(&base, path, "nothing was written"));
+        }
+        if kind == EXTENSION {
+            state.has_extended = true;
+            return Ok(false);
         }
         state.needs_caller_check |= !state.is_saving && !matches!(kind, SaveKind::Edit(_));
         state.is_saving = true;

@@ -28,6 +28,7 @@ mod upload;
 mod writing;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use fuser::FileHandle;
 use parking_lot::Mutex;
@@ -52,6 +53,8 @@ pub(crate) struct Session {
     unlock_mutex: tokio::sync::Mutex<()>,
     /// Each page read that may reach the end of the file holds a clone.
     short_reads: Arc<()>,
+    /// Counts the writes and truncations through all descriptors.
+    pub(crate) write_count: AtomicU64,
 }
 
 impl Session {
@@ -70,6 +73,7 @@ impl Session {
             locks_changed: Notify::new(),
             unlock_mutex: Default::default(),
             short_reads: Arc::default(),
+            write_count: AtomicU64::new(0),
         });
         session.send_event(Event::Open(handle, descriptor.into(), status));
         session

@@ -21,6 +21,8 @@ fn pass_keeps_its_version_after_a_rewrite() {
                 copy.push(byte);
             }
             assert_eq!(copy, b"aaaa", "{pause_seconds} s, {first_length} bytes");
+            // A buffered reader confirms the end once more.
+            assert_eq!(file.read_bytes(4, 100).await.unwrap(), "");
             assert_eq!(file.read_bytes(4, 100).await.unwrap(), "bbbb");
         }
     });
@@ -49,5 +51,25 @@ fn pass_sees_edits_appends_and_local_rewrites() {
         remote.write_file("f", "ff").await.unwrap();
         file.lock_file().await;
         assert_eq!(file.read_bytes(1, 1).await.unwrap(), "f");
+    });
+}
+
+#[test]
+fn lock_or_write_through_another_descriptor_ends_a_pass() {
+    run_on_two_mounts(async |local, remote| {
+        for (name, expected) in [("lock", "b"), ("write", "c")] {
+            remote.write_file(name, "aa").await.unwrap();
+            let file = local.open_file(name, O_RDONLY).await.unwrap();
+            file.read_bytes(0, 1).await.unwrap();
+            remote.write_file(name, "bb").await.unwrap();
+            let other = local.open_file(name, libc::O_RDWR).await.unwrap();
+            if name == "lock" {
+                other.lock_file().await;
+            } else {
+                other.read_bytes(1, 1).await.unwrap();
+                other.write_bytes(1, "c").await.unwrap();
+            }
+            assert_eq!(file.read_bytes(1, 1).await.unwrap(), expected);
+        }
     });
 }

@@ -331,3 +331,48 @@ fn creation_without_exclusive_flag_opens_the_file_of_a_faster_client() {
         assert_eq!(result.map(drop), Err(Errno::EEXIST));
     });
 }
+
+#[test]
+fn extension_does_not_cover_a_later_overwrite() {
+    run_on_two_mounts(async |local, remote| {
+        local.write_file("f", "base").await.unwrap();
+        edit_file(remote, "f", "edit").await;
+        let file = local.open_file("f", O_WRONLY).await.unwrap();
+        file.set_size(5).await.unwrap();
+        assert_eq!(file.write_bytes(0, "stale").await, STALE);
+    });
+}
+
+#[test]
+fn truncation_is_not_refused_after_the_writes_of_its_descriptor() {
+    run_on_two_mounts(async |local, remote| {
+        local.write_file("f", "1a").await.unwrap();
+        edit_file(remote, "f", "2ab").await;
+        let file = local.open_file("f", O_RDWR).await.unwrap();
+        file.read_bytes(0, 1).await.unwrap();
+        file.write_bytes(0, "1").await.unwrap();
+        assert_eq!(file.set_size(2).await, Ok(()));
+    });
+}
+
+#[test]
+fn unrelated_read_marks_only_the_next_export_as_an_edit() {
+    run_on_two_mounts(async |local, remote| {
+        local.write_file("status", "local").await.unwrap();
+        Process::new(remote.volume, 3).read_file("status").await;
+        for expected in [STALE, Ok(()), Ok(())] {
+            remote.write_file("status", "remote").await.unwrap();
+            assert_eq!(local.write_file("status", "local").await, expected);
+        }
+    });
+}
+
+#[test]
+fn creator_with_a_write_lock_edits_its_first_record() {
+    run_on_two_mounts(async |local, remote| {
+        local.write_file("data", "a").await.unwrap();
+        remote.write_at("data", O_WRONLY, 1, "b").await.unwrap();
+        local.open_file("lock", O_RDWR | O_CREAT).await.unwrap().lock_file().await;
+        assert_eq!(local.write_at("data", O_WRONLY, 0, "A").await, Ok(()));
+    });
+}
