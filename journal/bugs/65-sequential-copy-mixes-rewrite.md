@@ -20,3 +20,4 @@ use `mark_rewritten`.
 
 A tester found two faults in the first version of this fix, which `sequential_reads` now covers. A buffered reader reads the end twice, and got the tail of a longer rewrite.
 Only a lock or write through the reading descriptor itself ended a pass, so another descriptor's lock or write was followed by old bytes.
+Each descriptor also had its own pin, so 900 idle ones exhausted a file's pins. They now share one for each version, which has no test of its own.

@@ -27,3 +27,5 @@ and that check, which trades this error for a lost save, so that was not built.
 
 **Test:** `stale_saves` in `crates/mount/tests/simulated`.
 `saves::read_in_a_renamed_directory_is_no_base_for_its_old_path` in `crates/cli/tests/mount` is expected to fail.
+
+A tester found that appends followed a temporary backup named by a process ID. Suffixes of 3 to 7 digits no longer count as a rotation. A save that removes its backup `f.1` still takes other mounts' appends into the trash.

@@ -11,7 +11,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use fuser::Errno;
 use parking_lot::Mutex;
-use truckee_client::{Prefetcher, VersionView};
+use truckee_client::{Prefetcher, ReadSource, VersionView};
 use truckee_directory::Attributes;
 
 use crate::errno::Result;
@@ -106,6 +106,17 @@ impl OpenFile {
         Ok((view, data))
     }
 
+    /// Returns a reader of `view` that shares its pin with the file's other passes, because servers
+    /// limit the pins of one file.
+    fn share_pin(&self, view: &VersionView) -> Arc<Prefetcher> {
+        let slot = &mut *self.session.pass_pin.lock();
+        let pin =
+            slot.upgrade().filter(|pin| pin.get_status().version == view.get_status().version);
+        let pin = pin.unwrap_or_else(|| Arc::new(view.request_pin()));
+        *slot = Arc::downgrade(&pin);
+        Arc::new(Prefetcher::new(ReadSource::Pinned(pin), self.session.get_prefetch_budget()))
+    }
+
     /// Returns `previous`, or a new pass, after it has returned `data` from `view`.
     fn advance_pass(&self, previous: Option<Pass>, view: &VersionView, data: &[u8]) -> Pass {
         let mut pass = previous.unwrap_or_else(|| Pass {
@@ -125,7 +136,7 @@ impl OpenFile {
         let is_same = pass.view.get_status().content_id == view.get_status().content_id;
         let needs_pin = pass.end < view.get_status().size
             && !self.session.inspect_state(|state| state.has_lease());
-        let pin_view = || self.runs.find_pin(view).unwrap_or_else(|| self.reader.pin_view(view));
+        let pin_view = || self.runs.find_pin(view).unwrap_or_else(|| self.share_pin(view));
         let pinned_reader =
             pass.pinned_reader.filter(|_| is_same).or_else(|| needs_pin.then(pin_view));
         Pass { view: view.clone(), pinned_reader, ..pass }

@@ -27,13 +27,13 @@ mod state;
 mod upload;
 mod writing;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
 
 use fuser::FileHandle;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use truckee_client::{File, FileId, FileStatus};
+use truckee_client::{File, FileId, FileStatus, PinnedReader, PrefetchBudget};
 
 pub(crate) use self::descriptor::Descriptor;
 pub(crate) use self::event::{Change, FlushScope, WriteRequest};
@@ -55,6 +55,8 @@ pub(crate) struct Session {
     short_reads: Arc<()>,
     /// Counts the writes and truncations through all descriptors.
     pub(crate) write_count: AtomicU64,
+    /// The last pin that a sequential read has requested.
+    pub(crate) pass_pin: Mutex<Weak<PinnedReader>>,
 }
 
 impl Session {
@@ -74,6 +76,7 @@ impl Session {
             unlock_mutex: Default::default(),
             short_reads: Arc::default(),
             write_count: AtomicU64::new(0),
+            pass_pin: Mutex::default(),
         });
         session.send_event(Event::Open(handle, descriptor.into(), status));
         session
@@ -116,6 +119,10 @@ impl Session {
 
     fn get_file(&self) -> File {
         self.inspect_state(|state| state.file.clone())
+    }
+
+    pub(crate) fn get_prefetch_budget(&self) -> PrefetchBudget {
+        self.write_back.prefetch_budget.clone()
     }
 
     pub(crate) fn get_base(&self) -> FileStatus {

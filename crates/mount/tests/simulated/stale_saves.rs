@@ -295,9 +295,12 @@ fn descriptor_whose_name_this_mount_has_reassigned_causes_no_conflict() {
 #[test]
 fn appends_follow_a_rotation_by_a_reader_but_no_backup() {
     run_on_two_mounts(async |local, remote| {
-        for (name, new_name, expected) in
-            [("a", "a.1", Ok(())), ("b", "b-2027-01-08", Ok(())), ("c", "c~", STALE)]
-        {
+        for (name, new_name, expected) in [
+            ("a", "a.1", Ok(())),
+            ("b", "b-2027-01-08", Ok(())),
+            ("c", "c~", STALE),
+            ("d", "d.4711", STALE),
+        ] {
             let log = local.open_file(name, O_WRONLY | O_CREAT | O_APPEND).await.unwrap();
             log.write_bytes(0, "first ").await.unwrap();
             remote.read_file(name).await;
