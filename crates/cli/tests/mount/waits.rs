@@ -51,7 +51,8 @@ fn only_a_fatal_signal_ends_a_waiting_write() {
 fn lock_waits_neither_for_a_rename_in_the_root_nor_for_a_truncation() {
     let (grid, root) = start_grid();
     let [first, second] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
-    fs::write(first.get_path("table"), "").unwrap();
+    // Opening an empty file would count as reading it, and make the truncation a stale save.
+    fs::write(first.get_path("table"), "old").unwrap();
     let table = File::open(second.get_path("table")).unwrap();
     fs::write(first.get_path("table"), "grown").unwrap();
     let holder = create_locked_file(&first, "busy");
