@@ -16,3 +16,6 @@ met two moves in a row (managed seed 74000138). A move now leaves a write at lea
 
 **Test.** `joining_shares_grant_no_lease_before_the_holder_renews` and `restarted_servers_admit_no_write_before_the_holder_renews` in
 `lease_continuity`, and the lock model's mutation `NoGracePeriod`.
+
+**Still open.** If a holder cannot renew for over 3 s just as most of the file's servers restart or move, a rival can acquire its unexpired lease.
+The holder learns that at its next renewal. `paused_clients::lease_of_a_paused_holder_outlasts_the_grace_period_of_a_restart` is the expected failure.

@@ -18,3 +18,8 @@ at the start of the batch would cost a sync, and would miss the time that encodi
 **Cost.** One more round trip, without a sync, for an edit that follows a second without a read or write of the file.
 
 **Test.** `old_outcomes` in the testkit's scenarios.
+
+**Still open.** A model tester found that the report of a deletion can be wrong. If a writer gets no votes, and others make over 64 versions and delete
+the file before it resumes, its unconditional write fails with `Deleted` (HTTP 410, "not applied"), although it was applied and read.
+`is_hidden_by_deletion` cannot tell it from a write that came too late, and no fix was tried. `paused_clients::applied_write_is_not_reported_as_deleted`
+is the expected failure.

@@ -18,3 +18,6 @@ its share up when the file moves back to it, since repair must not wait for a re
 **Cost.** A drained server frees that share only after the last pin. A renewal sends one more request.
 
 **Test.** The manager's scenarios in `pinned_readers`.
+
+**Still open.** A reader of a replaced version fails once its drained holders are shut down or removed; `admin remove` ignores pins.
+The manager's `replaced_versions::pinned_version_outlasts_the_shutdown_of_its_drained_holders` is the expected failure.

@@ -16,3 +16,8 @@ and shares cannot tell when the protected writer has finished.
 A rival that starts a new process for each write has no proposal to be preempted, and yields only if it meets one.
 
 **Test.** `distant_writer` in the testkit's scenarios.
+
+**Still open.** A model tester found that a busy rival still starves a distant replacement by path (`put --retry`, `PUT` with `retry=true`).
+`commit_to_entry` chooses a base version, locks the entry and commits conditionally, so any rival version during those round trips fails the attempt.
+Its backoff is outside the writer's ballots, so the rival never yields. No fix was tried. The directory crate's
+`distant_writer::busy_rival_does_not_starve_a_distant_writer_by_path` is the expected failure.

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod creations;
+mod distant_writer;
 mod entries;
 mod faults;
 mod format_1;

@@ -10,6 +10,7 @@ mod load;
 mod pinned_readers;
 mod rebalancing;
 mod reclamation;
+mod replaced_versions;
 mod revocation;
 mod rollbacks;
 mod scheduling;

@@ -39,6 +39,7 @@ mod open_bugs;
 mod outage_reports;
 mod overload;
 mod overridden_decisions;
+mod paused_clients;
 mod pending_versions;
 mod power_loss;
 mod racing_writers;

@@ -1,0 +1,48 @@
+//! An expected failure: a busy rival starves a distant writer that commits through a name.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use truckee_client::Edit;
+use truckee_testkit::run_simulation;
+
+use crate::support::{Fixture, LONG_RETENTION, create_file};
+
+#[test]
+#[should_panic(expected = "commit_to_entry did not finish within 30 s")]
+fn busy_rival_does_not_starve_a_distant_writer_by_path() {
+    run_simulation(async {
+        let fixture = Fixture::start(1).await;
+        let rival = create_file(&fixture.root, "f").await;
+        let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let entry = root.get_entry(b"f").await.unwrap();
+        let file = root.open_file(&entry).await.unwrap();
+        let network = fixture.grid.get_network();
+        network.set_extra_delay(client.process.get_node(), Duration::from_millis(50));
+        let build_edit = || Edit::new().write(0, "new").retry_on_conflict();
+        root.commit_to_entry(&[], &entry, build_edit()).await.unwrap();
+        let write_continuously = async {
+            loop {
+                rival.commit(build_edit()).await.unwrap();
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let write_from_a_distance = async {
+            let max_duration = Duration::from_secs(30);
+            sleep(Duration::from_millis(200)).await;
+            let result = timeout(max_duration, file.commit(build_edit())).await;
+            result.expect("the commit by capability timed out").unwrap();
+            for _ in 0..5 {
+                sleep(Duration::from_secs(3)).await;
+                let result =
+                    timeout(max_duration, root.commit_to_entry(&[], &entry, build_edit())).await;
+                result.expect("commit_to_entry did not finish within 30 s").unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = write_from_a_distance => {}
+            _ = write_continuously => {}
+        }
+    });
+}

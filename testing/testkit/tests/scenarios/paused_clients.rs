@@ -1,0 +1,105 @@
+//! Expected failures of clients that are paused during an operation or a lease.
+
+use std::time::Duration;
+
+use tokio::time::{advance, sleep};
+use truckee_client::{Edit, Error, LeaseMode, StreamPosition};
+use truckee_testkit::run_simulation;
+
+use crate::old_disks::start_servers;
+use crate::support::{MIB, create_filled_file, reopen_file, start_grid, wait_until_current};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Runs `operation`, and advances the clock by 10 s after `delay_ms`. No task runs meanwhile.
+async fn run_with_pause<T>(delay_ms: u64, operation: impl Future<Output = T>) -> T {
+    let pause_process = async {
+        sleep(Duration::from_millis(delay_ms)).await;
+        advance(10 * SECOND).await;
+    };
+    tokio::join!(biased; pause_process, operation).1
+}
+
+#[test]
+#[should_panic(expected = "the pause made the upload time out")]
+fn upload_succeeds_after_a_pause_at_any_step() {
+    for delay_ms in 0..30 {
+        run_simulation(async {
+            let grid = start_grid(10, 1);
+            let (file, contents) = create_filled_file(&grid, 5 * MIB).await;
+            let file = reopen_file(&grid, &file).await;
+            let upload = file.write_stream(StreamPosition::Replace, &contents[..], Edit::new());
+            match run_with_pause(delay_ms, upload).await {
+                Err(Error::Unavailable(cause)) => {
+                    panic!("the pause made the upload time out (delay_ms = {delay_ms}): {cause}")
+                }
+                result => drop(result.unwrap()),
+            }
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "an applied write failed with Error::Deleted (version_count = 200)")]
+fn applied_write_is_not_reported_as_deleted() {
+    // With 5 versions, the write's root stays in the history.
+    for version_count in [5, 200] {
+        run_simulation(async {
+            let grid = start_grid(10, 3);
+            let ((rival, _), client) = (create_filled_file(&grid, 3).await, grid.create_client());
+            let (network, node) = (grid.get_network(), client.process.get_node());
+            let file = client.open_file(rival.get_capability()).await.unwrap();
+            file.write(0, "old").await.unwrap();
+            sleep(SECOND / 10).await;
+            let servers = grid.list_servers().into_iter().map(|server| grid.get_node(server));
+            network.block_direction(&servers.collect::<Vec<_>>(), &[node]);
+            let write = client.process.spawn_task(async move { file.write(0, "new").await });
+            sleep(SECOND / 10).await;
+            network.set_paused(node, true);
+            sleep(SECOND).await;
+            assert_eq!(rival.read(0, 3).await.unwrap().data, "new");
+            for _ in 0..version_count {
+                rival.commit(Edit::new().set_metadata([1])).await.unwrap();
+            }
+            rival.delete().await.unwrap();
+            sleep(SECOND).await;
+            network.reset_connections(node, 100);
+            network.heal_partitions();
+            network.set_paused(node, false);
+            match write.await.unwrap() {
+                Ok(_) | Err(Error::Indeterminate { .. } | Error::OutcomeUnknown { .. }) => {}
+                Err(Error::Deleted) => panic!(
+                    "an applied write failed with Error::Deleted (version_count = {version_count})"
+                ),
+                Err(error) => panic!("unexpected error: {error}"),
+            }
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "a rival acquired an unexpired exclusive lease (should_restart = true)")]
+fn lease_of_a_paused_holder_outlasts_the_grace_period_of_a_restart() {
+    for should_restart in [false, true] {
+        run_simulation(async {
+            let grid = start_grid(10, 4);
+            let ((rival, _), client) = (create_filled_file(&grid, 3).await, grid.create_client());
+            wait_until_current(&rival).await;
+            let holder = client.open_file(rival.get_capability()).await.unwrap();
+            let _lease = holder.acquire_lease(LeaseMode::Exclusive).await.unwrap();
+            grid.get_network().set_paused(client.process.get_node(), true);
+            if should_restart {
+                start_servers(&grid, &grid.list_holders(&rival));
+            }
+            // This exceeds the grace period of 3 s, and is a third of the lease's lifetime.
+            sleep(4 * SECOND).await;
+            match rival.acquire_lease(LeaseMode::Exclusive).await {
+                Err(Error::Leased { .. }) => {}
+                Err(error) => panic!("unexpected error: {error}"),
+                Ok(_) => panic!(
+                    "a rival acquired an unexpired exclusive lease (should_restart = {should_restart})"
+                ),
+            }
+        });
+    }
+}
