@@ -160,17 +160,19 @@ fn open_descriptors_follow_a_log_rotation_but_not_a_backup_save() {
         if is_save {
             assert_eq!(fs::read(&second_path).unwrap(), b"base");
         }
-        move_to_backup(&second_path).unwrap();
+        // Appends follow a numbered name even after a read.
+        let extension = if is_save && is_append { "bak" } else { "1" };
+        let backup_path = second_path.with_extension(extension);
+        fs::rename(&second_path, &backup_path).unwrap();
         fs::write(&second_path, "new").unwrap();
-        // The backup has a numbered name, which appends follow.
-        if is_save && !is_append {
+        if is_save {
             assert_errno(write_suffix(file), Errno::STALE);
-            assert_eq!(fs::read(second_path.with_extension("1")).unwrap(), b"base");
-            write_suffix(open_file(&first_path.with_extension("1"))).unwrap();
+            assert_eq!(fs::read(&backup_path).unwrap(), b"base");
+            write_suffix(open_file(&first_path.with_extension(extension))).unwrap();
         } else {
             write_suffix(file).unwrap();
         }
-        assert_eq!(fs::read(second_path.with_extension("1")).unwrap(), b"base+", "{name}");
+        assert_eq!(fs::read(&backup_path).unwrap(), b"base+", "{name}");
         assert_eq!(fs::read(&first_path).unwrap(), b"new", "{name}");
     }
 }

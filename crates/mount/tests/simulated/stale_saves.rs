@@ -379,3 +379,18 @@ fn creator_with_a_write_lock_edits_its_first_record() {
         assert_eq!(local.write_at("data", O_WRONLY, 0, "A").await, Ok(()));
     });
 }
+
+/// A known bug: the backup's name is that of a rotated log.
+#[test]
+#[should_panic(expected = "the append has followed the backup")]
+fn append_does_not_follow_a_numbered_backup_into_the_trash() {
+    run_on_two_mounts(async |local, remote| {
+        let log = local.open_file("f", O_WRONLY | O_CREAT | O_APPEND).await.unwrap();
+        remote.read_file("f").await;
+        remote.rename_file("f", "f.1").await.unwrap();
+        remote.write_file("f", "saved").await.unwrap();
+        let result = log.write_bytes(0, "record").await;
+        remote.remove_file("f.1").await.unwrap();
+        assert_eq!(result, STALE, "the append has followed the backup");
+    });
+}
