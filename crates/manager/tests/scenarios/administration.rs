@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
+use truckee_client::Encoding;
 use truckee_manager::{ManagerOptions, MoveError, MoveReason};
 use truckee_protocol::{FileRequest, Refusal, Request, ServerState};
 use truckee_testkit::{SimulatedGrid, run_simulation};
@@ -328,5 +329,69 @@ fn stopped_servers_may_hold_a_file_of_an_earlier_default_encoding() {
         (0..12).for_each(|server| grid.kill_server(server));
         let status = survey_grid(&grid).await;
         assert!(status.is_inventory_complete && status.may_have_unlisted_files);
+    });
+}
+
+/// Stops the four servers that hold all remaining shares of a 1-of-`share_count` file, and asserts
+/// that the scan gives `admin remove` a reason to refuse.
+async fn assert_file_on_four_stopped_servers_blocks_removal(share_count: u8, liar_count: u8) {
+    let grid = start_grid(10, 10, 0);
+    let encoding = Encoding::new(1, share_count, liar_count, 4 * KIB).unwrap();
+    let file = grid.create_client().create_file(encoding, 4 * KIB).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    let holders = grid.list_holders(&file);
+    holders[4..].iter().for_each(|server| wipe_server(&grid, *server));
+    let counts = survey_grid(&grid).await.files;
+    assert_eq!((counts.total, counts.unreadable), (1, 0));
+
+    holders[..4].iter().for_each(|server| grid.kill_server(*server));
+    let (operator, mut file_count) = (SimulatedManager::create(&grid, Default::default()), 0);
+    let status = operator.visit_files(|_| file_count += 1).await;
+    assert_eq!(status.unlisted_server_count, 4);
+    // `admin remove` refuses only for a listed file or for one of these two flags.
+    assert!(
+        file_count > 0 || status.may_have_unlisted_files || !status.is_inventory_complete,
+        "nothing blocks the removal of 4 stopped servers that hold a file with f = {liar_count}"
+    );
+}
+
+/// Expected failure: `journal/bugs/new-remove-misses-files-with-a-low-f.md`.
+#[test]
+#[should_panic(expected = "nothing blocks the removal of 4 stopped servers")]
+fn unlisted_file_with_f_0_blocks_the_removal_of_its_servers() {
+    run_simulation(assert_file_on_four_stopped_servers_blocks_removal(4, 0));
+}
+
+/// Expected failure: `journal/bugs/new-remove-misses-files-with-a-low-f.md`.
+#[test]
+#[should_panic(expected = "nothing blocks the removal of 4 stopped servers")]
+fn unlisted_degraded_file_with_f_1_blocks_the_removal_of_its_servers() {
+    run_simulation(assert_file_on_four_stopped_servers_blocks_removal(5, 1));
+}
+
+/// Expected failure: `journal/bugs/new-status-succeeds-with-an-unlisted-file.md`.
+#[test]
+#[should_panic(expected = "can_lose_two_racks is true while a file is only on stopped servers")]
+fn status_answers_no_while_a_file_is_only_on_stopped_servers() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        ModeledFile::create(&grid, 4 * KIB).await;
+        let old_servers = grid.list_servers();
+        (10..21).for_each(|rack_index| _ = grid.add_server(rack_index));
+        // The second file gets no share on a draining server.
+        set_server_states(&grid, &old_servers, ServerState::Draining).await;
+        ModeledFile::create(&grid, 4 * KIB).await;
+        set_server_states(&grid, &old_servers, ServerState::Active).await;
+        assert_eq!(survey_grid(&grid).await.files.total, 2);
+
+        old_servers.iter().for_each(|server| grid.kill_server(*server));
+        let status = survey_grid(&grid).await;
+        assert_eq!((status.files.total, status.unlisted_server_count), (1, 10));
+        // `truckee status` exits with 0 if and only if this field is true.
+        assert!(
+            !status.can_lose_two_racks,
+            "can_lose_two_racks is true while a file is only on stopped servers: {}",
+            status.describe_answer()
+        );
     });
 }
