@@ -19,6 +19,8 @@ looked for duplicates in the caller's descriptors (see `mount-atomic-writes.md`)
 acknowledge nothing, and `server > log` would hide its log until the server ends. Outside the PID namespace an `open` names no
 caller, so before the first write a child's `close` equals that of `: > file`. Keeping the replaced version in the trash needs a
 copy of every overwritten file, because files cannot share segments.
+A first version dropped the rewrite when any writer was killed, which failed a living parent's log. The opener now decides. A mount without
+`CAP_SYS_PTRACE` reads an exit status of 0 for other users' programs, so their kills still publish the prefix.
 
 **Cost.** A log that a program has opened with `O_TRUNC` and never synced goes to the recovery directory when a signal ends the
 program.

@@ -15,6 +15,8 @@ not fail. Unlike the prototype in `mount-atomic-writes.md`, it leaves small appe
 `dd bs=1M oflag=append` would exclude all other mounts. Each request is also committed before its reply, because it may be the
 last. For the same reason the write of over 48 MiB stays open: holding it back would send every long copy through the local disk,
 and would break the promise that writes reach the grid within seconds.
+A first version also took the lease for requests of exactly 1 MiB. A model tester showed that four such appenders then failed each other with `EBUSY`,
+so they take none, and a large append from a page-aligned buffer can still interleave.
 
 **Cost.** A large append takes a lease, which blocks other writers for 12 s if its mount dies.
 

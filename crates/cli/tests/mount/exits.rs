@@ -37,3 +37,16 @@ fn only_a_normal_exit_completes_a_rewrite() {
         fs::rename(mount.get_path(name), mount.get_path(&format!("{name}.moved"))).unwrap();
     }
 }
+
+#[test]
+fn killed_child_leaves_the_rewrite_to_its_parent() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start_in_shared_namespace(&grid, &root);
+    fs::write(mount.get_path("log"), "saved").unwrap();
+    let mut log = fs::File::create(mount.get_path("log")).unwrap();
+    let mut command = Command::new("sh");
+    command.args(["-c", "echo child; kill -9 $$"]).stdout(log.try_clone().unwrap());
+    assert!(!command.status().unwrap().success());
+    log.write_all(b"parent").and_then(|()| log.sync_all()).unwrap();
+    grid.assert_contents(&format!("{root}/log"), b"child\nparent");
+}

@@ -70,6 +70,13 @@ impl Change {
         matches!(self, Self::Write(it) if it.is_append && is_maximal_request(it.data.len() as u64))
     }
 
+    /// Returns whether it is the first request of a call whose buffer is not aligned to a page. Only
+    /// such a call is likely to end with a short request, and so to release a lease in time.
+    fn starts_large_append(&self) -> bool {
+        self.is_maximal_append()
+            && matches!(self, Self::Write(request) if request.data.len() < MAX_REQUEST_BYTES)
+    }
+
     /// Returns whether it needs the exclusive lease until its descriptor is closed.
     pub(super) fn needs_lease(&self) -> bool {
         !self.is_append() && !matches!(self, Self::Attributes(_))
@@ -134,7 +141,7 @@ impl State {
         if self.exclusive_lease.is_none() {
             if let Some(error) = &waiting.lease_error {
                 return Err(self.report_refusal("write", error.clone()));
-            } else if change.needs_lease() || change.is_maximal_append() {
+            } else if change.needs_lease() || change.starts_large_append() {
                 return Ok(self.start_preparation(Job::AcquireLease(waiting.arrival.time)));
             } else if change.is_append() && self.queue.is_empty() {
                 return Ok(if self.commits.is_paused {
@@ -239,7 +246,9 @@ impl State {
         let (has_lease, inode) =
             (self.exclusive_lease.is_some(), self.get_descriptor(handle)?.inode);
         self.record_overwrite(inode, change, size);
-        if change.is_maximal_append() {
+        if change.starts_large_append()
+            || (change.is_maximal_append() && self.large_append.is_some())
+        {
             self.extend_large_append(handle);
         }
         let descriptor = self.descriptors.get_mut(&handle).ok_or(Errno::EBADF)?;
@@ -340,7 +349,7 @@ impl State {
         let is_busy = matches!(error, Error::Leased { .. });
         for waiting in &mut self.waiting_changes {
             let has_time_left = is_busy && waiting.arrival.time.elapsed() < busy_timeout;
-            if (waiting.change.needs_lease() || waiting.change.is_maximal_append())
+            if (waiting.change.needs_lease() || waiting.change.starts_large_append())
                 && !has_time_left
             {
                 waiting.lease_error = Some(error.clone());

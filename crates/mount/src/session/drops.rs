@@ -127,14 +127,24 @@ impl Session {
     pub(super) async fn acknowledge_close(
         self: &Arc<Self>,
         (handle, caller): (FileHandle, ThreadId),
-        pid: Option<u32>,
+        mut pid: Option<u32>,
     ) -> Result<()> {
         let cause = LazyLock::new(|| self.write_back.kernel.find_close_cause(caller));
-        if let Some(pid) = pid
+        if let Some(killed_pid) = pid
             && self.inspect_state(State::has_rewrite)
             && *cause == CloseCause::Signal
         {
-            self.send_event(Event::Killed(handle, pid));
+            // An opener that still has the descriptor decides what a killed child has left.
+            let has_other_opener = self.inspect_state(|state| {
+                state.get_descriptor(handle).is_ok_and(|descriptor| {
+                    descriptor.process.pid != killed_pid && !descriptor.is_closed_by_opener
+                })
+            });
+            if has_other_opener {
+                pid = None;
+            } else {
+                self.send_event(Event::Killed(handle, killed_pid));
+            }
         }
         let result = self.flush_changes(FlushScope::Descriptor { handle, pid }).await;
         self.wait_for_saves().await;

@@ -11,11 +11,11 @@ use crate::support::Descriptor;
 
 const MIB: u64 = MAX_REQUEST_BYTES as u64;
 
-/// Sends the requests of one call of `request_count` MiB and one byte.
+/// Sends the requests of one call that has `request_count` maximal ones, from an unaligned buffer.
 async fn append_record(file: &Descriptor<'_>, value: u8, request_count: usize) {
     let data = Bytes::from(vec![value; MAX_REQUEST_BYTES]);
-    for _ in 0..request_count {
-        file.write_bytes(0, data.clone()).await.unwrap();
+    for index in 0..request_count {
+        file.write_bytes(0, data.slice(if index == 0 { 16 } else { 0 }..)).await.unwrap();
     }
     file.write_bytes(0, vec![value]).await.unwrap();
 }
@@ -64,7 +64,7 @@ fn large_appends_do_not_interleave() {
 fn maximal_appends_keep_no_other_mount_out_for_long() {
     run_with_page_cache(async |mounts| {
         let [first, second] = open_log(mounts).await;
-        let (data, start_time) = (Bytes::from(vec![1; MAX_REQUEST_BYTES]), Instant::now());
+        let (data, start_time) = (Bytes::from(vec![1; MAX_REQUEST_BYTES - 16]), Instant::now());
         let append_for_long = async {
             while start_time.elapsed() < 7 * SECOND {
                 first.write_bytes(0, data.clone()).await.unwrap();
@@ -82,7 +82,7 @@ fn maximal_appends_keep_no_other_mount_out_for_long() {
 
 #[test]
 #[should_panic(expected = "the append is interleaved")]
-fn append_that_outlasts_half_the_busy_timeout_does_not_interleave() {
+fn append_from_an_aligned_buffer_does_not_interleave() {
     run_with_page_cache(async |mounts| {
         let [first, second] = open_log(mounts).await;
         let append_slowly = async {
@@ -113,5 +113,14 @@ fn write_of_over_48_mib_is_committed_whole() {
         }
         sleep(2 * SECOND).await;
         assert!(mounts.read_remotely("file").await == "old", "part of the call is committed");
+    });
+}
+
+#[test]
+fn appends_of_exactly_one_mib_take_no_lease() {
+    run_with_page_cache(async |mounts| {
+        let [first, _] = open_log(mounts).await;
+        first.write_bytes(0, vec![1; MAX_REQUEST_BYTES]).await.unwrap();
+        assert_eq!(mounts.open_with_library("log").await.list_leases().await.unwrap(), []);
     });
 }
