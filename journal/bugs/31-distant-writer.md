@@ -14,8 +14,10 @@ and shares cannot tell when the protected writer has finished.
 
 **Cost.** A writer that dies between its promise and its proposal, after several lost attempts, delays the writer that it preempted by up to 2.3 s.
 A rival that starts a new process for each write has no proposal to be preempted, and yields only if it meets one.
+A rival that pauses for over 200 ms between writes does not yield either, and starves a writer whose round trip is longer than that pause.
 
-**Test.** `distant_writer` in the testkit's scenarios.
+**Test.** `distant_writer` in the testkit's scenarios. `rival_that_pauses_for_250_ms_does_not_starve_a_distant_writer` and
+`rival_with_a_new_client_for_each_write_does_not_starve_a_distant_writer` are expected to fail.
 
 **Still open.** A model tester found that a busy rival still starves a distant replacement by path (`put --retry`, `PUT` with `retry=true`).
 `commit_to_entry` chooses a base version, locks the entry and commits conditionally, so any rival version during those round trips fails the attempt.

@@ -14,6 +14,13 @@ grants, ignores up to f silent shares, and without the key waits only for a prop
 **What failed.** Refusing a reader's lease while a classic proposal may be decided would refuse it until the next write, if that writer is dead.
 
 **Cost.** A dead writer's classic proposal on over f shares delays each lease without the key by a second. A refused ballot on five or six of ten shares
-still ends a lease whose renewal is late. A shared lease that fewer than W shares grant fences nothing.
+still ends a lease whose renewal is late. A shared lease that fewer than W shares grant fences nothing. One that does fence, for three silent shares or a
+dead writer's proposal, still changes the version and revokes other readers' expired shared leases.
 
-**Test.** The last five tests in `lease_continuity`.
+**Test.** In `lease_continuity`, the five tests from `own_append_and_a_late_renewal_keep_a_shared_lease` on. These are expected to fail:
+
+- `ballot_that_five_restarted_servers_promised_does_not_end_a_lease`
+- `ballot_that_six_restarted_servers_promised_does_not_end_a_lease`
+- `shared_lease_after_a_dead_writer_keeps_the_version`
+- `shared_lease_after_a_dead_writer_keeps_an_expired_shared_lease`
+- `shared_lease_with_three_silent_servers_keeps_an_expired_shared_lease`

@@ -39,3 +39,55 @@ fn busy_rival_does_not_starve_a_distant_writer() {
         });
     }
 }
+
+/// Checks that a writer with `delay` in each direction commits within 100 round trips, while a rival
+/// sleeps for `pause` between its writes. With `uses_new_clients`, each of those has its own client.
+fn assert_distant_write_commits(delay: Duration, pause: Duration, uses_new_clients: bool) {
+    run_simulation(async {
+        let grid = start_grid(10, 1);
+        let ((rival, _), client) =
+            (create_filled_file(&grid, 16 * KIB).await, grid.create_client());
+        let file = client.open_file(rival.get_capability()).await.unwrap();
+        grid.get_network().set_extra_delay(client.process.get_node(), delay);
+        let build_edit = |offset| Edit::new().write(offset, vec![1; 4096]).retry_on_conflict();
+        let write_repeatedly = async {
+            loop {
+                if uses_new_clients {
+                    let client = grid.create_client();
+                    let file = client.open_file(rival.get_capability()).await.unwrap();
+                    file.commit(build_edit(8 * KIB)).await.unwrap();
+                } else {
+                    rival.commit(build_edit(8 * KIB)).await.unwrap();
+                }
+                sleep(pause).await;
+            }
+        };
+        let write_from_a_distance = async {
+            sleep(Duration::from_millis(200)).await;
+            let result = timeout(200 * delay, file.commit(build_edit(0))).await;
+            result.expect("the write took over 100 round trips").unwrap();
+        };
+        tokio::select! {
+            biased;
+            () = write_from_a_distance => {}
+            _ = write_repeatedly => {}
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the write took over 100 round trips")]
+fn rival_that_pauses_for_250_ms_does_not_starve_a_distant_writer() {
+    assert_distant_write_commits(Duration::from_millis(200), Duration::from_millis(250), false);
+}
+
+#[test]
+fn rival_that_pauses_for_150_ms_does_not_starve_a_distant_writer() {
+    assert_distant_write_commits(Duration::from_millis(200), Duration::from_millis(150), false);
+}
+
+#[test]
+#[should_panic(expected = "the write took over 100 round trips")]
+fn rival_with_a_new_client_for_each_write_does_not_starve_a_distant_writer() {
+    assert_distant_write_commits(Duration::from_millis(50), Duration::from_millis(20), true);
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use truckee_client::LeaseMode::{Exclusive, Shared};
-use truckee_client::{Edit, Error, File, LEASE_LIFETIME, Version};
+use truckee_client::{Edit, Error, File, LEASE_LIFETIME, Lease, Version};
 use truckee_format::ShareIndex;
 use truckee_protocol::{
     FileRequest, HeadRequest, Member, Placement, PlacementCertificate, Refusal, Reply, Request,
@@ -481,5 +481,87 @@ fn past_leases_do_not_delay_an_idle_writer() {
         let start_time = Instant::now();
         fixture.rival.write(0, vec![1; 4096]).await.unwrap();
         assert!(start_time.elapsed() < SECOND / 2);
+    });
+}
+
+/// Checks that an unexpired lease survives a write that only `restart_count` restarted servers promised.
+fn assert_lease_survives_refused_write(restart_count: usize) {
+    run_simulation(async {
+        let fixture = Fixture::start(16).await;
+        let lease = fixture.holder.acquire_lease(Exclusive).await.unwrap();
+        let start_time = Instant::now();
+        fixture.set_holder_paused(true);
+        start_servers(&fixture.grid, &fixture.servers[..restart_count]);
+        sleep(7 * SECOND).await;
+        assert!(matches!(fixture.rival.write(0, "lost").await, Err(Error::Leased { .. })));
+        fixture.set_holder_paused(false);
+        assert!(start_time.elapsed() < LEASE_LIFETIME);
+        assert!(lease.verify_held().await.unwrap(), "the refused write ended the lease");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the refused write ended the lease")]
+fn ballot_that_five_restarted_servers_promised_does_not_end_a_lease() {
+    assert_lease_survives_refused_write(5);
+}
+
+#[test]
+#[should_panic(expected = "the refused write ended the lease")]
+fn ballot_that_six_restarted_servers_promised_does_not_end_a_lease() {
+    assert_lease_survives_refused_write(6);
+}
+
+/// Leaves a dead writer's proposal on one server, and returns two shared leases. The first uses a read
+/// capability, so it commits no version, and it expires before the second is acquired.
+async fn acquire_second_shared_lease(fixture: &Fixture) -> [Lease; 2] {
+    fixture.run_dying_writer(Edit::new().write(0, vec![1; 4096]), 1).await;
+    let capability = fixture.rival.get_capability().to_read().unwrap();
+    let file = fixture.client.open_file(&capability).await.unwrap();
+    let first_lease = file.acquire_lease(Shared).await.unwrap();
+    fixture.set_holder_paused(true);
+    sleep(2 * LEASE_LIFETIME).await;
+    assert_eq!(fixture.rival.get_status().await.unwrap().version, Version(1));
+    let second_lease = fixture.rival.acquire_lease(Shared).await.unwrap();
+    fixture.set_holder_paused(false);
+    [first_lease, second_lease]
+}
+
+#[test]
+#[should_panic(expected = "the shared lease changed the version")]
+fn shared_lease_after_a_dead_writer_keeps_the_version() {
+    run_simulation(async {
+        let fixture = Fixture::start(19).await;
+        let _leases = acquire_second_shared_lease(&fixture).await;
+        let version = fixture.rival.get_status().await.unwrap().version;
+        assert_eq!(version, Version(1), "the shared lease changed the version");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the second shared lease revoked the first")]
+fn shared_lease_after_a_dead_writer_keeps_an_expired_shared_lease() {
+    run_simulation(async {
+        let fixture = Fixture::start(19).await;
+        let [lease, _second_lease] = acquire_second_shared_lease(&fixture).await;
+        assert!(lease.verify_held().await.unwrap(), "the second shared lease revoked the first");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the second shared lease revoked the first")]
+fn shared_lease_with_three_silent_servers_keeps_an_expired_shared_lease() {
+    run_simulation(async {
+        let fixture = Fixture::start(20).await;
+        let lease = fixture.holder.acquire_lease(Shared).await.unwrap();
+        fixture.set_holder_paused(true);
+        sleep(2 * LEASE_LIFETIME).await;
+        let (grid, silent_servers) = (&fixture.grid, &fixture.servers[..3]);
+        drop_requests(grid, silent_servers, |it| matches!(it, FileRequest::Lease { .. }));
+        let second_lease = fixture.rival.acquire_lease(Shared).await.unwrap();
+        drop_requests(grid, silent_servers, |_| false);
+        second_lease.release().await;
+        fixture.set_holder_paused(false);
+        assert!(lease.verify_held().await.unwrap(), "the second shared lease revoked the first");
     });
 }
