@@ -30,3 +30,11 @@ namespace.
 
 A tester found four regressions in the first version of this fix, which `stale_saves` now covers. An extension that passed as an edit hid the overwrite after it. A shrinking
 truncation was refused after its descriptor's writes had been applied. One `cat` made all later exports of that mount count as edits. A creator could not update its first record under a lock.
+
+**Still open:** `unchecked_saves` in `crates/mount/tests/simulated` has an expected failure for each of these cases.
+- A save overwrites a colleague's version if its program has just read the file again to copy it to a backup:
+  `stale_save_after_a_backup_copy_is_refused`.
+- So does a save by the file's creator, if the colleague overwrote the file without reading it:
+  `stale_save_by_the_creator_after_a_blind_write_is_refused`.
+- An exporter that never reads its output gets a false `ESTALE` after an unrelated process on another mount has read the file and that mount has saved it:
+  `export_succeeds_after_an_unrelated_read`.

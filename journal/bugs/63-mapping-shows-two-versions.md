@@ -20,3 +20,10 @@ its mapping: otherwise a program that keeps a descriptor would never get a new v
 sends a pin request if the file has cached pages. With `--pin`, an `open` waits up to 0.1 s for the release of a writer that was just closed.
 
 **Test:** `mappings` in `crates/cli/tests/mount`.
+
+**Still open:** A read-only mapping switches to a newer version at another process's `stat` or `open`, if the file is open for writing or was locked
+on that machine. The expected failures in `mappings` are:
+- `mapping_of_a_file_open_for_writing_keeps_its_version_at_stat`
+- `mapping_of_a_file_open_for_writing_keeps_its_version_at_open`
+- `mapping_of_a_file_that_was_locked_keeps_its_version_at_stat`
+- `mapping_of_a_file_that_was_locked_keeps_its_version_at_open`

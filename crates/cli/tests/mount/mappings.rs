@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use memmap2::{Mmap, MmapMut, UncheckedAdvice};
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, FlockOperation, fadvise, flock};
 use rustix::io::Errno;
 
 use crate::common::Grid;
@@ -145,4 +145,74 @@ fn deleted_open_file_does_not_appear_empty() {
     assert_errno(file.metadata(), Errno::STALE);
     let result = rustix::fs::sendfile(tempfile::tempfile().unwrap(), &file, None, SIZE);
     assert!(result.is_err(), "{result:?}");
+}
+
+/// Evicts the pages of `mapping`, so that the result depends on no asynchronous invalidation, and
+/// returns whether each of its bytes is `expected`.
+fn has_value_after_eviction(file: &File, mapping: &Mmap, expected: u8) -> bool {
+    // SAFETY: the mapping is read-only, so no change is discarded.
+    unsafe { mapping.unchecked_advise(UncheckedAdvice::DontNeed) }.unwrap();
+    fadvise(file, 0, None, Advice::DontNeed).unwrap();
+    mapping.iter().all(|byte| *byte == expected)
+}
+
+enum FileState {
+    OpenForWriting,
+    PreviouslyLocked,
+}
+
+/// Asserts that a read-only mapping of a file in `state` keeps its version when another client
+/// replaces the contents and another process then runs `script`.
+fn assert_mapping_keeps_version(state: FileState, script: &str) {
+    let (grid, root) = start_grid();
+    put_version(&grid, &root, 1);
+    let mount = Mount::start_in_shared_namespace(&grid, &root);
+    let file = File::open(mount.get_path("f")).unwrap();
+    let _writer = match state {
+        FileState::OpenForWriting => Some(open_read_write(&mount.get_path("f"))),
+        FileState::PreviouslyLocked => {
+            flock(&file, FlockOperation::LockShared).unwrap();
+            flock(&file, FlockOperation::Unlock).unwrap();
+            wait_for_release(&grid, &format!("{root}/f"));
+            None
+        }
+    };
+    let mapping = map_file(&file);
+    assert!(mapping.iter().all(|byte| *byte == 1));
+    put_version(&grid, &root, 2);
+    assert!(has_value_after_eviction(&file, &mapping, 1), "version 1 is lost before `{script}`");
+    run_script(&mount.get_path(""), script);
+    assert!(
+        has_value_after_eviction(&file, &mapping, 1),
+        "the mapping has switched versions at `{script}`: its first byte is {}",
+        mapping[0]
+    );
+}
+
+/// A known bug: an inode with a writer drops its stale pages at any process's `stat`.
+#[test]
+#[should_panic(expected = "the mapping has switched versions")]
+fn mapping_of_a_file_open_for_writing_keeps_its_version_at_stat() {
+    assert_mapping_keeps_version(FileState::OpenForWriting, "stat f");
+}
+
+/// A known bug: an inode with a writer drops its stale pages at any process's `open`.
+#[test]
+#[should_panic(expected = "the mapping has switched versions")]
+fn mapping_of_a_file_open_for_writing_keeps_its_version_at_open() {
+    assert_mapping_keeps_version(FileState::OpenForWriting, "exec 3<f");
+}
+
+/// A known bug: an inode that was locked drops its stale pages at any process's `stat`.
+#[test]
+#[should_panic(expected = "the mapping has switched versions")]
+fn mapping_of_a_file_that_was_locked_keeps_its_version_at_stat() {
+    assert_mapping_keeps_version(FileState::PreviouslyLocked, "stat f");
+}
+
+/// A known bug: an inode that was locked drops its stale pages at any process's `open`.
+#[test]
+#[should_panic(expected = "the mapping has switched versions")]
+fn mapping_of_a_file_that_was_locked_keeps_its_version_at_open() {
+    assert_mapping_keeps_version(FileState::PreviouslyLocked, "exec 3<f");
 }
