@@ -18,4 +18,5 @@ own commit runs, so two of them would wait for each other.
 
 **Cost.** While one write lock cannot be renewed, the mount commits to no existing file. While one is lost, appends fail too.
 
-**Test.** `lost_locks.rs` in `crates/mount/tests/simulated`.
+**Test.** `lost_locks.rs` in `crates/mount/tests/simulated`. Its `commit_in_flight_does_not_arrive_after_a_lock_break` is an
+expected failure for the commit that is already in flight.

@@ -26,4 +26,4 @@ A first version dropped the rewrite when any writer was killed, which failed a l
 program.
 
 **Test.** `exits::only_a_normal_exit_completes_a_rewrite` (processes). The two tests of `unfinished_rewrites.rs` are expected
-failures.
+failures. So is `exits::killed_save_of_another_user_keeps_the_old_contents`, for a mount without `CAP_SYS_PTRACE`.

@@ -19,4 +19,6 @@ machine. Ending every wait of a write at any signal was rejected, because many p
 can take 0.25 to 2 s.
 The livelock is gone, but upgrades are served in no order: under a load average of 90, eight writers made 99 commits without an error, and the slowest took 11 s.
 
-**Test.** `deadlines.rs` in `crates/mount/tests/simulated`.
+**Test.** `deadlines.rs` in `crates/mount/tests/simulated`. Its `competing_upgrades_that_must_not_block_starve_no_mount` is an
+expected failure for the missing order. With eight writers that never pause and a constant latency, one mount keeps winning, and
+the other seven each wait for over 60 s of simulated time, until it stops.

@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
@@ -49,4 +51,36 @@ fn killed_child_leaves_the_rewrite_to_its_parent() {
     assert!(!command.status().unwrap().success());
     log.write_all(b"parent").and_then(|()| log.sync_all()).unwrap();
     grid.assert_contents(&format!("{root}/log"), b"child\nparent");
+}
+
+/// Bug 64: `/proc/TID/stat` shows an exit status of 0 to a mount that may not trace the process.
+#[test]
+#[should_panic(expected = "the prefix of a killed save was published")]
+fn killed_save_of_another_user_keeps_the_old_contents() {
+    let (grid, root) = start_grid();
+    let (mount, mut command) = if rustix::process::geteuid().is_root() {
+        let mut command = Command::new("tee");
+        command.uid(65534).gid(65534);
+        (Mount::start_without_ptrace_capability(&grid, &root), command)
+    } else {
+        // Only root can change the user. Linux also hides the status of an execute-only program.
+        let program_path = grid.get_path("tee");
+        let mut install = Command::new("sh");
+        install.args(["-c", r#"install -m 111 "$(command -v tee)" "$0""#]).arg(&program_path);
+        assert!(install.status().unwrap().success());
+        (Mount::start_in_shared_namespace(&grid, &root), Command::new(program_path))
+    };
+    let path = mount.get_path("file");
+    fs::write(&path, "saved").unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o666)).unwrap();
+    let mut child = command.arg(&path).stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    child.stdin.as_mut().unwrap().write_all(b"partial").unwrap();
+    wait_until("the prefix is buffered", || fs::read(&path).unwrap() == b"partial");
+    let read_stored_contents = || grid.run(&["get", &format!("{root}/file"), "-"]).expect_bytes();
+    assert_eq!(read_stored_contents(), b"saved");
+    send_signal(child.id(), Signal::KILL);
+    child.wait().unwrap();
+    let contents = read_stored_contents();
+    assert_ne!(contents, b"partial", "the prefix of a killed save was published");
+    assert_eq!(contents, b"saved");
 }

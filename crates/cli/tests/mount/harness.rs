@@ -123,6 +123,20 @@ impl Mount {
         Self::start_process(grid, target, &[], false)
     }
 
+    /// Starts an `--allow-other` mount that sees its callers' IDs and lacks `CAP_SYS_PTRACE`. It needs root.
+    #[expect(unsafe_code, reason = "the standard library cannot change the bounding set")]
+    pub fn start_without_ptrace_capability(grid: &Grid, target: &str) -> Self {
+        const CAP_SYS_PTRACE: libc::c_ulong = 19;
+        // The bounding set belongs to the calling thread, and its later children inherit it.
+        let start_mount = || {
+            // SAFETY: `PR_CAPBSET_DROP` takes one integer and accesses no memory.
+            let result = unsafe { libc::prctl(libc::PR_CAPBSET_DROP, CAP_SYS_PTRACE) };
+            assert_eq!(result, 0, "PR_CAPBSET_DROP failed: {}", io::Error::last_os_error());
+            Self::start_process(grid, target, &["--allow-other"], false)
+        };
+        std::thread::scope(|scope| scope.spawn(start_mount).join().unwrap())
+    }
+
     /// Starts a mount that sees no caller's ID.
     pub fn start_in_own_namespace(grid: &Grid, target: &str) -> Self {
         Self::start_process(grid, target, &[], true)

@@ -1,5 +1,7 @@
 //! Every wait of a write ends.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use fuser::LockType::{Read, Unlock, Write};
 use fuser::{Errno, LockOwner};
@@ -110,5 +112,44 @@ fn blocking_upgrade_outlasts_one_that_must_not_block() {
             waiter.set_lock(1, Write).await
         };
         assert_eq!(join!(poll_once, upgrade_later).1, Ok(()));
+    });
+}
+
+/// Bug 70: a refused upgrade keeps no position in the queue. Each mount repeats SQLite's lock sequence.
+#[test]
+#[should_panic(expected = "a writer starved")]
+fn competing_upgrades_that_must_not_block_starve_no_mount() {
+    const MOUNT_COUNT: usize = 8;
+    /// The delays of SQLite's default busy handler. It repeats the last one.
+    const RETRY_DELAYS_MS: [u32; 12] = [1, 2, 5, 10, 15, 20, 25, 25, 25, 50, 50, 100];
+    run_with_page_cache(async |mounts| {
+        let end_time = Instant::now() + 60 * SECOND;
+        let measure_max_latency = async |_| {
+            let volume = mounts.fixture.start_volume().await;
+            let file = Descriptor::open_file(&volume, "file", O_RDWR).await;
+            let try_lock = async |lock_type| {
+                let request = LockRequest::for_whole_file(Posix, LockOwner(1), lock_type, 1);
+                volume.set_lock(file.handle, request, false, Default::default()).await.is_ok()
+            };
+            let mut max_latency = Duration::ZERO;
+            while Instant::now() < end_time {
+                let (start_time, mut retry_index) = (Instant::now(), 0);
+                while !(try_lock(Read).await && try_lock(Write).await) {
+                    assert!(try_lock(Unlock).await);
+                    sleep(SECOND / 1000 * RETRY_DELAYS_MS[retry_index]).await;
+                    retry_index = (retry_index + 1).min(RETRY_DELAYS_MS.len() - 1);
+                }
+                file.write_bytes(0, "new").await.unwrap();
+                assert!(try_lock(Unlock).await);
+                max_latency = max_latency.max(start_time.elapsed());
+            }
+            max_latency
+        };
+        let writers = join_all((0..MOUNT_COUNT).map(measure_max_latency));
+        let max_latencies = timeout(120 * SECOND, writers).await.unwrap();
+        assert!(
+            max_latencies.iter().all(|latency| *latency < 10 * SECOND),
+            "a writer starved: the maximum transaction latencies are {max_latencies:?}"
+        );
     });
 }

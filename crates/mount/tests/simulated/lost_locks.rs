@@ -117,3 +117,30 @@ fn append_to_a_file_that_was_created_before_the_loss_is_refused() {
         assert_eq!(journal.write_bytes(0, "A").await, Err(Errno::ESTALE));
     });
 }
+
+/// Bug 54: no commit is conditional on the lease of another file.
+#[test]
+#[should_panic(expected = "a commit arrived under the next holder of the lock")]
+fn commit_in_flight_does_not_arrive_after_a_lock_break() {
+    run_with_page_cache(async |mounts| {
+        let network = mounts.fixture.grid.get_network();
+        let nodes = network.list_nodes();
+        let (server_nodes, mount_nodes) = nodes.split_at(nodes.len() - 2);
+        let _lock_file = lock_locally(mounts).await;
+        let file = mounts.open_file("file", O_RDWR).await;
+        file.write_bytes(1, "X").await.unwrap();
+        // The lease of `lock` is still valid, so the local mount sends the commit.
+        network.block_direction(&mount_nodes[..1], server_nodes);
+        let take_over_lock = async {
+            sleep(SECOND / 10).await;
+            mounts.open_with_library("lock").await.break_leases().await.unwrap();
+            lock_remotely(mounts).await;
+            assert_eq!(mounts.read_remotely("file").await, "old");
+            network.heal_partitions();
+        };
+        _ = join!(file.sync_file(), take_over_lock);
+        sleep(30 * SECOND).await;
+        let contents = mounts.read_remotely("file").await;
+        assert_eq!(contents, "old", "a commit arrived under the next holder of the lock");
+    });
+}
