@@ -16,3 +16,6 @@ name.
 **Cost.** None.
 
 **Test.** `only_a_descriptor_is_appended_to` in `crates/cli/tests/destinations.rs`.
+
+**After review.** A model tester found that following links by hand ignored `nosymfollow`. The status now comes from the
+original path, so the kernel's refusal applies (`link_that_the_kernel_does_not_follow_is_refused`).

@@ -17,3 +17,7 @@ lone file would have been deleted at the time of that check.
 **Cost.** One more round trip for each purged file. A file whose servers do not answer now keeps its whole tree in the trash.
 
 **Test.** `tree_purges::tree_with_a_leased_file_stays_restorable` in `truckee-directory`.
+
+**After review.** A model tester leased an early file while a later one blocked the check, whose saved position then skipped
+it. A blocked check now marks its generation, and the next one that passes starts again from the beginning
+(`check_that_a_lease_has_stopped_starts_again`).

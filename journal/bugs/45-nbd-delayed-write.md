@@ -19,3 +19,7 @@ ends in a proxy acknowledges the byte. Those late writes cannot be told from new
 delayed acknowledgement, up to 40 ms. One connection and Unix sockets never wait.
 
 **Test.** `delayed_writes` in `truckee-nbd`.
+
+**After review.** A model tester found two faults in the first fix. Over 4,096 held writes hid the `NBD_CMD_DISC` behind
+them, and all were dropped at the reset; the socket is now read to its end first. A vanished client's held write blocked its
+own retry for 50 s; that connection is now closed after 4 s. Both have tests in `delayed_writes`.

@@ -16,3 +16,6 @@ a conflict or an outage into exit code 5.
 
 **Test.** `outcomes` in `truckee-directory` starts an outage at each millisecond.
 `refusal_after_an_applied_step_is_indeterminate` in `crates/cli/tests/command_results.rs`.
+
+**After review.** A model tester found that an indeterminate first step of `rm A B` did not say that B remained. It does now
+(`exit::tests::indeterminate_step_reports_the_later_steps`).

@@ -14,4 +14,8 @@ after that fails at once. Sockets have `TCP_USER_TIMEOUT`.
 
 **Cost.** A client that accepts no reply data for 50 s is disconnected.
 
-**Test.** `queues::outage_timeout_runs_from_the_arrival_of_each_request` and `listener::tests` in `truckee-nbd`.
+**Test.** `queues::outage_timeout_runs_from_the_arrival_of_each_request` and `tcp_peer::tests` in `truckee-nbd`.
+
+**After review.** A model tester found that `TCP_USER_TIMEOUT` disconnected an `nbdcopy` that was stopped for a minute. The
+option and that cost are gone: the export reads `TCP_INFO`, and closes only a connection whose data or window probes stay
+unanswered for 50 s.

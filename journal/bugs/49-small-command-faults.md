@@ -18,3 +18,7 @@ condition is gone. The options have limits, and the library caps its timeout and
 
 **Test.** `crates/cli/tests/destinations.rs`, and `recursive_restore_accepts_a_directory_whose_name_is_also_in_the_trash` and
 `extreme_option_values_are_usage_errors` in `command_results.rs`.
+
+**After review.** A model tester found that `trash restore -r` now succeeded silently when only the directory of that name
+was in the trash, and that `put` still printed a path raw. The restore warns, and fails if it restored nothing. The path is
+escaped.

@@ -76,12 +76,15 @@ impl AppliedSteps {
         self.0.store(true, Ordering::Relaxed);
     }
 
-    /// Keeps the exit code of `error` from denying a recorded step.
-    pub fn convert_error(&self, error: anyhow::Error) -> anyhow::Error {
+    pub fn has_step(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    /// Keeps `error` from denying a recorded step, or from hiding the steps after an indeterminate one.
+    pub fn convert_error(&self, error: anyhow::Error, has_later_steps: bool) -> anyhow::Error {
         match get_exit_code(&error) {
-            CONFLICT | UNAVAILABLE if self.0.load(Ordering::Relaxed) => {
-                error.context(PartlyApplied)
-            }
+            CONFLICT | UNAVAILABLE if self.has_step() => error.context(PartlyApplied),
+            INDETERMINATE if has_later_steps => error.context(PartlyApplied),
             _ => error,
         }
     }
@@ -190,6 +193,17 @@ mod tests {
             (Error::WrongKey, FAILURE),
         ] {
             assert_eq!(get_exit_code(&anyhow::Error::new(error).context("outer")), expected);
+        }
+    }
+
+    #[test]
+    fn indeterminate_step_reports_the_later_steps() {
+        let pending = format!("7-{:032x}", 1).parse().unwrap();
+        for has_later_steps in [false, true] {
+            let error = Error::Indeterminate { pending, cause: build_cause() };
+            let error = AppliedSteps::default().convert_error(error.into(), has_later_steps);
+            assert_eq!(describe_error(&error).contains("only a part"), has_later_steps);
+            assert!(find_cause::<Error>(&error).is_some());
         }
     }
 

@@ -115,6 +115,7 @@ fn recursive_restore_accepts_a_directory_whose_name_is_also_in_the_trash() {
         run_line(&grid, line).expect_text();
     }
     grid.assert_contents("main:shots/scene", b"input");
+    run_line(&grid, "trash restore -r main:shots").expect_failure(1, "restore it with --as");
 }
 
 #[test]
@@ -139,4 +140,23 @@ fn tombstone_fails_no_command_on_its_parent() {
     assert_eq!(run_line(&grid, "ls -l main:").expect_text().matches("deleted").count(), 2);
     assert!(run_line(&grid, "trash list main:").expect_text().contains("removed"));
     run_line(&grid, "trash purge --all main:").expect_failure(0, "purged 1 of 1");
+}
+
+#[test]
+fn copy_replaces_neither_its_source_nor_the_files_behind_a_link() {
+    let grid = start_grid();
+    fs::create_dir_all(grid.get_path("film/assets")).unwrap();
+    fs::write(grid.get_path("film/assets/model"), "old").unwrap();
+    for line in [
+        "mkdir main:film",
+        "mkdir main:assets",
+        "put - main:assets/model",
+        "ln main:assets main:film",
+    ] {
+        run_line(&grid, line).expect_text();
+    }
+    run_line(&grid, "cp -r film main:").expect_failure(1, "link to a directory");
+    run_line(&grid, "cp main:assets/model main:assets").expect_failure(1, "same file");
+    grid.assert_contents("main:assets/model", b"input");
+    run_line(&grid, "cp film/assets/model main:film/assets").expect_text();
 }

@@ -71,13 +71,27 @@ fn symbolic_link_is_followed_or_replaced_atomically() {
 }
 
 #[test]
+fn link_that_the_kernel_does_not_follow_is_refused() {
+    // The kernel counts the links of all components towards its limit of 40.
+    let grid = start_grid();
+    symlink(".", grid.get_path("here")).unwrap();
+    symlink("target", grid.get_path("last")).unwrap();
+    symlink("last", grid.get_path("first")).unwrap();
+    let destination = format!("{}first", "here/".repeat(39));
+    grid.run(&["get", "main:tree/file", &destination]).expect_failure(1, "symbolic links");
+}
+
+#[test]
 fn error_escapes_the_control_characters_of_a_path() {
     let grid = start_grid();
     grid.run(&["mkdir", "main:tree/\x1b[2J"]).expect_text();
     fs::create_dir(grid.get_path("tree")).unwrap();
     fs::write(grid.get_path("tree/\x1b[2J"), "").unwrap();
-    for arguments in [&["cp", "-r", "main:tree", "."][..], &["get", "main:tree/file", "x/\x1b[2J"]]
-    {
+    for arguments in [
+        &["cp", "-r", "main:tree", "."][..],
+        &["get", "main:tree/file", "x/\x1b[2J"],
+        &["put", "\x1b[2J"],
+    ] {
         let message = grid.run(arguments).expect_failure(1, "\\x1b[2J");
         assert!(!message.contains('\x1b'), "{message:?}");
     }

@@ -1,7 +1,7 @@
 //! Moves entries out of the trash.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use crate::backoff::Backoff;
@@ -114,7 +114,7 @@ impl Directory {
     /// Restores what was removed below `entry` in the recursive removal that ended at `earliest_time`.
     async fn restore_children(&self, entry: &Entry, mut earliest_time: SystemTime) -> Result<()> {
         let mut pending = self.list_removed_children(entry).await?;
-        while let Some((directory, trashed)) = pending.pop() {
+        while let Some((_, (directory, trashed))) = pending.pop_last() {
             if trashed.get_removal_time() + MAX_REMOVAL_GAP < earliest_time {
                 continue;
             }
@@ -127,17 +127,23 @@ impl Directory {
         Ok(())
     }
 
-    /// If `entry` is an empty directory, returns the last trash entry of each name, oldest first.
-    async fn list_removed_children(&self, entry: &Entry) -> Result<Vec<(Self, TrashedEntry)>> {
+    /// If `entry` is an empty directory, returns the last trash entry of each name, by removal time.
+    async fn list_removed_children(
+        &self,
+        entry: &Entry,
+    ) -> Result<BTreeMap<(SystemTime, TrashId), (Self, TrashedEntry)>> {
         if entry.kind != FileKind::Directory || entry.is_link() {
-            return Ok(Vec::new());
+            return Ok(BTreeMap::new());
         }
         let directory = self.open_directory(entry).await?;
         if directory.read_tree(|tree| tree.has_entries()).await? {
-            return Ok(Vec::new());
+            return Ok(BTreeMap::new());
         }
         let (mut trash, mut names) = (directory.list_restorable_entries().await?, BTreeSet::new());
         trash.retain(|trashed| names.insert(trashed.entry.name.clone()));
-        Ok(trash.into_iter().rev().map(|trashed| (directory.clone(), trashed)).collect())
+        let build_item = |trashed: TrashedEntry| {
+            ((trashed.get_removal_time(), trashed.id), (directory.clone(), trashed))
+        };
+        Ok(trash.into_iter().map(build_item).collect())
     }
 }

@@ -24,6 +24,11 @@ const PAGE_RECORD_COUNT: usize = 2 * MAX_CONCURRENT_FILES;
 /// A shorter walk saves no position.
 const SAVE_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Ends the key of the top directory's record of the check's generation.
+const GENERATION_TAG: u8 = 2;
+/// The position in that record once a lease has stopped the generation.
+const BLOCKED_MARK: [u8; 1] = [1];
+
 /// What a walk does to each file.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Pass {
@@ -31,7 +36,7 @@ pub(crate) enum Pass {
     /// frozen directory cannot.
     CheckAll,
     /// The same for an expired entry. It skips the files that an earlier walk found unused, since
-    /// those could have been deleted then.
+    /// those could have been deleted then. Once a lease has stopped it, it checks all files again.
     CheckRemaining,
     /// Freezes each directory, so that no entry can be renamed away, and deletes children before
     /// their parents.
@@ -79,9 +84,21 @@ fn scan_records(
     Ok(output)
 }
 
-/// Returns the position at `key`. An empty one precedes all records.
-fn read_position(tree: &Tree, key: &[u8]) -> TreeResult<Vec<u8>> {
-    Ok(tree.get_value(key)?.map_or(Ok(Vec::new()), |value| decode_value(&value))?)
+/// A generation, and a position of it. An empty position precedes all records.
+type Progress = (u64, Vec<u8>);
+
+fn read_progress(tree: &Tree, key: &[u8]) -> TreeResult<Progress> {
+    Ok(tree.get_value(key)?.map_or(Ok(Progress::default()), |value| decode_value(&value))?)
+}
+
+/// Stores `progress` at `key`, unless another client has got further.
+async fn advance_progress(directory: &Directory, key: Vec<u8>, progress: Progress) -> Result<()> {
+    let store_progress = move |tree: &mut Tree| match read_progress(tree, &key)? < progress {
+        true => tree.put_value(&key, encode_to_vec(&progress)),
+        false => Ok(()),
+    };
+    let result = directory.shared.store.change_purge_progress(store_progress).await;
+    ignore_deletion(result.map_err(Error::into_definite))
 }
 
 /// Treats a deleted file as finished.
@@ -95,15 +112,54 @@ pub(crate) struct TreeWalk<'a> {
     home: &'a Directory,
     id: TrashId,
     pass: Pass,
+    /// Only positions of this generation count.
+    generation: u64,
 }
 
 impl<'a> TreeWalk<'a> {
     pub(crate) fn new(home: &'a Directory, id: TrashId, pass: Pass) -> Self {
-        Self { home, id, pass }
+        Self { home, id, pass, generation: 0 }
     }
 
     /// Visits the file that `entry` owns, and all below it.
-    pub(crate) async fn visit_tree(&self, entry: &Entry) -> Result<()> {
+    pub(crate) async fn visit_tree(mut self, entry: &Entry) -> Result<()> {
+        match self.pass {
+            Pass::CheckRemaining => ignore_deletion(self.check_in_generations(entry).await),
+            Pass::CheckAll | Pass::Delete => self.visit_remaining(entry).await,
+        }
+    }
+
+    /// A blocked check keeps its positions, so that later ones find the lease at once. Other files may
+    /// be leased by the time that it ends, so a new generation then starts from the beginning.
+    async fn check_in_generations(&mut self, entry: &Entry) -> Result<()> {
+        let (top, key) = (self.home.open_directory(entry).await?, self.build_key(GENERATION_TAG));
+        loop {
+            let (generation, mark) = top.read_tree(|tree| read_progress(tree, &key)).await?;
+            self.generation = generation;
+            match self.visit_remaining(entry).await {
+                Ok(()) if mark == BLOCKED_MARK => {
+                    advance_progress(
+                        &top,
+                        key.clone(),
+                        (
+                            generation
+                                .checked_add(1)
+                                .ok_or(Error::Malformed("a purge generation is at its maximum"))?,
+                            Vec::new(),
+                        ),
+                    )
+                    .await?
+                }
+                Err(error @ (Error::InUse | Error::Client(ClientError::Leased { .. }))) => {
+                    advance_progress(&top, key, (generation, BLOCKED_MARK.into())).await?;
+                    return Err(error);
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn visit_remaining(&self, entry: &Entry) -> Result<()> {
         let (capability, owner) = (entry.get_capability()?, Owner::Trash(self.id));
         let top = OwnedFile { capability, kind: entry.kind, owner };
         if top.kind != FileKind::Directory {
@@ -138,10 +194,12 @@ impl<'a> TreeWalk<'a> {
         Ok(())
     }
 
+    fn build_key(&self, tag: u8) -> Vec<u8> {
+        KeySpace::PurgeProgress.build_key(&[&self.id.to_key()[1..], &[tag]].concat())
+    }
+
     fn build_position_key(&self) -> Option<Vec<u8>> {
-        let is_deletion = u8::from(self.pass == Pass::Delete);
-        let suffix = [&self.id.to_key()[1..], &[is_deletion]].concat();
-        (self.pass != Pass::CheckAll).then(|| KeySpace::PurgeProgress.build_key(&suffix))
+        (self.pass != Pass::CheckAll).then(|| self.build_key(u8::from(self.pass == Pass::Delete)))
     }
 
     /// Returns `None` if the directory of `file` is deleted.
@@ -154,8 +212,9 @@ impl<'a> TreeWalk<'a> {
             }
             let key = self.build_position_key();
             let read_start = |tree: &Tree| {
-                let position = key.as_ref().map(|key| read_position(tree, key)).transpose()?;
-                let position = position.unwrap_or_default();
+                let progress = key.as_ref().map(|key| read_progress(tree, key)).transpose()?;
+                let progress = progress.filter(|(generation, _)| *generation == self.generation);
+                let (_, position) = progress.unwrap_or_default();
                 Ok((scan_records(&directory, tree, &position)?, position))
             };
             let (records, position) = directory.read_settled_tree(None, read_start).await?;
@@ -214,12 +273,6 @@ impl<'a> TreeWalk<'a> {
             return Ok(());
         };
         frame.is_position_saved = true;
-        let position = frame.position.clone();
-        let advance_position = move |tree: &mut Tree| match read_position(tree, &key)? < position {
-            true => tree.put_value(&key, encode_to_vec(&position)),
-            false => Ok(()),
-        };
-        let result = frame.directory.shared.store.change_purge_progress(advance_position).await;
-        ignore_deletion(result.map_err(Error::into_definite))
+        advance_progress(&frame.directory, key, (self.generation, frame.position.clone())).await
     }
 }

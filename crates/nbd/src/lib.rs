@@ -11,6 +11,7 @@ mod listener;
 mod liveness;
 mod outage;
 mod peer;
+mod tcp_peer;
 mod transmission;
 pub mod wire;
 mod write_order;

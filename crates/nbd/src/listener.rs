@@ -2,14 +2,14 @@
 
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use socket2::{SockRef, TcpKeepalive};
+use futures::future::OptionFuture;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, UnixListener, UnixSocket, UnixStream};
 use tokio::time::timeout;
@@ -18,19 +18,13 @@ use tokio_util::task::TaskTracker;
 use truckee_listener::{accept_tcp_connection, accept_unix_connection};
 
 use crate::peer::check_peer_user;
-use crate::{Export, SendQueueProbe, serve_network_connection};
+use crate::tcp_peer::TcpPeer;
+use crate::{Export, serve_network_connection};
 
 /// The most open connections. A further one is closed at once.
 const MAX_CONNECTION_COUNT: usize = 128;
 /// How long a shutdown waits for running requests.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
-/// Frees the connection of a client that vanished without a FIN or RST after 50 s of silence.
-const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
-    .with_time(Duration::from_secs(20))
-    .with_interval(Duration::from_secs(5))
-    .with_retries(6);
-/// The same for a client that has not acknowledged a reply, which gets no keepalive probes.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(50);
 const LISTEN_BACKLOG: u32 = 1024;
 
 /// Where to listen.
@@ -139,9 +133,8 @@ impl Listener {
                 if self.is_local()? {
                     check_peer_user(stream.local_addr()?, peer_address, allowed_user_ids).await?;
                 }
-                let socket = SockRef::from(&stream).try_clone()?;
-                set_tcp_options(&socket)?;
-                Ok((Box::new(stream), Some(Box::new(move || count_unacknowledged_bytes(&socket)))))
+                let peer = TcpPeer::configure_socket(SockRef::from(&stream).try_clone()?)?;
+                Ok((Box::new(stream), Some(Arc::new(peer))))
             }
             Socket::Unix(listener, _) => {
                 Ok((Box::new(accept_unix_connection("nbd", listener).await), None))
@@ -193,70 +186,26 @@ impl Drop for Listener {
     }
 }
 
-type AcceptedStream = (Box<dyn Stream>, Option<SendQueueProbe>);
-
-fn set_tcp_options(socket: &socket2::Socket) -> io::Result<()> {
-    socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_keepalive(&KEEPALIVE)?;
-    socket.set_tcp_user_timeout(Some(SILENCE_TIMEOUT))
-}
-
-#[expect(unsafe_code, reason = "no library wraps SIOCOUTQ")]
-fn count_unacknowledged_bytes(socket: &socket2::Socket) -> io::Result<u64> {
-    // A socket that was reset has no peer.
-    socket.peer_addr().map_err(|_| ErrorKind::ConnectionReset)?;
-    let mut byte_count: libc::c_int = 0;
-    // SAFETY: the descriptor is open, and the request, which equals SIOCOUTQ, writes one `c_int`.
-    match unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) } {
-        0 => Ok(byte_count as u64),
-        _ => Err(io::Error::last_os_error()),
-    }
-}
+type AcceptedStream = (Box<dyn Stream>, Option<Arc<TcpPeer>>);
 
 async fn serve_client(
-    (stream, probe): AcceptedStream,
+    (stream, peer): AcceptedStream,
     export: Arc<Export>,
     token: CancellationToken,
 ) {
-    if let Err(error) = serve_network_connection(stream, probe, &export, &token).await
+    let build_probe = |peer: Arc<TcpPeer>| Box::new(move || peer.count_unacknowledged_bytes()) as _;
+    let silence = OptionFuture::from(peer.as_deref().map(TcpPeer::wait_for_silence));
+    let result = tokio::select! {
+        biased;
+        result = serve_network_connection(stream, peer.clone().map(build_probe), &export, &token) => result,
+        Some(error) = silence => Err(error),
+    };
+    if let Err(error) = result
         && !matches!(
             error.kind(),
             ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe
         )
     {
         tracing::warn!(%error, "closed a client's connection");
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::net::{TcpListener, TcpStream};
-
-    use super::*;
-
-    fn connect_sockets() -> (TcpStream, socket2::Socket) {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let socket = listener.accept().unwrap().0.into();
-        set_tcp_options(&socket).unwrap();
-        (client, socket)
-    }
-
-    #[test]
-    fn unacknowledged_output_has_a_timeout() {
-        assert_eq!(connect_sockets().1.tcp_user_timeout().unwrap(), Some(Duration::from_secs(50)));
-    }
-
-    #[test]
-    fn only_an_open_socket_acknowledges_output() {
-        let (client, socket) = connect_sockets();
-        let send_byte = || {
-            socket.send(b"x").unwrap();
-            let mut counts = std::iter::repeat_with(|| count_unacknowledged_bytes(&socket).ok());
-            counts.find(|count| *count != Some(1)).flatten()
-        };
-        assert_eq!(send_byte(), Some(0));
-        client.shutdown(std::net::Shutdown::Both).unwrap();
-        assert_eq!(send_byte(), None);
     }
 }

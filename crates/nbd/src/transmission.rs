@@ -9,6 +9,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -39,11 +40,21 @@ const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// The least that one request counts towards [`MAX_BACKLOG_BYTES`].
 const MIN_BACKLOG_REQUEST_BYTES: usize = 512;
 
+/// How long a held write may delay other connections' writes, before its connection is closed.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(4);
+
 /// Requests that were in the socket when the connection reached a limit. They may be the last ones
 /// of a client that has reconnected, so they precede all later writes of other connections.
 struct Backlog<'a> {
     reservation: Reservation<'a>,
     read_bytes: usize,
+}
+
+/// Why a write has not started.
+struct Hold {
+    /// The time from which it needs a proof that its connection was open.
+    required_time: Instant,
+    arrival_time: Instant,
 }
 
 async fn run_request<'a, 'export>(
@@ -90,14 +101,16 @@ pub(crate) async fn serve_requests(
     let (mut running, mut cancelled) = (FuturesUnordered::new(), pin!(shutdown.cancelled()));
     let (mut backlog, mut write_bytes, mut is_closing) = (None::<Backlog>, 0, false);
     // Writes that wait for a proof that the client has not closed the connection.
-    let (mut held, mut has_disconnected) = (VecDeque::new(), false);
+    let mut held = VecDeque::<(Hold, _)>::new();
+    let (mut has_disconnected, mut is_reset) = (false, false);
     poll_fn(|context| {
-        loop {
+        'poll: loop {
             while !is_closing {
                 let request_count = running.len() + held.len() + stream.count_queued_replies();
                 let has_room = |request: &Request| {
-                    request_count < MAX_REQUEST_COUNT
-                        && write_bytes + request.count_payload_bytes() <= MAX_WRITE_BYTES
+                    is_reset
+                        || request_count < MAX_REQUEST_COUNT
+                            && write_bytes + request.count_payload_bytes() <= MAX_WRITE_BYTES
                 };
                 let Poll::Ready(input) = stream.poll_input(context, has_room)? else {
                     // Without budget, tokio reports a socket as pending although it is ready.
@@ -128,7 +141,8 @@ pub(crate) async fn serve_requests(
                         write_bytes += payload.len();
                         let rival_time =
                             reservation.as_ref().and_then(|_| order.find_rival_time(connection));
-                        let input = (request, command, payload, Instant::now());
+                        let arrival_time = Instant::now();
+                        let input = (request, command, payload, arrival_time);
                         let future = run_request(
                             (export, &runs, &read_state),
                             input,
@@ -136,7 +150,9 @@ pub(crate) async fn serve_requests(
                             &read_permits,
                         );
                         match stream.find_required_time(rival_time) {
-                            Some(required_time) => held.push_back((required_time, future)),
+                            Some(required_time) => {
+                                held.push_back((Hold { required_time, arrival_time }, future))
+                            }
                             None => running.push(future),
                         }
                     }
@@ -153,9 +169,29 @@ pub(crate) async fn serve_requests(
             }
             is_closing =
                 is_closing || (backlog.is_none() && cancelled.as_mut().poll(context).is_ready());
-            while let Some((required_time, _)) = held.front()
-                && (has_disconnected || stream.poll_liveness(context, *required_time)?.is_ready())
-            {
+            while let Some((hold, _)) = held.front() {
+                match stream.poll_liveness(context, hold.required_time) {
+                    _ if has_disconnected => {}
+                    Poll::Ready(Ok(())) => {}
+                    // What the socket still holds is read past the limits, since it may end with
+                    // `NBD_CMD_DISC`.
+                    Poll::Ready(Err(_)) if !is_reset => {
+                        is_reset = true;
+                        continue 'poll;
+                    }
+                    Poll::Ready(Err(error)) if has_budget_remaining() => {
+                        return Poll::Ready(Err(error));
+                    }
+                    Poll::Pending
+                        if hold.arrival_time.elapsed() > PROOF_TIMEOUT
+                            && order.find_rival_time(connection) > Some(hold.arrival_time) =>
+                    {
+                        let message =
+                            format!("the client has acknowledged nothing for {PROOF_TIMEOUT:?}");
+                        return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, message)));
+                    }
+                    _ => break,
+                }
                 running.extend(held.pop_front().map(|(_, future)| future));
             }
             while let Poll::Ready(Some(reply)) = running.poll_next_unpin(context) {

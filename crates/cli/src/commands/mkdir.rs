@@ -36,9 +36,11 @@ impl Arguments {
             let directory = if self.parents {
                 let mut directory = target.open_names(&directories, &[]).await?;
                 let steps = AppliedSteps::default();
-                for name in target.list_names()? {
-                    let result = ensure_directory(&directory, &name, &steps).await;
-                    directory = result.map_err(|error| steps.convert_error(error))?;
+                let names = target.list_names()?;
+                for (index, name) in names.iter().enumerate() {
+                    let result = ensure_directory(&directory, name, &steps).await;
+                    directory = result
+                        .map_err(|error| steps.convert_error(error, index + 1 < names.len()))?;
                 }
                 directory
             } else {

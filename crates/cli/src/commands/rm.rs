@@ -30,7 +30,7 @@ impl Arguments {
         run_client(options, Workload::Edit, async |client| {
             let (directories, mut last_parent) = (self.trash.build_directories(client), None);
             let steps = AppliedSteps::default();
-            for target in &self.targets {
+            for (index, target) in self.targets.iter().enumerate() {
                 let remove_target = async {
                     let (parent, name) = target.require_parent(&directories).await?;
                     let entry = parent.get_entry(&name).await?;
@@ -47,7 +47,9 @@ impl Arguments {
                         if self.force
                             && matches!(error.downcast_ref(), Some(Error::NotFound(_))) => {}
                     result => {
-                        last_parent = Some(result.map_err(|error| steps.convert_error(error))?)
+                        last_parent = Some(result.map_err(|error| {
+                            steps.convert_error(error, index + 1 < self.targets.len())
+                        })?)
                     }
                 }
             }

@@ -13,7 +13,9 @@ use tokio::io::AsyncRead;
 use tokio::task::spawn_blocking;
 use tokio_util::io::StreamReader;
 use truckee_client::{Edit, Error as ClientError, File, StreamPosition};
-use truckee_directory::{Attributes, Directory, Error, FileKind, Precondition, is_read_only_mode};
+use truckee_directory::{
+    Attributes, Directory, Entry, Error, FileKind, Precondition, is_read_only_mode,
+};
 
 use super::{Copier, MAX_SMALL_FILE_BYTES, Node, Slot};
 use crate::transfer::sparse::{MAX_DENSE_BYTES, is_sparse, stream_extents};
@@ -68,6 +70,14 @@ impl Copier {
                 return self.upload_file(contents, attributes, slot).await;
             }
         };
+        if let Slot::Entry(parent, name) = &slot {
+            let is_source =
+                |entry: Entry| entry.is_owner && entry.file_id == capability.get_file_id();
+            ensure!(
+                !parent.find_entry(name).await?.is_some_and(is_source),
+                "the source and the destination are the same file"
+            );
+        }
         let file = self.directories.get_client().open_file(capability).await?;
         let version = LatestVersion::open(&file).await?;
         let (attributes, size) =

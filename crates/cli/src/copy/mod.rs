@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::spawn_blocking;
 use truckee_client::{Capability, Edit, FileId};
-use truckee_directory::{Attributes, Directories, Directory, FileKind, escape_name};
+use truckee_directory::{Attributes, Directories, Directory, Entry, FileKind, escape_name};
 
 use crate::directories::ensure_directory;
 use crate::exit::AppliedSteps;
@@ -174,8 +174,9 @@ impl Copier {
 
     /// Copies `source` to `slot`. Each file is replaced atomically, but not a tree as a whole.
     pub async fn copy_node(&self, source: Node, slot: Slot) -> Result<()> {
+        let is_tree = source.get_kind() == FileKind::Directory;
         let result = self.copy_at_depth(source, slot, 0, &[]).await;
-        result.map_err(|error| self.steps.convert_error(error))
+        result.map_err(|error| self.steps.convert_error(error, is_tree))
     }
 
     /// `ancestors` has the top directory of the copy, and the source directories above `source`.
@@ -247,9 +248,16 @@ impl Copier {
             fs::remove_file(path)?;
         }
         let target = match slot {
-            Slot::Entry(parent, name) => Slot::Root(
-                prepare_grid_directory(&parent, &name, attributes.mode, &self.steps).await?,
-            ),
+            Slot::Entry(parent, name) => {
+                let is_link = |entry: Entry| entry.is_link() && entry.kind == FileKind::Directory;
+                ensure!(
+                    depth == 0 || !parent.find_entry(&name).await?.is_some_and(is_link),
+                    "the destination is a link to a directory that others share; remove the link, or copy into it by name"
+                );
+                Slot::Root(
+                    prepare_grid_directory(&parent, &name, attributes.mode, &self.steps).await?,
+                )
+            }
             Slot::Local(path) | Slot::LocalLink(path) => {
                 let result =
                     prepare_local_directory(&path, attributes.mode, self.replaces_read_only);

@@ -65,8 +65,9 @@ fn follow_links(path: &Path) -> io::Result<(PathBuf, bool)> {
 }
 
 async fn open_path(path: &Path) -> io::Result<TargetKind> {
-    let (path, is_descriptor) = follow_links(path)?;
-    match fs::metadata(&path) {
+    // The kernel follows the links too, so that its restrictions on them apply.
+    let (metadata, (path, is_descriptor)) = (fs::metadata(path), follow_links(path)?);
+    match metadata {
         Ok(metadata) if metadata.is_file() && !is_descriptor => {
             Ok(TargetKind::Regular(path, Some(metadata)))
         }

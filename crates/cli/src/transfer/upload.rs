@@ -15,6 +15,7 @@ use truckee_directory::{Attributes, FileKind, check_modifiable, mark_rewritten};
 use super::STANDARD_STREAM_PATH;
 use super::mode::{OWNER_READ_WRITE, PERMISSION_BITS};
 use super::sparse::{is_sparse, stream_extents};
+use crate::output::escape_path;
 use crate::progress::Progress;
 use crate::signals::check_signals;
 
@@ -35,7 +36,7 @@ impl Source {
             true => Self::open_standard_input(),
             false => Self::from_file(fs::File::open(path)?),
         };
-        open_source().with_context(|| format!("cannot read {}", path.display()))
+        open_source().with_context(|| format!("cannot read {}", escape_path(path)))
     }
 
     /// Opens standard input.

@@ -257,3 +257,26 @@ fn a_collector_closes_the_tree_of_a_removal_or_restore_that_crashed_at_any_point
         }
     });
 }
+
+#[test]
+fn restore_follows_removals_in_time_across_directories() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let tree = create_directory(&root, "tree").await;
+        let directories = [create_directory(&tree, "a").await, create_directory(&tree, "b").await];
+        // Each directory's own removals are 80 s apart.
+        for (index, directory) in directories.iter().cycle().take(4).enumerate() {
+            let name = index.to_string();
+            create_file(directory, &name).await;
+            directory.remove_file(name.as_bytes(), Any).await.unwrap();
+            tokio::time::sleep(Duration::from_secs(40)).await;
+        }
+        for (parent, name) in [(&tree, "b"), (&tree, "a"), (&root, "tree")] {
+            parent.remove_directory(name.as_bytes()).await.unwrap();
+        }
+        root.restore_tree(root.list_trash().await.unwrap()[0].id, b"tree").await.unwrap();
+        assert_eq!(list_names(&directories[0]).await, ["0", "2"]);
+        assert_eq!(list_names(&directories[1]).await, ["1", "3"]);
+    });
+}

@@ -93,3 +93,22 @@ fn large_tree_does_not_delay_the_trash_of_another_directory() {
         assert!(is_deleted(&note).await);
     });
 }
+
+#[test]
+fn check_that_a_lease_has_stopped_starts_again() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let files = create_files(&create_directory(&fixture.root, "tree").await, 400).await;
+        let last_lease = files[399].acquire_lease(LeaseMode::Exclusive).await.unwrap();
+        fixture.root.remove_tree(b"tree", Any).await.unwrap();
+        for _ in 0..5 {
+            run_short_purge(&fixture).await;
+        }
+        let _first_lease = files[0].acquire_lease(LeaseMode::Exclusive).await.unwrap();
+        last_lease.release().await;
+        for _ in 0..5 {
+            run_short_purge(&fixture).await;
+        }
+        assert_eq!(fixture.root.list_restorable_entries().await.unwrap().len(), 1);
+    });
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use truckee_testkit::run_simulation;
 
 use crate::fixture::*;
@@ -82,5 +82,48 @@ fn write_before_a_disconnect_request_needs_no_proof() {
         leaving_client.send_bytes(&encode_request(DISCONNECT, 0, 0, 0, 0)).await;
         sleep(RETRANSMISSION_DELAY).await;
         assert_eq!(client.read_range(0, 5).await.unwrap(), b"final");
+    });
+}
+
+#[test]
+fn disconnect_request_is_found_behind_the_limit_of_requests() {
+    const WRITE_COUNT: u64 = 4500;
+    run_simulation(async {
+        let mut fixture = Fixture::start(WRITE_COUNT).await;
+        fixture.socket_buffer_bytes = 1 << 20;
+        let (mut leaving_client, peer) = connect_over_tcp(&fixture, false).await;
+        let (mut client, _) = connect_over_tcp(&fixture, false).await;
+        sleep(RETRANSMISSION_DELAY).await;
+        client.write_range(0, b"first").await.unwrap();
+        *peer.lock() = Peer::Unreachable;
+        for offset in 0..WRITE_COUNT {
+            leaving_client.send_write(offset, &[7]).await;
+        }
+        leaving_client.send_bytes(&encode_request(DISCONNECT, 0, 0, 0, 0)).await;
+        sleep(Duration::from_secs(1)).await;
+        *peer.lock() = Peer::Reset;
+        drop(leaving_client);
+        sleep(Duration::from_secs(10)).await;
+        assert!(
+            client.read_range(0, WRITE_COUNT as u32).await.unwrap() == [7; WRITE_COUNT as usize]
+        );
+    });
+}
+
+#[test]
+fn held_write_of_a_vanished_client_delays_its_retry_only_briefly() {
+    run_simulation(async {
+        let fixture = Fixture::start(4096).await;
+        let (mut old_client, peer) = connect_over_tcp(&fixture, false).await;
+        let (mut client, _) = connect_over_tcp(&fixture, false).await;
+        sleep(RETRANSMISSION_DELAY).await;
+        client.write_range(0, b"first").await.unwrap();
+        *peer.lock() = Peer::Unreachable;
+        old_client.send_write(0, b"older").await;
+        sleep(Duration::from_secs(1)).await;
+        timeout(Duration::from_secs(4), client.write_range(0, b"newer")).await.unwrap().unwrap();
+        *peer.lock() = Peer::Open;
+        sleep(RETRANSMISSION_DELAY).await;
+        assert_eq!(client.read_range(0, 5).await.unwrap(), b"newer");
     });
 }

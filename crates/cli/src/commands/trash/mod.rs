@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use truckee_directory::{
@@ -169,7 +169,17 @@ impl Arguments {
                         && entry.kind == FileKind::Directory
                         && entry.is_owner
                     {
-                        return restore_subtree(parent.open_directory(&entry).await?, steps).await;
+                        let is_name_trashed =
+                            !list_removed_items(&directories, &target).await?.is_empty();
+                        if is_name_trashed {
+                            print_message(format_args!(
+                                "warning: a removed '{}' stays in the trash, because that name exists; restore it with --as",
+                                escape_name(&name)
+                            ));
+                        }
+                        restore_subtree(parent.open_directory(&entry).await?, steps).await?;
+                        ensure!(!is_name_trashed || steps.has_step(), "nothing was restored");
+                        return Ok(());
                     }
                     let is_match = |trashed: &TrashedEntry| {
                         trashed.entry.name == name && id.is_none_or(|id| id == trashed.id)
@@ -195,6 +205,6 @@ impl Arguments {
                 }
             }
         });
-        result.map_err(|error| steps.convert_error(error))
+        result.map_err(|error| steps.convert_error(error, false))
     }
 }

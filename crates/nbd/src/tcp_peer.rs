@@ -1,0 +1,120 @@
+//! What the kernel knows of the other end of a TCP connection.
+
+#![expect(unsafe_code, reason = "no library wraps SIOCOUTQ or TCP_INFO")]
+
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use socket2::{Socket, TcpKeepalive};
+use tokio::time::sleep;
+
+/// Frees the connection of an idle client that vanished without a FIN or RST after 50 s of silence.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(20))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(6);
+/// The same for a client with unacknowledged output, which gets no keepalive probes.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(50);
+const SILENCE_POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+pub(crate) struct TcpPeer(Socket);
+
+/// Returns whether the peer has left data or window probes unanswered for [`SILENCE_TIMEOUT`].
+/// `TCP_USER_TIMEOUT` would also end the connection of a stopped process, whose kernel answers probes.
+fn is_silent(info: &libc::tcp_info) -> bool {
+    Duration::from_millis(info.tcpi_last_ack_recv.into()) >= SILENCE_TIMEOUT
+        && (info.tcpi_unacked > 0 || info.tcpi_probes > 1)
+}
+
+impl TcpPeer {
+    pub(crate) fn configure_socket(socket: Socket) -> io::Result<Self> {
+        socket.set_tcp_nodelay(true)?;
+        socket.set_tcp_keepalive(&KEEPALIVE)?;
+        Ok(Self(socket))
+    }
+
+    /// Implements [`crate::SendQueueProbe`].
+    pub(crate) fn count_unacknowledged_bytes(&self) -> io::Result<u64> {
+        // A socket that was reset has no peer.
+        self.0.peer_addr().map_err(|_| ErrorKind::ConnectionReset)?;
+        let mut byte_count: libc::c_int = 0;
+        // SAFETY: the descriptor is open, and the request, which equals SIOCOUTQ, writes one `c_int`.
+        match unsafe { libc::ioctl(self.0.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) } {
+            0 => Ok(byte_count as u64),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    fn read_info(&self) -> io::Result<libc::tcp_info> {
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: the structure has only integers, and the kernel writes at most `length` bytes of it.
+        unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let (descriptor, pointer) = (self.0.as_raw_fd(), (&raw mut info).cast());
+            match libc::getsockopt(descriptor, libc::SOL_TCP, libc::TCP_INFO, pointer, &mut length)
+            {
+                0 => Ok(info),
+                _ => Err(io::Error::last_os_error()),
+            }
+        }
+    }
+
+    /// Completes once the peer has vanished with output unacknowledged.
+    pub(crate) async fn wait_for_silence(&self) -> io::Error {
+        loop {
+            sleep(SILENCE_POLL_INTERVAL).await;
+            match self.read_info() {
+                // After a reset, the requests that the client has sent are still carried out.
+                Ok(info) if is_silent(&info) && self.0.peer_addr().is_ok() => {
+                    return ErrorKind::TimedOut.into();
+                }
+                Ok(_) => {}
+                Err(error) => return error,
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Shutdown, TcpListener, TcpStream};
+
+    use super::*;
+
+    fn connect_sockets() -> (TcpStream, TcpPeer) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        (client, TcpPeer::configure_socket(listener.accept().unwrap().0.into()).unwrap())
+    }
+
+    #[test]
+    fn only_unanswered_output_is_silence() {
+        let (_client, peer) = connect_sockets();
+        assert_eq!(peer.0.tcp_user_timeout().unwrap(), None);
+        let mut info = peer.read_info().unwrap();
+        for (silence_ms, segment_count, probe_count, expected) in [
+            (49_000, 1, 0, false),
+            (50_000, 1, 0, true),
+            (120_000, 0, 1, false),
+            (120_000, 0, 2, true),
+        ] {
+            (info.tcpi_last_ack_recv, info.tcpi_unacked) = (silence_ms, segment_count);
+            info.tcpi_probes = probe_count;
+            assert_eq!(is_silent(&info), expected, "{silence_ms} {segment_count} {probe_count}");
+        }
+    }
+
+    #[test]
+    fn only_an_open_socket_acknowledges_output() {
+        let (client, peer) = connect_sockets();
+        let send_byte = || {
+            peer.0.send(b"x").unwrap();
+            let mut counts = std::iter::repeat_with(|| peer.count_unacknowledged_bytes().ok());
+            counts.find(|count| *count != Some(1)).flatten()
+        };
+        assert_eq!(send_byte(), Some(0));
+        client.shutdown(Shutdown::Both).unwrap();
+        assert_eq!(send_byte(), None);
+    }
+}
