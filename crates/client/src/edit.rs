@@ -1,6 +1,7 @@
 //! A list of changes that becomes one version.
 
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
 use truckee_format::{Change, MAX_FILE_BYTES, MAX_METADATA_BYTES, Version};
@@ -49,7 +50,10 @@ impl std::fmt::Debug for MetadataUpdate {
 
 impl MetadataUpdate {
     pub(crate) fn compute_metadata(&self, previous: &[u8]) -> Result<Vec<u8>> {
-        let metadata = self.0(previous)?;
+        // A panic must not end the task that commits every edit of the file.
+        let result = catch_unwind(AssertUnwindSafe(|| self.0(previous)));
+        let reason = "the function of update_metadata has panicked";
+        let metadata = result.unwrap_or(Err(Error::Rejected { reason }))?;
         let byte_count = metadata.len() as u64;
         Error::check_limit("the metadata's byte count", byte_count, MAX_METADATA_BYTES as u64)?;
         Ok(metadata)

@@ -228,6 +228,14 @@ impl File {
         timer.record_result(Operation::Write, result)
     }
 
+    /// Spawns `task`, which outlives its caller, on the client's runtime.
+    pub fn spawn_task<F>(&self, task: F) -> JoinHandle<F::Output>
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        self.shared.remote.get_pool().spawn_task(task)
+    }
+
     /// Spawns `task`, which codes or verifies much data, on the pool's runtime for transfers.
     pub fn spawn_bulk_task<F>(&self, task: F) -> JoinHandle<F::Output>
     where

@@ -33,8 +33,8 @@ impl Allocator {
                 previous.encoding == encoding && time < previous.time + MAX_SERIES_INTERVAL
             });
             let next_spare = previous.is_some().then(|| {
-                let client = client.clone();
-                tokio::spawn(async move { client.allocate_file(encoding).await })
+                let (pool, client) = (client.get_pool(), client.clone());
+                pool.spawn_task(async move { client.allocate_file(encoding).await })
             });
             *state = Some(Allocation { time, encoding, spare: next_spare });
             previous.and_then(|previous| previous.spare)

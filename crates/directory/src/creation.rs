@@ -85,7 +85,7 @@ impl PendingFile {
         };
         directory.apply_change(add_record).await.map_err(Error::into_definite)?;
         let owner = directory.clone();
-        let renewal = tokio::spawn(async move {
+        let renewal = file.spawn_task(async move {
             loop {
                 sleep(RENEWAL_INTERVAL).await;
                 let _ = owner.renew_creation(key.clone(), secret).await;

@@ -175,6 +175,8 @@ impl Displacement {
     /// that calls [`Self::remove_entry`] or [`Self::replace_entry`] on a clone made afterwards.
     pub(crate) async fn plan_transaction(&mut self, target: Option<Entry>) -> Result<Transaction> {
         let mut transaction = Transaction::new(&self.directory);
+        // Only a removal leads to freeing space.
+        transaction.uses_reserve = !matches!(self.purpose, Purpose::Replace(_));
         let retention = self.directory.directories.get_options().trash_retention;
         self.removal_time_ms = self.directory.fetch_time_ms().await?;
         self.trash_id =

@@ -273,7 +273,7 @@ impl PageStore {
             }
             queue.changes.push_back(QueuedChange { function, sender, is_purge_progress });
             if !std::mem::replace(&mut queue.has_driver, true) {
-                tokio::spawn(self.clone().drive_queue());
+                self.file.spawn_task(self.clone().drive_queue());
             }
         }
         // The sender is dropped only when the runtime shuts down.

@@ -64,6 +64,8 @@ pub(crate) struct Transaction {
     pub(crate) file_step: Option<FileStep>,
     pub(crate) content_check: Option<ContentCheck>,
     pub(crate) directory_move: Option<DirectoryMove>,
+    /// Whether full servers take the decision record, which is never freed, from their reserve.
+    pub(crate) uses_reserve: bool,
 }
 
 /// The intents that a transaction has written.
@@ -81,7 +83,14 @@ fn combine_steps(steps: &[Step]) -> impl Fn(&mut Tree) -> TreeResult<()> + Clone
 impl Transaction {
     pub(crate) fn new(home: &Directory) -> Self {
         let (steps, file_step, content_check, directory_move) = Default::default();
-        Self { home: home.clone(), steps, file_step, content_check, directory_move }
+        Self {
+            home: home.clone(),
+            steps,
+            file_step,
+            content_check,
+            directory_move,
+            uses_reserve: true,
+        }
     }
 
     /// Adds `step` after the earlier steps of `directory`. It may run many times.
@@ -151,7 +160,7 @@ impl Transaction {
         let file_key =
             self.file_step.as_ref().and_then(|step| step.file.get_capability().get_write_key());
         let mut ids = BTreeMap::new();
-        let generate_key = || {
+        let mut generate_key = || {
             let id = entropy.generate_u128();
             let id = self.content_check.as_ref().map_or(id, |it| add_rename_label(id, it.label));
             let key = file_key
@@ -161,7 +170,15 @@ impl Transaction {
         };
         let (client, encoding) =
             (self.home.directories.get_client(), self.home.get_file().get_encoding());
-        let file = client.allocate_file_with_keys(encoding, generate_key).await?;
+        // With a server draining or lost, the directory's own counts may no longer fit the roster.
+        let mut result =
+            client.allocate_file_with_keys(encoding, self.uses_reserve, &mut generate_key).await;
+        if matches!(result, Err(ClientError::Placement(_))) {
+            let encoding = encoding.with_adaptive_counts();
+            result =
+                client.allocate_file_with_keys(encoding, self.uses_reserve, generate_key).await;
+        }
+        let file = result?;
         let record = PendingFile::record_file(&self.home, file.clone(), |_| Ok(())).await?;
         // Servers discard a file without a version, and no intent may name a file that can vanish.
         match file.commit(Edit::new()).await {

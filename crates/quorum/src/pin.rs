@@ -184,7 +184,7 @@ impl VersionPin {
         }
         let (renewed_file, request) =
             (file.clone(), FileRequest::Pin { pin_id, root: root.clone() });
-        let renewal = tokio::spawn(async move {
+        let renewal = file.get_pool().spawn_task(async move {
             for attempt in 0.. {
                 sleep(RENEWAL_INTERVAL).await;
                 renewed_file.poll_placement(attempt).await;

@@ -55,15 +55,16 @@ impl Client {
     /// Like [`Client::allocate_file`], but calls `generate_key` for each placement that it tries.
     /// Each key must be new. The file gets any one of them.
     ///
-    /// It is meant for files that stay empty, and uses the servers' reserve on a full grid.
+    /// It is meant for files that stay empty. With `uses_reserve`, full servers take it from their reserve.
     pub async fn allocate_file_with_keys(
         &self,
         encoding: Encoding,
+        uses_reserve: bool,
         mut generate_key: impl FnMut() -> WriteKey,
     ) -> Result<File> {
         let timer = self.0.observer.start_timer();
         let mut result = self.place_file(encoding, &mut generate_key, FileRequest::Create).await;
-        if matches!(result, Err(Error::DiskFull { .. })) {
+        if uses_reserve && matches!(result, Err(Error::DiskFull { .. })) {
             result = self.place_file(encoding, generate_key, FileRequest::CreateInReserve).await;
         }
         timer.record_result(Operation::Create, result)

@@ -107,7 +107,13 @@ impl File {
     async fn acquire_with_ticket(&self, mode: LeaseMode, ticket: u64) -> Result<Lease> {
         // The task outlives a cancelled caller, so the release always follows the grant.
         let file = self.clone();
-        match tokio::spawn(async move { file.run_acquisition(mode, ticket).await }).await {
+        match self
+            .shared
+            .remote
+            .get_pool()
+            .spawn_task(async move { file.run_acquisition(mode, ticket).await })
+            .await
+        {
             Ok(result) => result,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             // The task is cancelled only when the runtime shuts down.

@@ -123,7 +123,8 @@ impl SessionDriver {
     }
 
     fn spawn_renewal(self: Arc<Self>, renewal_time: BootTime) -> AbortHandle {
-        let task = tokio::spawn(async move {
+        let pool = self.shared.remote.get_pool().clone();
+        let task = pool.spawn_task(async move {
             sleep(renewal_time.get_duration_since(self.get_time())).await;
             if self.renew_lease().await.is_err() {
                 self.apply_event(LeaseEvent::RenewalFailed(self.get_time()));

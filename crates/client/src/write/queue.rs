@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout};
 use truckee_format::{Ballot, SignedRoot, WriteKey};
 use truckee_protocol::machine::writer::WriterMachine;
 use truckee_protocol::{LeaseClaim, LeaseRefusals};
+use truckee_transport::Pool;
 
 use super::VersionPrecondition;
 use super::batch::{Batch, BatchResult, QueuedEdit};
@@ -34,6 +35,7 @@ const MAX_DELAYED_BYTES: usize = 1 << 20;
 pub(crate) type Acquisition = (Result<(Option<Arc<SignedRoot>>, Option<Ballot>)>, LeaseRefusals);
 
 pub(crate) struct Writer {
+    pool: Pool,
     timeout: Duration,
     queue: Mutex<Queue>,
     /// Wakes a task that only waits to deliver its last root.
@@ -121,14 +123,14 @@ impl Writer {
     }
 
     fn from_machine(machine: WriterMachine, host: Host) -> Arc<Self> {
-        let timeout = host.context.timeout;
+        let (pool, timeout) = (host.context.remote.get_pool().clone(), host.context.timeout);
         let queue = Queue {
             edits: VecDeque::new(),
             byte_count: 0,
             acquisition: None,
             idle_driver: Some(Box::new(Driver::new(machine, host))),
         };
-        Arc::new(Self { timeout, queue: Mutex::new(queue), arrival: Notify::new() })
+        Arc::new(Self { pool, timeout, queue: Mutex::new(queue), arrival: Notify::new() })
     }
 
     /// Acquires the exclusive lease `claim` together with a ballot.
@@ -145,7 +147,7 @@ impl Writer {
 
     fn start_driver(self: &Arc<Self>, queue: &mut Queue) {
         match queue.idle_driver.take() {
-            Some(driver) => drop(tokio::spawn(self.clone().drive_queue(driver))),
+            Some(driver) => drop(self.pool.spawn_task(self.clone().drive_queue(driver))),
             None => self.arrival.notify_one(),
         }
     }

@@ -17,7 +17,7 @@ async fn load_file(fixture: &Fixture, name: &str, kind: FileKind) -> File {
     let text = fs::read_to_string(format!("{DATA_DIRECTORY}/{name}.capability")).unwrap();
     let mut key = text.parse::<Capability>().unwrap().get_write_key().cloned();
     let client = fixture.root.get_directories().get_client();
-    let file = client.allocate_file_with_keys(Encoding::default(), || key.take().unwrap());
+    let file = client.allocate_file_with_keys(Encoding::default(), false, || key.take().unwrap());
     let (file, bytes) = (file.await.unwrap(), fs::read(format!("{DATA_DIRECTORY}/{name}.bytes")));
     let edit = Edit::new().write(0, bytes.unwrap());
     file.commit(edit.set_metadata(Attributes::new(kind).to_metadata())).await.unwrap();

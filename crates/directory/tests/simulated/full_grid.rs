@@ -42,6 +42,10 @@ async fn fill_and_empty_grid(lost_bytes: u64) {
     let result = root.create_file(b"new", Attributes::default(), "new").await;
     assert_error!(result, Error::Client(ClientError::DiskFull { .. }));
 
+    // A rename frees nothing, so it must not use up the reserve.
+    let result = root.rename_entry(b"removed", &tree, b"moved", Any).await;
+    assert_error!(result, Error::Client(ClientError::DiskFull { .. }));
+
     root.remove_file(b"removed", Any).await.unwrap();
     root.remove_directory(b"empty").await.unwrap();
     root.delete_entry(&root.get_entry(b"deleted").await.unwrap()).await.unwrap();

@@ -7,6 +7,7 @@ use tokio::time::sleep;
 use truckee_client::{Error as ClientError, LeaseMode};
 use truckee_directory::Precondition::{Absent, Any};
 use truckee_directory::{Error, FileKind, find_rename_id};
+use truckee_protocol::ServerState;
 use truckee_testkit::run_simulation;
 
 use crate::support::*;
@@ -90,5 +91,19 @@ fn rename_onto_a_link_to_the_same_file_moves_the_entry() {
         }
         assert_eq!(list_names(root).await, ["archive"]);
         assert_eq!(list_names(&archive).await, ["scene", "shots"]);
+    });
+}
+
+#[test]
+fn transactions_continue_while_a_server_of_a_minimal_grid_drains() {
+    run_simulation(async {
+        let Fixture { grid, root } = &Fixture::start(0).await;
+        let destination = create_directory(root, "destination").await;
+        create_file(root, "scene").await;
+        let roster = grid.update_roster(|roster| roster.servers[0].state = ServerState::Draining);
+        let pool = root.get_directories().get_client().get_pool();
+        pool.get_roster_cell().offer_roster(roster).unwrap();
+        root.rename_entry(b"scene", &destination, b"scene", Any).await.unwrap();
+        root.remove_tree(b"destination", Any).await.unwrap();
     });
 }

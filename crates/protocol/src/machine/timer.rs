@@ -29,7 +29,8 @@ pub enum Timer {
     Reacceptance,
     /// The time that a writer's round continues after a refusal that may be a lie.
     UnprovenRefusal,
-    /// A new lease holder's wait for the last shares, whose replies may spare it an empty version.
+    /// A writer's wait for the last promises, which may spare a new lease holder an empty version, or
+    /// show that too many disks are full.
     FenceStraggler,
     /// The upper limit of the random pause of a writer that has lost to a rival.
     Backoff,

@@ -149,13 +149,14 @@ impl Repair<'_> {
         sink.superseded_version = (root.version > applied_version).then_some(applied_version);
         let difference = Difference::new(&mut sink, applied_version, damaged_nodes).await?;
         let walk = TreeWalk::from_root(remote, &source);
+        let free_bytes = self.server.get_status().free_bytes;
         let result = sink.copy_tree(remote, &source, walk, Some(difference)).await;
         if matches!(result, Err(RepairError::Store(StoreError::DiskFull))) && sink.staged_bytes > 0
         {
             let (time, staged_bytes) = (Instant::now(), sink.staged_bytes);
             tracing::warn!(file_id = %root.file_id, staged_bytes, "no space to catch up; retrying when there is more");
             self.hosted.lock(self.server).state.space_shortage =
-                Some(SpaceShortage { time, staged_bytes, file_bytes: root.size });
+                Some(SpaceShortage { time, staged_bytes, free_bytes, file_bytes: root.size });
         }
         result?;
         let nodes = sink.changes.iter().map(|change| change.node).collect();

@@ -36,6 +36,8 @@ pub(crate) struct SpaceShortage {
     pub(super) time: Instant,
     /// The record bytes that the copy wrote in vain.
     pub(super) staged_bytes: u64,
+    /// The server's free bytes when it began.
+    pub(super) free_bytes: u64,
     /// The size of the version that it copied.
     pub(super) file_bytes: u64,
 }
@@ -46,5 +48,6 @@ impl SpaceShortage {
         self.time.elapsed() < RETRY_INTERVAL
             && file_bytes >= self.file_bytes
             && free_bytes < 2 * self.staged_bytes
+            && free_bytes <= self.free_bytes + self.free_bytes / 16
     }
 }

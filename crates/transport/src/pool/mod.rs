@@ -98,8 +98,10 @@ struct Shared {
     roster: RosterCell,
     options: PoolOptions,
     subscribers: RwLock<notices::Subscribers>,
-    /// One for small requests, and one for [`Lane::Bulk`]. Without them, a task runs on the runtime of its caller.
+    /// One for small requests, and one for [`Lane::Bulk`]. Without them, tasks run on `home_runtime`.
     runtimes: OnceLock<[Handle; 2]>,
+    /// The runtime in which the pool was built, if any. A caller's own may stop while others still need its tasks.
+    home_runtime: Option<Handle>,
     /// One for each [`Direction`].
     windows: [Arc<Window>; 2],
     /// The latest [`Transfer::get_progress_time`].
@@ -111,9 +113,9 @@ struct Shared {
 
 impl Shared {
     fn get_runtime(&self, lane: Lane) -> Handle {
-        self.runtimes.get().map_or_else(Handle::current, |runtimes| {
-            runtimes[usize::from(lane == Lane::Bulk)].clone()
-        })
+        let runtime =
+            self.runtimes.get().map(|runtimes| &runtimes[usize::from(lane == Lane::Bulk)]);
+        runtime.or(self.home_runtime.as_ref()).cloned().unwrap_or_else(Handle::current)
     }
 }
 
@@ -152,6 +154,7 @@ impl Pool {
             options,
             subscribers: RwLock::default(),
             runtimes: OnceLock::new(),
+            home_runtime: Handle::try_current().ok(),
             windows: [Direction::Upload, Direction::Download].map(Window::new),
             progress_time: Mutex::default(),
             bytes_sent,
@@ -174,6 +177,14 @@ impl Pool {
     /// Returns the runtime for the tasks of `lane`.
     pub fn get_runtime(&self, lane: Lane) -> Handle {
         self.0.shared.get_runtime(lane)
+    }
+
+    /// Starts `task`, which outlives its caller, on the runtime for small requests.
+    pub fn spawn_task<F>(&self, task: F) -> tokio::task::JoinHandle<F::Output>
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        self.get_runtime(Lane::Interactive).spawn(task)
     }
 
     /// Returns the current roster.

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use truckee_client::{Edit, File};
-use truckee_testkit::{PowerLoss, SimulatedGrid, run_simulation};
+use truckee_client::{Edit, Error, File};
+use truckee_testkit::{GridOptions, PowerLoss, SimulatedGrid, run_simulation};
 
 use crate::support::{
-    KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, start_grid,
+    KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, reopen_file, start_grid,
     write_random_bytes,
 };
 
@@ -108,5 +108,67 @@ fn trims_on_a_full_grid_are_applied_and_caught_up() {
         sleep(Duration::from_secs(20)).await;
         let (file, model) = create_filled_file(&grid, MIB).await;
         assert_contents(&file, &model).await;
+    });
+}
+
+#[test]
+fn catch_up_is_repeated_once_there_is_just_enough_space() {
+    run_simulation(async {
+        let (grid, file, _) = prepare_stopped_server().await;
+        let allocated_bytes = grid.get_disk(0).get_allocated_bytes();
+        grid.get_disk(0).set_capacity(allocated_bytes + 12 * MIB);
+        file.write(FILE_BYTES, vec![1; FILE_BYTES as usize]).await.unwrap();
+        grid.start_server(0);
+        sleep(Duration::from_secs(100)).await;
+        assert!(!file.check().await.unwrap().is_healthy());
+        grid.get_disk(0).set_capacity(allocated_bytes + 17 * MIB);
+        sleep(Duration::from_secs(400)).await;
+        assert!(file.check().await.unwrap().is_healthy());
+    });
+}
+
+/// Starts a grid whose first `small_count` servers have room for about 4 MiB above their reserve.
+fn start_uneven_grid(small_count: usize) -> SimulatedGrid {
+    let options = GridOptions { server: Default::default(), ..GridOptions::default() };
+    let store = options.server.store.clone();
+    let grid = SimulatedGrid::start(options);
+    for server in 0..small_count {
+        grid.get_disk(server).set_capacity(store.log_bytes + store.headroom_bytes + 12 * MIB);
+    }
+    grid
+}
+
+#[test]
+fn writes_are_refused_while_four_servers_are_full() {
+    run_simulation(async {
+        let grid = start_uneven_grid(4);
+        let (file, _) = create_filled_file(&grid, KIB).await;
+        // Their replies then miss the first write quorum.
+        for server in 0..3 {
+            grid.get_network().set_extra_delay(grid.get_node(server), Duration::from_millis(20));
+        }
+        while file.append(vec![1; 1 << 18]).await.is_ok() {}
+        sleep(Duration::from_secs(60)).await;
+        while file.append(vec![1; 1 << 18]).await.is_ok() {}
+        for _ in 0..20 {
+            let result = reopen_file(&grid, &file).await.append(vec![1; 1 << 18]).await;
+            assert!(matches!(result, Err(Error::DiskFull { .. })), "{result:?}");
+        }
+        assert!(grid.get_store_usage(0).free_bytes > 2 * MIB, "the writes used the reserve");
+        file.set_size(0).await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "the writes used the reserve")]
+fn writes_to_other_files_leave_the_reserve_of_a_full_server() {
+    run_simulation(async {
+        let grid = start_uneven_grid(1);
+        let (file, _) = create_filled_file(&grid, KIB).await;
+        for _ in 0..200 {
+            file.append(vec![1; 1 << 18]).await.unwrap();
+        }
+        sleep(Duration::from_secs(60)).await;
+        assert!(grid.get_store_usage(0).free_bytes > MIB, "the writes used the reserve");
     });
 }

@@ -49,7 +49,7 @@ pub struct Session {
     /// The lease from which the ballot is exempt. No data may be proposed under it then.
     pub(super) rival_lease: Option<Arc<LeaseClaim>>,
     /// The shares that last said that they have no room.
-    full_shares: ShareSet,
+    pub(super) full_shares: ShareSet,
     /// Whether fewer than W shares store the head, so that only a deletion may follow it.
     pub(super) is_deletion_only: bool,
 }
