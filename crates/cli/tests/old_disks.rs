@@ -99,3 +99,18 @@ fn restore_over_the_existing_files_is_detected_once() {
         grid.kill_servers(&grid.list_servers()[..3]);
     }
 }
+
+#[test]
+#[should_panic(expected = "a change of the owner counts as a restore")]
+fn change_of_owner_is_no_restore() {
+    let grid = Grid::start_with_options(&["--servers", "10", "--racks", "10", "--no-manager"]);
+    grid.wait_until_current(&grid.put_data(b"contents"));
+    let servers = grid.list_servers();
+    grid.kill_servers(&servers[..1]);
+    std::thread::sleep(Duration::from_millis(200));
+    let (directory, user_id) = (&servers[0].data_directory, rustix::process::geteuid().as_raw());
+    std::os::unix::fs::chown(directory.join("log"), Some(user_id), None).unwrap();
+    grid.restart_servers();
+    let log = fs::read_to_string(directory.with_file_name("server.log")).unwrap();
+    assert!(!log.contains("is a copy"), "a change of the owner counts as a restore");
+}
