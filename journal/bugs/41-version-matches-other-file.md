@@ -18,3 +18,5 @@ accepted.
 **Test.** `condition_on_a_path_names_the_file` in `crates/cli/tests/command_results.rs`, and
 `tag_of_an_alias_does_not_match_the_next_file_of_that_alias` in `crates/cli/tests/http`. One line of `directories.rs` now
 passes a tag, and expects the same conflict.
+
+The fuzzer's valid HTTP requests now carry the full tag too.

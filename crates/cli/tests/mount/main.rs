@@ -32,5 +32,6 @@ mod shell;
 mod sizes;
 mod sparse;
 mod system_calls;
+mod tombstones;
 mod versions;
 mod waits;

@@ -127,3 +127,20 @@ fn held_write_of_a_vanished_client_delays_its_retry_only_briefly() {
         assert_eq!(client.read_range(0, 5).await.unwrap(), b"newer");
     });
 }
+
+#[test]
+#[should_panic(expected = "the late write has replaced the newer one")]
+fn late_write_of_a_connection_that_stays_open_does_not_replace_a_newer_one() {
+    run_simulation(async {
+        let fixture = Fixture::start(4096).await;
+        let (mut old_client, _) = connect_over_tcp(&fixture, false).await;
+        let (mut client, _) = connect_over_tcp(&fixture, false).await;
+        sleep(RETRANSMISSION_DELAY).await;
+        client.write_range(0, b"newer").await.unwrap();
+        // The client has sent this before its newer write, and the network delivers it only now.
+        old_client.send_write(0, b"older").await;
+        sleep(RETRANSMISSION_DELAY).await;
+        let data = client.read_range(0, 5).await.unwrap();
+        assert!(data == b"newer", "the late write has replaced the newer one");
+    });
+}

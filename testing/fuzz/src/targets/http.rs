@@ -14,14 +14,15 @@ use crate::fixture::{TREE, open_directories, run_with_timeout};
 
 pub(super) fn build_corpus() -> Vec<Vec<u8>> {
     let file_url = format!("GET /cap/{}", TREE.file_capability.expose_text());
+    let id = &TREE.file_capability.get_file_id().to_string()[..16];
     let requests = [
         ("GET /alias/r/file", "Range: bytes=10-5000\r\n\r\n"),
-        ("GET /alias/f", "Range: bytes=-100\r\nIf-Range: \"1\"\r\n\r\n"),
+        ("GET /alias/f", &format!("Range: bytes=-100\r\nIf-Range: \"1-{id}\"\r\n\r\n")),
         ("HEAD /alias/f", "Range: bytes=19999-\r\nIf-None-Match: W/\"7\", \"8\"\r\n\r\n"),
         (&file_url, "If-Match: *\r\n\r\n"),
         ("GET /alias/r?limit=5&after=1%32", "\r\n"),
         ("PATCH /alias/f", "Content-Range: bytes 4094-4097/*\r\nContent-Length: 4\r\n\r\ndata"),
-        ("PATCH /alias/f?size=70000", "If-Match: \"1\", \"2\"\r\n\r\n"),
+        ("PATCH /alias/f?size=70000", &format!("If-Match: \"1-{id}\", \"2-{id}\"\r\n\r\n")),
         ("PUT /alias/r/directory/a%20b", "If-None-Match: *\r\nContent-Length: 2\r\n\r\nab"),
         ("PUT /alias/f", "Transfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n0\r\n\r\n"),
         ("MKCOL /alias/r/new", "\r\n"),
