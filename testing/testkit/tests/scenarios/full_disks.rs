@@ -138,18 +138,26 @@ fn start_uneven_grid(small_count: usize) -> SimulatedGrid {
     grid
 }
 
+async fn fill_disks(file: &File) {
+    while file.append(vec![1; 1 << 18]).await.is_ok() {}
+    sleep(Duration::from_secs(60)).await;
+    while file.append(vec![1; 1 << 18]).await.is_ok() {}
+}
+
+/// Makes the replies of the first three servers miss the first write quorum.
+fn delay_three_servers(grid: &SimulatedGrid) {
+    for server in 0..3 {
+        grid.get_network().set_extra_delay(grid.get_node(server), Duration::from_millis(20));
+    }
+}
+
 #[test]
 fn writes_are_refused_while_four_servers_are_full() {
     run_simulation(async {
         let grid = start_uneven_grid(4);
         let (file, _) = create_filled_file(&grid, KIB).await;
-        // Their replies then miss the first write quorum.
-        for server in 0..3 {
-            grid.get_network().set_extra_delay(grid.get_node(server), Duration::from_millis(20));
-        }
-        while file.append(vec![1; 1 << 18]).await.is_ok() {}
-        sleep(Duration::from_secs(60)).await;
-        while file.append(vec![1; 1 << 18]).await.is_ok() {}
+        fill_disks(&file).await;
+        delay_three_servers(&grid);
         for _ in 0..20 {
             let result = reopen_file(&grid, &file).await.append(vec![1; 1 << 18]).await;
             assert!(matches!(result, Err(Error::DiskFull { .. })), "{result:?}");
@@ -170,5 +178,17 @@ fn writes_to_other_files_leave_the_reserve_of_a_full_server() {
         }
         sleep(Duration::from_secs(60)).await;
         assert!(grid.get_store_usage(0).free_bytes > MIB, "the writes used the reserve");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the writes used the reserve")]
+fn running_writer_leaves_the_reserve_of_slow_full_servers() {
+    run_simulation(async {
+        let grid = start_uneven_grid(4);
+        let (file, _) = create_filled_file(&grid, KIB).await;
+        delay_three_servers(&grid);
+        fill_disks(&file).await;
+        assert!(grid.get_store_usage(0).free_bytes > 2 * MIB, "the writes used the reserve");
     });
 }
