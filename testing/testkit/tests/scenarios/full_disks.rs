@@ -147,7 +147,7 @@ async fn fill_disks(file: &File) {
 /// Makes the replies of the first three servers miss the first write quorum.
 fn delay_three_servers(grid: &SimulatedGrid) {
     for server in 0..3 {
-        grid.get_network().set_extra_delay(grid.get_node(server), Duration::from_millis(20));
+        grid.get_network().set_extra_delay(grid.get_node(server), Duration::from_millis(3));
     }
 }
 
