@@ -89,7 +89,7 @@ impl Node {
         }
     }
 
-    /// Returns whether the file has the name of a rotated log, which no program removes after its save.
+    /// Returns whether the file has the name of a rotated log.
     async fn is_rotated(&self) -> truckee_directory::Result<bool> {
         let location = self.get_location();
         let (Some(directory), name) = (&location.directory, &location.entry.1) else {
@@ -101,24 +101,19 @@ impl Node {
         }))
     }
 
-    /// Returns whether a write may follow the backup rename `id`. It looks up the name once for each.
+    /// Returns whether a write may follow the backup rename `id`. It looks up the name once for each, but
+    /// for every append to a rotated log, which may have been removed since.
     async fn may_write_after(
         &self,
         id: RenameId,
         is_append: bool,
     ) -> truckee_directory::Result<bool> {
-        let (checked_id, rotation_id) = {
-            let state = self.state.lock();
-            (state.checked_rename_id, state.rotation_id)
-        };
-        if checked_id == Some(id) || (is_append && rotation_id == Some(id)) {
+        if self.state.lock().checked_rename_id == Some(id) {
             return Ok(true);
         }
         if self.has_name().await? {
             self.state.lock().checked_rename_id = Some(id);
-        } else if is_append && self.is_rotated().await? {
-            self.state.lock().rotation_id = Some(id);
-        } else {
+        } else if !(is_append && self.is_rotated().await?) {
             let path = &self.get_location().path;
             tracing::warn!("conflict: another client has renamed {path} in a save");
             return Ok(false);

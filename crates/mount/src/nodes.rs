@@ -85,8 +85,6 @@ pub(crate) struct NodeState {
     pub(crate) is_unlinked: bool,
     /// The last backup rename after which the file was still found at `location`.
     pub(crate) checked_rename_id: Option<RenameId>,
-    /// The last backup rename that has only rotated the file, so that appends follow it.
-    pub(crate) rotation_id: Option<RenameId>,
     /// The version that the node's attributes and page cache show while pinned descriptors are open.
     pub(crate) pin: Weak<PinnedReader>,
 }

@@ -312,6 +312,18 @@ fn appends_follow_a_rotation_by_a_reader_but_no_backup() {
 }
 
 #[test]
+fn appends_fail_once_the_rotated_file_is_removed() {
+    run_on_two_mounts(async |local, remote| {
+        let log = local.open_file("f", O_WRONLY | O_CREAT | O_APPEND).await.unwrap();
+        remote.read_file("f").await;
+        remote.rename_file("f", "f.1").await.unwrap();
+        log.write_bytes(0, "first").await.unwrap();
+        remote.remove_file("f.1").await.unwrap();
+        assert_eq!(log.write_bytes(0, "second").await, STALE);
+    });
+}
+
+#[test]
 fn undone_backup_does_not_refuse_appends_after_a_later_rename() {
     run_on_two_mounts(async |local, remote| {
         remote.write_file("f", "first ").await.unwrap();
