@@ -12,7 +12,7 @@ having space.
 
 **What failed.** Counting silent shares as full would refuse writes with two racks down and two full servers, which the
 reserve can carry. **Still open:** a running writer ignores replies after the W-th, so it never learns that three slow
-servers are full. That needs the server-side fix of [the other reserve bug](new-other-files-use-the-reserve.md).
+servers are full. A new client misses them too if they answer after that wait, as with 20 ms of extra delay. That needs the server-side fix of [the other reserve bug](new-other-files-use-the-reserve.md).
 
 **Cost.** Up to that wait for each new ballot while a member is full and another is slow.
 

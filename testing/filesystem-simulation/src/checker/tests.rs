@@ -173,6 +173,8 @@ fn removing_a_link_leaves_the_original() {
 fn overwrite_of_a_stale_base_is_refused() {
     let (mut history, file) = History::create_with_file(Conditions::Concurrent);
     history.add_call(1, Update(file, Change::Append(1)), Done);
+    // The model tracks a base only for a descriptor that is newer than the file's last name change.
+    let file = history.add_call(1, LookUp(FILE), Found(Kind::File, None));
     history.add_call(1, ReadBase(file), Blocks(vec![1]));
     let other_file = history.add_call(2, LookUp(FILE), Found(Kind::File, None));
     history.add_call(2, Update(other_file, Change::Append(2)), Done);

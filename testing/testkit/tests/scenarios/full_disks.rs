@@ -145,9 +145,9 @@ async fn fill_disks(file: &File) {
 }
 
 /// Makes the replies of the first three servers miss the first write quorum.
-fn delay_three_servers(grid: &SimulatedGrid) {
+fn delay_three_servers(grid: &SimulatedGrid, delay: Duration) {
     for server in 0..3 {
-        grid.get_network().set_extra_delay(grid.get_node(server), Duration::from_millis(3));
+        grid.get_network().set_extra_delay(grid.get_node(server), delay);
     }
 }
 
@@ -157,7 +157,7 @@ fn writes_are_refused_while_four_servers_are_full() {
         let grid = start_uneven_grid(4);
         let (file, _) = create_filled_file(&grid, KIB).await;
         fill_disks(&file).await;
-        delay_three_servers(&grid);
+        delay_three_servers(&grid, Duration::from_millis(3));
         for attempt in 0..150 {
             let result = reopen_file(&grid, &file).await.append(vec![1; 1 << 18]).await;
             // A checkpoint can free the space for a few more appends.
@@ -189,7 +189,7 @@ fn running_writer_leaves_the_reserve_of_slow_full_servers() {
     run_simulation(async {
         let grid = start_uneven_grid(4);
         let (file, _) = create_filled_file(&grid, KIB).await;
-        delay_three_servers(&grid);
+        delay_three_servers(&grid, Duration::from_millis(20));
         fill_disks(&file).await;
         assert!(grid.get_store_usage(0).free_bytes > 2 * MIB, "the writes used the reserve");
     });
