@@ -10,16 +10,13 @@ the root. Resolving reported that like an outage.
 
 **Fix.** A writer whose head is over a second old, by `CLOCK_BOOTTIME`, reads the highest root from R shares just before it proposes. The check
 follows the encoding, so it also covers a slow upload. Resolving returns the permanent `OutcomeUnknown` (HTTP 422, exit code 1, `EIO` in NBD) if the highest signed root
-puts the version outside the history. An unconditional write below a deletion reports the deletion.
+puts the version outside the history.
 
 **What failed.** Counting `Superseded` refusals as a loss is unsafe: a rival may have committed the proposal from three shares. A new promise
-at the start of the batch would cost a sync, and would miss the time that encoding takes.
+at the start of the batch would cost a sync, and would miss the time that encoding takes. The first fix reported `Deleted` for an unconditional write whose
+root a deletion had dropped. A model tester showed that others may have read that write, so it is now indeterminate, and resolves as unknown.
 
-**Cost.** One more round trip, without a sync, for an edit that follows a second without a read or write of the file.
+**Cost.** One more round trip, without a sync, for an edit that follows a second without a read or write of the file. A writer that learns of
+over 64 versions and a deletion only from its proposal's refusals gets no definite error.
 
-**Test.** `old_outcomes` in the testkit's scenarios.
-
-**Still open.** A model tester found that the report of a deletion can be wrong. If a writer gets no votes, and others make over 64 versions and delete
-the file before it resumes, its unconditional write fails with `Deleted` (HTTP 410, "not applied"), although it was applied and read.
-`is_hidden_by_deletion` cannot tell it from a write that came too late, and no fix was tried. `paused_clients::applied_write_is_not_reported_as_deleted`
-is the expected failure.
+**Test.** `old_outcomes` and `paused_clients::applied_write_is_not_reported_as_deleted` in the testkit's scenarios.

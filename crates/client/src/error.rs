@@ -129,8 +129,7 @@ pub enum Error {
         /// The number of servers that have no room.
         full_count: usize,
     },
-    /// The file's writer has deleted it, or the grid authority has signed a tombstone for it. A write
-    /// that was in flight during the file's last 64 versions may have been applied before them.
+    /// The file's writer has deleted it, or the grid authority has signed a tombstone for it.
     #[error("the file is deleted, by its writer or by the grid's administrator")]
     Deleted,
     /// A directory has replaced or removed the file, which is now in its trash.

@@ -58,6 +58,8 @@ impl File {
                     let member_count = self.shared.remote.get_placement().members.len();
                     return Err(self.build_unresolved_error(pending, refusal, member_count));
                 }
+                // A tombstone drops the whole history.
+                Err(Error::Deleted) => return Err(Error::OutcomeUnknown { pending }),
                 Err(error) => return Err(error),
             }
         };

@@ -15,7 +15,7 @@ use super::encoder::{EncodedPlan, encode_plan};
 use super::host::WriteContext;
 use super::plan::Plan;
 use super::upload::Records;
-use super::{VersionPrecondition, find_root, has_left_history};
+use super::{VersionPrecondition, find_root};
 use crate::{ContentId, Edit, Error, PendingWrite, Result, WriteReceipt};
 
 pub(super) struct QueuedEdit {
@@ -225,9 +225,6 @@ impl<'a> Batch<'a> {
             self.context.identity.record_own_write(ContentId::from_root(&head));
         }
         let decision = self.driver.decide_version(write.clone(), records, precondition).await;
-        if decision.is_err() && self.is_hidden_by_deletion(pending.version) {
-            return Err(Error::Deleted);
-        }
         let root = decision.map_err(to_indeterminate)?;
         permit.record_completion();
         if root.write_id != pending.write_id {
@@ -238,15 +235,6 @@ impl<'a> Batch<'a> {
         let callers = self.edits.drain(..).map(|queued| queued.sender).zip(sizes).collect();
         self.driver.acknowledge_batch(DecidedBatch { root, callers });
         Ok(())
-    }
-
-    /// Returns whether a deletion has dropped the root of `version`, and the edits' outcome has no
-    /// further effect. The caller of a conditional edit, such as a directory, may act on its failure.
-    fn is_hidden_by_deletion(&self, version: Version) -> bool {
-        let remote = &self.context.remote;
-        self.edits[0].edit.base_version.is_none()
-            && has_left_history(remote, version)
-            && remote.get_highest_root().is_some_and(|root| root.deleted)
     }
 
     /// Fails the edits that may not be applied again, now that another body has won `version`.

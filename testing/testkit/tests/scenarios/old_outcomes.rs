@@ -30,20 +30,39 @@ fn idle_writer_appends_after_its_next_version_has_left_the_history() {
     });
 }
 
+/// Returns a writer whose file another client has changed 70 times and deleted, `idle_duration` ago.
+async fn open_writer_below_deletion(grid: &SimulatedGrid, idle_duration: Duration) -> File {
+    let (file, _) = create_filled_file(grid, 0).await;
+    let other = reopen_file(grid, &file).await;
+    commit_versions(&other, 70).await;
+    other.delete().await.unwrap();
+    sleep(idle_duration).await;
+    file
+}
+
 #[test]
-fn write_below_a_deletion_reports_the_deletion() {
-    for idle_duration in [Duration::ZERO, Duration::from_secs(2)] {
-        run_simulation(async {
-            let grid = start_grid(10, 1);
-            let (file, _) = create_filled_file(&grid, 0).await;
-            let other = reopen_file(&grid, &file).await;
-            commit_versions(&other, 70).await;
-            other.delete().await.unwrap();
-            sleep(idle_duration + Duration::from_millis(20)).await;
-            let result = file.append("next").await;
-            assert!(matches!(result, Err(Error::Deleted)), "{result:?}");
-        });
-    }
+fn idle_writer_below_a_deletion_reports_the_deletion() {
+    run_simulation(async {
+        let grid = start_grid(10, 1);
+        let file = open_writer_below_deletion(&grid, Duration::from_secs(2)).await;
+        let result = file.append("next").await;
+        assert!(matches!(result, Err(Error::Deleted)), "{result:?}");
+    });
+}
+
+/// The refusals are those that a proposal gets if a rival has applied it while its requests were delayed.
+#[test]
+fn proposal_below_a_deletion_has_an_unknown_outcome() {
+    run_simulation(async {
+        let grid = start_grid(10, 1);
+        let file = open_writer_below_deletion(&grid, Duration::from_millis(20)).await;
+        let result = file.append("next").await;
+        let Err(Error::Indeterminate { pending, .. }) = result else { panic!("{result:?}") };
+        let result = file.resolve_write(pending).await;
+        assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
+        let result = file.append("next").await;
+        assert!(matches!(result, Err(Error::Deleted)), "{result:?}");
+    });
 }
 
 #[test]

@@ -40,7 +40,6 @@ fn upload_succeeds_after_a_pause_at_any_step() {
 }
 
 #[test]
-#[should_panic(expected = "an applied write failed with Error::Deleted (version_count = 200)")]
 fn applied_write_is_not_reported_as_deleted() {
     // With 5 versions, the write's root stays in the history.
     for version_count in [5, 200] {
