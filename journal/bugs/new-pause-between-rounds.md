@@ -1,17 +1,18 @@
-# A pause of the process still fails an operation of several rounds
+# A pause of the process failed an operation of several rounds
 
 **Found by** a model tester.
 
-**Symptom.** After 10 s of SIGSTOP early in `put` or `get`, the command can exit with 4, "did not answer in time", on a healthy grid.
+**Symptom.** After 10 s of SIGSTOP early in `put` or `get`, the command could exit with 4, "did not answer in time", on a healthy grid.
 
-**Cause.** A round adds a pause to its own copy of the deadline. `Stager::begin` passes its expired deadline to the next round.
-`pin_latest` also gives one deadline to two rounds, but the failure of `get` was not traced.
+**Cause.** A round added a pause only to its own copy of the deadline. The operation passed its expired one to the next round. A pause between
+two rounds was not detected at all.
 
-**Fix.** None: the bug is open. The rounds of an operation need one shared deadline. Nothing is written, and the command can be repeated.
+**Fix.** A client's pool runs one timer, and logs each interval in which that timer was late. `Pool::postpone_deadline` adds the logged pauses to a
+deadline. Every round that retries calls it before it ends, as do the loops that locate, create, upload, pin and back off.
 
-**What failed.** No fix was tried. Every caller that passes one deadline to several rounds needs the change.
+**What failed.** A deadline does not say when it was set, so adding every pause would lengthen later operations too. The result is therefore
+limited to one timeout after the pause, which no deadline that was set later precedes.
 
-**Cost.** None.
+**Cost.** A client's timer fires every 875 ms, also while it is idle.
 
-**Test.** `paused_clients::upload_succeeds_after_a_pause_at_any_step` is an expected failure. `get` has no test: a simulated pause in each of the
-first 30 ms of `pin_latest` did not make it fail.
+**Test.** `stopped_processes` in the testkit's scenarios.

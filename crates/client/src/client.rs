@@ -106,6 +106,7 @@ impl Client {
         host_name: &str,
     ) -> Self {
         let options = ClientOptions { timeout: options.timeout.min(MAX_TIMEOUT) };
+        pool.exclude_pauses_from(options.timeout);
         let (observer, cache, server_statuses) = Default::default();
         Self(Arc::new(ClientState {
             pool,

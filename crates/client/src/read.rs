@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tokio::task::JoinHandle;
-use tokio::time::Instant;
 use truckee_format::{Change, Hash, MAX_FILE_BYTES, SegmentRange, SignedRoot, Version};
 use truckee_protocol::get_max_range_segments;
 use truckee_protocol::machine::reader::ReadGoal;
@@ -197,7 +196,8 @@ impl File {
                     return Ok(PinnedReader { file: self.clone(), pin: Arc::new(pin), status });
                 }
                 Err(_)
-                    if remote.get_highest_version() > root.version && Instant::now() < deadline =>
+                    if remote.get_highest_version() > root.version
+                        && !remote.get_pool().is_past_deadline(deadline) =>
                 {
                     remote.write_back_highest_root(deadline).await?
                 }

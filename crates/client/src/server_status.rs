@@ -59,7 +59,7 @@ impl Client {
                 self.0.server_statuses.lock().get(server).is_some_and(|(_, it)| it.is_some())
             };
             if servers.clone().filter(|entry| has_answered(&entry.id)).count() >= needed_count
-                || probe_deadline >= deadline
+                || probe_deadline >= self.0.pool.postpone_deadline(deadline)
             {
                 break;
             }
@@ -111,7 +111,8 @@ impl Client {
                 }
             }
         };
-        let mut deadline = deadline.min(now + probe_timeout);
+        let mut deadline =
+            self.0.pool.postpone_deadline(deadline).min(Instant::now() + probe_timeout);
         let response = transfer.wait_until(&mut deadline, response).await;
         let Some(Ok(Ok(Reply::Status(status)))) = response else {
             return self.remember_status(server, None);

@@ -167,7 +167,8 @@ impl RemoteFile {
         &self,
         mut deadline: Instant,
     ) -> Result<(ReadPermit<'_>, Instant), Unavailable> {
-        let (window, read_timeout) = (&self.0.read_window, deadline - Instant::now());
+        let (window, read_timeout) =
+            (&self.0.read_window, self.get_pool().postpone_deadline(deadline) - Instant::now());
         let _waiting_read = window.join_queue(read_timeout / 3).ok_or_else(|| {
             let limit = format!("{MIN_WAITING_READS} reads of one file waiting in this client");
             self.build_window_error(Failure::Refused(Refusal::Overloaded(limit)))
@@ -189,6 +190,9 @@ impl RemoteFile {
             match result {
                 Ok(permit) => return Ok((permit, deadline)),
                 Err(_) if Instant::now() < deadline => {}
+                Err(_) if !self.get_pool().is_past_deadline(deadline) => {
+                    deadline = self.get_pool().postpone_deadline(deadline)
+                }
                 Err(_) => return Err(self.build_window_error(Failure::Silent)),
             }
         }

@@ -206,7 +206,7 @@ impl RemoteFile {
                     Event::Ended => {
                         deadline += round.get_transfer().get_link_wait();
                         if let View::Version(version) = source.view
-                            && Instant::now() < deadline
+                            && !self.get_pool().is_past_deadline(deadline)
                         {
                             let tried_epoch = former_placement.map(|placement| placement.epoch);
                             let placements =

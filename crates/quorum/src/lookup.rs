@@ -96,7 +96,8 @@ impl RemoteFile {
     ) -> Result<Self, Unavailable> {
         loop {
             let serial = pool.get_roster().serial;
-            let attempt_deadline = deadline.min(Instant::now() + REFRESH_INTERVAL);
+            let attempt_deadline =
+                pool.postpone_deadline(deadline).min(Instant::now() + REFRESH_INTERVAL);
             let mut extended_deadline = attempt_deadline;
             let failures =
                 match search_servers(pool, file_id, Epoch(0), usize::MAX, &mut extended_deadline)
@@ -109,10 +110,11 @@ impl RemoteFile {
                 };
             deadline += extended_deadline - attempt_deadline;
             let roster = pool.get_roster();
-            let may_succeed =
-                roster.serial > serial || failures.values().any(Failure::is_transient);
+            let may_succeed = roster.serial > serial
+                || Instant::now() >= extended_deadline
+                || failures.values().any(Failure::is_transient);
             let retry_time = Instant::now() + RETRY_DELAY;
-            if !may_succeed || retry_time + WAVE_DELAY >= deadline {
+            if !may_succeed || retry_time + WAVE_DELAY >= pool.postpone_deadline(deadline) {
                 let failures = failures
                     .into_iter()
                     .map(|(server, failure)| (roster.get_server_name(&server), failure));
@@ -129,6 +131,7 @@ impl RemoteFile {
 
     /// Like [`RemoteFile::refresh_placement`], but gives up at `deadline`.
     pub async fn refresh_placement_until(&self, deadline: Instant) {
+        let deadline = self.get_pool().postpone_deadline(deadline);
         if Instant::now() < deadline {
             let _ = timeout_at(deadline, Box::pin(self.clone().refresh_placement())).await;
         }

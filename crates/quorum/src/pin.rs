@@ -163,7 +163,7 @@ impl VersionPin {
                 }
                 Event::Timer | Event::Ended if has_enough => return Ok(pin),
                 Event::Timer
-                    if Instant::now() < wait_deadline
+                    if !file.get_pool().is_past_deadline(wait_deadline)
                         && holders.union(round.get_awaited_shares()).count_shares()
                             >= needed_count =>
                 {

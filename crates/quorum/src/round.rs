@@ -195,8 +195,17 @@ impl Round {
         self.busy_wait = Some((needed_count, self.deadline + MAX_BUSY_WAIT));
     }
 
+    /// Raises the deadline to `time` plus the process's pauses, also those in the operation's earlier
+    /// rounds. A single attempt that waits for no busy server is only a probe, and keeps its own time.
+    fn raise_deadline(&mut self, time: Instant) {
+        let is_probe = !self.retries_enabled && self.busy_wait.is_none();
+        let time = if is_probe { time } else { self.file.get_pool().postpone_deadline(time) };
+        self.deadline = self.deadline.max(time);
+    }
+
     fn extend_deadline(&mut self, now: Instant) {
         let Some(base_deadline) = self.base_deadline else { return };
+        self.raise_deadline(base_deadline);
         let outstanding = self.get_outstanding_shares();
         let failed = self.failures.keys().copied().collect::<ShareSet>().difference(outstanding);
         let candidates = self.file.get_reachable_shares(&self.placement).difference(failed);
@@ -205,7 +214,7 @@ impl Round {
             return;
         }
         let link_wait = self.transfer.get_link_wait();
-        self.deadline = self.deadline.max(base_deadline + link_wait);
+        self.raise_deadline(base_deadline + link_wait);
         let Some((_, max_deadline)) = self.busy_wait else { return };
         let grace_deadline =
             self.link_progress_time.map(|time| time + LINK_GRACE_PERIOD + link_wait);

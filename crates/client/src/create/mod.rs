@@ -87,6 +87,7 @@ impl Client {
             usable_servers.extend(servers.filter(|server| self.has_room(server)));
             let attempt =
                 self.create_shares(key, placement, build_request, &usable_servers, deadline).await;
+            policy.deadline = self.0.pool.postpone_deadline(policy.deadline);
             match policy.evaluate_attempt(attempt)? {
                 NextStep::Finish(attempt) => break *attempt,
                 NextStep::Retry => {}

@@ -35,12 +35,12 @@ pub(super) struct Contention {
 
 impl Contention {
     /// Fails if other writers have kept this batch from a version for too long.
-    pub(super) fn check_duration(&self, timeout: Duration) -> Result<()> {
-        match self.start_time.map(|start_time| start_time.elapsed()) {
-            Some(duration) if duration > timeout * MAX_CONTENDED_TIMEOUTS => {
-                Err(Error::Contended { duration })
-            }
-            _ => Ok(()),
+    pub(super) fn check_duration(&self, context: &WriteContext) -> Result<()> {
+        let (pool, max_duration) =
+            (context.remote.get_pool(), context.timeout * MAX_CONTENDED_TIMEOUTS);
+        match self.start_time.filter(|time| pool.is_past_deadline(*time + max_duration)) {
+            Some(start_time) => Err(Error::Contended { duration: start_time.elapsed() }),
+            None => Ok(()),
         }
     }
 

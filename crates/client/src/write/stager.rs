@@ -106,8 +106,9 @@ impl Stager {
                 deadline = deadline.max(time + timeout);
             }
             is_first_attempt = false;
+            let get_deadline = || remote.get_pool().postpone_deadline(deadline);
             let mut stager = Self {
-                window: StagingWindow::new(staged, quorum, deadline - start_time),
+                window: StagingWindow::new(staged, quorum, get_deadline() - Instant::now()),
                 tree: ChangeList::new(0),
                 sent_bytes: 0,
                 gap_count: 0,
@@ -123,7 +124,8 @@ impl Stager {
             stager.window.timeout = timeout;
             match stager.check_quorum().await {
                 Err(Error::Unavailable(cause))
-                    if cause.may_be_transient() && start_time + 5 * RETRY_DELAY < deadline =>
+                    if cause.may_be_transient()
+                        && start_time + 5 * RETRY_DELAY < get_deadline() =>
                 {
                     sleep_until(start_time + RETRY_DELAY).await;
                 }
@@ -208,7 +210,8 @@ impl Stager {
 
     fn get_refill_deadline(&self) -> Instant {
         let StagingWindow { progress_time, timeout, .. } = self.window;
-        progress_time + timeout + timeout / REFILL_TIMEOUT_DIVISOR
+        self.window.staged.remote.get_pool().postpone_deadline(progress_time + timeout)
+            + timeout / REFILL_TIMEOUT_DIVISOR
     }
 
     /// From `rejoin_time` on, refills the dropped shares that answer. Without a quorum, it does so

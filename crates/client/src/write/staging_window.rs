@@ -210,7 +210,8 @@ impl StagingWindow {
             if may_succeed {
                 self.progress_time = self.progress_time.max(transfer.get_link_wait_end());
             }
-            let step_deadline = self.progress_time + self.timeout;
+            let step_deadline =
+                remote.get_pool().postpone_deadline(self.progress_time + self.timeout);
             let get_drop_time = |index| {
                 let busy_deadline = remote.get_busy_deadline(placement, index, STALL_TIMEOUT);
                 let busy_deadline = busy_deadline.filter(|_| may_succeed).unwrap_or(now);

@@ -3,6 +3,7 @@
 mod connection;
 mod error;
 mod notices;
+mod pauses;
 mod peer;
 mod penalties;
 mod transfer;
@@ -18,7 +19,7 @@ pub use window::{Direction, WindowPermit};
 use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Once, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -124,6 +125,8 @@ struct Peers {
     shared: Arc<Shared>,
     by_id: RwLock<BTreeMap<ServerId, Arc<Peer>>>,
     penalties: ServerPenalties,
+    pause_log: OnceLock<Arc<Mutex<pauses::PauseLog>>>,
+    pause_checks: Once,
 }
 
 impl Drop for Peers {
@@ -165,6 +168,8 @@ impl Pool {
             shared: Arc::new(shared),
             by_id: RwLock::default(),
             penalties: ServerPenalties::default(),
+            pause_log: OnceLock::new(),
+            pause_checks: Once::new(),
         }))
     }
 
@@ -230,6 +235,7 @@ impl Pool {
         writer_key: Option<&Arc<SigningKey>>,
         transfer: Option<&Transfer>,
     ) -> PendingResponse {
+        self.start_pause_checks();
         let (call, response) = Call::new(transfer.cloned());
         match self.find_peer(server) {
             Some(peer) => peer.send_request(lane, call, request, writer_key),

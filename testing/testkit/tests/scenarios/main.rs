@@ -55,6 +55,7 @@ mod shared_rounds;
 mod slow_links;
 mod sparse_replacement;
 mod staged_edits;
+mod stopped_processes;
 mod streaming_reader;
 mod support;
 mod tolerable_races;

@@ -1,43 +1,15 @@
-//! Expected failures of clients that are paused during an operation or a lease.
+//! Clients that are paused during an operation or a lease.
 
 use std::time::Duration;
 
-use tokio::time::{advance, sleep};
-use truckee_client::{Edit, Error, LeaseMode, StreamPosition};
+use tokio::time::sleep;
+use truckee_client::{Edit, Error, LeaseMode};
 use truckee_testkit::run_simulation;
 
 use crate::old_disks::start_servers;
-use crate::support::{MIB, create_filled_file, reopen_file, start_grid, wait_until_current};
+use crate::support::{create_filled_file, start_grid, wait_until_current};
 
 const SECOND: Duration = Duration::from_secs(1);
-
-/// Runs `operation`, and advances the clock by 10 s after `delay_ms`. No task runs meanwhile.
-async fn run_with_pause<T>(delay_ms: u64, operation: impl Future<Output = T>) -> T {
-    let pause_process = async {
-        sleep(Duration::from_millis(delay_ms)).await;
-        advance(10 * SECOND).await;
-    };
-    tokio::join!(biased; pause_process, operation).1
-}
-
-#[test]
-#[should_panic(expected = "the pause made the upload time out")]
-fn upload_succeeds_after_a_pause_at_any_step() {
-    for delay_ms in 0..30 {
-        run_simulation(async {
-            let grid = start_grid(10, 1);
-            let (file, contents) = create_filled_file(&grid, 5 * MIB).await;
-            let file = reopen_file(&grid, &file).await;
-            let upload = file.write_stream(StreamPosition::Replace, &contents[..], Edit::new());
-            match run_with_pause(delay_ms, upload).await {
-                Err(Error::Unavailable(cause)) => {
-                    panic!("the pause made the upload time out (delay_ms = {delay_ms}): {cause}")
-                }
-                result => drop(result.unwrap()),
-            }
-        });
-    }
-}
 
 #[test]
 fn applied_write_is_not_reported_as_deleted() {

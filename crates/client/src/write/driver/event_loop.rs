@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep_until};
 use truckee_format::SignedRoot;
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::writer::{Action, Event, Job, RecordSource};
-use truckee_protocol::{LEASE_GRACE_PERIOD, LEASE_LIFETIME, TreeProof};
+use truckee_protocol::{LEASE_LIFETIME, TreeProof};
 use truckee_quorum::{Event as RoundEvent, Failure, TreeSource, Unavailable};
 use truckee_transport::Lane;
 
@@ -18,8 +18,8 @@ use crate::write::exchange::{Exchange, SentProposal};
 use crate::write::takeover::{JobError, fetch_records, find_root};
 use crate::write::upload::Records;
 
-/// The least time that an operation has after a move: for the handover, the grace period and a round.
-const MOVE_TIMEOUT: Duration = LEASE_GRACE_PERIOD.saturating_add(Duration::from_secs(2));
+/// The least time that an operation has after a move: for the handover and a round.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) enum JobOutput {
     BackoffEnded,
@@ -90,11 +90,12 @@ impl Driver {
     fn extend_deadline_for_lease(&mut self) -> bool {
         let OperationState { exchange, deadline, has_awaited_lease, .. } = &mut self.operation;
         let round = &mut get_exchange(exchange).round;
-        let is_extended = Instant::now() >= *deadline
+        let is_extended = self.host.context.remote.get_pool().is_past_deadline(*deadline)
             && self.machine.get_lease_refusals().is_blocked_by_minority(&round.get_placement())
             && !std::mem::replace(has_awaited_lease, true);
         if is_extended {
-            *deadline += LEASE_LIFETIME.min(2 * self.host.context.timeout);
+            *deadline = self.host.context.remote.get_pool().postpone_deadline(*deadline)
+                + LEASE_LIFETIME.min(2 * self.host.context.timeout);
             round.set_deadline(*deadline);
         }
         is_extended
@@ -117,6 +118,7 @@ impl Driver {
             *deadline = move_deadline.min(*max_busy_deadline).max(*deadline);
         }
         let deadline = *deadline;
+        let pool = self.host.context.remote.get_pool();
         let event = match event {
             RoundEvent::Reply(index, reply) => {
                 exchange.authenticate_reply(index, reply, &mut self.host)
@@ -127,7 +129,10 @@ impl Driver {
                 return self.expire_timer(earliest);
             }
             RoundEvent::Moved => Event::RoundEnded,
-            RoundEvent::Ended if Instant::now() >= deadline.min(exchange.round.get_deadline()) => {
+            RoundEvent::Ended
+                if pool.is_past_deadline(deadline)
+                    || Instant::now() >= exchange.round.get_deadline() =>
+            {
                 Event::Abort
             }
             // All members that know of a move may be gone.
@@ -258,9 +263,10 @@ impl Driver {
 
     fn start_job(&mut self, job: Job) {
         self.extend_deadline_for_busy_servers();
-        let (context, deadline) = (self.host.context.clone(), self.operation.deadline);
+        let context = self.host.context.clone();
+        let deadline = context.remote.get_pool().postpone_deadline(self.operation.deadline);
         self.operation.job = Some(match job {
-            Job::BackOff => match self.host.contention.check_duration(context.timeout) {
+            Job::BackOff => match self.host.contention.check_duration(&context) {
                 Err(error) if !self.machine.has_undecided_write() => {
                     std::future::ready(Err(error.into())).boxed()
                 }
@@ -315,7 +321,10 @@ impl Driver {
                 if self.host.contention.observe_progress(&context.remote) {
                     operation.deadline = Instant::now() + context.timeout;
                 }
-                if Instant::now() < operation.deadline { Event::BackoffEnded } else { Event::Abort }
+                match context.remote.get_pool().is_past_deadline(operation.deadline) {
+                    true => Event::Abort,
+                    false => Event::BackoffEnded,
+                }
             }
             Ok(JobOutput::Records(records, duration)) => {
                 // Copying a large write is progress, not a stall.

@@ -276,7 +276,7 @@ impl Driver {
 
     /// Pauses after a rival has won a version. It fails if rivals have won for too long.
     pub(super) async fn back_off(&mut self) -> Result<()> {
-        self.host.contention.check_duration(self.host.context.timeout)?;
+        self.host.contention.check_duration(&self.host.context)?;
         let deadline = self.compute_deadline();
         let backoff = self.host.contention.start_backoff(&self.host.context, deadline, None);
         self.run_alongside(backoff).await;
