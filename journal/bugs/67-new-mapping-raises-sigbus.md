@@ -2,18 +2,19 @@
 
 **Found by:** the model tester `admitted`.
 
-**Symptom:** One thread kept a mapping of an old version. After another client had rewritten and enlarged the file, a second thread mapped an earlier
-descriptor, and crashed past the old size.
+**Symptom:** One thread kept a mapping of an old version. After another client had rewritten and enlarged the file, a second thread or process mapped
+an earlier descriptor, and crashed past the old size.
 
 **Cause:** Linux keeps one size for an inode, which must stay that of the retained pages. `fstat` reported the new one.
 
-**Fix:** Partly fixed. If the calling process has read the retained pages, `fstat` fails with `ESTALE`, and the log tells it to open the file again. A
-process that has not still gets the new size and the fault.
+**Fix:** That `fstat` fails with `ESTALE` in every process, and the log tells it to open the file again. If no open descriptor has read a page, the
+pages move instead. One case remains: the first `fstat` of the opening thread, within 5 s of the `open`, still gives the new size.
 
-**What failed:** The mount cannot give that descriptor the new version: raising the size mixes the first mapping, and reporting the old size truncates
-a `read`. Failing every such `fstat` would break programs that only follow the file with `read`, whenever another program maps it.
+**What failed:** The first version failed that `fstat` too. In `versions::each_way_to_copy_a_file_gives_one_version`, `cp` and `cat` then exited with
+"Stale file handle" within seconds, whenever a commit fell between their `open` and their `fstat`. Up to that reply they send the same requests as a
+program that maps the file next. The old size would be a stale answer, and raising the kernel's size would mix the first mapping.
 
 **Cost:** Such an `fstat` fails even if no mapping was to follow.
 
-**Test:** `versions::fstat_fails_while_its_process_retains_pages_of_another_size` in `crates/cli/tests/mount`.
-`versions::new_mapping_has_the_size_from_fstat_while_another_process_retains_pages` is expected to fail.
+**Test:** The two `versions::fstat_fails_while_` tests in `crates/cli/tests/mount`, and `mapped_pages::fstat_gives_no_size_that_a_mapping_would_lack`
+in `crates/mount/tests/simulated`. `first_fstat_after_an_open_gives_no_size_that_a_mapping_would_lack` beside it is expected to fail.

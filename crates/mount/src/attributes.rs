@@ -134,6 +134,7 @@ impl Volume {
         caller: ThreadId,
     ) -> Result<FileAttr> {
         let node = self.get_node(number)?;
+        let follows_lookup = self.recent_paths.lock().take_lookup(caller, number);
         let snapshot = match node.get_pin() {
             Some(pin) => pin.get_status().into(),
             None => {
@@ -152,8 +153,6 @@ impl Volume {
                 Box::pin(node.report_growth(&session, file_attr.size)).await?;
             }
             let (size, is_seek) = (file_attr.size, handle.is_some());
-            let follows_lookup =
-                self.file_lookups.lock().peek(&caller.0).is_some_and(|lookup| lookup.0 == number);
             let request = SizeRequest { inode: number, size, caller, is_seek, follows_lookup };
             Box::pin(session.prepare_size_reply(request)).await?;
         }
@@ -210,7 +209,9 @@ impl Volume {
             Some(session) => session.build_snapshot(attributes),
             None => self.fetch_snapshot(&node.file).await?,
         };
-        let size = node.get_pin().map_or(snapshot.size, |pin| pin.get_status().size);
+        let session = self.write_back.find_session(node.get_file_id());
+        let size = session.map_or(snapshot.size, |it| it.get_kernel_size(number, snapshot.size));
+        let size = node.get_pin().map_or(size, |pin| pin.get_status().size);
         Ok(self.build_file_attr(&node, Snapshot { size, ..snapshot }))
     }
 

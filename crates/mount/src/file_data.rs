@@ -60,8 +60,9 @@ impl Volume {
         let bytes = offset..offset.saturating_add(length.into());
         let sizes = open_file.node.state.lock().recent_sizes.clone();
         let min_size = sizes.iter().copied().min().unwrap_or(0);
-        let is_first_readahead = !open_file.session.has_pages(open_file.node.number)
-            && (offset == 0 || u64::from(length) > procfs::page_size());
+        let is_first_readahead =
+            open_file.session.is_first_page_read(open_file.node.number, caller)
+                && (offset == 0 || u64::from(length) > procfs::page_size());
         let (contents, data) =
             open_file.session.read_pages((handle, caller), reader, bytes, min_size).await?;
         // The kernel may have a larger size, and ignore this short read because of a reply to another
@@ -138,6 +139,9 @@ impl Volume {
         }
         let result = session.write_data((handle, caller), request).await;
         session.invalidate_overwrites().await;
+        if result.is_ok() {
+            session.refresh_pages(node.number).await;
+        }
         result
     }
 

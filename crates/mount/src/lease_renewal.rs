@@ -31,24 +31,38 @@ const MAX_BATCH_ENTRY_COUNT: usize = 512;
 const BATCH_GROWTH_FACTOR: usize = 4;
 
 /// The nodes of the path that each recent thread has last looked up, from the top.
-pub(crate) struct RecentPaths(LruCache<u32, Vec<INodeNo>>);
+pub(crate) struct RecentPaths {
+    paths: LruCache<u32, Vec<INodeNo>>,
+    /// The result of each thread's last lookup, until the thread asks for its attributes.
+    last_lookups: LruCache<u32, INodeNo>,
+}
 
 impl RecentPaths {
     pub(crate) fn new() -> Self {
-        Self(LruCache::new(MAX_THREAD_COUNT))
+        Self {
+            paths: LruCache::new(MAX_THREAD_COUNT),
+            last_lookups: LruCache::new(MAX_THREAD_COUNT),
+        }
     }
 
     /// A new thread inherits the path that was used last, as the commands of a script share theirs.
     fn get_path(&mut self, caller: ThreadId) -> &mut Vec<INodeNo> {
-        if self.0.peek(&caller.0).is_none() {
-            let path = self.0.iter().next().map(|(_, path)| path.clone());
-            self.0.put(caller.0, path.unwrap_or_default());
+        if self.paths.peek(&caller.0).is_none() {
+            let path = self.paths.iter().next().map(|(_, path)| path.clone());
+            self.paths.put(caller.0, path.unwrap_or_default());
         }
-        self.0.get_mut(&caller.0).expect("the entry exists")
+        self.paths.get_mut(&caller.0).expect("the entry exists")
+    }
+
+    /// Returns whether a request by `caller` for the attributes of `number` is the first after its lookup.
+    pub(crate) fn take_lookup(&mut self, caller: ThreadId, number: INodeNo) -> bool {
+        self.last_lookups.peek(&caller.0) == Some(&number)
+            && self.last_lookups.pop(&caller.0).is_some()
     }
 
     /// Records a lookup. The rest of the path stays for as long as the walk follows it.
     pub(crate) fn record_lookup(&mut self, caller: ThreadId, parent: INodeNo, child: INodeNo) {
+        self.last_lookups.put(caller.0, child);
         let path = self.get_path(caller);
         match path.iter().take(MAX_PATH_DEPTH).position(|number| *number == parent) {
             Some(index) if path.get(index + 1) == Some(&child) => {}

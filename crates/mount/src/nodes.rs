@@ -265,6 +265,16 @@ impl NodeTable {
         }
     }
 
+    /// Makes later lookups of the file of `node` return it again. Returns `false` if the kernel has
+    /// forgotten it.
+    pub(crate) fn attach_node(&mut self, node: &Arc<Node>) -> bool {
+        let is_known = self.by_number.get(&node.number).is_some_and(|it| Arc::ptr_eq(&it.0, node));
+        if is_known {
+            self.by_key.insert(node.key, node.clone());
+        }
+        is_known
+    }
+
     pub(crate) fn forget_lookups(&mut self, number: INodeNo, count: u64) {
         let Some((node, lookup_count)) = self.by_number.get_mut(&number) else { return };
         *lookup_count = lookup_count.saturating_sub(count);

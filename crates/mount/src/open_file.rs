@@ -227,6 +227,12 @@ impl Volume {
             OpenAccMode::O_RDONLY if has_flag(flags, OFlags::TRUNC) => OpenAccMode::O_RDWR,
             access => access,
         };
+        if let Some(session) = self.write_back.find_session(node.get_file_id())
+            && let Some(target) = Box::pin(session.redirect_open(&node, access, caller)).await
+            && self.nodes.lock().attach_node(&target)
+        {
+            return Err(Errno::ESTALE.into());
+        }
         let open_file = self.register_open_file(node.clone(), access, caller).await?;
         let finish_open = async {
             if open_file.can_write {

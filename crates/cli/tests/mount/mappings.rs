@@ -3,9 +3,11 @@
 #![expect(unsafe_code, reason = "the tests map files")]
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
-use memmap2::{Mmap, MmapMut, UncheckedAdvice};
+use memmap2::{Mmap, MmapMut, MmapOptions, UncheckedAdvice};
 use rustix::fs::{Advice, FlockOperation, fadvise, flock};
 use rustix::io::Errno;
 
@@ -189,30 +191,113 @@ fn assert_mapping_keeps_version(state: FileState, script: &str) {
     );
 }
 
-/// A known bug: an inode with a writer drops its stale pages at any process's `stat`.
 #[test]
-#[should_panic(expected = "the mapping has switched versions")]
 fn mapping_of_a_file_open_for_writing_keeps_its_version_at_stat() {
     assert_mapping_keeps_version(FileState::OpenForWriting, "stat f");
 }
 
-/// A known bug: an inode with a writer drops its stale pages at any process's `open`.
 #[test]
-#[should_panic(expected = "the mapping has switched versions")]
 fn mapping_of_a_file_open_for_writing_keeps_its_version_at_open() {
-    assert_mapping_keeps_version(FileState::OpenForWriting, "exec 3<f");
+    assert_mapping_keeps_version(FileState::OpenForWriting, "exec 3<f; cat f >/dev/null");
 }
 
-/// A known bug: an inode that was locked drops its stale pages at any process's `stat`.
 #[test]
-#[should_panic(expected = "the mapping has switched versions")]
 fn mapping_of_a_file_that_was_locked_keeps_its_version_at_stat() {
     assert_mapping_keeps_version(FileState::PreviouslyLocked, "stat f");
 }
 
-/// A known bug: an inode that was locked drops its stale pages at any process's `open`.
+#[test]
+fn mapping_of_a_file_that_was_locked_keeps_its_version_at_open() {
+    assert_mapping_keeps_version(FileState::PreviouslyLocked, "exec 3<f; exec 4<>f");
+}
+
+/// A known bug: descriptors that can map the file for writing must share one page cache.
 #[test]
 #[should_panic(expected = "the mapping has switched versions")]
-fn mapping_of_a_file_that_was_locked_keeps_its_version_at_open() {
-    assert_mapping_keeps_version(FileState::PreviouslyLocked, "exec 3<f");
+fn mapping_of_a_file_open_for_writing_keeps_its_version_at_an_open_for_writing() {
+    assert_mapping_keeps_version(FileState::OpenForWriting, "exec 3<>f");
+}
+
+/// Returns a mount that sees its callers' IDs, and a descriptor of `f` whose `SIZE` bytes are 1.
+fn open_first_version() -> (Grid, String, Mount, File) {
+    let (grid, root) = start_grid();
+    put_version(&grid, &root, 1);
+    let mount = Mount::start_in_shared_namespace(&grid, &root);
+    let file = File::open(mount.get_path("f")).unwrap();
+    (grid, root, mount, file)
+}
+
+#[test]
+fn mapping_keeps_its_version_when_its_own_thread_opens_the_file() {
+    let (grid, root, mount, file) = open_first_version();
+    let mapping = map_file(&file);
+    assert_eq!(mapping[0], 1);
+    put_version(&grid, &root, 2);
+    assert!(map_file(&File::open(mount.get_path("f")).unwrap()).iter().all(|byte| *byte == 2));
+    assert!(has_value_after_eviction(&file, &mapping, 1));
+}
+
+#[test]
+fn mapping_of_a_closed_descriptor_keeps_its_version_at_its_own_stat() {
+    let (grid, root, mount, file) = open_first_version();
+    let mapping = map_file(&file);
+    drop(file);
+    assert_eq!(mapping[0], 1);
+    put_version(&grid, &root, 2);
+    std::thread::sleep(Duration::from_millis(200));
+    mount.get_path("f").metadata().unwrap();
+    assert!(mapping.iter().all(|byte| *byte == 1));
+}
+
+#[test]
+fn cached_descriptor_sends_the_new_version_after_a_stat_by_path() {
+    let (grid, root, mount, file) = open_first_version();
+    assert!(copy_pages(&file) == vec![1; SIZE]);
+    for (value, size) in [(2, SIZE), (3, 2 * SIZE), (4, 100)] {
+        grid.run_with_input(&["put", "-", &format!("{root}/f")], &vec![value; size]).expect_text();
+        mount.get_path("f").metadata().unwrap();
+        assert!(copy_pages(&file) == vec![value; size], "version {value}");
+    }
+}
+
+/// A known bug: the same requests come from a thread that has removed its mapping, and maps again.
+#[test]
+#[should_panic(expected = "the mapping has switched versions")]
+fn mapping_keeps_its_version_at_its_own_fstat() {
+    let (grid, root, _mount, file) = open_first_version();
+    let mapping = map_file(&file);
+    assert_eq!(mapping[0], 1);
+    put_version(&grid, &root, 2);
+    file.metadata().unwrap();
+    assert!(has_value_after_eviction(&file, &mapping, 1), "the mapping has switched versions");
+}
+
+#[test]
+fn writable_mappings_share_their_pages_across_a_rewrite() {
+    let (grid, root, mount, _) = open_first_version();
+    let first_file = open_read_write(&mount.get_path("f"));
+    let mut first_mapping = map_for_writing(&first_file);
+    assert_eq!(first_mapping[0], 1);
+    put_version(&grid, &root, 2);
+    run_script(&mount.get_path(""), "stat f");
+    let mut second_mapping = map_for_writing(&open_read_write(&mount.get_path("f")));
+    let read_only_mapping = map_file(&File::open(mount.get_path("f")).unwrap());
+    first_file.lock().unwrap();
+    (first_mapping[0], second_mapping[1]) = (3, 4);
+    assert_eq!(read_only_mapping[..3], [3, 4, 2]);
+    first_file.unlock().unwrap();
+    assert_eq!(grid.run(&["get", &format!("{root}/f"), "-"]).expect_bytes()[..3], [3, 4, 2]);
+}
+
+#[test]
+fn mapping_shows_a_write_through_its_own_inode_after_a_rewrite() {
+    let (grid, root, mount, file) = open_first_version();
+    let mut writer = File::options().append(true).open(mount.get_path("f")).unwrap();
+    // SAFETY: as in `map_file`. The test reads the last byte only once the file has it.
+    let mapping = unsafe { MmapOptions::new().len(SIZE + 1).map(&file) }.unwrap();
+    assert_eq!(mapping[0], 1);
+    put_version(&grid, &root, 2);
+    run_script(&mount.get_path(""), "stat f");
+    writer.write_all(&[3]).unwrap();
+    assert_eq!((mapping[0], mapping[SIZE]), (2, 3));
 }

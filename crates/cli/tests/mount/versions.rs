@@ -21,6 +21,8 @@ use crate::shell::run_script;
 const MIB: usize = 1 << 20;
 /// After this gap between two requests, a large read no longer continues in a replaced version.
 const MAX_REQUEST_GAP: Duration = Duration::from_secs(1);
+/// For this long after an `open`, its thread's first `fstat` does not fail.
+const MAX_FIRST_STATUS_DELAY: Duration = Duration::from_secs(5);
 
 /// Each version has one byte value, which also determines its size.
 fn build_version(value: u8) -> Vec<u8> {
@@ -123,7 +125,7 @@ fn sequential_reader_advances_only_to_a_version_that_keeps_what_it_read() {
 }
 
 #[test]
-fn read_only_mapping_keeps_its_version_until_its_own_thread_asks_again() {
+fn read_only_mapping_keeps_its_version_beside_newer_mappings() {
     let (grid, root) = start_grid();
     let [writer, reader] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
     // SAFETY: the test does not hold a reference into a mapping while the file changes.
@@ -134,8 +136,8 @@ fn read_only_mapping_keeps_its_version_until_its_own_thread_asks_again() {
     fs::write(writer.get_path("file"), build_version(4)).unwrap();
     std::thread::scope(|scope| _ = scope.spawn(|| assert!(map_file()[..] == build_version(4))));
     assert!(mapping[..] == build_version(3));
-    reader.get_path("file").metadata().unwrap();
-    assert!(mapping.iter().all(|byte| *byte == 4));
+    assert!(map_file()[..] == build_version(4));
+    assert!(mapping[..] == build_version(3));
 }
 
 /// Maps a file, lets another client enlarge it, and runs `test` on a second thread with an earlier
@@ -171,15 +173,16 @@ fn fstat_fails_while_its_process_retains_pages_of_another_size() {
     });
 }
 
-/// A known bug: Linux keeps one size for an inode. To the mount, this thread is another process.
+/// To the mount, the second thread is another process.
 #[test]
-#[should_panic(expected = "the mapping is shorter than the size from fstat")]
-fn new_mapping_has_the_size_from_fstat_while_another_process_retains_pages() {
-    run_beside_retained_pages(Mount::start_in_own_namespace, |grid, old_descriptor, _| {
-        let mapping = map_file(old_descriptor);
+fn fstat_fails_while_another_process_retains_pages_of_another_size() {
+    run_beside_retained_pages(Mount::start_in_own_namespace, |grid, old_descriptor, path| {
+        std::thread::sleep(MAX_FIRST_STATUS_DELAY);
+        assert_errno(old_descriptor.metadata(), Errno::STALE);
+        let mapping = map_file(&File::open(path).unwrap());
         // A system call fails with `EFAULT` where a load would raise `SIGBUS`.
-        let result = fs::write(grid.get_path("tail"), &mapping[2 * MIB..]);
-        assert!(result.is_ok(), "the mapping is shorter than the size from fstat");
+        fs::write(grid.get_path("copy"), &mapping[..]).unwrap();
+        assert!(mapping[..] == build_version(4));
     });
 }
 

@@ -246,6 +246,12 @@ impl State {
         let (has_lease, inode) =
             (self.exclusive_lease.is_some(), self.get_descriptor(handle)?.inode);
         self.record_overwrite(inode, change, size);
+        // Linux holds back the write-back of pages during a truncation, so the reply cannot wait for this.
+        if matches!(change, Change::Truncate(_) | Change::Rewrite | Change::Allocate { .. })
+            && self.has_stale_pages(inode)
+        {
+            self.drop_pages_in_background(inode);
+        }
         if change.starts_large_append()
             || (change.is_maximal_append() && self.large_append.is_some())
         {

@@ -64,6 +64,7 @@ impl State {
             return Ok(Some(LockBlocker::MissingLease(new.lease_mode)));
         }
         self.locks.insert_lock(new);
+        self.lock_followers.insert(new.handle);
         self.drops.add_lock(&lock);
         self.publish_locks();
         // The descriptors of the holder start again from the newest version.
@@ -86,6 +87,9 @@ impl State {
         self.drops.retain_owners(&self.locks);
         self.update_locked_ranges(None);
         let was_lost = self.locks.count_locks() == 0 && std::mem::take(&mut self.are_locks_lost);
+        if self.locks.count_locks() == 0 {
+            self.lock_followers.clear();
+        }
         self.publish_locks();
         if was_lost { Err(Errno::ESTALE.into()) } else { Ok(is_last) }
     }
@@ -304,8 +308,11 @@ impl Session {
         process: Option<ProcessId>,
         owner: LockOwner,
     ) -> Result<()> {
-        let can_write = self
-            .inspect_state(|state| state.get_descriptor(handle).map(|closed| closed.can_write))?;
+        let (can_write, opener) = self.inspect_state(|state| {
+            let closed = state.get_descriptor(handle)?;
+            let is_opener = !closed.can_write && closed.thread == caller;
+            Result::<_>::Ok((closed.can_write, is_opener.then_some(closed.process)))
+        })?;
         let mut result = Ok(());
         if can_write {
             let pid = process.map(|process| process.pid);
@@ -313,7 +320,7 @@ impl Session {
         }
         let request = LockRequest::for_whole_file(LockKind::Posix, owner, LockType::Unlock, 0);
         result = result.and(self.unlock_range(handle, request).await);
-        self.send_event(Event::Close { handle, process });
+        self.send_event(Event::Close { handle, process: process.or(opener) });
         result
     }
 

@@ -25,6 +25,7 @@ mod protection;
 mod reading;
 mod state;
 mod upload;
+mod writer_inode;
 mod writing;
 
 use std::sync::atomic::AtomicU64;

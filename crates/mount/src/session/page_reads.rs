@@ -79,6 +79,12 @@ impl Session {
         }
     }
 
+    /// Precedes a page read of `inode` by `caller`. Returns whether it fixes the version of the pages.
+    pub(crate) fn is_first_page_read(self: &Arc<Self>, inode: INodeNo, caller: ThreadId) -> bool {
+        self.update_pages(|state| state.finish_revalidation(inode, caller));
+        !self.has_pages(inode)
+    }
+
     pub(crate) fn has_pages(&self, inode: INodeNo) -> bool {
         self.inspect_state(|state| state.pages.contains_key(&inode))
     }
@@ -108,9 +114,10 @@ impl Session {
 
     /// Prepares the reply to `request`. If other threads still read pages of another version, the
     /// kernel passes the reply on without adopting it. A mapping of that size would then have the wrong
-    /// length, so an `fstat` by a process that uses the pages fails with `ESTALE`.
+    /// length, so an `fstat` fails with `ESTALE`.
     pub(crate) async fn prepare_size_reply(self: &Arc<Self>, request: SizeRequest) -> Result<()> {
         let (SizeRequest { inode, size, is_seek, .. }, kernel) = (request, &self.write_back.kernel);
+        let is_part_of_open = self.update_pages(|state| state.is_part_of_open(request));
         for (stale_inode, old_size) in self.update_pages(|state| state.take_caller_pages(request)) {
             if old_size < size {
                 self.raise_kernel_size(stale_inode, size).await?;
@@ -118,13 +125,12 @@ impl Session {
             self.invalidate_inodes([stale_inode]).await;
         }
         if !is_seek && self.inspect_state(|state| state.keeps_other_version(inode, size)) {
-            let process = kernel.get_process_id(request.caller);
-            if !(request.follows_lookup || request.caller == ThreadId::UNMAPPED)
+            if !is_part_of_open
                 && self.inspect_state(|state| {
-                    state.has_stale_pages(inode)
-                        && state.has_pages_of_other_size(inode, size, process)
+                    state.has_stale_pages(inode) && state.get_page_cache_size(inode) != Some(size)
                 })
             {
+                let process = kernel.get_process_id(request.caller);
                 let path = self.inspect_state(|state| state.path.clone());
                 tracing::warn!(
                     "{path} is mapped at an older size; process {} must open it again",
@@ -159,10 +165,22 @@ impl Session {
         }
     }
 
-    /// Drops the stale pages of `inode`, which has just been opened, unless it has only readers.
+    /// Drops the stale pages of `inode`, which has just been opened or written, unless it has only
+    /// readers. The kernel may have kept their size too.
     pub(crate) async fn refresh_pages(self: &Arc<Self>, inode: INodeNo) {
-        let inodes = self.update_pages(|state| state.take_stale_pages(Some(inode)));
-        self.invalidate_inodes(inodes).await;
+        if self.update_pages(|state| state.take_stale_pages(inode)) {
+            // After a failure, the next `fstat` or lock corrects the size.
+            _ = self.write_back.kernel.refresh_size(inode).await;
+            self.invalidate_inodes([inode]).await;
+        }
+    }
+
+    /// Returns the size that the kernel must keep for `inode`, whose file has `size`.
+    pub(crate) fn get_kernel_size(&self, inode: INodeNo, size: u64) -> u64 {
+        self.inspect_state(|state| {
+            let is_kept = state.has_stale_pages(inode) && state.keeps_other_version(inode, size);
+            state.get_page_cache_size(inode).filter(|_| is_kept).unwrap_or(size)
+        })
     }
 
     /// Follows a lock by process `pid` through `handle`, whose mappings may belong to other descriptors.
@@ -177,9 +195,9 @@ impl Session {
         });
     }
 
-    /// Makes the mappings of writers and lock holders show the newest version, and lets them write.
+    /// Makes the mappings that follow a lock show the newest version, and lets them write.
     pub(super) async fn refresh_mappings(self: &Arc<Self>) {
-        let inodes = self.update_pages(|state| state.take_stale_pages(None));
+        let inodes = self.update_pages(|state| state.take_locked_pages());
         self.invalidate_inodes(inodes.clone()).await;
         self.update_pages(|state| state.refresh_mappings(&inodes));
     }

@@ -1,8 +1,9 @@
 //! Keeps the pages that the kernel caches for an inode at one version.
 //!
 //! Mappings use those pages, and so do `sendfile`, `splice` and `copy_file_range` in most kernels.
-//! The first page fixes the version. After another client's change, an inode that has only readers
-//! keeps that version, and later lookups get a new inode. Any other inode drops its pages.
+//! The first page fixes the version. After another client's change the inode keeps that version, and
+//! later lookups get a new inode. It drops its pages at a lock, at a write through it, and at a request
+//! for its size that a new mapping may follow.
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
@@ -21,10 +22,12 @@ use super::locking::RELEASE_DELAY;
 use super::state::State;
 use crate::base_versions::Contents;
 use crate::errno::Result;
-use crate::kernel::{ProcessId, ThreadId};
+use crate::kernel::ThreadId;
 
 /// How long a reply may stay in flight to its thread, and then displace a newer one.
 const MAX_REPLY_DELAY: Duration = Duration::from_secs(1);
+/// How long after an `open` the first `fstat` of its thread counts as a part of it.
+const MAX_FIRST_STATUS_DELAY: Duration = Duration::from_secs(5);
 
 pub(super) struct CachedPages {
     revision: Revision,
@@ -32,6 +35,15 @@ pub(super) struct CachedPages {
     pinned_reader: Option<Arc<Prefetcher>>,
     /// Whether lookups no longer return the inode.
     is_detached: bool,
+    /// The reader that has since asked for the file's attributes by path. Unless that was part of an
+    /// `open`, it revalidates its descriptor, and its next page read starts the latest version.
+    revalidating_thread: Option<ThreadId>,
+}
+
+impl CachedPages {
+    fn new(revision: Revision, pinned_reader: Option<Arc<Prefetcher>>) -> Self {
+        Self { revision, pinned_reader, is_detached: false, revalidating_thread: None }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -61,7 +73,7 @@ pub(crate) struct SizeRequest {
     pub(crate) size: u64,
     pub(crate) caller: ThreadId,
     pub(crate) is_seek: bool,
-    /// Whether it may belong to a call by path.
+    /// Whether it belongs to a call by path.
     pub(crate) follows_lookup: bool,
 }
 
@@ -79,19 +91,30 @@ impl State {
         self.pages.get(&inode).is_some_and(|pages| pages.revision.is_superseded(&self.base))
     }
 
-    /// Returns whether the pages of `inode` may stay at an old version. Writers and holders of locks
-    /// need the latest one, and must share one page cache.
+    fn follows_lock(&self, inode: INodeNo) -> bool {
+        let mut followers = self.lock_followers.iter().filter_map(|it| self.descriptors.get(it));
+        followers.any(|descriptor| descriptor.inode == inode)
+    }
+
+    /// Returns whether the pages of `inode` need not follow this mount's changes. Those of writers and
+    /// of holders of locks must.
     pub(super) fn can_keep_pages(&self, inode: INodeNo) -> bool {
-        self.list_descriptors(inode)
-            .all(|descriptor| !descriptor.can_write && !descriptor.has_locked)
+        !self.follows_lock(inode) && self.list_descriptors(inode).all(|it| !it.can_write)
+    }
+
+    /// Returns whether the pages of `inode` may stay at a version that another client has replaced.
+    fn can_keep_stale_pages(&self, inode: INodeNo) -> bool {
+        let has_pin = self.pages.get(&inode).is_some_and(|pages| pages.pinned_reader.is_some());
+        let is_awaited = self.redirected_opens.values().any(|target| *target == inode);
+        self.can_keep_pages(inode) || (has_pin && !is_awaited && !self.follows_lock(inode))
     }
 
     /// Returns whether `inode` keeps the pages of a version other than the newest, or than one with
     /// `size`.
     pub(super) fn keeps_other_version(&self, inode: INodeNo, size: u64) -> bool {
         let has_other_size = self.get_page_cache_size(inode).is_some_and(|cached| cached != size);
-        (self.has_stale_pages(inode) || (has_other_size && !self.is_changing()))
-            && self.can_keep_pages(inode)
+        (self.has_stale_pages(inode) && self.can_keep_stale_pages(inode))
+            || (has_other_size && !self.is_changing() && self.can_keep_pages(inode))
     }
 
     /// Forgets the pages of the inodes of the descriptors that `predicate` selects, and returns
@@ -106,9 +129,25 @@ impl State {
         inodes
     }
 
-    fn drop_pages_in_background(&mut self, inode: INodeNo) {
+    pub(super) fn drop_pages_in_background(&mut self, inode: INodeNo) {
         self.pages.remove(&inode);
         self.jobs.push(Job::InvalidatePages(inode));
+    }
+
+    /// Precedes a page read of `inode` by `caller`. Another thread's read shows that the old version
+    /// is still in use.
+    pub(super) fn finish_revalidation(&mut self, inode: INodeNo, caller: ThreadId) {
+        let pages = self.pages.get_mut(&inode);
+        if pages.and_then(|pages| pages.revalidating_thread.take()) == Some(caller) {
+            self.pages.remove(&inode);
+        }
+    }
+
+    /// Follows an `open` by `thread`, whose request for the attributes thus revalidated no descriptor.
+    pub(super) fn cancel_revalidations(&mut self, thread: ThreadId) {
+        for pages in self.pages.values_mut() {
+            pages.revalidating_thread.take_if(|revalidating| *revalidating == thread);
+        }
     }
 
     pub(super) fn begin_page_read(
@@ -142,8 +181,7 @@ impl State {
     /// the kernel reads again too, since an eviction looks like a new mapping.
     pub(super) fn find_pinned_source(&self, read: PageRead) -> Option<PageSource> {
         let pages = self.pages.get(&read.inode)?;
-        // A process must see what its own mount has written through the same inode.
-        let needs_latest = self.is_changing() && !self.can_keep_pages(read.inode);
+        let needs_latest = self.is_changing() && !self.can_keep_stale_pages(read.inode);
         let reader = pages.pinned_reader.clone().filter(|_| !needs_latest)?;
         let is_fixed = !self.is_changing() && self.can_keep_pages(read.inode);
         let Revision { content_id, size, .. } = pages.revision;
@@ -176,7 +214,7 @@ impl State {
         let revision = Revision::from(if is_current { &self.base } else { status });
         let needs_pin = !self.is_changing() && revision.content_id == status.content_id;
         let pinned_reader = needs_pin.then(|| self.pin_view(view));
-        self.pages.insert(inode, CachedPages { revision, pinned_reader, is_detached: false });
+        self.pages.insert(inode, CachedPages::new(revision, pinned_reader));
         self.record_mappings(read);
         let has_only_readers = !self.is_changing() && self.can_keep_pages(inode);
         if has_only_readers { PageVerdict::ServeAndFixSize } else { PageVerdict::Serve }
@@ -188,11 +226,9 @@ impl State {
     }
 
     /// Pins the version of the pages that were read or advanced during this mount's changes, before
-    /// the lease is released. Descriptors that lock get a new version with each lock.
+    /// the lease is released.
     pub(super) fn pin_pages(&mut self) {
-        let needs_pin = |(inode, pages): &(&INodeNo, &CachedPages)| {
-            pages.pinned_reader.is_none() && self.list_descriptors(**inode).any(|it| !it.has_locked)
-        };
+        let needs_pin = |(_, pages): &(&INodeNo, &CachedPages)| pages.pinned_reader.is_none();
         if self.is_changing() {
             return;
         }
@@ -241,7 +277,7 @@ impl State {
     ) {
         if let Some(pages) = self.pages.get(&inode)
             && pages.revision.content_id == old_contents
-            && self.can_keep_pages(inode)
+            && (self.can_keep_pages(inode) || !self.is_changing())
         {
             let (revision, pinned_reader) = (view.get_status().into(), Some(self.pin_view(view)));
             self.pages.insert(inode, CachedPages { revision, pinned_reader, ..*pages });
@@ -258,83 +294,117 @@ impl State {
         keeps_pages
     }
 
-    /// Forgets the stale pages that the caller has been reading, through any inode of the file. It has
-    /// asked for the attributes, so it is not in the middle of a copy. Another process may be.
+    /// Returns whether `caller` is the only user of the pages of `inode`, through a descriptor that is
+    /// still open.
+    fn is_only_page_reader(&self, inode: INodeNo, caller: ThreadId, is_target: bool) -> bool {
+        // All threads outside the mount's PID namespace share one ID, so another may be copying.
+        let readers = self.list_descriptors(inode).filter(|it| it.page_reader == Some(caller));
+        readers.filter(|_| caller != ThreadId::UNMAPPED).any(|reader| {
+            let mut descriptors = self.list_descriptors(inode);
+            // Only a mapping or a duplicate outlives the opener's `close`.
+            if reader.is_closed_by_opener && !is_target {
+                return false;
+            }
+            // The caller's previous copy may not have been released yet.
+            let is_closing = reader.close_time.is_some_and(|time| time.elapsed() < RELEASE_DELAY);
+            if is_closing && self.list_descriptors(inode).count() > 1 {
+                return false;
+            }
+            descriptors.all(|other| {
+                // Readahead in flight delays that release without a bound.
+                (reader.close_time.is_none() || other.thread == reader.thread)
+                    && (other.page_reader.is_none() || other.process == reader.process)
+            })
+        })
+    }
+
+    /// Returns whether `request` moves the stale pages of its inode to the latest version. Its caller
+    /// may map the file next, and Linux reports neither that nor the end of the earlier mappings.
+    fn needs_latest_pages(&self, request: SizeRequest) -> bool {
+        let SizeRequest { inode, caller, is_seek, follows_lookup, .. } = request;
+        let process = LazyCell::new(|| self.write_back.kernel.get_process_id(caller));
+        let is_opener = |it: &Descriptor| it.thread == caller && caller != ThreadId::UNMAPPED;
+        is_seek
+            || !self.can_keep_stale_pages(inode)
+            || self.is_only_page_reader(inode, caller, true)
+            || self.list_descriptors(inode).all(is_opener)
+            || self.list_descriptors(inode).all(|it| it.page_reader.is_none())
+            || (!follows_lookup
+                && self.list_descriptors(inode).any(|it| it.can_write && it.process == *process))
+    }
+
+    /// Records `request`, and returns whether it belongs to a call by path or directly follows an
+    /// `open`. Programs such as `cp` and `cat` give up if that fails.
+    pub(super) fn is_part_of_open(&mut self, request: SizeRequest) -> bool {
+        if request.follows_lookup {
+            return true;
+        }
+        self.open_times.retain(|_, time| time.elapsed() < MAX_FIRST_STATUS_DELAY);
+        let is_own = |it: &Descriptor| (it.inode, it.thread) == (request.inode, request.caller);
+        let mut handles = self.open_times.keys().copied();
+        let handle = handles.rfind(|handle| self.descriptors.get(handle).is_some_and(is_own));
+        if let Some(handle) = handle.filter(|_| request.caller != ThreadId::UNMAPPED) {
+            self.open_times.remove(&handle);
+        }
+        handle.is_some()
+    }
+
+    /// Serves `request`. Returns the inodes whose pages the kernel must drop, with their old sizes.
     pub(super) fn take_caller_pages(&mut self, request: SizeRequest) -> Vec<(INodeNo, u64)> {
-        let SizeRequest { inode: target, size, caller, is_seek, .. } = request;
+        let SizeRequest { inode: target, size, caller, follows_lookup, .. } = request;
         self.size_replies
             .retain(|(thread, time)| *thread != caller && time.elapsed() < MAX_REPLY_DELAY);
         self.size_replies.truncate(1);
         self.size_replies.insert(0, (caller, Instant::now()));
-        let mut old_sizes: Vec<_> =
-            self.pages.iter().map(|(inode, pages)| (*inode, pages.revision.size)).collect();
-        // All threads outside the mount's PID namespace share one ID, so another may be copying.
-        let is_caller = |thread| thread == caller && caller != ThreadId::UNMAPPED;
-        let inodes = self.remove_pages(|state, descriptor| {
-            let Descriptor { inode, close_time, page_reader, process, .. } = *descriptor;
-            if !state.has_stale_pages(inode) {
-                return false;
+        let mut old_sizes = Vec::new();
+        let stale_inodes = self.pages.keys().copied().filter(|inode| self.has_stale_pages(*inode));
+        for inode in Vec::from_iter(stale_inodes) {
+            let old_size = self.pages[&inode].revision.size;
+            if inode == target && self.needs_latest_pages(request) {
+                self.pages.remove(&inode);
+                // A notification would discard the reply, whose new size makes the kernel drop the pages.
+                if old_size == size || self.size_replies.len() > 1 {
+                    old_sizes.push((inode, old_size));
+                }
+            } else if follows_lookup && self.is_only_page_reader(inode, caller, false) {
+                self.pages.entry(inode).and_modify(|it| it.revalidating_thread = Some(caller));
+                old_sizes.push((inode, old_size));
             }
-            // The caller's previous copy may not have been released yet.
-            let is_closing = close_time.is_some_and(|time| time.elapsed() < RELEASE_DELAY);
-            // Readahead in flight delays that release without a bound.
-            let belongs_to_other_thread = close_time.is_some()
-                && state.list_descriptors(inode).any(|other| other.thread != descriptor.thread);
-            let has_other_reader = (state.list_descriptors(inode))
-                .any(|other| other.page_reader.is_some() && other.process != process);
-            let is_reader = page_reader.is_some_and(is_caller)
-                && !(belongs_to_other_thread || has_other_reader)
-                && !(is_closing && state.list_descriptors(inode).count() > 1);
-            let needs_latest = is_seek
-                || !state.can_keep_pages(inode)
-                || state.list_descriptors(inode).all(|other| is_caller(other.thread));
-            is_reader || (inode == target && needs_latest)
-        });
-        // A notification would discard the reply, whose new size makes the kernel drop the pages.
-        let is_adopted =
-            |inode, old_size| inode == target && old_size != size && self.size_replies.len() == 1;
+        }
         old_sizes
-            .retain(|(inode, old_size)| inodes.contains(inode) && !is_adopted(*inode, *old_size));
-        old_sizes
-    }
-
-    /// Returns whether `process` has read pages of `inode`, which keeps a size other than `size`.
-    pub(super) fn has_pages_of_other_size(
-        &self,
-        inode: INodeNo,
-        size: u64,
-        process: ProcessId,
-    ) -> bool {
-        self.get_page_cache_size(inode) != Some(size)
-            && self
-                .list_descriptors(inode)
-                .any(|it| it.page_reader.is_some() && it.process == process)
     }
 
     /// Makes the stale pages of each descriptor that one of `pids` has opened follow a lock, which was
-    /// set through another. So do those of an exited process, whose children may have its mappings.
+    /// set through another. So do those of an exited process, whose children may have its mappings, and
+    /// under the exclusive lease those of writers, since one stale writable mapping refuses all stores.
     pub(super) fn extend_lock_to_mappings(&mut self, pids: impl Fn() -> Vec<u32>) {
-        let is_kept = |inode: &INodeNo| self.has_stale_pages(*inode) && self.can_keep_pages(*inode);
-        let inodes: BTreeSet<_> = self.pages.keys().copied().filter(is_kept).collect();
         let (pids, kernel) = (LazyCell::new(pids), &self.write_back.kernel);
-        for descriptor in self.descriptors.values_mut().filter(|it| inodes.contains(&it.inode)) {
+        let is_follower = |(_, descriptor): &(&FileHandle, &Descriptor)| {
             let opener = descriptor.process;
-            descriptor.has_locked =
-                pids.contains(&opener.pid) || kernel.get_process_id(ThreadId(opener.pid)) != opener;
-        }
+            self.needs_refresh(descriptor)
+                && !self.follows_lock(descriptor.inode)
+                && ((descriptor.can_write && self.exclusive_lease.is_some())
+                    || pids.contains(&opener.pid)
+                    || kernel.get_process_id(ThreadId(opener.pid)) != opener)
+        };
+        let handles = Vec::from_iter(self.descriptors.iter().filter(is_follower).map(|it| *it.0));
+        self.lock_followers.extend(handles);
     }
 
-    pub(super) fn take_stale_pages(&mut self, target: Option<INodeNo>) -> BTreeSet<INodeNo> {
-        self.remove_pages(|state, &Descriptor { inode, mapped_base, .. }| {
-            let is_stale = match target {
-                Some(target) => inode == target && state.has_stale_pages(inode),
-                None => {
-                    state.has_stale_pages(inode)
-                        || mapped_base.is_some_and(|base| !state.is_current(base))
-                }
-            };
-            is_stale && !state.can_keep_pages(inode)
-        })
+    fn needs_refresh(&self, descriptor: &Descriptor) -> bool {
+        let has_stale_base = descriptor.mapped_base.is_some_and(|base| !self.is_current(base));
+        self.has_stale_pages(descriptor.inode) || (descriptor.can_write && has_stale_base)
+    }
+
+    /// Forgets the stale pages that follow a lock, and returns their inodes.
+    pub(super) fn take_locked_pages(&mut self) -> BTreeSet<INodeNo> {
+        self.remove_pages(|state, it| state.needs_refresh(it) && state.follows_lock(it.inode))
+    }
+
+    /// Forgets the pages of `inode` if they are stale and it has a writer or a lock. Returns whether it did.
+    pub(super) fn take_stale_pages(&mut self, inode: INodeNo) -> bool {
+        let is_due = self.has_stale_pages(inode) && !self.can_keep_pages(inode);
+        is_due && self.pages.remove(&inode).is_some()
     }
 
     pub(super) fn refresh_mappings(&mut self, inodes: &BTreeSet<INodeNo>) {

@@ -1,6 +1,6 @@
 //! The state of a session, and the dispatch of its events.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -63,6 +63,12 @@ pub(crate) struct State {
     /// Whether the lease under `locks` was lost. It is cleared with the last of them.
     pub(super) are_locks_lost: bool,
     pub(super) pages: BTreeMap<INodeNo, CachedPages>,
+    /// The descriptors whose pages must be current until the last of `locks` is removed.
+    pub(super) lock_followers: BTreeSet<FileHandle>,
+    /// When each descriptor was opened, until its thread's first `fstat`.
+    pub(super) open_times: BTreeMap<FileHandle, Instant>,
+    /// The threads that repeat an `open`, each with the inode that its lookup is to find.
+    pub(super) redirected_opens: BTreeMap<u32, INodeNo>,
     /// For each inode whose size in the kernel has been current, `last_foreign_change` at that time.
     pub(super) size_versions: BTreeMap<INodeNo, Version>,
     pub(super) overwrites: Overwrites,
@@ -101,6 +107,9 @@ impl State {
             locks: LockTable::default(),
             are_locks_lost: false,
             pages: BTreeMap::new(),
+            lock_followers: BTreeSet::new(),
+            open_times: BTreeMap::new(),
+            redirected_opens: BTreeMap::new(),
             size_versions: BTreeMap::new(),
             overwrites: Overwrites::default(),
             size_replies: Vec::new(),
@@ -175,6 +184,8 @@ impl State {
                 }
                 self.path.clone_from(&descriptor.node.get_location().path);
                 self.record_opened_size(&descriptor);
+                self.open_times.insert(handle, Instant::now());
+                self.cancel_revalidations(descriptor.thread);
                 self.descriptors.insert(handle, *descriptor);
                 self.drops.add_descriptor(handle);
             }
@@ -293,6 +304,8 @@ impl State {
             self.overwrites.remove_ranges(inode, u64::MAX);
             self.size_versions.remove(&inode);
         }
+        self.open_times.remove(&handle);
+        self.lock_followers.remove(&handle);
         self.drops.remove_descriptor(handle);
         self.end_large_append(handle);
         self.end_rewrite(|batch| batch.rewriter == Some(handle));

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use fuser::{Errno, OpenFlags, WriteFlags};
 use libc::{O_APPEND, O_RDONLY, O_RDWR, O_WRONLY};
 
-use crate::page_cache::run_with_page_cache;
+use crate::page_cache::{TwoMounts, run_with_page_cache};
 use crate::process::{File, Process};
 
 async fn read_page(reader: Process<'_>, file: &File<'_>) -> Bytes {
@@ -69,6 +69,43 @@ fn lock_through_a_new_descriptor_refreshes_only_the_pages_of_its_process() {
         locker.open_file("file", O_RDONLY).await.unwrap().lock_file().await;
         assert_eq!(read_page(locker, &own_file).await, "3rd");
         assert_eq!(read_page(copier, &other_file).await, "2nd");
+    });
+}
+
+/// Returns the result of the `fstat` with `index` of a descriptor, after the file has grown from 3 to 6
+/// bytes while another process keeps its pages.
+async fn get_size_beside_old_pages(mounts: &TwoMounts, index: usize) -> Result<u64, Errno> {
+    let [viewer, mapper] = [1, 2].map(|pid| Process::new(&mounts.local, pid));
+    read_page(viewer, &viewer.open_file("file", O_RDONLY).await.unwrap()).await;
+    let file = mapper.open_file("file", O_RDONLY).await.unwrap();
+    let get_size = async || {
+        let result = mapper.volume.get_attributes(file.number, None, mapper.caller).await;
+        result.map(|attributes| attributes.size).map_err(|failure| failure.0)
+    };
+    // The first request stands for the permission check of the `open`.
+    for _ in 0..=index {
+        assert_eq!(get_size().await, Ok(3));
+    }
+    mounts.write_remotely("file", 0, "longer").await;
+    let size = get_size().await;
+    assert_eq!(read_page(mapper, &file).await, "old");
+    size
+}
+
+#[test]
+fn fstat_gives_no_size_that_a_mapping_would_lack() {
+    run_with_page_cache(async |mounts| {
+        assert_eq!(get_size_beside_old_pages(mounts, 1).await, Err(Errno::ESTALE));
+    });
+}
+
+/// A known bug: an error would fail `cp` and `cat`, whose requests are the same.
+#[test]
+#[should_panic(expected = "the mapping is shorter than the size from fstat")]
+fn first_fstat_after_an_open_gives_no_size_that_a_mapping_would_lack() {
+    run_with_page_cache(async |mounts| {
+        let size = get_size_beside_old_pages(mounts, 0).await;
+        assert_ne!(size, Ok(6), "the mapping is shorter than the size from fstat");
     });
 }
 

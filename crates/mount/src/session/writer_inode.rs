@@ -1,0 +1,61 @@
+//! Makes a new descriptor share the inode of the file's writers, after lookups have left that inode.
+//!
+//! Mappings are coherent only within one inode. A lookup does not say whether an `open` follows, so it
+//! never disturbs old pages. An `open` that needs the writers' inode fails with `ESTALE` instead, and
+//! Linux repeats its lookup.
+
+use std::sync::Arc;
+
+use fuser::OpenAccMode;
+
+use super::Session;
+use super::descriptor::Descriptor;
+use super::state::State;
+use crate::kernel::ThreadId;
+use crate::nodes::Node;
+
+/// The threads that may be repeating an `open` of one file. A killed one never does.
+const MAX_REDIRECT_COUNT: usize = 1024;
+
+impl State {
+    fn redirect_open(
+        &mut self,
+        node: &Node,
+        access: OpenAccMode,
+        caller: ThreadId,
+    ) -> Option<Arc<Node>> {
+        // Linux repeats an `open` only once.
+        if self.redirected_opens.remove(&caller.0).is_some()
+            || self.list_descriptors(node.number).any(|it| it.can_write)
+        {
+            return None;
+        }
+        let is_shared = |writer: &&Descriptor| {
+            let are_mappable = writer.can_read && access == OpenAccMode::O_RDWR;
+            writer.can_write
+                && writer.node.is_writable() == node.is_writable()
+                && writer.node.get_location().entry == node.get_location().entry
+                && (are_mappable || !self.has_stale_pages(writer.inode))
+        };
+        let target = self.descriptors.values().find(is_shared)?.node.clone();
+        if self.redirected_opens.len() == MAX_REDIRECT_COUNT {
+            self.redirected_opens.pop_first();
+        }
+        self.redirected_opens.insert(caller.0, target.number);
+        Some(target)
+    }
+}
+
+impl Session {
+    /// Returns the node that `caller` must open with `access` instead of `node`. Its pages are current.
+    pub(crate) async fn redirect_open(
+        self: &Arc<Self>,
+        node: &Node,
+        access: OpenAccMode,
+        caller: ThreadId,
+    ) -> Option<Arc<Node>> {
+        let target = self.update_pages(|state| state.redirect_open(node, access, caller))?;
+        self.refresh_pages(target.number).await;
+        Some(target)
+    }
+}
