@@ -15,6 +15,12 @@ reset. With no reply to send, the export sends the next byte of the next reply's
 trip after the data, or lost again. A write before `NBD_CMD_DISC` must be carried out, and a connection that stays open or
 ends in a proxy acknowledges the byte. Those late writes cannot be told from new ones.
 
+**Why the rest has no fix.** Take two executions with connections A and B. In the first, the client sends write X on A, the
+network holds it, and the client writes Y on B and gets its reply. In the second, it writes Y on B, gets the reply, and only then
+sends X on A. The export receives the same bytes at the same times in both, since NBD has no sequence number across connections
+and TCP stamps a retransmission anew. The second must end with X, so the first does too. X is still unanswered on an open
+connection there, and NBD orders only answered requests.
+
 **Cost.** On TCP with several writing connections, the first write after 200 ms without a reply waits for a round trip and a
 delayed acknowledgement, up to 40 ms. One connection and Unix sockets never wait.
 

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -133,6 +134,11 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
     /// Like [`Liveness::find_required_time`].
     pub(crate) fn find_required_time(&self, rival_time: Option<Instant>) -> Option<Instant> {
         self.liveness.as_ref()?.find_required_time(rival_time?)
+    }
+
+    /// Like [`Liveness::get_silence_duration`].
+    pub(crate) fn get_silence_duration(&self) -> Duration {
+        self.liveness.as_ref().map_or(Duration::ZERO, Liveness::get_silence_duration)
     }
 
     /// Waits for a proof that the client's socket was open from `required_time` on. NBD has no message

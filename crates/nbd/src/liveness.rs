@@ -30,13 +30,25 @@ pub(crate) struct Liveness {
     marks: VecDeque<(u64, Instant)>,
     /// The peer's socket was open at this time.
     proof_time: Instant,
+    acknowledged_bytes: u64,
+    /// When the peer last acknowledged more output, or had none left to acknowledge.
+    progress_time: Instant,
     timer: Pin<Box<Sleep>>,
 }
 
 impl Liveness {
     pub(crate) fn new(probe: SendQueueProbe) -> Self {
         let (marks, timer) = (VecDeque::new(), Box::pin(sleep(Duration::ZERO)));
-        Self { probe, sent_bytes: 0, marks, proof_time: Instant::now(), timer }
+        let (proof_time, progress_time) = (Instant::now(), Instant::now());
+        Self {
+            probe,
+            sent_bytes: 0,
+            marks,
+            proof_time,
+            acknowledged_bytes: 0,
+            progress_time,
+            timer,
+        }
     }
 
     /// Records that `byte_count` bytes were written after `time`.
@@ -63,6 +75,11 @@ impl Liveness {
         self.marks.back().map_or(self.proof_time, |(_, time)| *time) < required_time
     }
 
+    /// Returns how long [`Self::poll_proof`] has seen the same output unacknowledged.
+    pub(crate) fn get_silence_duration(&self) -> Duration {
+        self.progress_time.elapsed()
+    }
+
     /// Waits until the peer has acknowledged a byte from `required_time` on.
     pub(crate) fn poll_proof(
         &mut self,
@@ -72,6 +89,11 @@ impl Liveness {
         while self.proof_time < required_time {
             ready!(self.timer.as_mut().poll(context));
             let acknowledged_bytes = self.sent_bytes.saturating_sub((self.probe)()?);
+            if acknowledged_bytes > self.acknowledged_bytes || acknowledged_bytes == self.sent_bytes
+            {
+                (self.acknowledged_bytes, self.progress_time) =
+                    (acknowledged_bytes, Instant::now());
+            }
             while let Some((_, time)) =
                 self.marks.pop_front_if(|(offset, _)| *offset < acknowledged_bytes)
             {

@@ -40,7 +40,7 @@ const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// The least that one request counts towards [`MAX_BACKLOG_BYTES`].
 const MIN_BACKLOG_REQUEST_BYTES: usize = 512;
 
-/// How long a held write may delay other connections' writes, before its connection is closed.
+/// How long a connection may acknowledge nothing while its held write delays other connections' writes.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Requests that were in the socket when the connection reached a limit. They may be the last ones
@@ -184,6 +184,7 @@ pub(crate) async fn serve_requests(
                     }
                     Poll::Pending
                         if hold.arrival_time.elapsed() > PROOF_TIMEOUT
+                            && stream.get_silence_duration() > PROOF_TIMEOUT
                             && order.find_rival_time(connection) > Some(hold.arrival_time) =>
                     {
                         let message =

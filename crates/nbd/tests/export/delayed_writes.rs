@@ -144,3 +144,27 @@ fn late_write_of_a_connection_that_stays_open_does_not_replace_a_newer_one() {
         assert!(data == b"newer", "the late write has replaced the newer one");
     });
 }
+
+/// No reply leaves during the outage, so the connections use up the bytes that can prove them open.
+#[test]
+fn outage_closes_no_live_connection() {
+    const WRITE_COUNT: u64 = 26;
+    run_simulation(async {
+        let fixture = Fixture::start(4096).await;
+        let mut clients =
+            [connect_over_tcp(&fixture, false).await.0, connect_over_tcp(&fixture, true).await.0];
+        fixture.grid.get_network().isolate_nodes(&[fixture.export_node]);
+        for offset in 0..WRITE_COUNT {
+            for client in &mut clients {
+                client.send_write(offset, &[7]).await;
+            }
+            sleep(Duration::from_millis(300)).await;
+        }
+        fixture.grid.get_network().heal_partitions();
+        for client in &mut clients {
+            for _ in 0..WRITE_COUNT {
+                assert_eq!(client.receive_reply(0).await.1, Ok(Vec::new()));
+            }
+        }
+    });
+}
