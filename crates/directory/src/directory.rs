@@ -57,6 +57,17 @@ impl SharedDirectory {
     }
 }
 
+impl Drop for SharedDirectory {
+    /// Releases the ancestors in a loop, because recursion overflows the stack in a deep tree.
+    fn drop(&mut self) {
+        let mut location = self.location.get_mut().take();
+        while let Some(mut parent) = location.and_then(|location| Arc::into_inner(location.parent))
+        {
+            location = parent.location.get_mut().take();
+        }
+    }
+}
+
 /// An open directory. Clones are cheap, and the handle stays valid when the directory is renamed.
 #[derive(Clone)]
 pub struct Directory {

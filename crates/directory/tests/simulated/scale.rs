@@ -67,3 +67,19 @@ fn a_lookup_or_change_among_100_000_entries_touches_a_few_segments() {
         assert!(list_names(&cold_root).await.into_iter().skip(2).eq(expected));
     });
 }
+
+#[test]
+fn handle_of_a_deep_directory_is_dropped_without_recursion() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        // Its handle cache is dropped with the last handle.
+        let (_client, mut directory) = fixture.connect_client(LONG_RETENTION).await;
+        for _ in 0..1000 {
+            directory = create_directory(&directory, "child").await;
+        }
+        // The creations' background tasks hold handles too.
+        tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+        let thread = std::thread::Builder::new().stack_size(32 << 10);
+        assert!(thread.spawn(move || drop(directory)).unwrap().join().is_ok());
+    });
+}
