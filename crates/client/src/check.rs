@@ -197,6 +197,7 @@ impl File {
                     {
                         live_deadline
                     }
+                    Event::Failed(_, Failure::Refused(Refusal::Overloaded(_))) => live_deadline,
                     Event::Failed(_, Failure::Call(CallError::TimedOut)) => start_time + timeout,
                     _ => start_time + GRACE_PERIOD,
                 };
@@ -308,6 +309,11 @@ impl File {
                     index,
                     Failure::Call(CallError::TimedOut | CallError::ConnectionLost),
                 ) if Instant::now() < retry_deadline => {
+                    round.schedule_request(index, request.clone(), INSPECTION_RETRY_DELAY)
+                }
+                Event::Failed(index, Failure::Refused(Refusal::Overloaded(_)))
+                    if Instant::now() + INSPECTION_RETRY_DELAY < live_deadline =>
+                {
                     round.schedule_request(index, request.clone(), INSPECTION_RETRY_DELAY)
                 }
                 Event::Failed(index, failure) => problems.push((index, classify_failure(&failure))),

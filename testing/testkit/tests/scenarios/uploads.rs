@@ -220,7 +220,7 @@ fn check_directly_after_a_write_waits_for_shares_with_slow_disks() {
         run_simulation(async {
             let grid = start_grid(10, 0);
             let file = upload_file(&grid, &[1; 4096][..]).await;
-            (0..2).for_each(|it| grid.get_disk(it).set_max_delay(Duration::from_millis(700)));
+            (0..2).for_each(|it| grid.get_disk(it).set_max_delay(Duration::from_secs(2)));
             file.write(0, vec![2; size as usize]).await.unwrap();
             let report = reopen_file(&grid, &file).await.verify(|_, _| {}).await.unwrap();
             assert!(report.is_healthy(), "{size} bytes: {report:?}");
