@@ -42,6 +42,7 @@ mod overridden_decisions;
 mod paused_clients;
 mod pending_versions;
 mod power_loss;
+mod prefetch;
 mod racing_writers;
 mod raw_writer;
 mod read_cache;

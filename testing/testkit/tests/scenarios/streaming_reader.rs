@@ -76,7 +76,6 @@ fn streams_one_version_of_a_sparse_gigabyte() {
 }
 
 #[test]
-#[ignore = "needs 6 GiB of memory"]
 fn streams_one_version_of_a_dense_gigabyte() {
     run_simulation(stream_under_writes(10, 1024 * MIB, 1024 * MIB));
 }
