@@ -6,18 +6,7 @@ use std::time::Duration;
 
 use common::Grid;
 use serde_json::{Value, json};
-use truckee_client::{Client, Error, LeaseMode};
-
-/// A client from a configuration file has the default timeout, which a stalled machine can exceed.
-async fn retry_if_unavailable<T>(operation: impl AsyncFn() -> Result<T, Error>) -> T {
-    for _ in 0..20 {
-        match operation().await {
-            Err(Error::Unavailable(_)) => {}
-            result => return result.unwrap(),
-        }
-    }
-    operation().await.unwrap()
-}
+use truckee_client::{Client, LeaseMode};
 
 #[test]
 fn refusal_names_the_holder_until_the_lease_is_broken() {
@@ -54,24 +43,19 @@ async fn reads_take_cache_leases_only_if_the_configuration_says_so() {
     let capability = grid.put_data(b"base").parse().unwrap();
     let config_path = &grid.get_path("client.toml");
     let load_client = || Client::from_config_file(Some(config_path)).unwrap();
-    let default_file =
-        retry_if_unavailable(async || load_client().open_file(&capability).await).await;
+    let default_file = load_client().open_file(&capability).await.unwrap();
     let config = std::fs::read_to_string(config_path).unwrap();
     std::fs::write(config_path, format!("read_leases = true\n{config}")).unwrap();
-    let leased_file =
-        retry_if_unavailable(async || load_client().open_file(&capability).await).await;
+    let leased_file = load_client().open_file(&capability).await.unwrap();
     let read_until_leased = async {
         while leased_file.get_cached_view().is_none() {
             tokio::time::sleep(Duration::from_millis(50)).await;
-            assert_eq!(
-                retry_if_unavailable(async || leased_file.read(0, 4).await).await.data,
-                "base"
-            );
+            assert_eq!(leased_file.read(0, 4).await.unwrap().data, "base");
         }
     };
     tokio::time::timeout(Duration::from_secs(300), read_until_leased).await.unwrap();
-    retry_if_unavailable(async || default_file.read(0, 4).await).await;
+    default_file.read(0, 4).await.unwrap();
     assert!(default_file.get_cached_view().is_none());
     grid.connect_client().open_file(&capability).await.unwrap().write(0, "next").await.unwrap();
-    assert_eq!(retry_if_unavailable(async || leased_file.read(0, 4).await).await.data, "next");
+    assert_eq!(leased_file.read(0, 4).await.unwrap().data, "next");
 }

@@ -5,7 +5,7 @@ mod common;
 use std::io::Write;
 use std::time::{Duration, Instant};
 
-use common::{Grid, Outcome, Server, generate_data, run_command, wait_until};
+use common::{Grid, Outcome, Server, generate_data};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -80,13 +80,10 @@ fn assert_unavailable(grid: &Grid, capability: &str) {
     std::thread::scope(|scope| {
         for arguments in commands {
             scope.spawn(move || {
-                // A stall of the machine can only add time, so the fastest attempt counts.
-                wait_until(&format!("{arguments:?} fails within the limit"), || {
-                    let (mut command, start_time) = (grid.build_command(arguments), Instant::now());
-                    run_command(command.env_remove("TRUCKEE_TIMEOUT"), b"lost")
-                        .expect_failure(4, "unavailable");
-                    start_time.elapsed() < UNAVAILABLE_LIMIT
-                });
+                let start_time = Instant::now();
+                grid.run_with_input(arguments, b"lost").expect_failure(4, "unavailable");
+                let duration = start_time.elapsed();
+                assert!(duration < UNAVAILABLE_LIMIT, "{arguments:?} took {duration:?}");
             });
         }
     });

@@ -17,17 +17,12 @@ use truckee_format::Entropy;
 
 /// Far above what any awaited condition takes on a loaded machine.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
-/// The timeout of clients, so that a stalled machine fails no operation. A test of an outage sets its own.
-const CLIENT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Returns a command for the binary, with piped streams and no grid configured.
 pub fn build_command(arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_truckee"));
     command.args(arguments).env_remove("TRUCKEE_CONFIG").env_remove("TRUCKEE_LOG");
-    // The tests of a mount choose its timeout themselves.
-    if arguments.first() != Some(&"mount") {
-        command.env("TRUCKEE_TIMEOUT", format!("{}s", CLIENT_TIMEOUT.as_secs()));
-    }
+    command.env_remove("TRUCKEE_TIMEOUT");
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     command
 }
@@ -187,7 +182,7 @@ impl Grid {
 
     /// Returns a library client of this grid. It needs a tokio runtime.
     pub fn connect_client(&self) -> Client {
-        self.connect_with_timeout(CLIENT_TIMEOUT)
+        self.connect_with_timeout(ClientOptions::default().timeout)
     }
 
     /// Like [`Grid::connect_client`], for a test that waits for `timeout` to expire.
