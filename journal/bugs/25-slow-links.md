@@ -18,6 +18,6 @@ replies fails one inline proposal on a slow uplink, where all ten copies arrive 
 
 **Cost.** A process starts with 4 MiB of downloads and about 3 MiB of uploaded data in flight, so its first large transfer takes one or two
 more round trips. Each round allocates one record. An outage during queued transfers is reported up to 2 s later, still within 10 s of the
-last progress. A lying server can hold `check` for ten minutes. The wire gains the frame `Receiving` and `ServerStatus::rebuilt_bytes`.
+last progress. A lying server can hold `check` for ten minutes. The wire gains the frame `Receiving` and the request `GetRebuiltBytes`.
 
 **Test.** The scenarios in `slow_links`, on a simulated network with limited link rates.

@@ -7,7 +7,8 @@ use futures::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use truckee_format::{SegmentRange, ShareIndex, Version};
 use truckee_protocol::{
-    FileRequest, MembershipState, Omissions, Refusal, Reply, ShareSet, get_max_range_segments,
+    FileRequest, MembershipState, Omissions, Refusal, Reply, Request, ShareSet,
+    get_max_range_segments,
 };
 use truckee_quorum::{Event, Failure, RangeCollector, Round, TreeSource, TreeWalk, group_leaves};
 use truckee_transport::{CallError, Direction, Lane};
@@ -140,9 +141,12 @@ impl File {
     /// Returns the bytes that each share's server has copied from its peers, if it answers.
     async fn fetch_rebuilt_bytes(&self) -> Vec<Option<u64>> {
         let (pool, placement) = (self.shared.remote.get_pool(), self.shared.remote.get_placement());
-        let probe_server = async |server| match timeout(GRACE_PERIOD, pool.probe(server)).await {
-            Ok(Ok(Ok(Reply::Status(status)))) => Some(status.rebuilt_bytes),
-            _ => None,
+        let probe_server = async |server| {
+            let response = pool.send(server, Lane::Interactive, Request::GetRebuiltBytes, None);
+            match timeout(GRACE_PERIOD, response).await {
+                Ok(Ok(Ok(Reply::RebuiltBytes(byte_count)))) => Some(byte_count),
+                _ => None,
+            }
         };
         join_all(placement.members.iter().map(|member| member.server).map(probe_server)).await
     }

@@ -88,7 +88,6 @@ impl Handler for SyntheticServer {
                 free_bytes: 12 << 40,
                 share_count: self.file_indexes.len() as u64,
                 has_quarantines: false,
-                rebuilt_bytes: 0,
                 accepts_new_shares: true,
             })),
             Request::ListShares { after } => Ok(Reply::Shares(self.list_shares(after))),

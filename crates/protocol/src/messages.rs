@@ -75,6 +75,8 @@ pub enum Request {
     ReleaseCacheLease(FileId, crate::CacheLeaseId),
     /// Asks for [`Reply::Quarantines`].
     GetQuarantines,
+    /// Asks for [`Reply::RebuiltBytes`].
+    GetRebuiltBytes,
 }
 
 impl Request {
@@ -355,6 +357,8 @@ pub enum Reply {
     Vote(Signature),
     /// The share's durable votes on the requested version.
     VersionVotes(Box<VersionVotes>),
+    /// The record bytes that the server's repairs have copied from peers since its start.
+    RebuiltBytes(u64),
 }
 
 /// The hashes that turn a parent's tree root into that of its child.
@@ -379,8 +383,6 @@ pub struct ServerStatus {
     pub accepts_new_shares: bool,
     /// Whether it knows of a quarantined server.
     pub has_quarantines: bool,
-    /// The record bytes that its repairs have copied from peers since its start.
-    pub rebuilt_bytes: u64,
 }
 
 impl ServerStatus {

@@ -37,6 +37,7 @@ impl Request {
             Self::ListShares { .. } => MAX_LISTED_SHARES as usize * SUMMARY_ESTIMATE_BYTES,
             Self::GetStatus
             | Self::GetQuarantines
+            | Self::GetRebuiltBytes
             | Self::ExchangeAnnouncements(_)
             | Self::KeepPosition { .. }
             | Self::GetSyncStatus(_)

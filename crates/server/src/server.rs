@@ -278,7 +278,6 @@ impl Server {
             free_bytes: usage.free_bytes,
             share_count: usage.share_count,
             has_quarantines: self.announcements.has_quarantines(),
-            rebuilt_bytes: self.repair_metrics.rebuilt_bytes.get(),
             accepts_new_shares: can_checkpoint
                 && usage.free_bytes > ServerStatus::compute_reserve(usage.capacity_bytes),
         }

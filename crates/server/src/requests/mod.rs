@@ -93,6 +93,9 @@ impl Handler for RequestHandler {
             Request::GetQuarantines => {
                 Ok(Reply::Quarantines(server.list_quarantined_servers()).into())
             }
+            Request::GetRebuiltBytes => {
+                Ok(Reply::RebuiltBytes(server.repair_metrics.rebuilt_bytes.get()).into())
+            }
             Request::ListShares { after } if caller.role == Role::Manager => {
                 return server.start_listing(after);
             }

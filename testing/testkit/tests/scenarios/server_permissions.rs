@@ -139,6 +139,7 @@ fn each_request_needs_its_role_and_key() {
         let server_requests = [
             (Request::GetStatus, ANYONE),
             (Request::GetQuarantines, ANYONE),
+            (Request::GetRebuiltBytes, ANYONE),
             (Request::ListShares { after: None }, MANAGERS),
             (Request::GetHealth, MANAGERS),
             (Request::GetSyncStatus(None), MANAGERS),
