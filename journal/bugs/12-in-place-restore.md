@@ -13,6 +13,6 @@ log is written, so a failed start does not erase it.
 **What failed.** Recording the inode of `boot-history` was rejected: it misses a backup from the current boot. A tool that rewrites only the log and the
 volumes, without their times, still counts as a block-level snapshot.
 
-**Cost.** `chown`, `chmod` or relabelling of a stopped server's log counts as a restore. Such a server needs synced peers, or an answer from all.
+**Cost.** `chown` of a stopped server's log counted as a restore, until [a later fix](new-chown-counts-as-restore.md).
 
 **Test.** `restore_over_the_existing_files_is_detected_once` in `crates/cli/tests/old_disks.rs`.

@@ -1,21 +1,21 @@
-# Zeroed parts of the log hide a write
+# Zeroed parts of the log hid a write
 
-**Found by** the model tester `admitted`. Partly fixed.
+**Found by** the model tester `admitted`.
 
 **Symptom.** The last batches were zeroed on eight of ten killed servers, and a read returned the previous version. A zeroed gap of over 12 MiB before
 intact batches also passed without an alarm.
 
 **Cause.** Zeros after the last valid batch are what a power loss before the next write leaves. Replay searched only 12 MiB for a later batch.
 
-**Fix.** Replay searches the whole ring again, so a gap of any length is a rollback. A zeroed end is still found only by the witnesses, which learn a
-server's position within about nine seconds.
+**Fix.** After each batch is synced, and before it is acknowledged, the store writes the log's end to the file `log-end`. A log that ends earlier is
+rolled back, whether its sectors are zeroed or old. So is one whose record is invalid. The record outlasts a kill at once, and a power loss after 100 ms.
 
-**What failed.** Three designs for the end were examined, and none was built. The end mark's second copy is overwritten by the lost batches. A trailer
-after each batch can itself be lost in a torn write, so a power loss would raise false rollbacks on all servers at once. A position in the superblock needs a
-second sync in each commit. A pattern that is durable ahead of the batches would tell zeros from unused space, but needs a new log format, and misses
-a disk that returns its old content.
+**What failed.** The first fix searched the whole ring. It missed a lost end, and made every start read up to 192 MiB. The record now bounds that search.
+A record or a trailer that shares the batch's sync can outlast a torn batch, so a power loss would roll back all servers at once.
 
-**Cost.** A start reads the whole log, 64 to 192 MiB in requests of 4 MiB, instead of its used part and 12 MiB.
+**Cost.** Each group commit waits for one write to the page cache, on another thread. A busy server makes ten more syncs a second, and one for each 8 MiB of log.
+A power loss within 100 ms of a write, on a disk that also loses that synced write, is left to the witnesses. A second sync in each commit would not close
+that: a disk that drops its last synced writes drops the later record too.
 
-**Test.** `zeroed_gap_of_any_length_before_a_batch_is_a_rollback` in `crates/store/tests/store/start_up.rs`. The open part is the expected failure
-`zeroed_log_ends_on_most_servers_hide_no_write` in `testing/testkit/tests/scenarios/log_damage.rs`.
+**Test.** `log_end.rs` and `start_up.rs` in the store's tests, and `zeroed_log_ends_on_most_servers_hide_no_write` in
+`testing/testkit/tests/scenarios/log_damage.rs`, which was an expected failure.

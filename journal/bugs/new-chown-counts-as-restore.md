@@ -1,4 +1,4 @@
-# Open: `chown` of a data directory counts as a restore
+# `chown` of a data directory counted as a restore
 
 **Found by.** A model tester, who reviewed the fix for restores in place.
 
@@ -8,13 +8,14 @@ servers returned.
 **Cause.** A restore that preserves times is recognised by a log whose change time follows its modification time. `chown`
 leaves the same times.
 
-**Fix.** The deployment guide now changes only files that have another owner. The server is unchanged.
+**Fix.** Group commits replace an empty file, `write-stamp`, and `log-end` records its creation time. A restore brings back an older record, but
+cannot set the stamp's creation time back. If the stamp is no newer than the record, the log's change time is ignored. An older log beside
+a current record is a rollback.
 
-**What failed.** Nothing in the files' status tells the two apart, and a record of the change time would be restored with the
-backup. The detection stays, because an undetected restore gives a stale read, while this only makes servers wait for their
-peers or for `admin trust-disks`. A running server could refresh the log's modification time, which would cover only a
-`chown` before its stop.
+**What failed.** A mark that only an idle or stopping server writes would still misjudge a killed one. A file that is renamed in each commit would
+make copies of a running server's directory fail.
 
-**Cost.** None.
+**Cost.** A busy server creates and renames up to 50 empty files a second. Only witnesses detect a restore that loses at most the server's last 20 ms of writes.
+`chown` still counts if an earlier release wrote the directory last, or if a crash separated the last stamp from its record.
 
-**Test.** The expected failure `change_of_owner_is_no_restore` in `crates/cli/tests/old_disks.rs`.
+**Test.** `change_of_owner_is_no_restore` in `crates/cli/tests/old_disks.rs`, which was an expected failure.

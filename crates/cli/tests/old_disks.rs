@@ -101,7 +101,6 @@ fn restore_over_the_existing_files_is_detected_once() {
 }
 
 #[test]
-#[should_panic(expected = "a change of the owner counts as a restore")]
 fn change_of_owner_is_no_restore() {
     let grid = Grid::start_with_options(&["--servers", "10", "--racks", "10", "--no-manager"]);
     grid.wait_until_current(&grid.put_data(b"contents"));

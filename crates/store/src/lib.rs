@@ -39,7 +39,7 @@ pub use disk::{
 #[cfg(feature = "memory-disk")]
 pub use disk::{DiskCounters, DiskSnapshot, MemoryDisk, PowerLoss};
 pub use error::{Result, StoreError, is_data_loss};
-pub use log::{LOG_PATH, LogPosition};
+pub use log::{LOG_PATH, LogPosition, is_log_end_current};
 pub use options::{
     MAX_CONTROL_BYTES, MAX_HISTORIC_ROOT_COUNT, MAX_INLINE_BYTES, MAX_NODE_COUNT, MAX_PIN_COUNT,
     MAX_READ_BYTES, MAX_READ_SEGMENTS, MAX_SHARE_STAGING_COUNT, StoreOptions,

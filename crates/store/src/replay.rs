@@ -38,7 +38,7 @@ pub(crate) fn replay_log(registry: &Registry) -> Result<()> {
     let (backlog, position, max_bytes) =
         (VecDeque::new(), LogPosition::default(), context.get_available_bytes()? / 2);
     let mut replay = Replay { registry, backlog, position, max_bytes };
-    context.log.replay_entries(|file_id, position, item| {
+    context.log.replay_entries(&context.disk, |file_id, position, item| {
         replay.backlog.push_back((file_id, position, item));
         if replay.backlog.len() == CHUNK_LENGTH { replay.apply_backlog() } else { Ok(()) }
     })?;

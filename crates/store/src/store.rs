@@ -106,6 +106,7 @@ impl Store {
                 maintenance.run_ticks().boxed(),
                 maintenance.run_leak_searches().boxed(),
                 maintenance.run_log_growth().boxed(),
+                context.log.run_end_syncs(&*context.disk).boxed(),
                 context.log.run_zero_fill(&*context.disk).boxed(),
             ]);
             let Err(error) = loops.next().await.expect("the set of loops is not empty");

@@ -4,7 +4,7 @@
 use std::time::{Duration, SystemTime};
 
 use truckee_protocol::ServerId;
-use truckee_store::{Disk, LOG_PATH};
+use truckee_store::{Disk, LOG_PATH, is_log_end_current};
 
 use super::detector::{HISTORY_PATH, record_overwrite};
 use super::state_file::{read_state_file, write_state_file};
@@ -34,9 +34,11 @@ impl DirectoryCheck {
             return Err(ServerError::ForeignDataDirectory { owner, id });
         }
         let get_times = |path| disk.open_file(path).ok()?.get_times();
-        // A copy that preserves times sets the log's modification time back.
+        // A copy that preserves times sets the log's modification time back. `chown` leaves the same
+        // times. If the record of the log's end is current, the store notices an older log by itself.
         let is_log_restored = get_times(LOG_PATH)
-            .is_some_and(|times| times.change_time > times.modification_time + MAX_CHANGE_DELAY);
+            .is_some_and(|times| times.change_time > times.modification_time + MAX_CHANGE_DELAY)
+            && !is_log_end_current(disk);
         // Any other copy advances that of the boot history, which the server only replaces.
         let max_delay = if owner.is_some() { Duration::ZERO } else { MAX_WRITE_DELAY };
         let is_history_restored = get_times(HISTORY_PATH).is_some_and(|times| {

@@ -122,6 +122,8 @@ struct DiskState {
     remaining_sync_count: Option<u64>,
     remaining_open_count: Option<u64>,
     counters: DiskCounters,
+    /// The syncs of each inode.
+    sync_counts: BTreeMap<u64, u64>,
 }
 
 impl DiskState {
@@ -192,6 +194,7 @@ impl MemoryDisk {
             remaining_sync_count: None,
             remaining_open_count: None,
             counters: DiskCounters::default(),
+            sync_counts: BTreeMap::new(),
         })))
     }
 
@@ -331,6 +334,17 @@ impl MemoryDisk {
         self.0.lock().counters
     }
 
+    /// Returns the number of syncs of the file at `path`.
+    pub fn count_file_syncs(&self, path: &str) -> u64 {
+        let state = self.0.lock();
+        state
+            .find_inode(path)
+            .ok()
+            .and_then(|inode| state.sync_counts.get(&inode))
+            .copied()
+            .unwrap_or(0)
+    }
+
     /// Returns the space that all files occupy.
     pub fn get_allocated_bytes(&self) -> u64 {
         self.0.lock().content.allocated_bytes
@@ -461,6 +475,10 @@ impl Disk for MemoryDisk {
         })
     }
 
+    fn run_cached(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+        Box::pin(async move { job() })
+    }
+
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
         let mut state = self.0.lock();
         let max_delay_us = state.max_delay.as_micros() as u64;
@@ -541,6 +559,7 @@ impl DiskFile for MemoryFile {
 
     fn sync_data(&self) -> io::Result<()> {
         let mut state = self.begin_operation()?;
+        *state.sync_counts.entry(self.inode).or_default() += 1;
         let result = state.begin_sync();
         match result {
             Ok(()) => state.get_file(self.inode).sync_pages(),

@@ -90,6 +90,10 @@ pub trait Disk: Send + Sync + 'static {
     fn generate_salt(&self) -> u64;
     /// Runs `job` where it may block, and resolves when it has returned.
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;
+    /// Like [`Disk::run_blocking`], for a job that normally needs only the page cache.
+    fn run_cached(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+        self.run_blocking(job)
+    }
     /// Calls `job`, which reads the disk, with each index below `job_count`. Blocks.
     fn run_concurrently(&self, job_count: usize, job: &(dyn Fn(usize) + Sync)) {
         (0..job_count).for_each(job);
@@ -142,8 +146,23 @@ fn submit_job<T: Send + 'static>(
     disk: &(impl Disk + ?Sized),
     job: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> BoxFuture<'static, io::Result<T>> {
+    submit_with(|job| disk.run_blocking(job), job)
+}
+
+/// Runs `job` through [`Disk::run_cached`] and returns its result.
+pub(crate) fn submit_cached_job(
+    disk: &dyn Disk,
+    job: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> BoxFuture<'static, io::Result<()>> {
+    submit_with(|job| disk.run_cached(job), job)
+}
+
+fn submit_with<T: Send + 'static>(
+    start_job: impl FnOnce(Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>,
+    job: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> BoxFuture<'static, io::Result<T>> {
     let (sender, receiver) = tokio::sync::oneshot::channel();
-    let completion = disk.run_blocking(Box::new(move || drop(sender.send(job()))));
+    let completion = start_job(Box::new(move || drop(sender.send(job()))));
     Box::pin(async move {
         completion.await;
         receiver.await.unwrap_or_else(|_| Err(io::Error::other("a disk job did not finish")))

@@ -3,12 +3,14 @@
 mod batch;
 mod deferred;
 mod durability;
+mod end_record;
 mod file_list;
 mod growth;
 mod recovery;
 mod replayed_prefix;
 mod scanner;
 mod superblock;
+mod write_stamp;
 mod zero_fill;
 
 use std::collections::VecDeque;
@@ -20,6 +22,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use deferred::DeferredEntries;
 pub(crate) use deferred::EntryWrites;
+use end_record::EndRecord;
+pub use end_record::is_log_end_current;
 use file_list::EarlierFiles;
 use parking_lot::Mutex;
 pub use recovery::LOG_PATH;
@@ -166,6 +170,8 @@ pub(crate) struct Log {
     /// A second descriptor of the log file. Linux reports a writeback error once per descriptor,
     /// so a superblock sync cannot consume the error that a group commit must see.
     superblock_file: Mutex<Arc<dyn DiskFile>>,
+    /// It is set by replay, unless the disk has no space for it.
+    end_record: OnceLock<Arc<EndRecord>>,
     state: Mutex<LogState>,
     durable_position: AtomicU64,
     failure: OnceLock<StoreError>,
@@ -192,6 +198,7 @@ impl Log {
         Self {
             file,
             superblock_file: Mutex::new(superblock_file),
+            end_record: OnceLock::new(),
             state: Mutex::new(LogState::new(superblock)),
             durable_position: AtomicU64::new(0),
             failure: OnceLock::new(),
@@ -324,6 +331,9 @@ impl Log {
                 (offset + bytes.len() as u64, header.get_end_position());
             self.wait_for_zero_fill().await;
             self.require_success(ring.commit_bytes(disk, offset, bytes.into(), mode).await)?;
+            if let Some(record) = self.end_record.get() {
+                self.require_success(record.record_offset(disk, end_offset, mode).await)?;
+            }
             self.record_commit(WrittenBatch { end_offset, end_position }, batch.list_file_ids());
             self.check_health()?;
             self.publish_durable(end_position, |position| batch.contains_position(position));

@@ -2,14 +2,16 @@
 //!
 //! A batch is written only after the one before it was synced. So an invalid batch is a torn tail
 //! if no valid header follows it, and corruption otherwise. If the files of corrupt batches are unknown,
-//! the store is rolled back: the log ends before them.
+//! the store is rolled back: the log ends before them. So is one whose log ends before its end record.
 
 use std::io;
+use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use truckee_format::FileId;
 
 use super::batch::{BatchHeader, Ring};
+use super::end_record::{EndRecord, RecordedEnd};
 use super::file_list::FileList;
 use super::scanner::{ScannedBatch, Scanner};
 use super::superblock::{SUPERBLOCK_BYTES, Superblock};
@@ -108,15 +110,18 @@ impl Log {
     /// Passes every surviving entry to `apply_entry` in order, and makes them all durable.
     pub fn replay_entries<T: BorshDeserialize>(
         &self,
+        disk: &Arc<dyn Disk>,
         mut apply_entry: impl FnMut(FileId, LogPosition, Replayed<T>) -> Result<()>,
     ) -> Result<()> {
         let mut state = LogState::new(self.state.lock().superblock);
         let ring = self.build_ring(&state);
         let was_opened = state.next_position > LogPosition(0);
-        let mut discarded_end = None;
+        let (recorded_end, mut discarded_end) = (RecordedEnd::read_from(&**disk, ring.salt)?, None);
         if was_opened {
-            let mut scanner = Scanner::new(&ring, state.end_offset);
-            if !state.replay_batches(&ring, &mut scanner, &mut apply_entry)? {
+            let mut scanner = Scanner::new(&ring, state.end_offset, recorded_end);
+            if !state.replay_batches(&ring, &mut scanner, &mut apply_entry)?
+                || recorded_end.may_exceed(state.end_offset)
+            {
                 discarded_end = Some(scanner.find_log_end(state.end_offset)?);
                 state.superblock.is_rolled_back = true;
                 let offset = state.end_offset;
@@ -140,6 +145,9 @@ impl Log {
         state.claim_bytes(end_mark.len());
         ring.write_at(state.end_offset, &end_mark)?;
         self.file.sync_data()?;
+        if let Some(record) = EndRecord::open(disk, ring.salt, recorded_end, state.end_offset)? {
+            self.end_record.get_or_init(|| Arc::new(record));
+        }
         self.publish_durable(state.end_position, |_| true);
         *self.state.lock() = state;
         Ok(())

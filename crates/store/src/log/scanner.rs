@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use super::TARGET_BATCH_BYTES;
 use super::batch::{BatchHeader, HEADER_BYTES, Ring};
+use super::end_record::{MAX_UNSYNCED_BYTES, RecordedEnd};
 use super::file_list::FileList;
 use crate::Result;
 use crate::block::MIRROR_GAP_BYTES;
@@ -13,6 +15,9 @@ use crate::error::is_data_loss;
 
 /// The length of each read. On a busy disk, a start takes time in proportion to its number of requests.
 const READ_BYTES: u64 = 4 << 20;
+/// No header lies further than this after both the recorded end and the previous batch. The margin
+/// covers one batch and the end mark after it.
+const MAX_GAP_BYTES: u64 = MAX_UNSYNCED_BYTES + TARGET_BATCH_BYTES as u64;
 /// With more unreadable sectors than this the device is failing, and the store does not open.
 const MAX_UNREADABLE_SECTOR_COUNT: usize = 8192;
 
@@ -43,6 +48,8 @@ pub(super) struct Scanner<'a> {
     ring: &'a Ring,
     /// The stream offset at which the ring wraps onto its first live batch.
     end_offset: u64,
+    /// The stream offset up to which a gap of any length is searched.
+    known_end_offset: u64,
     unreadable_offsets: BTreeSet<u64>,
     /// The result of the last read, which started at the stream offset `buffer_offset`.
     buffer: Vec<u8>,
@@ -50,11 +57,15 @@ pub(super) struct Scanner<'a> {
 }
 
 impl<'a> Scanner<'a> {
-    pub fn new(ring: &'a Ring, start_offset: u64) -> Self {
+    pub fn new(ring: &'a Ring, start_offset: u64, recorded_end: RecordedEnd) -> Self {
         let end_offset = start_offset + ring.capacity_bytes;
         Self {
             ring,
             end_offset,
+            known_end_offset: match recorded_end {
+                RecordedEnd::Offset(offset) => offset.min(end_offset),
+                RecordedEnd::Absent | RecordedEnd::Damaged => end_offset,
+            },
             unreadable_offsets: BTreeSet::new(),
             buffer: Vec::new(),
             buffer_offset: 0,
@@ -103,7 +114,8 @@ impl<'a> Scanner<'a> {
     /// Returns the first batch or end mark with a valid header from the stream offset `start` on.
     pub fn find_batch(&mut self, start: u64) -> Result<Option<ScannedBatch>> {
         let salt = self.ring.salt;
-        for offset in (start..self.end_offset).step_by(SECTOR_BYTES) {
+        let search_end = self.end_offset.min(start.max(self.known_end_offset) + MAX_GAP_BYTES);
+        for offset in (start..search_end).step_by(SECTOR_BYTES) {
             let sector = self.read_buffered(offset, SECTOR_BYTES)?;
             if let Some(header) = decode_frame::<BatchHeader>(sector, salt, "a log batch")?
                 && header.offset >= start

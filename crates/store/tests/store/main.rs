@@ -10,6 +10,7 @@ mod direct_writes;
 mod file_system;
 mod fixture;
 mod io_engines;
+mod log_end;
 mod migration;
 mod model;
 mod overwrites;

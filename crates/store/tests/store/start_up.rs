@@ -9,7 +9,7 @@ use truckee_store::{Disk, MemoryDisk, PowerLoss, StoreOptions};
 use crate::fixture::*;
 
 #[tokio::test(start_paused = true)]
-async fn start_does_not_write_the_whole_log_and_reads_it_once() {
+async fn start_neither_writes_nor_reads_the_whole_log() {
     let disk = MemoryDisk::new(1);
     let open_store =
         || RunningStore::open(Arc::new(disk.clone()), StoreOptions::default()).unwrap();
@@ -21,10 +21,7 @@ async fn start_does_not_write_the_whole_log_and_reads_it_once() {
     assert!(before.written_bytes < 32 << 10, "{before:?}");
     let _running = open_store();
     let after = disk.get_counters();
-    assert!(
-        after.read_bytes - before.read_bytes < StoreOptions::default().log_bytes + (5 << 20),
-        "{after:?}"
-    );
+    assert!(after.read_bytes - before.read_bytes < 17 << 20, "{after:?}");
     assert_eq!(after.sync_count - before.sync_count, 3);
 }
 

@@ -59,7 +59,6 @@ fn shares_do_not_vote_on_their_old_state_and_then_catch_up() {
 }
 
 #[test]
-#[should_panic(expected = "the read returned the previous version")]
 fn zeroed_log_ends_on_most_servers_hide_no_write() {
     run_simulation(async {
         let grid = start_grid(10, 1);

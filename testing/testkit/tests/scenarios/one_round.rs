@@ -83,9 +83,13 @@ impl Fixture {
         std::mem::take(&mut *self.counter.counts.lock()).into_iter().collect()
     }
 
+    /// Returns each server's syncs, without those of `log-end`, for which no small edit waits.
     fn list_sync_counts(&self) -> Vec<u64> {
         let servers = self.grid.list_servers().into_iter();
-        servers.map(|server| self.grid.get_disk(server).get_counters().sync_count).collect()
+        let disks = servers.map(|server| self.grid.get_disk(server));
+        disks
+            .map(|disk| disk.get_counters().sync_count - disk.count_file_syncs("log-end"))
+            .collect()
     }
 
     async fn count_edit_round_trips(&mut self, offset: u64, length: u64) -> u128 {

@@ -130,7 +130,7 @@ fn crash_at_steps(
         actual.iter().zip(expected).for_each(|pair| assert_eq!(pair.0, pair.1, "step {step}"));
         assert_eq!(
             disk.list_paths(),
-            ["log", METADATA_PATH, RECORDS_PATH, "reserve"],
+            ["log", "log-end", METADATA_PATH, RECORDS_PATH, "reserve"],
             "step {step}"
         );
         is_complete
@@ -231,7 +231,7 @@ fn share_with_a_corrupt_or_missing_header_stays_lost_and_keeps_its_files() {
         store.remove_share(IDLE_FILE_ID).unwrap();
         store.flush_blocking().unwrap();
         drop((store, open_store(&disk).unwrap()));
-        assert_eq!(disk.list_directory("").unwrap().len(), 4);
+        assert_eq!(disk.list_directory("").unwrap().len(), 5);
     }
 }
 

@@ -1,0 +1,101 @@
+//! Logs that have lost their last durable batches.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use truckee_store::{Disk, MemoryDisk, PowerLoss, StoreOptions};
+
+use crate::fixture::*;
+
+const RING_OFFSET: u64 = 8192;
+
+/// Commits `batch_count` batches of `batch_bytes`, and returns the log's bytes before the last.
+async fn commit_batches(
+    disk: &MemoryDisk,
+    batch_count: u8,
+    batch_bytes: usize,
+) -> (RunningStore, Vec<u8>) {
+    let options = StoreOptions { log_bytes: 128 << 20, ..StoreOptions::default() };
+    let running = RunningStore::open(Arc::new(disk.clone()), options).unwrap();
+    let (share, mut old_log) = (running.create_share(FILE_ID), vec![0; 1 << 20]);
+    for value in 0..batch_count {
+        disk.open_file("log").unwrap().read_at(0, &mut old_log).unwrap();
+        share.lock().set_control(vec![value; batch_bytes].into()).unwrap();
+        running.sync_share(&share).await;
+    }
+    (running, old_log)
+}
+
+/// Returns whether a start records a rollback. The next start must not record another.
+async fn detect_rollback(disk: &MemoryDisk) -> bool {
+    let running = RunningStore::open_small(disk);
+    let is_rolled_back = running.store.is_rolled_back();
+    running.store.clear_rollback().unwrap();
+    running.kill_process().await;
+    disk.lose_power(PowerLoss::DropUnsynced);
+    assert!(!RunningStore::open_small(disk).store.is_rolled_back());
+    is_rolled_back
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_the_last_batch_is_a_rollback() {
+    for fault in ["none", "zeros", "one zeroed sector", "old content", "zeros in both files"] {
+        for loses_power in [false, true] {
+            let disk = MemoryDisk::new(1);
+            let (running, old_log) = commit_batches(&disk, 3, 2000).await;
+            let end = RING_OFFSET + running.store.get_usage().log_written_bytes;
+            if loses_power {
+                sleep(Duration::from_millis(150)).await;
+            }
+            running.kill_process().await;
+            if loses_power {
+                disk.lose_power(PowerLoss::DropUnsynced);
+            }
+            let write_file = |path, offset, bytes: &[u8]| {
+                let file = disk.open_file(path).unwrap();
+                file.write_at(offset, bytes).and_then(|()| file.sync_data()).unwrap();
+            };
+            match fault {
+                "none" => {}
+                "one zeroed sector" => write_file("log", end - 1024, &[0; 512]),
+                "old content" => write_file("log", 0, &old_log),
+                _ => write_file("log", end - 2560, &[0; 2560]),
+            }
+            if fault == "zeros in both files" {
+                write_file("log-end", 0, &[0; 512]);
+            }
+            assert_eq!(detect_rollback(&disk).await, fault != "none", "{fault}, {loses_power}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn power_loss_at_any_step_of_a_commit_is_no_rollback() {
+    for seed in 0..48 {
+        let disk = MemoryDisk::new(seed);
+        let (running, _) = commit_batches(&disk, 2, 2000).await;
+        disk.halt_after(seed % 6);
+        let share = running.store.get_share(FILE_ID).unwrap().unwrap();
+        share.lock().set_control(vec![9; 2000].into()).unwrap();
+        sleep(Duration::from_millis(500)).await;
+        drop((share, running));
+        tokio::task::yield_now().await;
+        disk.lose_power(PowerLoss::TearUnsynced);
+        assert!(!detect_rollback(&disk).await, "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_gap_is_a_rollback_if_the_record_is_unsynced_or_absent() {
+    for has_record in [true, false] {
+        let disk = MemoryDisk::new(1);
+        commit_batches(&disk, 115, 200_000).await.0.kill_process().await;
+        disk.lose_power(PowerLoss::DropUnsynced);
+        if !has_record {
+            disk.remove_file("log-end").unwrap();
+        }
+        disk.open_file("log").unwrap().write_at(1 << 20, &vec![0; 20 << 20]).unwrap();
+        assert!(detect_rollback(&disk).await, "has_record = {has_record}");
+    }
+}
